@@ -1,43 +1,40 @@
-//! An exchange's metrics. They count over all markets, so they tell nothing of any one order.
+//! A member's readiness and metrics. They count over all markets, so they tell nothing of any one order.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
 
-use tokio::sync::watch;
-use veil_monitor::Monitor;
-use veil_replication::Leadership;
+use veil_monitor::{Monitor, Samples};
 
-use crate::machine::Shared;
+use crate::shared::Shared;
 
-pub fn report_to(
-    monitor: &Monitor,
-    shared: Arc<Shared>,
-    leadership: watch::Receiver<Leadership>,
-    exchange: &[u8],
-) {
-    let name: &str =
-        String::from_iter(exchange[..4].iter().map(|byte| format!("{byte:02x}"))).leak();
-    monitor.sample(move |samples| {
-        samples.gauges(
-            "exchange_member",
-            "1, by the exchange that it is in",
-            "exchange",
-            [(name, 1)],
-        );
-        samples.counter("exchange_fills", "Matches that got receipts", shared.fills.load(Relaxed));
-        let rejections = shared.rejections.load(Relaxed);
-        samples.counter("exchange_rejections", "Requests that the book turned down", rejections);
-        if !leadership.borrow().ready {
-            return;
-        }
-        let engine = &shared.state.lock().engine;
-        let (open, in_flight) = (engine.open_orders() as u64, engine.matches_in_flight() as u64);
-        samples.gauge("exchange_open_orders", "Orders on the books", open);
-        samples.gauge("exchange_matches_in_flight", "Not yet answered", in_flight);
-        samples.flag(
-            "exchange_paused",
-            "Whether the operator refuses its matches",
-            engine.is_paused(),
-        );
+pub fn report_to(monitor: &Monitor, shared: &Arc<Shared>) {
+    let member = shared.clone();
+    monitor.ready_when(move || {
+        member.waiting_for().map_or(Ok(()), |need| Err(format!("waiting for {need}")))
     });
+    let member = shared.clone();
+    let name: &str = shared.exchange.to_string().leak();
+    monitor.sample(move |samples| {
+        samples.gauges("exchange_member", "1, by the exchange that it is in", "exchange", [(name, 1)]);
+        report(&member, samples);
+    });
+}
+
+fn report(shared: &Shared, samples: &mut Samples) {
+    let is_leading = shared.is_leading();
+    samples.flag("replica_leader", "Whether this member leads", is_leading);
+    let lacks = [("new_callers", shared.reach.lock().is_shut_off(Instant::now()).into())];
+    samples.gauges("replica_lacks", "What this member lacks to lead well", "need", lacks);
+    let counts = &shared.counts;
+    samples.counter("exchange_fills", "Fills that the log took", counts.fills.load(Relaxed));
+    let rejections = counts.rejections.load(Relaxed);
+    samples.counter("exchange_rejections", "Orders declined, and messages rejected", rejections);
+    if is_leading {
+        samples.gauge("exchange_open_orders", "Open orders", counts.open_orders.load(Relaxed));
+        let in_flight = counts.fills_in_flight.load(Relaxed);
+        samples.gauge("exchange_matches_in_flight", "Fills that are not judged yet", in_flight);
+        let is_paused = counts.is_paused.load(Relaxed);
+        samples.flag("exchange_paused", "Whether the operator refuses its matches", is_paused);
+    }
 }

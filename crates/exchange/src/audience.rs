@@ -1,0 +1,117 @@
+//! The way from the matcher to each signed-in trader's streams.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::sync::mpsc;
+use tokio_util::sync::CancellationToken;
+use veil_api::trading::Rejection;
+use veil_market::{FromExchange, GuardId};
+use veil_protocol::PublicKey;
+use veil_rpc::Unsent;
+
+#[derive(Default)]
+pub struct Audience(Mutex<HashMap<PublicKey, Vec<Seat>>>);
+
+/// One trader on one stream.
+struct Seat {
+    outbox: Arc<Outbox>,
+    /// The trader's number on that stream.
+    number: u32,
+    /// The last that it said was present.
+    guard: Option<GuardId>,
+}
+
+/// What waits to be written to one stream.
+pub struct Outbox {
+    queue: mpsc::UnboundedSender<Outgoing>,
+    /// It bounds the queue.
+    unsent: Mutex<Unsent>,
+    /// The client has fallen too far behind, and its stream must end.
+    pub overflowed: CancellationToken,
+}
+
+pub enum Outgoing {
+    /// For the trader with this number.
+    Item(u32, FromExchange),
+    /// Of the item with this number.
+    Rejected(u64, Rejection),
+}
+
+impl Audience {
+    /// Returns false if the trader has signed in on this stream already.
+    pub fn join(&self, trader: PublicKey, outbox: &Arc<Outbox>, number: u32) -> bool {
+        let mut traders = self.0.lock();
+        let seats = traders.entry(trader).or_insert_with(|| Vec::with_capacity(1));
+        let is_new = !seats.iter().any(|seat| seat.is_on(outbox));
+        seats.extend(is_new.then(|| Seat { outbox: outbox.clone(), number, guard: None }));
+        is_new
+    }
+
+    /// Returns the guard that only this stream kept present, if there is one.
+    pub fn leave(&self, trader: &PublicKey, outbox: &Arc<Outbox>) -> Option<GuardId> {
+        let mut traders = self.0.lock();
+        let seats = traders.get_mut(trader)?;
+        let left = seats.swap_remove(seats.iter().position(|seat| seat.is_on(outbox))?);
+        let is_kept = seats.iter().any(|seat| seat.guard == left.guard);
+        if seats.is_empty() {
+            traders.remove(trader);
+        }
+        left.guard.filter(|_| !is_kept)
+    }
+
+    pub fn note_guard(&self, trader: &PublicKey, outbox: &Arc<Outbox>, guard: GuardId) {
+        let mut traders = self.0.lock();
+        let seats = traders.get_mut(trader).into_iter().flatten();
+        seats.filter(|seat| seat.is_on(outbox)).for_each(|seat| seat.guard = Some(guard));
+    }
+
+    pub fn tell(&self, messages: impl IntoIterator<Item = (PublicKey, FromExchange)>) {
+        let traders = self.0.lock();
+        for (trader, message) in messages {
+            let Some(seats) = traders.get(&trader) else { continue };
+            for (seat, message) in seats.iter().zip(std::iter::repeat_n(message, seats.len())) {
+                seat.outbox.push(Outgoing::Item(seat.number, message));
+            }
+        }
+    }
+}
+
+impl Seat {
+    fn is_on(&self, outbox: &Arc<Outbox>) -> bool {
+        Arc::ptr_eq(&self.outbox, outbox)
+    }
+}
+
+impl Outbox {
+    pub fn new(unsent: Unsent) -> (Arc<Self>, mpsc::UnboundedReceiver<Outgoing>) {
+        let (queue, queued) = mpsc::unbounded_channel();
+        let overflowed = CancellationToken::new();
+        (Arc::new(Self { queue, unsent: Mutex::new(unsent), overflowed }), queued)
+    }
+
+    pub fn push(&self, outgoing: Outgoing) {
+        let has_room =
+            !self.overflowed.is_cancelled() && self.unsent.lock().add(outgoing.bytes()).is_ok();
+        if !has_room || self.queue.send(outgoing).is_err() {
+            self.overflowed.cancel();
+        }
+    }
+
+    /// Stops counting this much of [`Outgoing::bytes`], which has left the queue.
+    pub fn release(&self, bytes: usize) {
+        self.unsent.lock().remove(bytes);
+    }
+}
+
+impl Outgoing {
+    /// About what it takes in memory. Working that out exactly would slow the matcher.
+    pub fn bytes(&self) -> usize {
+        use FromExchange::{Answer, Fill, Moved};
+        match self {
+            Self::Item(_, Answer(_) | Fill(..) | Moved(..)) => 1024,
+            _ => size_of::<Self>(),
+        }
+    }
+}

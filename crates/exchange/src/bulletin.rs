@@ -1,0 +1,153 @@
+//! What anyone may know: who leads, the best prices and the log's clock.
+//!
+//! It keeps only the latest of each, and a stream keeps only how far it has read. So any number of
+//! streams can watch every market, and a slow one skips prices that have changed again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use veil_market::{FromExchange, Pair, Prices, SignedMoment, Term, Time};
+
+/// Each clock costs every stream a message, and its trader a signature's check.
+const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
+/// This many take about a megabyte.
+const MESSAGE_PRICES_MAX: usize = 1 << 15;
+
+#[derive(Default)]
+pub struct Bulletin {
+    term: Option<Term>,
+    clock: Option<SignedMoment>,
+    /// The time of the last clock that every stream is to get. A new stream gets the very latest.
+    rung: Option<Time>,
+    /// Each market's prices, by the number of their last change.
+    prices: BTreeMap<u64, (Pair, Prices)>,
+    numbers: HashMap<Pair, u64>,
+    changes: u64,
+}
+
+/// How far one stream has read.
+#[derive(Default)]
+pub struct Reader {
+    watches_prices: bool,
+    /// `None` until it has been told anything.
+    term: Option<Option<Term>>,
+    changes: u64,
+    rung: Option<Time>,
+}
+
+impl Bulletin {
+    pub fn of_term(term: Option<Term>) -> Self {
+        Self { term, ..Self::default() }
+    }
+
+    pub fn term(&self) -> Option<Term> {
+        self.term
+    }
+
+    pub fn show(&mut self, pair: Pair, prices: Prices) {
+        if let Some(earlier) = self.numbers.insert(pair, self.changes) {
+            self.prices.remove(&earlier);
+        }
+        self.prices.insert(self.changes, (pair, prices));
+        self.changes += 1;
+    }
+
+    /// Returns whether every stream is to get it.
+    pub fn set_clock(&mut self, clock: SignedMoment) -> bool {
+        let time = clock.moment.time;
+        let is_due = self.rung.is_none_or(|rung| time >= rung + CLOCK_INTERVAL);
+        self.clock = Some(clock);
+        if is_due {
+            self.rung = Some(time);
+        }
+        is_due
+    }
+}
+
+impl Reader {
+    pub fn new(watches_prices: bool) -> Self {
+        Self { watches_prices, ..Self::default() }
+    }
+
+    /// What is new. A term's first clock comes after all of its prices so far.
+    pub fn read(&mut self, bulletin: &Bulletin) -> Vec<FromExchange> {
+        let mut news = Vec::new();
+        if self.term != Some(bulletin.term) {
+            // A trader forgets a leader's prices when its term ends.
+            if self.term.flatten().is_some() && bulletin.term.is_some() {
+                news.push(FromExchange::Leading(None));
+            }
+            news.push(FromExchange::Leading(bulletin.term));
+            *self = Self { term: Some(bulletin.term), ..Self::new(self.watches_prices) };
+        }
+        if self.watches_prices {
+            let unread = bulletin.prices.range(self.changes..).take(MESSAGE_PRICES_MAX);
+            for (number, (pair, prices)) in unread {
+                news.push(FromExchange::Prices(*pair, *prices));
+                self.changes = number + 1;
+            }
+        }
+        if !self.lacks_prices(bulletin) && self.rung != bulletin.rung {
+            news.extend(bulletin.clock.map(FromExchange::Clock));
+            self.rung = bulletin.rung;
+        }
+        news
+    }
+
+    pub fn lacks_prices(&self, bulletin: &Bulletin) -> bool {
+        self.watches_prices && self.changes < bulletin.changes
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_market::{Era, Market, Rate};
+    use veil_protocol::Asset;
+
+    use super::*;
+
+    fn bulletin(began: u64) -> Bulletin {
+        Bulletin::of_term(Some(Term { began: Time(began), era: Era(1) }))
+    }
+
+    fn show(bulletin: &mut Bulletin, base: u16, ask: u64) {
+        let pair = Market { base: Asset(base), quote: Asset(0) }.pair();
+        bulletin.show(pair, Prices { bid: None, ask: Rate::new(ask, 1) });
+    }
+
+    fn read(reader: &mut Reader, bulletin: &Bulletin) -> Vec<String> {
+        let describe = |news| match news {
+            FromExchange::Leading(term) => format!("term {:?}", term.map(|term| term.began.0)),
+            FromExchange::Prices(_, prices) => format!("ask {}", prices.ask.unwrap().lot_value()),
+            _ => "other".into(),
+        };
+        reader.read(bulletin).into_iter().map(describe).collect()
+    }
+
+    #[test]
+    fn a_slow_reader_gets_the_latest_prices_and_hears_that_a_term_has_ended() {
+        let mut first = bulletin(1);
+        let mut reader = Reader::new(true);
+        show(&mut first, 1, 10);
+        assert_eq!(read(&mut reader, &first), ["term Some(1)", "ask 10"]);
+        for (base, ask) in [(1, 11), (2, 20), (1, 12)] {
+            show(&mut first, base, ask);
+        }
+        assert_eq!(read(&mut reader, &first), ["ask 20", "ask 12"]);
+        assert!(read(&mut reader, &first).is_empty());
+        assert_eq!(read(&mut Reader::new(false), &first), ["term Some(1)"]);
+        assert_eq!(read(&mut reader, &bulletin(2)), ["term None", "term Some(2)"]);
+    }
+
+    #[test]
+    fn prices_that_do_not_fit_one_message_come_in_the_next() {
+        let mut bulletin = bulletin(1);
+        let mut reader = Reader::new(true);
+        (1..=40_000).for_each(|base| show(&mut bulletin, base, 1));
+        assert_eq!(reader.read(&bulletin).len(), 1 + MESSAGE_PRICES_MAX);
+        assert!(reader.lacks_prices(&bulletin));
+        assert_eq!(reader.read(&bulletin).len(), 40_000 - MESSAGE_PRICES_MAX);
+        assert!(!reader.lacks_prices(&bulletin));
+    }
+}

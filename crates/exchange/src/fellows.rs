@@ -1,0 +1,64 @@
+//! Asks the exchange's other members who has reached them, and decides whether this one gives way.
+
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use veil_api::orders::OrdersClient;
+use veil_api::trading::status_of;
+use veil_rpc::{NodeUrl, Role};
+
+use crate::config::{Config, Error};
+use crate::shared::Shared;
+
+const INTERVAL: Duration = Duration::from_secs(1);
+/// A member that has moved must be found well before it takes itself for shut off.
+const LISTING_INTERVAL: Duration = Duration::from_secs(3);
+
+pub async fn compare(config: &Config, shared: &Shared) -> Result<Infallible, Error> {
+    let urls = watch::Sender::new(Vec::new());
+    let comparing = async {
+        loop {
+            let fellows = urls.borrow().clone();
+            tokio::join!(compare_once(&fellows, config, shared), sleep(INTERVAL));
+        }
+    };
+    tokio::select! {
+        failed = find(config, &urls) => failed,
+        never = comparing => never,
+    }
+}
+
+/// Keeps the other members' `urls` as the log's directory has them.
+async fn find(config: &Config, urls: &watch::Sender<Vec<NodeUrl>>) -> Result<Infallible, Error> {
+    let sequencers = OrdersClient::new(&config.sequencers, &config.identity)?;
+    let authority = config.sequencers.first().ok_or(veil_rpc::Error::NoUrls)?.authority();
+    let own_name = config.identity.name()?;
+    loop {
+        if let Ok(listing) = sequencers.listing().await {
+            let members = listing.directory.exchanges.get(&config.exchange()).into_iter().flatten();
+            let others = members.filter(|member| member.name != own_name);
+            let found = others.flat_map(|other| NodeUrl::new(Role::Exchange, &other.address, authority));
+            urls.send_replace(found.collect());
+        }
+        sleep(LISTING_INTERVAL).await;
+    }
+}
+
+async fn compare_once(fellows: &[NodeUrl], config: &Config, shared: &Shared) {
+    let asked = Instant::now();
+    let answers = join_all(fellows.iter().map(|url| status_of(url, &config.identity))).await;
+    let mut reach = shared.reach.lock();
+    let mut has_successor = false;
+    for ready in answers.iter().flatten().filter(|status| status.waiting_for.is_none()) {
+        reach.compare(ready, asked);
+        has_successor |= !ready.is_shut_off;
+    }
+    let gives_way = has_successor && reach.should_give_way(Instant::now());
+    if gives_way && !shared.fitness.borrow().gives_way {
+        tracing::warn!("callers reach other members and not this one, so it leaves the lead to them");
+    }
+    shared.fitness.send_modify(|fitness| fitness.gives_way = gives_way);
+}

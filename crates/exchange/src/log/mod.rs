@@ -1,0 +1,35 @@
+//! A member's two streams to the sequencers: one that follows any replica, and one that claims the
+//! lead at theirs.
+
+mod claiming;
+mod following;
+mod news;
+
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use tokio::sync::{mpsc, watch};
+use veil_api::orders::OrdersClient;
+use veil_market::Time;
+
+use self::claiming::Claimer;
+use self::following::Follower;
+pub use self::news::{Candidacy, Followed, News};
+use crate::config::{Config, Error};
+use crate::shared::Shared;
+
+pub async fn run(
+    config: Config,
+    shared: Arc<Shared>,
+    news: mpsc::Sender<News>,
+) -> Result<Infallible, Error> {
+    let client = || OrdersClient::new(&config.sequencers, &config.identity);
+    let granted = watch::Sender::new(Time::default());
+    // An image is large, so it must not share a connection with a term's parcels.
+    let follower = Follower { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
+    let claimer = Claimer { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
+    tokio::select! {
+        never = follower.run() => Ok(never),
+        never = claimer.run() => Ok(never),
+    }
+}

@@ -1,0 +1,83 @@
+//! Keeps what a leader has in flight within the sequencers' credit.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Instant;
+
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use veil_market::{Command, PARCEL_WEIGHT_MAX, Parcel};
+use veil_monitor::Stage;
+
+/// Declines and requests need no credit, so this bounds their weight.
+const FREE_WEIGHT_MAX: usize = 2 * PARCEL_WEIGHT_MAX;
+
+/// The parcels of a term that the log has not judged.
+#[derive(Default)]
+pub struct Flight {
+    parcels: VecDeque<Sent>,
+    /// The weight of their declines and requests.
+    free_weight: usize,
+}
+
+struct Sent {
+    /// The number that follows its last command's.
+    end: u64,
+    commands: usize,
+    free_weight: usize,
+    at: Instant,
+}
+
+/// Hands the unused credit to the streams, which take it before they check an `Open`.
+pub struct Permits {
+    semaphore: Arc<Semaphore>,
+    /// Those that are in the semaphore, or that streams hold.
+    issued: usize,
+}
+
+impl Flight {
+    pub fn has_room(&self) -> bool {
+        self.free_weight < FREE_WEIGHT_MAX
+    }
+
+    /// Orders that are turned away may take only half of the room, so that they crowd nothing out.
+    pub fn has_room_to_spare(&self) -> bool {
+        self.free_weight < FREE_WEIGHT_MAX / 2
+    }
+
+    pub fn send(&mut self, parcel: &Parcel) {
+        let is_free = |command: &&Command| matches!(command, Command::Decline { .. } | Command::Request(_));
+        let free_weight = parcel.commands.iter().filter(is_free).map(Command::weight).sum();
+        let commands = parcel.commands.len();
+        let end = parcel.first + commands as u64;
+        self.parcels.push_back(Sent { end, commands, free_weight, at: Instant::now() });
+        self.free_weight += free_weight;
+    }
+
+    /// The commands below the number `next` have been judged.
+    pub fn land(&mut self, next: u64) {
+        while let Some(sent) = self.parcels.pop_front_if(|sent| sent.end <= next) {
+            self.free_weight -= sent.free_weight;
+            Stage::Leader.record_since(sent.at, sent.commands);
+        }
+    }
+}
+
+impl Permits {
+    pub fn new(semaphore: Arc<Semaphore>) -> Self {
+        Self { semaphore, issued: 0 }
+    }
+
+    pub fn spend(&mut self, permit: OwnedSemaphorePermit) {
+        self.issued -= permit.num_permits();
+        permit.forget();
+    }
+
+    pub fn set_unused(&mut self, unused: usize) {
+        if unused > self.issued {
+            self.semaphore.add_permits(unused - self.issued);
+            self.issued = unused;
+        } else {
+            self.issued -= self.semaphore.forget_permits(self.issued - unused);
+        }
+    }
+}

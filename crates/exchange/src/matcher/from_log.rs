@@ -1,0 +1,118 @@
+//! Gives the book each entry once and in order, from whichever of the two streams is its source.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Instant;
+
+use veil_api::orders::FromLog;
+use veil_market::{Answer, Entry, Event, Fault, MemberId};
+
+use super::flight::Flight;
+use super::state::Matcher;
+use crate::log::{Candidacy, Followed, News};
+
+impl Matcher {
+    pub fn hear(&mut self, news: News) {
+        self.advance();
+        match news {
+            News::Followed(followed) => self.followed.push_back(followed),
+            News::Claimed(candidacy) => self.stand(Some(candidacy)),
+            News::Led(message) if self.candidacy.is_some() => self.led.push_back(message),
+            News::Led(_) => {}
+            News::Lost => self.stand(None),
+        }
+        while self.take_next() {}
+    }
+
+    /// Ends any term, and waits for that of `candidacy`.
+    fn stand(&mut self, candidacy: Option<Candidacy>) {
+        let member = candidacy.as_ref().map(|candidacy| candidacy.member);
+        self.book.stand_as(member.unwrap_or_else(|| MemberId(rand::random())));
+        self.candidacy = candidacy;
+        self.led.clear();
+        self.stamp = None;
+        self.flight = Flight::default();
+    }
+
+    /// Returns whether there was anything that the book could take.
+    fn take_next(&mut self) -> bool {
+        if self.book.term().is_some() || self.is_grant_next() {
+            return self.led.pop_front().map(|message| self.take_led(message)).is_some();
+        }
+        // A new image has passed over the grant, or the log has refused the claim.
+        let is_lost = |message: &FromLog| match message {
+            FromLog::Entry(signed) => signed.entry.moment.time <= self.applied.0,
+            FromLog::Fault(_) => true,
+            FromLog::Credit(_) | FromLog::Shown(_) => false,
+        };
+        if self.led.front().is_some_and(is_lost) {
+            self.stand(None);
+        } else if let Some(message) = self.led.pop_front_if(|next| !matches!(next, FromLog::Entry(_))) {
+            self.take_led(message);
+        } else {
+            match self.followed.pop_front() {
+                Some(Followed::Image(image)) => {
+                    self.book.reset(&image);
+                    self.applied = (image.moment.time, Instant::now());
+                }
+                Some(Followed::Entry(entry)) => self.apply(&entry),
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// Whether the book has every entry before the one that grants this member's claim.
+    fn is_grant_next(&self) -> bool {
+        let Some(Followed::Entry(entry)) = self.followed.front() else { return false };
+        let own = self.candidacy.as_ref().map(|candidacy| candidacy.member);
+        let is_grant = |event: &Event| matches!(event, Event::Claimed { member, .. } if Some(*member) == own);
+        entry.events.iter().any(is_grant)
+    }
+
+    fn take_led(&mut self, message: FromLog) {
+        match message {
+            FromLog::Entry(signed) => {
+                let moment = signed.entry.moment;
+                self.apply(&signed.entry);
+                let is_passed = |followed: &mut Followed| {
+                    followed.moment().era == moment.era && followed.moment().time <= moment.time
+                };
+                while self.followed.pop_front_if(is_passed).is_some() {}
+                self.stamp = Some(signed.stamp);
+                self.answers.extend(signed.into_messages());
+                if self.book.term().is_none() {
+                    self.stand(None);
+                }
+            }
+            FromLog::Credit(credit) => {
+                self.shared.counts.is_paused.store(credit.refusal.is_some(), Relaxed);
+                self.book.set_credit(credit);
+            }
+            FromLog::Shown(request) => self.book.show(request),
+            FromLog::Fault(fault) => {
+                tracing::warn!(%fault, "the sequencers refused a command");
+                // After any other fault, the log takes no more of this term's parcels.
+                if fault != Fault::Forged {
+                    self.stand(None);
+                }
+            }
+        }
+    }
+
+    fn apply(&mut self, entry: &Entry) {
+        if entry.moment.time <= self.applied.0 {
+            return;
+        }
+        self.applied = (entry.moment.time, Instant::now());
+        self.book.follow(entry);
+        let counts = &self.shared.counts;
+        for event in &entry.events {
+            match event {
+                Event::Traded(_) => _ = counts.fills.fetch_add(1, Relaxed),
+                Event::Answer(Answer::Declined { .. }) => _ = counts.rejections.fetch_add(1, Relaxed),
+                Event::Judged { term, next } if Some(*term) == self.book.term() => self.flight.land(*next),
+                _ => {}
+            }
+        }
+    }
+}

@@ -1,0 +1,62 @@
+//! Gives the book what traders send, and bounds the commands that need no credit.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use veil_api::trading::Rejection;
+use veil_market::{Time, ToExchange};
+use veil_monitor::Stage;
+use veil_protocol::PublicKey;
+
+use super::chunk::{Checked, Chunk, Verdict};
+use super::state::Matcher;
+use crate::audience::Outgoing;
+
+impl Matcher {
+    /// Returns how many items the chunk had.
+    pub fn take(&mut self, Chunk { items, outbox, credit, checked_at }: Chunk) -> usize {
+        let count = items.len();
+        Stage::Inbox.record_since(checked_at, count);
+        credit.into_iter().for_each(|permit| self.permits.spend(permit));
+        for Checked { number, trader, verdict } in items {
+            if let Err(rejection) = self.take_item(trader, verdict) {
+                self.shared.counts.rejections.fetch_add(1, Relaxed);
+                outbox.push(Outgoing::Rejected(number, rejection));
+            }
+        }
+        count
+    }
+
+    pub fn take_item(&mut self, trader: PublicKey, verdict: Verdict) -> Result<(), Rejection> {
+        match (verdict, self.book.term()) {
+            (Verdict::Sound { message: ToExchange::Request(signed), is_over_limit }, term) => {
+                let rejection = if is_over_limit {
+                    Some(Rejection::RateLimited)
+                } else if term.is_none() && !signed.request.ask.ends_orders() {
+                    Some(Rejection::NotLeading)
+                } else {
+                    (!self.flight.has_room()).then_some(Rejection::Overloaded)
+                };
+                // No flood may keep a trader from ending its orders, and each order ends only once.
+                match rejection.filter(|_| !self.book.would_end_an_order(&signed.request)) {
+                    Some(rejection) => return Err(rejection),
+                    None => self.book.receive(trader, ToExchange::Request(signed)),
+                }
+            }
+            (Verdict::Gone(_), None) => {}
+            (_, None) => return Err(Rejection::NotLeading),
+            (Verdict::Gone(guard), Some(term)) => {
+                self.book.receive(trader, ToExchange::Present { guard, term, until: Time(0) });
+            }
+            (Verdict::Declined(..), _) if !self.flight.has_room_to_spare() => {
+                return Err(Rejection::Overloaded);
+            }
+            // The book may decline an `Open` too, and that takes no credit.
+            (Verdict::Sound { message: ToExchange::Open(_), .. }, _) if !self.flight.has_room() => {
+                return Err(Rejection::Overloaded);
+            }
+            (Verdict::Declined(ticket, reason), _) => self.book.decline(&ticket, reason),
+            (Verdict::Sound { message, .. }, _) => self.book.receive(trader, message),
+        }
+        Ok(())
+    }
+}

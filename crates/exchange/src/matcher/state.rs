@@ -1,0 +1,113 @@
+//! The matcher's state, its clock, and what it sends.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use veil_api::orders::{FromLog, ToLog};
+use veil_book::Book;
+use veil_market::{FromExchange, Pair, Prices, SignedMoment, Time};
+use veil_protocol::PublicKey;
+
+use super::flight::{Flight, Permits};
+use crate::bulletin::Bulletin;
+use crate::log::{Candidacy, Followed};
+use crate::shared::Shared;
+
+/// In this time a wallet finds a member that has started, and repeats the cancels that it may have lost.
+const REDISCOVERY: Duration = Duration::from_secs(2);
+
+pub struct Matcher {
+    pub shared: Arc<Shared>,
+    pub book: Book,
+    pub candidacy: Option<Candidacy>,
+    /// The time of the last entry or image that the book has taken, and when it came.
+    pub applied: (Time, Instant),
+    /// What each of the two streams has brought that the book has not taken.
+    pub followed: VecDeque<Followed>,
+    pub led: VecDeque<FromLog>,
+    /// The latest signed clock, until it is on the bulletin.
+    pub stamp: Option<SignedMoment>,
+    /// What the latest entries have for traders, until it is sent.
+    pub answers: Vec<(PublicKey, FromExchange)>,
+    pub flight: Flight,
+    pub permits: Permits,
+    started: Instant,
+}
+
+impl Matcher {
+    pub fn new(shared: Arc<Shared>) -> Self {
+        Self {
+            book: Book::without_image(shared.exchange),
+            candidacy: None,
+            applied: (Time::default(), Instant::now()),
+            followed: VecDeque::new(),
+            led: VecDeque::new(),
+            stamp: None,
+            answers: Vec::new(),
+            flight: Flight::default(),
+            permits: Permits::new(shared.credit.clone()),
+            started: Instant::now(),
+            shared,
+        }
+    }
+
+    /// An entry takes time to come, so this errs towards the past.
+    fn log_time(&self) -> Time {
+        self.applied.0 + self.applied.1.elapsed()
+    }
+
+    /// Only a leader has anything to do between entries.
+    pub fn advance(&mut self) {
+        if self.book.term().is_some() {
+            self.book.advance(self.log_time());
+        }
+    }
+
+    pub fn until_alarm(&self) -> Option<Duration> {
+        let alarm = self.book.term().and(self.book.next_alarm())?;
+        Some(Duration::from_micros(alarm.0.saturating_sub(self.log_time().0)))
+    }
+
+    /// Sends all that the book has for the log and for traders.
+    pub fn flush(&mut self) {
+        if self.started.elapsed() > REDISCOVERY {
+            self.book.note_cancels_repeated();
+        }
+        let output = self.book.take_output();
+        if let Some(candidacy) = &self.candidacy {
+            for parcel in output.parcels {
+                self.flight.send(&parcel);
+                let _ = candidacy.to_log.send(ToLog::Parcel(parcel));
+            }
+        }
+        self.permits.set_unused(self.book.unused_credit() as usize);
+        let counts = &self.shared.counts;
+        counts.open_orders.store(self.book.order_count() as u64, Relaxed);
+        counts.fills_in_flight.store(self.book.fills_in_flight().into(), Relaxed);
+
+        // The prices go first, so that a trader who has an answer never sees those from before it.
+        self.publish(output.prices);
+        // The bulletin alone says who leads. A second way could deliver older word later.
+        let is_private = |(_, notice): &(_, FromExchange)| !matches!(notice, FromExchange::Leading(_));
+        let notices = output.notices.into_iter().filter(is_private);
+        self.shared.audience.tell(self.answers.drain(..).chain(notices));
+    }
+
+    fn publish(&mut self, mut prices: Vec<(Pair, Prices)>) {
+        let term = self.book.term();
+        self.shared.bulletin.send_if_modified(|bulletin| {
+            let is_new_term = bulletin.term() != term;
+            if is_new_term {
+                tracing::info!("{}", if term.is_some() { "leading" } else { "standing by" });
+                *bulletin = Bulletin::of_term(term);
+                let markets = self.book.markets().filter(|_| term.is_some());
+                prices = markets.map(|pair| (pair, self.book.prices(pair))).collect();
+            }
+            prices.iter().for_each(|(pair, prices)| bulletin.show(*pair, *prices));
+            let has_rung = self.stamp.take().is_some_and(|stamp| bulletin.set_clock(stamp));
+            is_new_term || has_rung || !prices.is_empty()
+        });
+    }
+}

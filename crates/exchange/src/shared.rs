@@ -1,0 +1,73 @@
+//! What a member's threads share.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use parking_lot::Mutex;
+use tokio::sync::{Semaphore, watch};
+use veil_market::ExchangeId;
+use veil_protocol::ChainId;
+
+use crate::audience::Audience;
+use crate::bulletin::Bulletin;
+use crate::reach::Reach;
+
+pub struct Shared {
+    pub chain: ChainId,
+    pub exchange: ExchangeId,
+    pub audience: Audience,
+    pub bulletin: watch::Sender<Bulletin>,
+    /// It has a permit for each `Open` that the sequencers' credit still allows.
+    pub credit: Arc<Semaphore>,
+    pub fitness: watch::Sender<Fitness>,
+    pub reach: Mutex<Reach>,
+    pub counts: Counts,
+}
+
+/// What stands between this member and the lead.
+pub struct Fitness {
+    /// Why it does not follow the log.
+    pub not_following: Option<String>,
+    /// Why it has no claim at the sequencers' leader.
+    pub not_claiming: Option<String>,
+    /// Callers reach another member better, and that one could lead.
+    pub gives_way: bool,
+}
+
+#[derive(Default)]
+pub struct Counts {
+    pub fills: AtomicU64,
+    pub rejections: AtomicU64,
+    pub open_orders: AtomicU64,
+    pub fills_in_flight: AtomicU64,
+    pub is_paused: AtomicBool,
+}
+
+impl Shared {
+    pub fn new(chain: ChainId, exchange: ExchangeId) -> Self {
+        let starting = || Some("none has answered yet".into());
+        let fitness =
+            Fitness { not_following: starting(), not_claiming: starting(), gives_way: false };
+        Self {
+            chain,
+            exchange,
+            audience: Audience::default(),
+            bulletin: watch::Sender::default(),
+            credit: Arc::new(Semaphore::new(0)),
+            fitness: watch::Sender::new(fitness),
+            reach: Mutex::default(),
+            counts: Counts::default(),
+        }
+    }
+
+    pub fn is_leading(&self) -> bool {
+        self.bulletin.borrow().term().is_some()
+    }
+
+    /// What it needs before it could lead.
+    pub fn waiting_for(&self) -> Option<String> {
+        let fitness = self.fitness.borrow();
+        let cause = fitness.not_following.as_ref().or(fitness.not_claiming.as_ref());
+        cause.filter(|_| !self.is_leading()).map(|cause| format!("the sequencers ({cause})"))
+    }
+}

@@ -1,0 +1,73 @@
+//! Checks the signatures of a stream's items away from the matcher, and hands them to it in order.
+
+use std::future::poll_fn;
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc;
+use tokio::time::timeout;
+use tonic::Status;
+use veil_api::trading::Rejection;
+use veil_market::{Decline, Open, ToExchange};
+use veil_monitor::Stage;
+use veil_protocol::ChainId;
+
+use super::line::{Turn, Waiting};
+use super::stream::Stream;
+use crate::matcher::{Checked, Chunk, Verdict};
+
+const OVERLOADED: Decline = Decline::Overloaded { retry_after_ms: 100 };
+/// An `Open` that waits for credit is looked at this often, to see whether its time is up.
+const RECHECK: Duration = Duration::from_millis(10);
+/// The sequencers remember a declined ticket, and no note pays for that.
+const DECLINE_COST: usize = 10;
+
+/// Returns once the stream's line is closed and empty.
+pub async fn check(stream: &Stream, matcher: &mpsc::Sender<Chunk>) -> Result<(), Status> {
+    while poll_fn(|context| stream.line.lock().poll_any(context)).await {
+        let turn = poll_fn(|context| stream.line.lock().poll_turn(context, Instant::now()));
+        let Ok(Turn { items, signatures, credit }) = timeout(RECHECK, turn).await else { continue };
+        let began = Instant::now();
+        Stage::Line.record(began - items[0].since, items.len());
+        let chain = stream.shared.chain;
+        let judged = stream.check(signatures, move || judge(items, &chain)).await;
+        Stage::FirstCheck.record_since(began, signatures);
+
+        let checked_at = Instant::now();
+        let mut items = Vec::with_capacity(judged.len());
+        for item in judged {
+            match item {
+                Err(number) => stream.reject(number, Rejection::Unsigned),
+                Ok(Checked { number, verdict: Verdict::Declined(..), .. })
+                    if stream.client.charge(DECLINE_COST, checked_at).is_err() =>
+                {
+                    stream.reject(number, Rejection::RateLimited);
+                }
+                Ok(checked) => items.push(checked),
+            }
+        }
+        let sent = matcher.send(Chunk { items, outbox: stream.outbox.clone(), credit, checked_at });
+        sent.await.map_err(|_| Status::unavailable("this member is stopping"))?;
+    }
+    Ok(())
+}
+
+/// A request that is not signed gives only its number.
+fn judge(items: Vec<Waiting>, chain: &ChainId) -> Vec<Result<Checked, u64>> {
+    let opens = Vec::from_iter(items.iter().filter_map(|item| match &item.message {
+        ToExchange::Open(open) if !item.is_shed => Some(&**open),
+        _ => None,
+    }));
+    let mut verdicts = Open::check_each(&opens, chain).into_iter();
+    let judge = |Waiting { number, trader, message, is_over_limit, is_shed, .. }| {
+        let declined = match &message {
+            ToExchange::Request(signed) if !signed.is_signed(chain) => return Err(number),
+            ToExchange::Open(open) => {
+                let reason = if is_shed { Some(OVERLOADED) } else { verdicts.next().and_then(Result::err) };
+                reason.map(|reason| Verdict::Declined(Box::new(open.ticket), reason))
+            }
+            _ => None,
+        };
+        Ok(Checked { number, trader, verdict: declined.unwrap_or(Verdict::Sound { message, is_over_limit }) })
+    };
+    items.into_iter().map(judge).collect()
+}

@@ -1,0 +1,47 @@
+//! How long a new order may stand in a queue before it is turned away, so that the queue clears.
+
+use std::time::{Duration, Instant};
+
+/// It rides out a burst, or a pause of the sequencers' disks.
+const WAIT_MAX: Duration = Duration::from_secs(1);
+/// A queue in which nothing has got through this quickly for [`STANDING`] is past its capacity.
+const PROMPT: Duration = Duration::from_millis(20);
+const STANDING: Duration = Duration::from_secs(2);
+/// From then on a longer queue would serve nobody more.
+const OVERLOADED_WAIT_MAX: Duration = Duration::from_millis(50);
+
+/// That of one queue.
+#[derive(Default)]
+pub struct Patience {
+    /// The first and the last time that it was found slow, since it last cleared.
+    slow: Option<(Instant, Instant)>,
+}
+
+impl Patience {
+    /// For the first in the queue, which joined it at `since`.
+    pub fn is_spent(&mut self, since: Instant, now: Instant) -> bool {
+        // If it joined after the queue was last found slow, the queue has cleared meanwhile.
+        let unbroken = self.slow.filter(|(_, last)| since <= *last);
+        let first = unbroken.map_or(now, |(first, _)| first);
+        if now - since > PROMPT {
+            self.slow = Some((first, now));
+        }
+        now - since > if now - first > STANDING { OVERLOADED_WAIT_MAX } else { WAIT_MAX }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_burst_may_wait_but_a_queue_that_stands_is_cut_short_until_it_has_cleared() {
+        let start = Instant::now();
+        let mut patience = Patience::default();
+        let at = |ms| start + Duration::from_millis(ms);
+        let mut is_spent = |now, waited| patience.is_spent(at(now - waited), at(now));
+        assert!(!is_spent(1000, 900) && is_spent(2000, 1100) && !is_spent(2900, 900));
+        assert!(is_spent(3100, 250) && !is_spent(3130, 40) && is_spent(3180, 60));
+        assert!(!is_spent(3400, 5) && !is_spent(4400, 900));
+    }
+}

@@ -23,7 +23,10 @@ pub struct Trader {
 
 impl Trader {
     pub fn new(number: u64, chain: ChainId) -> Self {
-        let seed = Seed::from_entropy(&number.to_le_bytes());
+        Self::with_seed(Seed::from_entropy(&number.to_le_bytes()), chain)
+    }
+
+    pub fn with_seed(seed: Seed, chain: ChainId) -> Self {
         let signer = seed.account_key();
         Self { seed, key: signer.public(), signer, chain, count: 0 }
     }

@@ -21,7 +21,7 @@ const GUARDS_MAX: usize = 256;
 
 impl Book {
     /// Takes a message of the signed-in `trader`. The caller has checked an `Open` with
-    /// [`Open::check`], and a request's signature. A message in another's name is dropped.
+    /// [`Open::check_orders`], and a request's signature. A message in another's name is dropped.
     pub fn receive(&mut self, trader: PublicKey, message: ToExchange) {
         let leading = self.term();
         match message {

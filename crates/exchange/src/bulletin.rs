@@ -111,7 +111,7 @@ mod tests {
         Bulletin::of_term(Some(Term { began: Time(began), era: Era(1) }))
     }
 
-    fn show(bulletin: &mut Bulletin, base: u16, ask: u64) {
+    fn show(bulletin: &mut Bulletin, base: u16, ask: u128) {
         let pair = Market { base: Asset(base), quote: Asset(0) }.pair();
         bulletin.show(pair, Prices { bid: None, ask: Rate::new(ask, 1) });
     }

@@ -8,6 +8,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use veil_api::orders::OrdersClient;
 use veil_api::trading::status_of;
+use veil_market::SignedListing;
 use veil_rpc::{NodeUrl, Role};
 
 use crate::config::{Config, Error};
@@ -37,10 +38,11 @@ async fn find(config: &Config, urls: &watch::Sender<Vec<NodeUrl>>) -> Result<Inf
     let authority = config.sequencers.first().ok_or(veil_rpc::Error::NoUrls)?.authority();
     let own_name = config.identity.name()?;
     loop {
-        if let Ok(listing) = sequencers.listing().await {
+        if let Ok(SignedListing { listing, .. }) = sequencers.listing().await {
             let members = listing.directory.exchanges.get(&config.exchange()).into_iter().flatten();
             let others = members.filter(|member| member.name != own_name);
-            let found = others.flat_map(|other| NodeUrl::new(Role::Exchange, &other.address, authority));
+            let found =
+                others.flat_map(|other| NodeUrl::new(Role::Exchange, &other.address, authority));
             urls.send_replace(found.collect());
         }
         sleep(LISTING_INTERVAL).await;
@@ -58,7 +60,9 @@ async fn compare_once(fellows: &[NodeUrl], config: &Config, shared: &Shared) {
     }
     let gives_way = has_successor && reach.should_give_way(Instant::now());
     if gives_way && !shared.fitness.borrow().gives_way {
-        tracing::warn!("callers reach other members and not this one, so it leaves the lead to them");
+        tracing::warn!(
+            "callers reach other members and not this one, so it leaves the lead to them"
+        );
     }
     shared.fitness.send_modify(|fitness| fitness.gives_way = gives_way);
 }

@@ -16,7 +16,12 @@ pub fn report_to(monitor: &Monitor, shared: &Arc<Shared>) {
     let member = shared.clone();
     let name: &str = shared.exchange.to_string().leak();
     monitor.sample(move |samples| {
-        samples.gauges("exchange_member", "1, by the exchange that it is in", "exchange", [(name, 1)]);
+        samples.gauges(
+            "exchange_member",
+            "1, by the exchange that it is in",
+            "exchange",
+            [(name, 1)],
+        );
         report(&member, samples);
     });
 }

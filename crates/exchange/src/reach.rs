@@ -74,7 +74,8 @@ impl Record {
     fn compare(&mut self, time: Instant) {
         if self.seen.is_none_or(|seen| time > seen + SPREAD) {
             let unbroken = self.missed.filter(|(_, last)| time - *last < MEMORY);
-            self.missed = Some(unbroken.map_or((time, time), |(first, last)| (first, last.max(time))));
+            self.missed =
+                Some(unbroken.map_or((time, time), |(first, last)| (first, last.max(time))));
         }
     }
 

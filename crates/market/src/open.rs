@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    Action, Balances, Breach, CheckedAction, Note, Rules, SignedStandingOrder, TicketHash,
+    Action, Balances, Breach, ChainId, CheckedAction, Note, Rules, SignedStandingOrder, TicketHash,
 };
 
 use crate::{BadTicket, Decline, FundingMove, MoveKey, Ticket};
@@ -43,41 +43,56 @@ impl Open {
 
     /// [`Self::check`] for each, at a fraction of the cost.
     pub fn check_each(opens: &[&Self], rules: &Rules) -> Vec<Result<(), Decline>> {
-        let unsigned = Vec::from_iter(opens.iter().map(|open| open.check_unsigned(rules)));
-        let sound = opens.iter().zip(&unsigned).filter(|(_, verdict)| verdict.is_ok());
-        let orders = Vec::from_iter(sound.map(|(open, _)| &open.signed));
-        let mut signed = SignedStandingOrder::each_is_signed(&orders, &rules.chain).into_iter();
-        let are_moves_signed =
-            CheckedAction::are_signed(unsigned.iter().flatten().flatten(), rules);
+        let orders = opens.iter().zip(Self::check_orders(opens, &rules.chain));
+        let moves = Vec::from_iter(
+            orders.map(|(open, order)| order.and_then(|()| open.execute_move(rules))),
+        );
+        let are_moves_signed = CheckedAction::are_signed(moves.iter().flatten().flatten(), rules);
         let confirm = |verdict: Result<Option<CheckedAction>, Decline>| {
             let funding_move = verdict?;
-            if signed.next() != Some(true) {
-                Err(BadTicket::from(Breach::Unsigned).into())
-            } else if are_moves_signed || CheckedAction::are_signed(funding_move.iter(), rules) {
+            if are_moves_signed || CheckedAction::are_signed(funding_move.iter(), rules) {
                 Ok(())
             } else {
                 Err(Decline::Move(Breach::Unsigned.into()))
             }
+        };
+        moves.into_iter().map(confirm).collect()
+    }
+
+    /// [`Self::check_each`] without the moves, which are not an exchange's to check.
+    pub fn check_orders(opens: &[&Self], chain: &ChainId) -> Vec<Result<(), Decline>> {
+        let unsigned = Vec::from_iter(opens.iter().map(|open| open.check_order(chain)));
+        let sound = opens.iter().zip(&unsigned).filter(|(_, verdict)| verdict.is_ok());
+        let orders = Vec::from_iter(sound.map(|(open, _)| &open.signed));
+        let mut signed = SignedStandingOrder::each_is_signed(&orders, chain).into_iter();
+        let confirm = |verdict: Result<(), BadTicket>| {
+            verdict?;
+            let is_signed = signed.next() == Some(true);
+            is_signed.then_some(()).ok_or(BadTicket::from(Breach::Unsigned).into())
         };
         unsigned.into_iter().map(confirm).collect()
     }
 
     /// [`Self::check`] without the signatures. Returns the move, which it has executed.
     pub fn check_unsigned(&self, rules: &Rules) -> Result<Option<CheckedAction>, Decline> {
-        self.check_order(rules)?;
+        self.check_order(&rules.chain)?;
+        self.execute_move(rules)
+    }
+
+    fn execute_move(&self, rules: &Rules) -> Result<Option<CheckedAction>, Decline> {
         match &self.funding_move {
             Some(FundingMove::Plain(action)) => self.check_move(action, rules).map(Some),
             Some(FundingMove::Sealed(_)) | None => Ok(None),
         }
     }
 
-    fn check_order(&self, rules: &Rules) -> Result<(), BadTicket> {
+    fn check_order(&self, chain: &ChainId) -> Result<(), BadTicket> {
         let (ticket, order) = (&self.ticket, &self.signed.order);
         ticket.check()?;
         order.check()?;
         self.signed.signature.schnorr().ok_or(Breach::Unsigned)?;
         let terms = ticket.terms(&self.balances, order.terms.give_slot, order.terms.get_slot)?;
-        let is_bound = order.ticket == ticket.hash(&rules.chain)
+        let is_bound = order.ticket == ticket.hash(chain)
             && order.head.posted_key() == ticket.note
             && order.terms == terms;
         is_bound.then_some(()).ok_or(BadTicket::Mismatched)

@@ -52,7 +52,8 @@ impl Venue {
         block_on(async {
             let rollup = Rollup::new(cluster.ledger().genesis().await.unwrap());
             let gateways = cluster.target().gateway_urls().unwrap();
-            let listing = GatewayClient::connect(&gateways).unwrap().listing().await.unwrap().listing;
+            let listing =
+                GatewayClient::connect(&gateways).unwrap().listing().await.unwrap().listing;
             Self {
                 chain: *rollup.chain(),
                 members: Member::all(&listing.directory, EXCHANGE, gateways[0].authority()),
@@ -169,8 +170,11 @@ impl Bot {
             if let Some(picked) = std::iter::from_fn(|| self.unread.pop_front()).find_map(&pick) {
                 return picked;
             }
-            let event = self.runtime.block_on(async { timeout_at(deadline, self.events.recv()).await });
-            let (member, Event::Heard(heard)) = event.expect("it never came").unwrap() else { continue };
+            let event =
+                self.runtime.block_on(async { timeout_at(deadline, self.events.recv()).await });
+            let (member, Event::Heard(heard)) = event.expect("it never came").unwrap() else {
+                continue;
+            };
             for news in &heard.news {
                 match news {
                     FromExchange::Leading(Some(term)) => self.leader = Some((member, *term)),

@@ -43,7 +43,10 @@ fn an_order_a_fill_and_a_cancel_survive_the_loss_of_every_member_and_any_one_can
         let resting = place(&alice, price);
         assert_eq!(alice.json(&format!("cancel {cancelled}"))["status"], "cancelled");
         assert_eq!(bob.json(&format!("buy 0.25 ETH/USDC --price {price}"))["filled"], "0.25");
-        let running = cluster.nodes().into_iter().filter(|node| node["role"] == "exchange" && node["up"] == true);
+        let running = cluster
+            .nodes()
+            .into_iter()
+            .filter(|node| node["role"] == "exchange" && node["up"] == true);
         running.for_each(|node| kill(&cluster, node["name"].as_str().unwrap()));
         let data = fs::read_dir(cluster.path(&format!("cluster/{survivor}/data")));
         assert_eq!(data.into_iter().flatten().count(), 0, "a member has stored something");

@@ -1,7 +1,7 @@
 //! What an exchange withstands: bad orders, a node that poses as its trader, and a client that never reads.
 
-use futures::stream::BoxStream;
 use futures::StreamExt;
+use futures::stream::BoxStream;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic::{Code, Request, Response, Status, Streaming};
@@ -36,7 +36,10 @@ impl Trading for Relay {
         Ok(Response::new(other.trade(messages).await?.into_inner().boxed()))
     }
 
-    async fn get_status(&self, _: Request<StatusRequest>) -> Result<Response<MemberStatus>, Status> {
+    async fn get_status(
+        &self,
+        _: Request<StatusRequest>,
+    ) -> Result<Response<MemberStatus>, Status> {
         Err(Status::unimplemented("it only relays"))
     }
 }
@@ -122,8 +125,14 @@ fn malformed_oversized_stale_and_forged_orders_get_typed_refusals_and_harm_nobod
         bot.place(ticket).unwrap_err()
     };
     assert_eq!(declined(|ticket| Ticket { era: Era(!ticket.era.0), ..ticket }), Decline::OtherEra);
-    assert_eq!(declined(|ticket| Ticket { exchange: ExchangeId(1), ..ticket }), Decline::OtherExchange);
-    assert_eq!(declined(|ticket| Ticket { is_fill_or_kill: true, ..ticket }), BadTicket::Contradictory.into());
+    assert_eq!(
+        declined(|ticket| Ticket { exchange: ExchangeId(1), ..ticket }),
+        Decline::OtherExchange
+    );
+    assert_eq!(
+        declined(|ticket| Ticket { is_fill_or_kill: true, ..ticket }),
+        BadTicket::Contradictory.into()
+    );
     let stale = |ticket: Ticket| {
         let age = 2 * TICKET_LIFETIME;
         Ticket { as_of: ticket.as_of - age, open_by: ticket.open_by - age, ..ticket }
@@ -131,10 +140,11 @@ fn malformed_oversized_stale_and_forged_orders_get_typed_refusals_and_harm_nobod
     assert_eq!(declined(stale), Decline::Late);
 
     let invented = bot.trader.note(bot.note.note.balances);
-    let [mut altered, mut forged, good, unfunded] = [None, None, None, Some(&invented)].map(|note| {
-        let ticket = sale(bot);
-        bot.trader.sign(ticket, note.unwrap_or(&bot.note))
-    });
+    let [mut altered, mut forged, good, unfunded] =
+        [None, None, None, Some(&invented)].map(|note| {
+            let ticket = sale(bot);
+            bot.trader.sign(ticket, note.unwrap_or(&bot.note))
+        });
     altered.ticket.order.size = 9;
     forged.signed.signature = good.signed.signature;
     let id = good.ticket.id;
@@ -145,7 +155,8 @@ fn malformed_oversized_stale_and_forged_orders_get_typed_refusals_and_harm_nobod
     let Venue { chain, moment, .. } = bot.venue;
     let cancel = bot.trader.request(Ask::Cancel(vec![id]), moment);
     let strangers = Trader::new(1, chain).request(Ask::Sweep(None), moment);
-    let unsigned = SignedRequest { signature: strangers.signature, ..SignedRequest::clone(&cancel) };
+    let unsigned =
+        SignedRequest { signature: strangers.signature, ..SignedRequest::clone(&cancel) };
     let mut request = |ask| ToExchange::Request(bot.trader.request(ask, moment)).encode();
     let whole = ToExchange::Open(good.clone().into()).encode();
     let cases = [

@@ -3,8 +3,8 @@
 use std::time::Duration;
 
 use veil_market::{
-    Answer, Ask, Cause, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, OffBook, OrderId, Set,
-    Side, Ticket, Time, ToExchange,
+    Answer, Ask, Cause, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, OffBook, OrderId,
+    Set, Side, Ticket, Time, ToExchange,
 };
 use veil_protocol::{Fee, Seed};
 
@@ -17,7 +17,8 @@ fn sale(maker: &mut Bot) -> Ticket {
 }
 
 fn state(maker: &mut Bot, id: OrderId, revision: u64, price: u128) -> Result<(), OffBook> {
-    let set = Set { id, term: maker.term(), revision, price: rate(price), total: 10, until: Time::NEVER };
+    let set =
+        Set { id, term: maker.term(), revision, price: rate(price), total: 10, until: Time::NEVER };
     maker.send(ToExchange::Set(set));
     maker.await_message(|message| match message {
         FromExchange::Stated { result, .. } => Some(result),
@@ -86,7 +87,9 @@ fn orders_end_when_their_maker_falls_silent_or_disconnects_but_not_with_a_leader
             cluster.json(&format!("cluster start {killed}"));
             await_members(&cluster);
         });
-        while !failover.is_finished() || maker.venue.moment.time < maker.term().began + 2 * GUARD_LIFETIME {
+        while !failover.is_finished()
+            || maker.venue.moment.time < maker.term().began + 2 * GUARD_LIFETIME
+        {
             present(maker, guard);
             maker.await_clock();
         }
@@ -110,7 +113,8 @@ fn orders_end_when_their_maker_falls_silent_or_disconnects_but_not_with_a_leader
 
     cluster.json("ledger set --stalled true");
     maker.reconnect();
-    let brief = Ticket { deadline: maker.venue.moment.time + Duration::from_secs(3), ..sale(maker) };
+    let brief =
+        Ticket { deadline: maker.venue.moment.time + Duration::from_secs(3), ..sale(maker) };
     maker.place(brief).unwrap();
     assert_eq!(maker.await_end(brief.id), Cause::Expired);
 }

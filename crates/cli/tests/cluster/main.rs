@@ -1,5 +1,6 @@
 //! The `veil wallet` and `veil ledger` commands against real clusters.
 
+mod bot;
 mod builders;
 mod causes;
 mod defaults;

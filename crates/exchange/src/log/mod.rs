@@ -26,8 +26,10 @@ pub async fn run(
     let client = || OrdersClient::new(&config.sequencers, &config.identity);
     let granted = watch::Sender::new(Time::default());
     // An image is large, so it must not share a connection with a term's parcels.
-    let follower = Follower { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
-    let claimer = Claimer { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
+    let follower =
+        Follower { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
+    let claimer =
+        Claimer { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
     tokio::select! {
         never = follower.run() => Ok(never),
         never = claimer.run() => Ok(never),

@@ -45,7 +45,8 @@ impl Flight {
     }
 
     pub fn send(&mut self, parcel: &Parcel) {
-        let is_free = |command: &&Command| matches!(command, Command::Decline { .. } | Command::Request(_));
+        let is_free =
+            |command: &&Command| matches!(command, Command::Decline { .. } | Command::Request(_));
         let free_weight = parcel.commands.iter().filter(is_free).map(Command::weight).sum();
         let commands = parcel.commands.len();
         let end = parcel.first + commands as u64;

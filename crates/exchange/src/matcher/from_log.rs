@@ -46,7 +46,9 @@ impl Matcher {
         };
         if self.led.front().is_some_and(is_lost) {
             self.stand(None);
-        } else if let Some(message) = self.led.pop_front_if(|next| !matches!(next, FromLog::Entry(_))) {
+        } else if let Some(message) =
+            self.led.pop_front_if(|next| !matches!(next, FromLog::Entry(_)))
+        {
             self.take_led(message);
         } else {
             match self.followed.pop_front() {
@@ -65,7 +67,8 @@ impl Matcher {
     fn is_grant_next(&self) -> bool {
         let Some(Followed::Entry(entry)) = self.followed.front() else { return false };
         let own = self.candidacy.as_ref().map(|candidacy| candidacy.member);
-        let is_grant = |event: &Event| matches!(event, Event::Claimed { member, .. } if Some(*member) == own);
+        let is_grant =
+            |event: &Event| matches!(event, Event::Claimed { member, .. } if Some(*member) == own);
         entry.events.iter().any(is_grant)
     }
 
@@ -109,8 +112,12 @@ impl Matcher {
         for event in &entry.events {
             match event {
                 Event::Traded(_) => _ = counts.fills.fetch_add(1, Relaxed),
-                Event::Answer(Answer::Declined { .. }) => _ = counts.rejections.fetch_add(1, Relaxed),
-                Event::Judged { term, next } if Some(*term) == self.book.term() => self.flight.land(*next),
+                Event::Answer(Answer::Declined { .. }) => {
+                    _ = counts.rejections.fetch_add(1, Relaxed)
+                }
+                Event::Judged { term, next } if Some(*term) == self.book.term() => {
+                    self.flight.land(*next)
+                }
                 _ => {}
             }
         }

@@ -90,7 +90,8 @@ impl Matcher {
         // The prices go first, so that a trader who has an answer never sees those from before it.
         self.publish(output.prices);
         // The bulletin alone says who leads. A second way could deliver older word later.
-        let is_private = |(_, notice): &(_, FromExchange)| !matches!(notice, FromExchange::Leading(_));
+        let is_private =
+            |(_, notice): &(_, FromExchange)| !matches!(notice, FromExchange::Leading(_));
         let notices = output.notices.into_iter().filter(is_private);
         self.shared.audience.tell(self.answers.drain(..).chain(notices));
     }

@@ -104,7 +104,14 @@ impl Scene {
         let market = Market { base: Asset(2), quote: Asset(1) };
         let size = 1_000_000_000;
         let price = Rate::new(2, 1).unwrap();
-        let order = LimitOrder { market, side: Side::Sell, size, price, kind: Kind::PostOnly, expiry: HEIGHT_LIMIT - 1 };
+        let order = LimitOrder {
+            market,
+            side: Side::Sell,
+            size,
+            price,
+            kind: Kind::PostOnly,
+            expiry: HEIGHT_LIMIT - 1,
+        };
         let held = self.trader.note(Balances::of(0, &[(market.base, size)]).unwrap());
         self.log.deposit(&held.note);
         let ticket = self.trader.ticket(EXCHANGE, order, self.log.table.moment());
@@ -122,7 +129,8 @@ impl Scene {
 
     fn parcels(&mut self) -> Vec<Parcel> {
         let sent = std::iter::from_fn(|| self.to_log.try_recv().ok());
-        sent.filter_map(|sent| if let ToLog::Parcel(parcel) = sent { Some(parcel) } else { None }).collect()
+        sent.filter_map(|sent| if let ToLog::Parcel(parcel) = sent { Some(parcel) } else { None })
+            .collect()
     }
 
     /// Whether it tells traders that it leads, and how many orders it has.
@@ -133,7 +141,9 @@ impl Scene {
 
 #[test]
 fn a_member_leads_once_both_streams_have_brought_its_grant() {
-    for [first, second] in [[Scene::hear_led, Scene::hear_followed], [Scene::hear_followed, Scene::hear_led]] {
+    for [first, second] in
+        [[Scene::hear_led, Scene::hear_followed], [Scene::hear_followed, Scene::hear_led]]
+    {
         let mut scene = Scene::leading();
         let (_, opened) = scene.place();
         let grant = scene.claim();

@@ -57,17 +57,22 @@ fn judge(items: Vec<Waiting>, chain: &ChainId) -> Vec<Result<Checked, u64>> {
         ToExchange::Open(open) if !item.is_shed => Some(&**open),
         _ => None,
     }));
-    let mut verdicts = Open::check_each(&opens, chain).into_iter();
+    let mut verdicts = Open::check_orders(&opens, chain).into_iter();
     let judge = |Waiting { number, trader, message, is_over_limit, is_shed, .. }| {
         let declined = match &message {
             ToExchange::Request(signed) if !signed.is_signed(chain) => return Err(number),
             ToExchange::Open(open) => {
-                let reason = if is_shed { Some(OVERLOADED) } else { verdicts.next().and_then(Result::err) };
+                let reason =
+                    if is_shed { Some(OVERLOADED) } else { verdicts.next().and_then(Result::err) };
                 reason.map(|reason| Verdict::Declined(Box::new(open.ticket), reason))
             }
             _ => None,
         };
-        Ok(Checked { number, trader, verdict: declined.unwrap_or(Verdict::Sound { message, is_over_limit }) })
+        Ok(Checked {
+            number,
+            trader,
+            verdict: declined.unwrap_or(Verdict::Sound { message, is_over_limit }),
+        })
     };
     items.into_iter().map(judge).collect()
 }

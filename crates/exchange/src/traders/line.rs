@@ -82,7 +82,11 @@ impl Line {
     /// Waits for an item. It gives false once the line is closed and empty.
     pub fn poll_any(&mut self, context: &Context) -> Poll<bool> {
         self.waker.clone_from(context.waker());
-        if self.is_empty() && !self.is_closed { Poll::Pending } else { Poll::Ready(!self.is_empty()) }
+        if self.is_empty() && !self.is_closed {
+            Poll::Pending
+        } else {
+            Poll::Ready(!self.is_empty())
+        }
     }
 
     /// Takes what can go on. Nothing wakes the caller when an `Open` has waited too long.
@@ -101,7 +105,9 @@ impl Line {
                     self.credit = self.credit.clone();
                 }
                 ToExchange::Open(_) => {
-                    let Poll::Ready(Some(permit)) = self.credit.poll_acquire(context) else { break };
+                    let Poll::Ready(Some(permit)) = self.credit.poll_acquire(context) else {
+                        break;
+                    };
                     turn.add_credit(permit);
                     turn.signatures += 1;
                 }
@@ -141,7 +147,14 @@ mod tests {
         let mut trader = Trader::new(1, log.chain());
         let market = Market { base: Asset(2), quote: Asset(1) };
         let price = Rate::new(2, 1).unwrap();
-        let order = LimitOrder { market, side: Side::Sell, size: 9, price, kind: Kind::PostOnly, expiry: 9 };
+        let order = LimitOrder {
+            market,
+            side: Side::Sell,
+            size: 9,
+            price,
+            kind: Kind::PostOnly,
+            expiry: 9,
+        };
         let held = trader.note(Balances::of(0, &[(market.base, 9)]).unwrap());
         let ticket = trader.ticket(ExchangeId(0), order, log.table.moment());
         let mut messages = vec![ToExchange::Open(trader.sign(ticket, &held).into()); orders];
@@ -149,14 +162,24 @@ mod tests {
         let mut line = Line::new(credit.clone());
         for (message, number) in messages.into_iter().zip(0..) {
             let trader = trader.key;
-            line.push(Waiting { number, trader, message, is_over_limit: false, since, is_shed: false }).unwrap();
+            line.push(Waiting {
+                number,
+                trader,
+                message,
+                is_over_limit: false,
+                since,
+                is_shed: false,
+            })
+            .unwrap();
         }
         line
     }
 
     /// The number of each item of the next turn, and whether it is shed.
     fn turn(line: &mut Line, now: Instant) -> Vec<(u64, bool)> {
-        let Poll::Ready(turn) = line.poll_turn(&mut Context::from_waker(Waker::noop()), now) else { return Vec::new() };
+        let Poll::Ready(turn) = line.poll_turn(&mut Context::from_waker(Waker::noop()), now) else {
+            return Vec::new();
+        };
         turn.credit.into_iter().for_each(OwnedSemaphorePermit::forget);
         turn.items.iter().map(|item| (item.number, item.is_shed)).collect()
     }

@@ -43,7 +43,8 @@ impl Reading<'_> {
 
     pub async fn take(&mut self, message: TraderMessage) -> Result<(), Status> {
         if message.items.len().max(message.sign_ins.len()) > MESSAGE_ITEMS_MAX {
-            let advice = format!("send at most {MESSAGE_ITEMS_MAX} items or sign-ins in one message");
+            let advice =
+                format!("send at most {MESSAGE_ITEMS_MAX} items or sign-ins in one message");
             return Err(Status::invalid_argument(advice));
         }
         if !message.sign_ins.is_empty() {
@@ -63,15 +64,21 @@ impl Reading<'_> {
     async fn sign_in(&mut self, sign_ins: Vec<SignIn>) -> Result<(), Status> {
         let Stream { shared, client, outbox, .. } = self.stream;
         client.charge(sign_ins.len(), Instant::now())?;
-        let challenge =
-            |is_bound, nonce| Challenge { chain: shared.chain, exchange: shared.exchange, is_bound, nonce };
+        let challenge = |is_bound, nonce| Challenge {
+            chain: shared.chain,
+            exchange: shared.exchange,
+            is_bound,
+            nonce,
+        };
         let unbound = challenge(false, self.challenge);
         let bound = self.binding.map(|binding| challenge(true, binding.0));
-        let signer = move |sign_in: &SignIn| if sign_in.is_bound { bound? } else { unbound }.signer(sign_in);
+        let signer =
+            move |sign_in: &SignIn| if sign_in.is_bound { bound? } else { unbound }.signer(sign_in);
         let count = sign_ins.len();
         let signers = self.stream.check(count, move || Vec::from_iter(sign_ins.iter().map(signer)));
         for signer in signers.await {
-            let unsigned = || Status::unauthenticated("sign the challenge, for this chain and exchange");
+            let unsigned =
+                || Status::unauthenticated("sign the challenge, for this chain and exchange");
             let trader = signer.ok_or_else(unsigned)?;
             let too_many = |_| Status::resource_exhausted("too many traders from this address");
             let seat = self.seats.open_stream().map_err(too_many)?;
@@ -100,7 +107,14 @@ impl Reading<'_> {
         if let ToExchange::Present { guard, .. } = message {
             shared.audience.note_guard(&trader, outbox, guard);
         }
-        Ok(Waiting { number: self.items, trader, message, is_over_limit, since: now, is_shed: false })
+        Ok(Waiting {
+            number: self.items,
+            trader,
+            message,
+            is_over_limit,
+            since: now,
+            is_shed: false,
+        })
     }
 
     fn decode(&self, item: &Item) -> Result<(PublicKey, ToExchange), Rejection> {

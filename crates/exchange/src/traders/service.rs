@@ -141,12 +141,14 @@ impl Service {
         messages: &Messages,
     ) -> Result<(), Status> {
         let first = timeout(FIRST_MESSAGE_PATIENCE, inbound.message()).await.unwrap_or(Ok(None))?;
-        let first = first.ok_or_else(|| Status::deadline_exceeded("the trader must speak first"))?;
+        let first =
+            first.ok_or_else(|| Status::deadline_exceeded("the trader must speak first"))?;
         let reader = Reader::new(first.watches_prices);
         reading.take(first).await?;
         let stream = reading.stream;
         let challenge = reading.challenge.to_vec().into();
-        let taking = async { tokio::try_join!(reading.read(inbound), check(stream, &self.matcher)) };
+        let taking =
+            async { tokio::try_join!(reading.read(inbound), check(stream, &self.matcher)) };
         tokio::select! {
             taken = taking => taken.map(drop),
             () = write(stream, challenge, reader, queued, messages) => Ok(()),

@@ -66,10 +66,14 @@ fn gather(
     let mut message = MemberMessage::default();
     let mut waiting = first.into_iter().chain(std::iter::from_fn(|| queued.try_recv().ok()));
     let mut bytes = 0;
-    while bytes < MESSAGE_BYTES_FULL && let Some(outgoing) = waiting.next() {
+    while bytes < MESSAGE_BYTES_FULL
+        && let Some(outgoing) = waiting.next()
+    {
         bytes += outgoing.bytes();
         match outgoing {
-            Outgoing::Item(trader, item) => message.items.push(Item { trader, body: encoded(&item) }),
+            Outgoing::Item(trader, item) => {
+                message.items.push(Item { trader, body: encoded(&item) })
+            }
             Outgoing::Rejected(item, rejection) => {
                 message.rejected.push(Rejected { item, rejection: encoded(&rejection) });
             }

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt};
 use tonic::{Response, Status};
 use veil_protocol::{Commitment, Encoded, Note, Nullifier};
 use veil_protocol::{Format, PostedAction, Receipt};
@@ -14,6 +15,8 @@ use crate::generated::sequencer::CommitmentsRequest;
 use crate::limits::MESSAGE_ITEMS_MAX;
 
 const PATIENCE: Duration = Duration::from_secs(2);
+/// So many calls share one round trip when a wallet catches up on an order's fills.
+const LOOKUPS_AT_ONCE: usize = 32;
 
 impl LookupRequest {
     /// The nullifiers asked about.
@@ -63,17 +66,17 @@ pub(crate) async fn lookup<Stub: Clone, F>(
 where
     F: Future<Output = Result<Response<LookupReply>, Status>>,
 {
-    let mut spends = Vec::with_capacity(nullifiers.len());
-    for chunk in nullifiers.chunks(MESSAGE_ITEMS_MAX) {
-        let request = LookupRequest { nullifiers: encode_items(chunk) };
-        let reply =
-            nodes.call_hedged(PATIENCE, |node| call(node, request.clone())).await?.into_inner();
-        for bytes in one_each(reply.spends, chunk.len())? {
-            let spend = (!bytes.is_empty()).then(|| Spend::decode(&bytes)).transpose();
-            spends.push(spend.map_err(|error| Status::internal(error.to_string()))?);
-        }
-    }
-    Ok(spends)
+    let ask = async |request: LookupRequest| {
+        let reply = nodes.call_hedged(PATIENCE, |node| call(node, request.clone())).await?;
+        one_each(reply.into_inner().spends, request.nullifiers.len())
+    };
+    let chunks = nullifiers.chunks(MESSAGE_ITEMS_MAX);
+    let calls =
+        Vec::from_iter(chunks.map(|chunk| ask(LookupRequest { nullifiers: encode_items(chunk) })));
+    let replies = futures::stream::iter(calls).buffered(LOOKUPS_AT_ONCE).try_concat().await?;
+    let decode = |bytes: &Bytes| (!bytes.is_empty()).then(|| Spend::decode(bytes)).transpose();
+    let spends: Result<_, _> = replies.iter().map(decode).collect();
+    spends.map_err(|error| Status::internal(error.to_string()))
 }
 
 pub(crate) async fn are_live<Stub: Clone, F>(

@@ -7,7 +7,7 @@ const GAP_MAX: Duration = Duration::from_secs(1);
 /// Spaces the tries of one question, at gaps that double up to a second.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Pace {
-    tries: u32,
+    pub tries: u32,
     pub due: Duration,
 }
 

@@ -10,7 +10,7 @@ use veil_market::{Ask, OrderId};
 use veil_protocol::{KeyKind, Line, Nullifier, PostedAction, PostedLeg, Receipt, STEP_LIMIT};
 
 use super::following::News;
-use super::state::{Check, Desk, Lookup};
+use super::state::{Check, Desk, Lookup, Search};
 use crate::io::Output;
 use crate::notes::{Holder, Kept};
 use crate::order::Order;
@@ -21,8 +21,13 @@ use crate::pool::Key;
 const STEPS_FIRST: u32 = 1;
 /// Each time that all of a line's steps turn out spent, this many times more are asked about.
 const STEPS_GROWTH: u32 = 16;
-/// The most nullifiers in one look-up.
+/// The most nullifiers in one look-up, unless it is *long*. A long one is about a single line.
 const PAGE: u32 = 256;
+/// Each full page that comes back makes a line's next one eight times as long, up to this many times.
+/// The longest has about 6 MB.
+const WIDENINGS_MAX: u32 = 2;
+/// After this many tries, which take almost 3 s, a long look-up gives way to a short one.
+const LONG_LOOKUP_TRIES: u32 = 4;
 const LOOKUP_GAP: Duration = Duration::from_millis(250);
 /// A look-up that no round waits for is dropped after this many tries, as its order asks again.
 const LOOKUP_TRIES: u32 = 2;
@@ -30,6 +35,19 @@ const LOOKUP_TRIES: u32 = 2;
 const ROUND_GAP: Duration = Duration::from_millis(100);
 /// An exchange can keep silent about a fill or an end for no longer than this.
 const ROUND_PERIOD: Duration = Duration::from_secs(60);
+
+impl Lookup {
+    fn is_long(&self) -> bool {
+        self.nullifiers.len() > PAGE as usize
+    }
+}
+
+impl Search {
+    /// The most steps of one line in a look-up.
+    fn line_page(&self) -> u32 {
+        PAGE * 8u32.pow(self.widenings)
+    }
+}
 
 impl Desk {
     /// Asks for a round that begins after now, and returns its number.
@@ -124,6 +142,11 @@ impl Desk {
                 // The gateway's answer does not hold, so this round cannot vouch for the note.
                 self.search.is_wanted = true;
             } else if spent.contains(&last) {
+                let search = &mut self.search;
+                if spends.len() >= search.line_page() as usize {
+                    search.widenings =
+                        (search.widenings + 1).min(WIDENINGS_MAX.saturating_sub(search.stalls));
+                }
                 self.add_check(
                     key,
                     Check { steps: check.steps.saturating_mul(STEPS_GROWTH), ..check },
@@ -183,10 +206,15 @@ impl Desk {
             search.not_before = self.now + ROUND_GAP;
             search.is_listing = true;
             search.is_wanted = false;
+            search.stalls = 0;
             self.run_errand(Ask::List { from: OrderId(0) }, Vec::new());
         }
+        self.shorten_stalled_lookups();
+        let long = self.search.lookups.values().filter(|lookup| lookup.is_long());
+        let awaited = BTreeSet::from_iter(long.map(|lookup| lookup.checks[0].0));
+        let due = self.search.unchecked.extract_if(.., |key, _| !awaited.contains(key));
         let mut pages: Vec<Lookup> = Vec::new();
-        for (key, check) in std::mem::take(&mut self.search.unchecked) {
+        for (key, check) in Vec::from_iter(due) {
             let Some(nullifiers) =
                 self.notes.get(&key).map(|kept| self.nullifiers_from(kept, check.steps))
             else {
@@ -208,12 +236,27 @@ impl Desk {
         }
         self.search.lookups.retain(|number, lookup| {
             let Some(tries) = lookup.pace.take(self.now, LOOKUP_GAP) else { return true };
-            let is_wanted =
-                tries < LOOKUP_TRIES || lookup.checks.iter().any(|(.., check)| check.is_for_round);
+            let is_wanted = tries < LOOKUP_TRIES
+                || lookup.is_long()
+                || lookup.checks.iter().any(|(.., check)| check.is_for_round);
             self.outputs
                 .extend(is_wanted.then(|| Output::LookUp(*number, lookup.nullifiers.clone())));
             is_wanted
         });
+    }
+
+    /// A slow link may never carry a long look-up in time.
+    fn shorten_stalled_lookups(&mut self) {
+        let stalled = self.search.lookups.extract_if(.., |_, lookup| {
+            lookup.is_long()
+                && lookup.pace.tries >= LONG_LOOKUP_TRIES
+                && self.now >= lookup.pace.due
+        });
+        for (key, _, check) in Vec::from_iter(stalled.flat_map(|(_, lookup)| lookup.checks)) {
+            self.search.stalls += 1;
+            self.search.widenings = 0;
+            self.add_check(key, check);
+        }
     }
 
     /// The names of a line's later steps depend on no amounts.
@@ -222,9 +265,9 @@ impl Desk {
         let key = kept.key();
         if let Some(owner) = key.name().filter(|_| steps > 1 && key.kind() == KeyKind::Schnorr) {
             let line = Line { owner, trail: self.seed.trail(self.chain_id(), &key) };
-            nullifiers.extend(
-                line.nullifiers(kept.step() + 1..(kept.step() + steps.min(PAGE)).min(STEP_LIMIT)),
-            );
+            nullifiers.extend(line.nullifiers(
+                kept.step() + 1..(kept.step() + steps.min(self.search.line_page())).min(STEP_LIMIT),
+            ));
         }
         nullifiers
     }

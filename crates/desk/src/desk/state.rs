@@ -182,6 +182,10 @@ pub(super) struct Search {
     pub waiting: BTreeSet<OrderId>,
     pub unchecked: BTreeMap<Key, Check>,
     pub lookups: BTreeMap<u64, Lookup>,
+    /// How many times a line's pages have grown.
+    pub widenings: u32,
+    /// The long look-ups of this round that got no answer in time.
+    pub stalls: u32,
 }
 
 #[derive(Clone, Copy)]

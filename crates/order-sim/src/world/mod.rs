@@ -53,6 +53,8 @@ impl World {
                 parcels: Vec::new(),
                 backup: None,
                 are_gateways_up: true,
+                lookup_max: usize::MAX,
+                fruitful_lookups: 0,
             },
             exchanges: BTreeMap::new(),
             traders: Vec::new(),

@@ -169,11 +169,23 @@ impl World {
         self.send_to_desk(device, input);
     }
 
+    /// Leaves each look-up of more nullifiers unanswered.
+    pub fn limit_lookups(&mut self, most: usize) {
+        self.log.lookup_max = most;
+    }
+
+    /// How many look-ups have found a spend.
+    pub fn fruitful_lookups(&self) -> usize {
+        self.log.fruitful_lookups
+    }
+
     pub(super) fn look_up(&mut self, device: Device, number: u64, nullifiers: &[Nullifier]) {
-        if self.log.is_up && self.log.are_gateways_up {
-            let spends =
-                nullifiers.iter().filter_map(|nullifier| self.log.memory.spender(nullifier));
-            self.send_to_desk(device, DeskInput::LookedUp(number, spends.collect()));
+        if self.log.is_up && self.log.are_gateways_up && nullifiers.len() <= self.log.lookup_max {
+            let spends = Vec::from_iter(
+                nullifiers.iter().filter_map(|nullifier| self.log.memory.spender(nullifier)),
+            );
+            self.log.fruitful_lookups += usize::from(!spends.is_empty());
+            self.send_to_desk(device, DeskInput::LookedUp(number, spends));
         }
     }
 }

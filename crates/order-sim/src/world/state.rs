@@ -69,6 +69,10 @@ pub(super) struct Sequencers {
     pub parcels: Vec<(ExchangeId, veil_market::Term)>,
     pub backup: Option<Backup>,
     pub are_gateways_up: bool,
+    /// A look-up of more nullifiers gets no answer, as on a slow link.
+    pub lookup_max: usize,
+    /// The look-ups that have found a spend.
+    pub fruitful_lookups: usize,
 }
 
 #[derive(Default)]

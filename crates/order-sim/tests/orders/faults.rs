@@ -67,6 +67,32 @@ fn fills_of_a_gap_are_caught_up_in_pages_with_their_times_on_every_device() {
 }
 
 #[test]
+fn a_long_gap_takes_pages_that_grow_as_far_as_the_link_carries_them() {
+    let mut world = World::new(1, 1);
+    let rich = [(FEE, 100 * UNIT), (ETH, 9000 * UNIT), (USDC, 90_000_000 * UNIT)];
+    let (alice, bob) = (world.trader(&rich), world.trader(&rich));
+    let far_away = world.restore_phrase(alice);
+    place(&mut world, alice, "ask", limit(Sell, 6000, 2000));
+    world.crash(alice);
+    world.crash(far_away);
+    for call in 0..5000 {
+        place(&mut world, bob, &call.to_string(), immediate(Buy, 1, 2000));
+    }
+    let before = world.fruitful_lookups();
+    world.start(alice);
+    world.run(ms(1000));
+    assert_eq!(world.fills(alice).len(), 5000);
+    let round_trips = world.fruitful_lookups() - before;
+    assert!(round_trips <= 6, "it took {round_trips} look-ups");
+
+    world.limit_lookups(256);
+    world.start(far_away);
+    world.run(ms(10_000));
+    assert!(world.desk(far_away).is_up_to_date());
+    assert_eq!(world.fills(far_away).len(), 5000);
+}
+
+#[test]
 fn a_power_cut_suspends_orders_until_the_operator_or_their_owner_decides() {
     let (mut world, alice, bob) = scene();
     let [first, second] =

@@ -24,7 +24,8 @@ use crate::log::News;
 use crate::shared::Shared;
 
 /// One turn takes the chunks that wait, up to about this many items, and sends one parcel for them.
-const TURN_ITEMS: usize = 512;
+/// With more, orders of the greatest size could make a parcel too large for the sequencers.
+const TURN_ITEMS: usize = 256;
 
 pub async fn run(
     shared: Arc<Shared>,

@@ -1,9 +1,8 @@
 //! Files that earlier releases wrote, which every later release must open. See docs/spec/formats.md.
 
 use std::fs;
-use std::os::unix::fs::{MetadataExt, symlink};
+use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use futures::TryStreamExt;
 use serde_json::Value;
@@ -71,7 +70,7 @@ fn resume(release: &str) -> Cluster {
     let upgraded =
         eventually("the upgrade", || success(&cluster.run("operator upgrade --json", "")));
     assert_eq!(cluster.json("operator upgrade"), upgraded);
-    assert_eq!(cluster.json("operator status")["fourth_rules_since_block"], upgraded["from_block"]);
+    assert_eq!(cluster.json("operator status")["fifth_rules_since_block"], upgraded["from_block"]);
     cluster.json("cluster up --dir cluster --detach");
     cluster
 }
@@ -93,14 +92,12 @@ fn the_first_releases_cluster_and_wallets_carry_on_where_they_stopped() {
 #[test]
 fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stopped() {
     let cluster = resume("0.2.0");
-    let [alice, bob, carol] =
-        ["alice", "bob", "carol"].map(|name| Trader { cluster: &cluster, name });
+    let [alice, bob] = ["alice", "bob"].map(|name| Trader { cluster: &cluster, name });
     trade_on(&cluster, "0.988 FEE");
-
-    eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
-    assert_eq!(tokens(&carol.json("balance")), "2 BTC");
+    await_carols_exit(&cluster);
 
     // The upgraded chain has a governor, and its old nodes, wallets and orders outlive their keys.
+    alice.json("orders --place-again");
     assert!(cluster.json("operator status")["rules_since_block"].as_u64() > Some(0));
     assert!(!cluster.path("cluster/gateway-0/keys/receipt.key").exists());
     for key in ["authority", "receipt", "data", "operator"] {
@@ -119,11 +116,18 @@ fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stop
 }
 
 #[test]
-fn the_third_releases_quotes_replaced_keys_and_moved_archive_carry_on_where_they_stopped() {
+fn the_third_releases_swaps_replaced_keys_and_moved_archive_carry_on_where_they_stopped() {
     let cluster = unpack("0.3.0");
     cluster.json("cluster up --dir cluster --detach");
-    trade_on_the_third_release(&cluster);
+    swap_on(&cluster, "0.988 FEE");
+    await_carols_exit(&cluster);
     assert!(!has_short_legs(&cluster));
+
+    // Only orders need the latest rules.
+    Trader { cluster: &cluster, name: "bob" }.fails("sell 1 ETH/USDC --price 300", "upgrade");
+    let trouble = cluster.json("cluster status")["exchanges"][0]["trouble"].take();
+    assert!(trouble.as_str().unwrap().ends_with("run `veil operator upgrade`"));
+    assert_eq!(cluster.json("audit")["valid"], true);
 }
 
 #[test]
@@ -132,7 +136,8 @@ fn the_third_releases_receipt_orders_offer_and_waiting_exit_outlive_its_rules() 
     trade_on_the_third_release(&cluster);
     assert!(has_short_legs(&cluster));
 
-    // Her notes are of both kinds by now, and an old order of hers still rests.
+    // Her notes are of both kinds by now, and an order of hers rests.
+    Trader { cluster: &cluster, name: "alice" }.json("orders --place-again");
     let (alice, _) = cluster.restore("leaver", &("abandon ".repeat(23) + "art"));
     assert_eq!(alice.json("exit --force --wait")["finished"], true);
     assert!(alice.holds().is_empty());
@@ -161,11 +166,11 @@ fn the_fourth_releases_builder_rebuilt_sequencer_lease_and_fills_carry_on_where_
 
 fn trade_on_the_fourth_release(cluster: Cluster) {
     cluster.json("cluster up --dir cluster --detach");
+    cluster.json("operator upgrade");
     assert!(has_short_legs(&cluster));
     assert_eq!(cluster.json("operator market ETH/USDC")["tick"], "5");
-    // Erin's ask was the best, but its lease does not outlast the outage.
+    // Erin's ask was the best, but she does not place it again.
     let [dave, erin] = ["dave", "erin"].map(|name| Trader { cluster: &cluster, name });
-    eventually("the lease to end", || (erin.json("prices BTC/USDC")["ask"] == "50").then_some(()));
     trade_on_the_third_release(&cluster);
     assert!(erin.holds().ends_with("FEE, 1 BTC"));
 
@@ -181,43 +186,12 @@ fn trade_on_the_fourth_release(cluster: Cluster) {
 #[test]
 fn the_fourth_releases_receipt_orders_and_waiting_exit_outlive_its_rules() {
     let cluster = resume("beddc04");
-    let erin = Trader { cluster: &cluster, name: "erin" };
-    eventually("the lease to end", || (erin.json("prices BTC/USDC")["ask"] == "50").then_some(()));
     trade_on_the_third_release(&cluster);
 }
 
 #[test]
 fn the_fifth_releases_cluster_and_wallets_carry_on_where_they_stopped() {
-    let cluster = unpack("0.4.0");
-    // These files name their own inodes, as they would on the disks that wrote them.
-    for member in 0..3 {
-        let mark = cluster.path(&format!("cluster/exchange-{member}/data/original"));
-        let file = fs::metadata(&mark).unwrap();
-        let created = file.created().map(|time| time.duration_since(UNIX_EPOCH).unwrap());
-        let identity = format!("{} {}\n", file.ino(), created.unwrap_or_default().as_nanos());
-        fs::write(mark, identity).unwrap();
-    }
-    trade_on_the_fourth_release(cluster);
-}
-
-#[test]
-fn a_backup_of_the_fifth_releases_cluster_ends_its_orders_and_loses_nothing_else() {
-    let cluster = unpack("0.4.0");
-    cluster.json("cluster up --dir cluster --detach");
-    let [alice, bob, carol] =
-        ["alice", "bob", "carol"].map(|name| Trader { cluster: &cluster, name });
-    let ended = eventually("the order to end", || {
-        Some(bob.json("orders --all")["orders"][0].clone()).filter(|it| it["cause"] == "restored")
-    });
-    assert_eq!(ended["filled"], "0.25");
-    assert_eq!(alice.json("prices ETH/USDC")["bid"], Value::Null);
-
-    bob.json("accept offer.json");
-    eventually("the offer's fill", || alice.holds().ends_with("800 USDC, 1.75 ETH").then_some(()));
-    alice.await_final();
-    assert!(bob.holds().ends_with("160 USDC, 3.25 ETH"));
-    eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
-    assert_eq!(cluster.json("audit")["valid"], true);
+    trade_on_the_fourth_release(unpack("0.4.0"));
 }
 
 /// Its one ledger replica has all of this in its log, and stops if it replays that into other blocks.
@@ -237,14 +211,19 @@ fn an_upgraded_chains_odd_calls_challenges_and_transfer_in_flight_replay_as_they
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 
-fn trade_on_the_third_release(cluster: &Cluster) {
-    let [alice, carol, dave] = ["alice", "carol", "dave"].map(|name| Trader { cluster, name });
-    assert_eq!(alice.json("prices ETH/USDC")["bid"], "100");
-    crate::exchange_group::kill(cluster, "exchange-0");
-    trade_on(cluster, "0.988 FEE");
-
+fn await_carols_exit(cluster: &Cluster) {
+    let carol = Trader { cluster, name: "carol" };
     eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
     assert_eq!(tokens(&carol.json("balance")), "2 BTC");
+}
+
+fn trade_on_the_third_release(cluster: &Cluster) {
+    let [alice, dave] = ["alice", "dave"].map(|name| Trader { cluster, name });
+    dave.json("orders --place-again");
+    assert_eq!(dave.json("prices ETH/USDC")["bid"], "100");
+    crate::exchange_group::kill(cluster, "exchange-0");
+    trade_on(cluster, "0.988 FEE");
+    await_carols_exit(cluster);
 
     alice.json("buy 1 BTC/USDC --price 50");
     eventually("the quote's fill", || dave.holds().ends_with("550 USDC, 2 BTC").then_some(()));
@@ -252,7 +231,7 @@ fn trade_on_the_third_release(cluster: &Cluster) {
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 
-/// By the steps in CHANGELOG.md.
+/// By the steps for release 0.3.0 in CHANGELOG.md, which leave all three with one certificate.
 #[test]
 fn an_old_exchange_becomes_a_group_of_three_that_outlives_its_first_member() {
     let cluster = unpack("0.2.0");
@@ -280,23 +259,22 @@ fn an_old_exchange_becomes_a_group_of_three_that_outlives_its_first_member() {
     }
     fs::write(cluster.path("cluster/cluster.toml"), nodes).unwrap();
     cluster.json("cluster up --dir cluster --detach");
-    let old_book = |member| cluster.path(&format!("cluster/exchange-{member}/data/snapshot"));
-    eventually("the takeover", || (0..3).all(|member| !old_book(member).exists()).then_some(()));
     crate::exchange_group::kill(&cluster, "exchange-0");
     trade_on(&cluster, "0.988 FEE");
 }
 
 /// What every release's fixture holds: an unsettled fill, the order that made it, and an open offer.
-fn trade_on(cluster: &Cluster, alices_fee_tokens: &str) {
+fn swap_on(cluster: &Cluster, alices_fee_tokens: &str) {
     let [alice, bob] = ["alice", "bob"].map(|name| Trader { cluster, name });
 
-    // Only the wallet directories know what is set aside, and only the exchange has its book.
+    // Only the wallet directories know what is set aside, and which orders were open.
     let balance = alice.json("balance");
     assert_eq!(sentence(&balance["balances"]), format!("{alices_fee_tokens}, 850 USDC, 1.25 ETH"));
     assert_eq!(sentence(&balance["in_offers"]), "0.0012 FEE, 50 USDC");
     assert_eq!(bob.holds(), "0.9928 FEE, 110 USDC, 3.75 ETH");
-    assert_eq!(bob.json("orders")["orders"][0]["filled"], "0.25");
-    assert_eq!(alice.json("prices ETH/USDC")["ask"], "200");
+    let old = bob.json("orders --all")["orders"][0].take();
+    assert_eq!((&old["filled"], &old["cause"]), (&"0.25".into(), &"upgraded".into()));
+    assert_eq!(alice.json("prices ETH/USDC")["ask"], Value::Null);
 
     // The fill had a receipt and no proof.
     alice.await_final();
@@ -304,6 +282,18 @@ fn trade_on(cluster: &Cluster, alices_fee_tokens: &str) {
     assert_eq!(trades.iter().map(|trade| &trade["status"]).collect::<Vec<_>>(), ["final"; 2]);
 
     bob.json("accept offer.json");
+    eventually("the offer's fill", || alice.holds().ends_with("800 USDC, 1.75 ETH").then_some(()));
+    alice.await_final();
+    assert!(bob.holds().ends_with("160 USDC, 3.25 ETH"));
+}
+
+/// [`swap_on`], and then the rest of the old order is placed again and filled.
+fn trade_on(cluster: &Cluster, alices_fee_tokens: &str) {
+    let [alice, bob] = ["alice", "bob"].map(|name| Trader { cluster, name });
+    swap_on(cluster, alices_fee_tokens);
+    bob.json("orders --place-again");
+    assert_eq!(bob.json("orders")["orders"][0]["amount"], "0.75");
+    assert_eq!(alice.json("prices ETH/USDC")["ask"], "200");
     alice.json("buy 0.75 ETH/USDC --price 200");
     eventually("the fill", || alice.holds().ends_with("650 USDC, 2.5 ETH").then_some(()));
     alice.await_final();
@@ -344,7 +334,7 @@ fn a_file_of_an_unknown_version_is_named_as_such_and_left_alone() {
         ("cluster/cluster.toml", in_toml, "cluster status".into()),
         ("cluster/gateway-0/node.toml", in_toml, node("gateway-0")),
         ("cluster/gateway-0/genesis.bin", (0, 9), node("gateway-0")),
-        ("cluster/exchange-0/data/snapshot", (0, 9), node("exchange-0")),
+        ("cluster/sequencer-0/exchanges.bin", (0, 9), node("sequencer-0")),
         ("cluster/sequencer-0/data/nullifiers/nullifiers", (8, 9), node("sequencer-0")),
         ("ledger.export", (8, 9), "audit --file ledger.export".into()),
     ] {

@@ -2,9 +2,16 @@
 
 use std::fs;
 
+use futures::TryStreamExt;
 use serde_json::Value;
+use tonic::Code;
+use veil_api::gateway::GatewayClient;
+use veil_market::{Answer, Ask, GatewayRequest, OrderId, REQUEST_IDS_MAX, Request};
+use veil_protocol::SigningKey;
 
-use crate::harness::{Cluster, Trader, ask, await_deposits, copy_dir, eventually, stderr};
+use crate::harness::{
+    Cluster, Trader, ask, await_deposits, block_on, copy_dir, eventually, stderr,
+};
 
 const UP: &str = "cluster up --dir cluster --detach";
 
@@ -98,4 +105,42 @@ fn a_market_stays_home_when_an_exchange_is_added_and_moves_when_its_own_is_remov
     cluster.json("cluster remove exchange-0");
     await_no_orders(&alice);
     assert_eq!(alice.json("sell 1 ETH/USDC --price 100")["exchange"], "exchange-1");
+}
+
+#[test]
+fn a_gateway_refuses_forged_and_oversized_requests_and_has_the_log_answer_others() {
+    let cluster = Cluster::up("--block-time 500ms");
+    block_on(async {
+        let gateway = GatewayClient::new(&cluster.target().gateway_urls().unwrap()).unwrap();
+        let genesis = cluster.ledger().genesis().await.unwrap();
+        let chain = genesis.rules().chain;
+        let signed = gateway.listing().await.unwrap();
+        assert!(signed.is_signed(&chain, &genesis.receipt_key));
+        let moment = signed.listing.moment;
+        let [trader, stranger] = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
+        let read = async |ids: usize, signer: &SigningKey| {
+            let ask = Ask::Read((0..ids as u64).map(OrderId).collect());
+            let request = Request {
+                trader: trader.public(),
+                era: moment.era,
+                as_of: moment.time,
+                nonce: 1,
+                ask,
+            };
+            let request = GatewayRequest::new(request.sign(&chain, signer).into(), &chain, signer);
+            gateway.ask_log(&request).await?.try_concat().await
+        };
+        assert_eq!(read(1, &stranger).await.err().unwrap().code(), Code::Unauthenticated);
+        let oversized = read(REQUEST_IDS_MAX + 1, &trader).await;
+        assert_eq!(oversized.err().unwrap().code(), Code::InvalidArgument);
+
+        let answers = read(REQUEST_IDS_MAX, &trader).await.unwrap();
+        assert_eq!(answers.len(), REQUEST_IDS_MAX + 1);
+        assert!(matches!(answers[REQUEST_IDS_MAX].answer, Answer::Replied { .. }));
+        for answer in answers {
+            assert!(
+                answer.is_under_stamp() && answer.stamp.is_signed(&chain, &genesis.receipt_key)
+            );
+        }
+    });
 }

@@ -4,7 +4,8 @@ use std::collections::HashSet;
 
 use futures::TryStreamExt;
 use veil_api::ledger::ScanBatch;
-use veil_protocol::{Balances, ChainId, KeyKind, NoteKeys, Nullifier, Seed, SigningKey, hash_of};
+use veil_desk::trader_key;
+use veil_protocol::{Balances, ChainId, KeyKind, NoteKeys, Nullifier, Seed};
 use veil_wallet::{Activity, Checkpoint, Phrase, Rollup, Scanner};
 
 use super::needles::Needles;
@@ -24,16 +25,14 @@ pub struct Secrets {
 
 impl Secrets {
     pub async fn of(cluster: &Cluster, phrases: &[String]) -> Self {
-        let (ledger, exchange) =
-            (cluster.ledger(), cluster.target().exchange_urls().unwrap().remove(0));
+        let ledger = cluster.ledger();
         let rollup = Rollup::new(ledger.genesis().await.unwrap());
         let seeds = Vec::from_iter(phrases.iter().map(|it| it.parse::<Phrase>().unwrap().seed()));
         let batches: Vec<_> = ledger.scan(0).try_collect().await.unwrap();
         let mut secrets = Self::default();
         for (phrase, seed) in phrases.iter().zip(&seeds) {
             secrets.add_owner(phrase, seed);
-            let trader = hash_of("veil/trader", &(seed, rollup.chain(), exchange.address()));
-            secrets.private.key("a trader's key", &SigningKey::from_bytes(&trader).public().0);
+            secrets.private.key("a trader's key", &trader_key(seed, rollup.chain()).public().0);
             secrets.add_notes(rollup.chain(), seed, &batches);
         }
         secrets.add_amounts(&rollup, seeds, &batches);

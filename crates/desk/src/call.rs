@@ -247,6 +247,8 @@ pub struct Traded {
 pub struct Fill {
     /// It counts from 1 with no gaps, and belongs to the folder.
     pub sequence: u64,
+    /// It takes back the fill with this sequence, and so has given what that one got.
+    pub voids: Option<u64>,
     pub nullifier: Nullifier,
     /// `None` if another device's order had ended before this one heard of it.
     pub order: Option<OrderId>,

@@ -33,6 +33,8 @@ pub enum Sighting {
     Spent(Vec<PostedLeg>, Option<Receipt>),
     /// As [`crate::Input::Exited`].
     Exited(PublicKey),
+    /// The receipted action with these legs will never settle, and nor will any that came of it.
+    Broken(Vec<PostedLeg>),
 }
 
 /// All that the desk holds, at one moment.

@@ -27,7 +27,8 @@
 //! # Invariants
 //!
 //! 1. A note changes only when a posted leg spends it, and that leg has a receipt or is final. The
-//!    successor must open the leg's commitment. So a fill counts once, whoever reports it.
+//!    successor must open the leg's commitment. So a fill counts once, whoever reports it. If the
+//!    receipt is broken, the note comes back, and a later fill voids the first.
 //! 2. A fill and its successor are in one record, and nothing is reported before its record is synced.
 //!    So a crash may lose work, and never changes what was said.
 //! 3. `Done` and `Refused` repeat the log's signed answer, once the fills that it names are checked.
@@ -70,4 +71,4 @@ pub use desk::Desk;
 pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};
 pub use names::{Exposure, Tag, order_id, trader_key};
 pub use order::Run;
-pub use record::{Fact, History, Past, Record, Subject};
+pub use record::{Fact, History, Past, Record, Subject, Undo};

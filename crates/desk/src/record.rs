@@ -6,14 +6,14 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{OrderId, Time};
-use veil_protocol::{Encoded, Format, PublicKey, Receipt};
+use veil_market::{Cause, OrderId, Time};
+use veil_protocol::{Commitment, Encoded, Format, PublicKey, Receipt};
 
-use crate::call::{Failure, Fill, Outcome, Summary, Traded};
+use crate::call::{Failure, Fill, Outcome, Status, Summary, Traded};
 use crate::conference::Spend;
 use crate::names::Tag;
 use crate::notes::Kept;
-use crate::order::{Order, Run};
+use crate::order::{Order, Run, uncount_fill};
 use crate::pool::Key;
 
 /// A checkpoint follows once the records have this many more changes than two checkpoints would.
@@ -53,6 +53,8 @@ pub enum Subject {
     Call(OrderId),
     /// A note that the wallet has handed over, by its name.
     Note(PublicKey),
+    /// The receipted leg that spent the note with this name.
+    Spend(PublicKey),
     /// The moves that a call has paid for, by the id that its request id gives.
     Moves(OrderId),
 }
@@ -61,9 +63,26 @@ pub enum Subject {
 pub enum Fact {
     Order(Box<Past>),
     Tag(Traded, Option<Run>),
-    Call { request_tag: u32, outcome: Outcome },
+    Call {
+        request_tag: u32,
+        outcome: Outcome,
+    },
     Note,
+    /// `None` once it has been taken back.
+    Spend(Option<Box<Undo>>),
     Moves(Vec<Receipt>),
+}
+
+/// What it takes to undo one leg.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Undo {
+    pub(crate) spent: Kept,
+    pub(crate) commitment: Commitment,
+    /// The names of the notes that it made.
+    pub(crate) made: Vec<PublicKey>,
+    /// The name that the action's other leg posted.
+    pub(crate) partner: Option<PublicKey>,
+    pub(crate) fill: Option<Fill>,
 }
 
 /// An order that has ended.
@@ -83,6 +102,13 @@ pub struct Past {
 }
 
 impl Past {
+    pub(crate) fn take_back(&mut self, fill: &Fill) {
+        uncount_fill(&mut self.summary.traded, &mut self.run, fill);
+        if self.summary.status == Status::Ended(Some(Cause::Filled)) {
+            self.summary.status = Status::Ended(Some(Cause::Restored));
+        }
+    }
+
     /// Gives an `order` that is taken up again what its earlier rows have left.
     pub(crate) fn hand_down(&self, order: &mut Order) {
         order.has_opened = self.refusal.is_none();
@@ -134,6 +160,10 @@ impl<R> Journal<R> {
 
     pub fn past(&self, id: OrderId) -> Option<Box<Past>> {
         if let Fact::Order(past) = self.get(Subject::Order(id))? { Some(past) } else { None }
+    }
+
+    pub fn undo(&self, name: PublicKey) -> Option<Box<Undo>> {
+        if let Fact::Spend(undo) = self.get(Subject::Spend(name))? { undo } else { None }
     }
 
     /// The fills with this `tag` that no known order has taken.

@@ -2,8 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use veil_protocol::PublicKey;
-
 use super::following::News;
 use super::state::Desk;
 use crate::call::LoanId;
@@ -63,7 +61,8 @@ impl Desk {
                     self.check_note(key);
                 }
             }
-            Sighting::Exited(name) => self.take_exit(&name),
+            Sighting::Exited(name) => self.forget_note(&name),
+            Sighting::Broken(legs) => self.take_back(&legs),
         }
     }
 
@@ -74,12 +73,6 @@ impl Desk {
             // Another device may have spent it already.
             self.check_note(kept.key());
             self.keep_note(kept);
-        }
-    }
-
-    pub(super) fn take_exit(&mut self, name: &PublicKey) {
-        if let Some(key) = self.notes.named(name).map(Kept::key) {
-            self.drop_note(&key);
         }
     }
 

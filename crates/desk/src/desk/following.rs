@@ -5,8 +5,8 @@
 
 use veil_market::Time;
 use veil_protocol::{
-    Balances, Followed, HeldNote, Nullifier, PostedAction, PostedLeg, Receipt, Salt, Slot, SpentBy,
-    Withdrawal,
+    Balances, Followed, HeldNote, Nullifier, PostedAction, PostedLeg, PublicKey, Receipt, Salt,
+    Slot, SpentBy, Withdrawal,
 };
 
 use super::state::Desk;
@@ -17,7 +17,7 @@ use crate::names::{Exposure, Tag, exposure_in};
 use crate::notes::{Holder, Kept};
 use crate::order::count_fill;
 use crate::pool::Key;
-use crate::record::{Fact, Subject};
+use crate::record::{Fact, Subject, Undo};
 
 /// How the desk has come to hear of a leg.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,7 +32,7 @@ pub(super) enum News {
 /// What a leg has made of one of the desk's notes.
 struct Made {
     key: Key,
-    is_fill: bool,
+    undo: Undo,
 }
 
 impl Desk {
@@ -40,7 +40,7 @@ impl Desk {
     pub(super) fn follow_fill(&mut self, leg: &PostedLeg, receipt: &Receipt) -> bool {
         self.notes.named(&leg.key).is_some()
             && self.believes(receipt, std::slice::from_ref(leg))
-            && self.follow_leg(leg, Some(receipt), News::Pushed).is_some()
+            && !self.follow(std::slice::from_ref(leg), None, Some(receipt), News::Pushed).is_empty()
     }
 
     /// Returns the keys of the notes that it made.
@@ -68,10 +68,15 @@ impl Desk {
         let (own, others): (Vec<&PostedLeg>, Vec<_>) =
             legs.iter().partition(|leg| self.notes.named(&leg.key).is_some());
         let parent = own.first().and_then(|leg| self.notes.named(&leg.key)).cloned();
-        let made = Vec::from_iter(own.iter().filter_map(|leg| self.follow_leg(leg, receipt, news)));
+        let mut made =
+            Vec::from_iter(own.iter().filter_map(|leg| self.follow_leg(leg, receipt, news)));
         let mut keys = Vec::from_iter(made.iter().map(|made| made.key));
-        if let Some(parent) = parent.filter(|_| made.iter().any(|made| !made.is_fill)) {
-            keys.extend(others.into_iter().filter_map(|leg| self.follow_split(&parent, leg)));
+        if let Some(parent) = parent.filter(|_| made.iter().any(|made| made.undo.fill.is_none())) {
+            for (key, name) in others.into_iter().filter_map(|leg| self.follow_split(&parent, leg))
+            {
+                keys.push(key);
+                made[0].undo.made.push(name);
+            }
             if news != News::Sighted {
                 self.journal.add_spend(Spend {
                     sequence: 0,
@@ -86,6 +91,13 @@ impl Desk {
             if let Some(Holder::Chore(number)) = parent.holder {
                 self.note_chore_step(number, legs);
             }
+        }
+        // A final action is never taken back.
+        for Made { undo, .. } in made.into_iter().filter(|_| receipt.is_some()) {
+            let name = undo.spent.name;
+            let partner = own.iter().map(|leg| leg.key).find(|other| *other != name);
+            let undo = Box::new(Undo { partner, ..undo });
+            self.journal.put(Subject::Spend(name), Fact::Spend(Some(undo)));
         }
         keys
     }
@@ -111,11 +123,19 @@ impl Desk {
         let Followed { successor, change, spent_by } =
             self.seed.follow(self.chain_id(), &spent.held, leg)?;
         let spent = self.drop_note(&spent.key())?;
+        let mut undo = Undo {
+            spent: Kept { holder: None, ..spent.clone() },
+            commitment: leg.commitment,
+            made: Vec::new(),
+            partner: None,
+            fill: None,
+        };
         let (run, time) = match spent_by {
             SpentBy::PlainOrder => {
                 let kept = Kept::new(successor, exposure_in(&self.seed, &leg.key, &leg.salt));
+                undo.made.push(kept.name);
                 let key = self.keep_note(Kept { holder: spent.heir(), ..kept });
-                return Some(Made { key, is_fill: false });
+                return Some(Made { key, undo });
             }
             SpentBy::FirstFill(_) => (Some((leg.key, leg.salt)), None),
             SpentBy::LaterFill { clock_ms } => {
@@ -124,6 +144,7 @@ impl Desk {
         };
         let mut fill = Fill {
             sequence: self.journal.last_fill() + 1,
+            voids: None,
             nullifier: leg.nullifier(),
             order: None,
             tag: None,
@@ -151,10 +172,12 @@ impl Desk {
             order: fill.order.map(|id| (id, fill.market)),
             time: fill.is_time_exact.then_some(fill.time),
         });
+        undo.fill = Some(fill.clone());
         self.journal.add_fill(fill.clone());
         self.journal.report(Report::Fill(Box::new(fill)));
         let kept = Kept { run, holder: spent.heir(), ..Kept::new(successor, Exposure::Shown) };
-        Some(Made { key: self.keep_note(kept), is_fill: true })
+        undo.made.push(kept.name);
+        Some(Made { key: self.keep_note(kept), undo })
     }
 
     /// Counts `fill` for the order with this `tag`, or keeps it for when that order turns up.
@@ -174,15 +197,17 @@ impl Desk {
         }
     }
 
-    /// The other leg of the owner's own action may have made a note out of an empty one.
-    fn follow_split(&mut self, parent: &Kept, leg: &PostedLeg) -> Option<Key> {
+    /// The other leg of the owner's own action may have made a note out of an empty one. Returns its
+    /// key and its name.
+    fn follow_split(&mut self, parent: &Kept, leg: &PostedLeg) -> Option<(Key, PublicKey)> {
         let mut blank = HeldNote::plain(parent.held.keys.clone(), parent.held.note);
         blank.note.head = blank.keys.head(Nullifier::MIN);
         blank.note.head.key = leg.key;
         blank.note.balances = Balances::EMPTY;
         let followed = self.seed.follow(self.chain_id(), &blank, leg)?;
         let kept = Kept::new(followed.successor, exposure_in(&self.seed, &leg.key, &leg.salt));
-        Some(self.keep_note(Kept { holder: parent.heir(), ..kept }))
+        let name = kept.name;
+        Some((self.keep_note(Kept { holder: parent.heir(), ..kept }), name))
     }
 
     /// An empty note is forgotten, since a split makes a new one at the same cost as reusing it.

@@ -8,6 +8,7 @@
 //! | `advancing`, `outcomes`, `accounting` | Take an order's next step, answer its calls, and index it |
 //! | `waiting`, `funding`, `replacing`, `signing`, `chores` | Queue for a note, choose one, sign on it, and make moves |
 //! | `requests`, `searching` | Ask the log and the gateways until they answer |
+//! | `taking_back` | Undo the actions of broken receipts |
 
 mod accounting;
 mod advancing;
@@ -29,6 +30,7 @@ mod requests;
 mod searching;
 mod signing;
 mod state;
+mod taking_back;
 mod waiting;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -103,7 +105,7 @@ impl Desk {
             Input::Refused(nullifier) => self.drop_refused_chore(&nullifier),
             Input::LookedUp(number, spends) => self.take_spends(number, &spends),
             Input::Found { note, exposure } => self.take_note(Kept::new(*note, exposure)),
-            Input::Exited(name) => self.take_exit(&name),
+            Input::Exited(name) => self.forget_note(&name),
             Input::Brief(briefing) => self.take_briefing(*briefing),
             Input::GiveBack { loan, except } => {
                 for key in self.notes.reserved_by(Holder::Loan(loan)) {

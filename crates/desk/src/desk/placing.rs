@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use rand::RngExt;
 use veil_market::{
     Ask, BadTicket, ExchangeId, Flaw, Kind, LimitOrder, Moment, OrderId, Pair, Prices, Rate, Side,
     TICKET_LIFETIME, Ticket,
@@ -157,9 +156,7 @@ impl Desk {
         wanted.guard = self.guard.filter(|_| !call.is_visit).map(|(guard, _)| guard);
         let work = &mut order.work;
         work.is_visit = call.is_visit;
-        if !std::mem::replace(&mut work.is_own, true) {
-            work.first_nonce = self.rng.random();
-        }
+        work.is_own = true;
         work.arrived = call.arrived;
         work.gives_up = gives_up;
     }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use rand::RngExt;
 use veil_market::{BadTicket, FundingMove, LimitOrder, Open, OrderId, TICKET_LIFETIME, Ticket};
 use veil_protocol::{Asset, Breach, Fee, HeldNote, STEP_LIMIT};
 
@@ -91,6 +92,9 @@ impl Desk {
     fn sign_open(&mut self, order: &mut Order, draft: &Draft) -> Result<(), BadTicket> {
         if let Some(old) = order.work.replacing.filter(|_| order.row.is_none()) {
             order.fills_max = self.orders.get(old.order).and_then(Order::fills_left);
+        }
+        if order.work.signings == 0 {
+            order.work.first_nonce = self.rng.random();
         }
         let attempt = order.next_attempt().ok_or(BadTicket::Contradictory)?;
         let (note, funding_move) = self.make_note(&draft.note)?;

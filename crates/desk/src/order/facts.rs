@@ -71,6 +71,16 @@ pub(crate) fn count_fill(traded: &mut Traded, latest: &mut Option<Run>, fill: &F
     traded.add(&one);
 }
 
+/// Fills are taken back from the latest on, so the latest run loses them first.
+pub(crate) fn uncount_fill(traded: &mut Traded, latest: &mut Option<Run>, fill: &Fill) {
+    for total in [traded].into_iter().chain(latest.as_mut().map(|run| &mut run.traded)) {
+        total.fills = total.fills.saturating_sub(1);
+        total.gave.amount = total.gave.amount.saturating_sub(fill.gave.amount);
+        total.got.amount = total.got.amount.saturating_sub(fill.got.amount);
+        total.fees = total.fees.saturating_sub(fill.fee);
+    }
+}
+
 impl Run {
     pub(crate) fn is_of(&self, salt: &Salt) -> bool {
         self.salt == *salt

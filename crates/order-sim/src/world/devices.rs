@@ -279,6 +279,9 @@ impl World {
                 let time = host.sync_time;
                 self.after(time, Happening::Sync(device, start, number));
             }
+            Output::Report(Report::Fill(fill)) if fill.voids.is_some() => {
+                host.last_told_fill = fill.sequence
+            }
             Output::Report(Report::Fill(fill)) => {
                 check_fill(
                     &fill,

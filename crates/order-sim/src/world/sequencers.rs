@@ -7,7 +7,7 @@ use veil_desk::Input as DeskInput;
 use veil_market::{Era, GatewayRequest, OperatorCommand, Parcel};
 use veil_orders::testing::Committed;
 use veil_orders::{Input, Sender, VerifiedParcel, VerifiedRequest};
-use veil_protocol::{Action, Nullifier, Receipt};
+use veil_protocol::{Action, Nullifier, PostedAction, Receipt};
 
 use super::state::{Device, HOP, Happening, World};
 use crate::chain::BLOCK_TIME;
@@ -74,6 +74,11 @@ impl World {
     /// How many actions the log has placed that are no fills.
     pub fn moves(&self) -> usize {
         self.log.memory.rollup.placed().len() - self.trades()
+    }
+
+    /// Every action that the log has placed, in order.
+    pub fn actions(&self) -> Vec<PostedAction> {
+        self.log.memory.rollup.placed().iter().map(|(action, _)| *action.posted()).collect()
     }
 
     pub fn trades(&self) -> usize {

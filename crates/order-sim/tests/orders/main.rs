@@ -8,3 +8,4 @@ mod quotes;
 mod scene;
 mod seeds;
 mod switches;
+mod taking_back;

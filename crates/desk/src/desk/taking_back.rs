@@ -1,0 +1,86 @@
+//! Takes back the actions whose receipts the operator has broken, as it does in a rebuild.
+
+use std::collections::BTreeSet;
+
+use veil_protocol::{PostedLeg, PublicKey};
+
+use super::state::Desk;
+use crate::call::Fill;
+use crate::io::Report;
+use crate::names::Exposure;
+use crate::order::uncount_fill;
+use crate::record::{Fact, Subject, Undo};
+
+impl Desk {
+    /// Returns to the notes that `legs` spent, and undoes all that has come of their successors.
+    pub(super) fn take_back(&mut self, legs: &[PostedLeg]) {
+        let was_followed = |leg: &&PostedLeg| {
+            self.journal.undo(leg.key).is_some_and(|undo| undo.commitment == leg.commitment)
+        };
+        let mut names = Vec::from_iter(legs.iter().filter(was_followed).map(|leg| leg.key));
+        // A line can have a million steps, so this cannot recurse.
+        let mut undos = Vec::new();
+        while let Some(name) = names.pop() {
+            let Some(undo) = self.journal.undo(name) else { continue };
+            self.journal.put(Subject::Spend(name), Fact::Spend(None));
+            names.extend(undo.made.iter().chain(&undo.partner));
+            undos.push(undo);
+        }
+        self.search.is_wanted |= !undos.is_empty();
+
+        let made = BTreeSet::from_iter(undos.iter().flat_map(|undo| undo.made.iter().copied()));
+        made.iter().for_each(|name| self.forget_note(name));
+        let mut fills = Vec::new();
+        for undo in undos {
+            let Undo { mut spent, fill, .. } = *undo;
+            // An exchange has seen the note, whichever device showed it.
+            if fill.is_some() && spent.exposure == Exposure::Hidden {
+                spent.exposure = Exposure::Shown;
+            }
+            fills.extend(fill);
+            if !made.contains(&spent.name) {
+                self.keep_note(spent);
+            }
+        }
+        fills.sort_by_key(|fill| fill.sequence);
+        fills.into_iter().for_each(|fill| self.void(fill));
+    }
+
+    pub(super) fn forget_note(&mut self, name: &PublicKey) {
+        if let Some(key) = self.notes.named(name).map(|kept| kept.key()) {
+            self.drop_note(&key);
+        }
+    }
+
+    fn void(&mut self, fill: Fill) {
+        let id = fill.order.or_else(|| self.orders.tagged(fill.tag?));
+        if let Some(order) = id.and_then(|id| self.orders.stir(id)) {
+            uncount_fill(&mut order.traded, &mut order.run, &fill);
+            // The row that the desk has may count the fill too, and would be waited on for ever.
+            let counted = order.row_fills();
+            if let Some(row) = &mut order.row {
+                row.progress.fills = row.progress.fills.min(counted);
+            }
+            order.work.is_in_doubt = true;
+        } else if let Some(mut past) = id.and_then(|id| self.journal.past(id)) {
+            past.take_back(&fill);
+            self.journal.report(Report::Order(Box::new(past.summary), fill.quote.clone()));
+            self.journal.put(Subject::Order(past.summary.id), Fact::Order(past));
+        } else if let Some(tag) = fill.tag {
+            let (mut traded, mut run) = self.journal.found(tag);
+            uncount_fill(&mut traded, &mut run, &fill);
+            self.journal.put(Subject::Tag(tag), Fact::Tag(traded, run));
+        }
+        let void = Fill {
+            sequence: self.journal.last_fill() + 1,
+            voids: Some(fill.sequence),
+            gave: fill.got,
+            got: fill.gave,
+            time: self.clock.at(self.now),
+            is_time_exact: true,
+            ..fill
+        };
+        self.journal.add_fill(void.clone());
+        self.journal.report(Report::Fill(Box::new(void)));
+    }
+}

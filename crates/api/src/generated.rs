@@ -8,10 +8,6 @@ pub mod custody {
     tonic::include_proto!("veil.v1.custody");
 }
 
-pub mod exchange {
-    tonic::include_proto!("veil.v1.exchange");
-}
-
 pub mod gateway {
     tonic::include_proto!("veil.v1.gateway");
 }

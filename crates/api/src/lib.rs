@@ -6,7 +6,6 @@
 
 pub mod building;
 pub mod custody;
-pub mod exchange;
 pub mod gateway;
 pub mod gateways;
 mod generated;

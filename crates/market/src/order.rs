@@ -84,10 +84,6 @@ pub enum Flaw {
          too small to round; change one of them"
     )]
     Fractional,
-    #[error("an order can fill from 1 to {LINKS_MAX} times")]
-    Links,
-    #[error("the note does not hold what the order gives, and the fees of all its fills")]
-    Unfunded,
     #[error(transparent)]
     Invalid(#[from] Breach),
 }

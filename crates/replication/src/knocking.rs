@@ -1,7 +1,6 @@
 //! Tries the other members' [ports](crate::port).
 
 use std::convert::Infallible;
-use std::time::Instant;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
@@ -12,20 +11,17 @@ use crate::port::{INTERVAL, PATIENCE};
 use crate::wire::Frame;
 use crate::wire::proto::replication_client::ReplicationClient;
 
-/// Keeps calling each other member, each time on a new connection. It tells the leader if it has
-/// been sending clients there, and keeps every member's knowledge of its incarnation up to date.
+/// Keeps calling each other member, each time on a new connection. That also keeps every
+/// member's knowledge of its incarnation up to date.
 pub(crate) async fn keep_knocking(node: &Node, identity: &Identity) -> Infallible {
     let (roster, own) = (&node.roster, node.config.member);
     let others = roster.routes.iter().enumerate().filter(|(at, _)| *at != own);
-    join_all(others.map(|(member, route)| async move {
+    join_all(others.map(|(_, route)| async move {
         loop {
             sleep(INTERVAL).await;
             if let Ok(channel) = veil_rpc::channel(&route.url(), Some(identity)) {
                 let mut client = ReplicationClient::with_interceptor(channel, roster.stamp());
-                let leads = node.leadership.borrow().leader == Some(member);
-                let sends_clients =
-                    leads && node.fitness.lock().port.sends_clients_on(Instant::now());
-                let news = Frame::of(&(sends_clients, node.memo.introduction()));
+                let news = Frame::of(&node.memo.introduction());
                 let _ = timeout(PATIENCE, client.knock(news)).await;
             }
         }

@@ -130,7 +130,7 @@ impl<'a> Monitor<'a> {
             Need::Callers,
             leads && called_at.is_some_and(|it| it.elapsed() > patience),
         );
-        let is_shut = self.node.fitness.lock().port.is_shut(Instant::now());
+        let is_shut = self.node.fitness.lock().port.is_shut();
         self.node.set_lacking(Need::NewCallers, is_shut);
     }
 

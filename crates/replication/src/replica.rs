@@ -115,14 +115,6 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.set_lacking(need, is_lacking);
     }
 
-    /// For a service that only the leader gives. Call it as a client arrives at any member, and every
-    /// two seconds while it is heard from. A leader that none of them reaches then hands over.
-    pub fn note_client(&self) {
-        let node = &self.shared.node;
-        let is_sent_on = node.leadership.borrow().leading.is_none();
-        node.fitness.lock().port.note_client(is_sent_on, std::time::Instant::now());
-    }
-
     /// Whether a majority of the members are followers that say that they lack `need`. No hand-over
     /// cures that. False on a member that does not lead.
     pub async fn most_followers_lack(&self, need: Need) -> bool {

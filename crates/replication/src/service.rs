@@ -214,9 +214,8 @@ impl Replication for Service {
 
     async fn knock(&self, request: Request<Frame>) -> Answer {
         self.require_role(&request)?;
-        let (was_sent_clients, introduction) = request.get_ref().open()?;
-        self.hear(&request, introduction)?;
-        self.node.fitness.lock().port.note_knock(was_sent_clients, Instant::now());
+        self.hear(&request, request.get_ref().open()?)?;
+        self.node.fitness.lock().port.note_knock();
         answer(&())
     }
 

@@ -2,8 +2,6 @@
 //!
 //! A signature that covers it is of no use to a server that passes it on.
 
-use std::sync::{Arc, OnceLock};
-
 use rustls::ConnectionCommon;
 
 /// From RFC 9266.
@@ -20,9 +18,6 @@ pub struct Handshake {
     /// The node to which the server's certificate was issued.
     pub name: String,
 }
-
-/// Set once its channel has connected.
-pub type LaterBinding = Arc<OnceLock<Handshake>>;
 
 impl Binding {
     pub(crate) fn of<Side>(connection: &ConnectionCommon<Side>) -> Result<Self, rustls::Error> {

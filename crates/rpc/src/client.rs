@@ -3,6 +3,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::OptionFuture;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
@@ -19,7 +20,7 @@ use crate::liveness::{Patience, Watched, has_moved};
 use crate::peer::{Judge, Peer};
 use crate::tls_files::TlsFiles;
 use crate::traffic::{Counted, Traffic};
-use crate::{Binding, Error, Handshake, Identity, LaterBinding, NodeUrl, Route, tls};
+use crate::{Binding, Error, Handshake, Identity, NodeUrl, Route, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -32,25 +33,18 @@ pub fn channel(url: &NodeUrl, identity: Option<&Identity>) -> Result<Channel, Er
     Route::new(url).channel(identity)
 }
 
-/// A public [`channel`] that has one connection. Once that has closed, every call fails.
-pub fn bound_channel(url: &NodeUrl) -> Result<(Channel, LaterBinding), Error> {
-    let binding = LaterBinding::default();
-    Ok((open(&Route::new(url), None, Arc::default(), Some(binding.clone()))?, binding))
-}
-
 /// A public channel that has connected, and has sent nothing yet. Once its one connection has closed,
 /// every call fails.
 pub async fn connect_once(url: &NodeUrl) -> Result<(Channel, Handshake), Status> {
     let unreachable =
         |cause: &dyn std::fmt::Display| Status::unavailable(format!("{url:?}: {cause}"));
-    let later = LaterBinding::default();
-    let connection = connect(Route::new(url), None, Arc::default(), Some(later.clone())).await;
-    let mut connection = Some(connection.map_err(|error| unreachable(&error))?);
+    let connected = connect(Route::new(url), None, Arc::default()).await;
+    let (connection, handshake) = connected.map_err(|error| unreachable(&error))?;
+    let mut connection = Some(connection);
     let connector = tower::service_fn(move |_| {
         ready(connection.take().ok_or_else(|| io::Error::other("its connection has closed")))
     });
     let endpoint = endpoint(url).map_err(|error| unreachable(&error))?;
-    let handshake = later.get().expect("it has connected").clone();
     Ok((endpoint.connect_with_connector_lazy(connector), handshake))
 }
 
@@ -60,22 +54,13 @@ pub(crate) fn counted_channel(
     identity: Option<&Identity>,
     traffic: Arc<Traffic>,
 ) -> Result<Channel, Error> {
-    open(route, identity, traffic, None)
-}
-
-fn open(
-    route: &Route,
-    identity: Option<&Identity>,
-    traffic: Arc<Traffic>,
-    binding: Option<LaterBinding>,
-) -> Result<Channel, Error> {
     let url = route.url();
     let own = identity.map(TlsFiles::of).transpose()?;
     // Only to fail early. Each connection reads the files again, as they may have been renewed.
     tls::connector(url.authority(), own.as_ref().map(|files| files.latest().chain_and_key()))?;
     let node = route.clone();
     let connector = tower::service_fn(move |_| {
-        connect(node.clone(), own.clone(), traffic.clone(), binding.clone())
+        connect(node.clone(), own.clone(), traffic.clone()).map_ok(|(connection, _)| connection)
     });
     Ok(endpoint(&url)?.connect_with_connector_lazy(connector))
 }
@@ -95,8 +80,7 @@ async fn connect(
     route: Route,
     own: Option<Arc<TlsFiles>>,
     traffic: Arc<Traffic>,
-    binding: Option<LaterBinding>,
-) -> io::Result<TokioIo<Connection>> {
+) -> io::Result<(TokioIo<Connection>, Handshake)> {
     let mut moves = route.url.subscribe();
     let url = moves.borrow().clone();
     let socket = tokio::select! {
@@ -113,14 +97,10 @@ async fn connect(
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let judge = own.map_or(Judge::Client(url.authority()), Judge::Node);
     let peer = Peer::admit(judge, chain).await?;
-    if let Some(later) = binding {
-        let binding = Binding::of(stream.get_ref().1).map_err(io::Error::other)?;
-        let handshake = Handshake { binding, name: peer.certified().name.to_string() };
-        later.set(handshake).map_err(|_| io::Error::other("its connection has closed"))?;
-    }
-    Ok(TokioIo::new(
-        Watched::new(stream, traffic, Patience::NODE).with_peer(Some(peer)).until(moves),
-    ))
+    let binding = Binding::of(stream.get_ref().1).map_err(io::Error::other)?;
+    let handshake = Handshake { binding, name: peer.certified().name.to_string() };
+    let watched = Watched::new(stream, traffic, Patience::NODE).with_peer(Some(peer)).until(moves);
+    Ok((TokioIo::new(watched), handshake))
 }
 
 /// Whether the node, of any role, answers a call. A paused process still accepts connections.

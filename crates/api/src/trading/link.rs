@@ -1,17 +1,21 @@
 //! A stream to one member that opens again whenever it breaks.
 
+use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use futures::{FutureExt, StreamExt, stream};
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
 use veil_market::ToExchange;
-use veil_protocol::Encoded;
+use veil_protocol::{Encoded, SigningKey};
 
 use super::proto::{Item, TraderMessage};
 use super::stream::{Heard, Member, Outbound, Traders};
-use super::wire::{MESSAGE_BYTES_FULL, MESSAGE_ITEMS_MAX};
+use super::wire::{Challenge, MESSAGE_BYTES_FULL, MESSAGE_ITEMS_MAX};
 
 const QUEUED_MAX: usize = 1 << 16;
 /// The pause before a link dials again doubles from the first of these to the second.
@@ -21,7 +25,7 @@ const CLOSE_PATIENCE: Duration = Duration::from_millis(500);
 
 /// Dropping it ends its stream at once.
 pub struct Link {
-    queue: mpsc::Sender<(usize, ToExchange)>,
+    queue: mpsc::Sender<Vec<Queued>>,
     task: AbortOnDropHandle<()>,
 }
 
@@ -32,10 +36,34 @@ pub enum Event {
     Closed(Status),
 }
 
+/// A trader who signs in on each stream only with its first message there.
+#[derive(Clone)]
+pub struct Guest {
+    /// What is heard for it has this number, which must not be that of one of the link's own keys.
+    pub number: usize,
+    pub key: Arc<SigningKey>,
+}
+
+struct Queued {
+    trader: usize,
+    /// Only a guest has one.
+    key: Option<Arc<SigningKey>>,
+    message: ToExchange,
+}
+
+/// Who has signed in on one stream.
+struct Register<'a> {
+    challenge: Challenge,
+    /// The number by which the link's user knows each trader, in the order of signing in.
+    traders: &'a Mutex<Vec<usize>>,
+    /// Each guest's place in that order.
+    guests: HashMap<usize, usize>,
+}
+
 struct Dialler<Tag> {
     member: Member,
     traders: Traders,
-    queued: mpsc::Receiver<(usize, ToExchange)>,
+    queued: mpsc::Receiver<Vec<Queued>>,
     tag: Tag,
     events: mpsc::Sender<(Tag, Event)>,
 }
@@ -57,7 +85,14 @@ impl Link {
     /// Queues a message of the trader with this number. It is lost if the stream breaks or has
     /// stalled, so repeat whatever gets no answer.
     pub fn send(&self, trader: usize, message: ToExchange) {
-        let _ = self.queue.try_send((trader, message));
+        let _ = self.queue.try_send(vec![Queued { trader, key: None, message }]);
+    }
+
+    /// The same for the `messages` of guests. No other message comes between them.
+    pub fn send_as(&self, messages: Vec<(Guest, ToExchange)>) {
+        let queued =
+            |(Guest { number, key }, message)| Queued { trader: number, key: Some(key), message };
+        let _ = self.queue.try_send(messages.into_iter().map(queued).collect());
     }
 
     /// Waits a moment for the member to read what is queued.
@@ -87,34 +122,59 @@ impl<Tag: Clone> Dialler<Tag> {
 
     async fn converse(&mut self) -> Result<std::convert::Infallible, Status> {
         let (outbound, mut inbound) = self.member.open(&self.traders).await?;
+        let traders = Mutex::new(Vec::from_iter(0..self.traders.keys.len()));
+        let register =
+            Register { challenge: inbound.challenge, traders: &traders, guests: HashMap::new() };
+        let renumber = |(place, message): (usize, _)| Some((*traders.lock().get(place)?, message));
         let reading = async {
             loop {
                 let mut heard = inbound.next().await?;
-                heard.items.retain(|(trader, _)| *trader < self.traders.keys.len());
+                heard.items = heard.items.into_iter().filter_map(renumber).collect();
                 let _ = self.events.send((self.tag.clone(), Event::Heard(heard))).await;
             }
         };
         let mut reading = std::pin::pin!(reading);
         tokio::select! {
             ended = &mut reading => ended,
-            () = write(&mut self.queued, outbound) => reading.await,
+            () = write(&mut self.queued, outbound, register) => reading.await,
         }
     }
 }
 
+impl Register<'_> {
+    /// Adds `queued` to a `message`, and its trader's sign-in if that is due. Returns its size.
+    fn pack(&mut self, queued: Queued, message: &mut TraderMessage) -> usize {
+        let place = queued.key.map_or(queued.trader, |key| {
+            *self.guests.entry(queued.trader).or_insert_with(|| {
+                message.sign_ins.push(self.challenge.sign(&key));
+                let mut traders = self.traders.lock();
+                traders.push(queued.trader);
+                traders.len() - 1
+            })
+        });
+        let body = queued.message.encode();
+        let bytes = body.len();
+        message.items.push(Item { trader: place as u32, body: body.into() });
+        bytes
+    }
+}
+
 /// Gathers whatever has been queued meanwhile into each message.
-async fn write(queued: &mut mpsc::Receiver<(usize, ToExchange)>, outbound: Outbound) {
+async fn write(
+    queued: &mut mpsc::Receiver<Vec<Queued>>,
+    outbound: Outbound,
+    mut register: Register<'_>,
+) {
+    let mut queued = stream::poll_fn(|context| queued.poll_recv(context)).flat_map(stream::iter);
     while let Ok(room) = outbound.reserve().await {
-        let mut next @ Some(_) = queued.recv().await else { return };
-        let mut items = Vec::new();
+        let mut next @ Some(_) = queued.next().await else { return };
+        let mut message = TraderMessage::default();
         let mut bytes = 0;
-        while let Some((trader, message)) = next {
-            let body = message.encode();
-            bytes += body.len();
-            items.push(Item { trader: trader as u32, body: body.into() });
-            let has_room = items.len() < MESSAGE_ITEMS_MAX && bytes < MESSAGE_BYTES_FULL;
-            next = if has_room { queued.try_recv().ok() } else { None };
+        while let Some(item) = next {
+            bytes += register.pack(item, &mut message);
+            let has_room = message.items.len() < MESSAGE_ITEMS_MAX && bytes < MESSAGE_BYTES_FULL;
+            next = if has_room { queued.next().now_or_never().flatten() } else { None };
         }
-        room.send(TraderMessage { items, ..TraderMessage::default() });
+        room.send(message);
     }
 }

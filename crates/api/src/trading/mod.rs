@@ -11,7 +11,7 @@ mod status;
 mod stream;
 mod wire;
 
-pub use link::{Event, Link};
+pub use link::{Event, Guest, Link};
 pub use prices::prices;
 pub use status::status_of;
 pub use stream::{Heard, Inbound, Member, Outbound, Traders, member_name};

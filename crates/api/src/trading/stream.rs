@@ -47,7 +47,11 @@ pub struct Heard {
 /// The member ends the stream once this is dropped, after it has read all that was sent.
 pub type Outbound = mpsc::Sender<TraderMessage>;
 
-pub struct Inbound(Streaming<MemberMessage>);
+pub struct Inbound {
+    messages: Streaming<MemberMessage>,
+    /// What a trader signs to sign in on this stream.
+    pub challenge: Challenge,
+}
 
 impl Member {
     /// The members of `exchange`, where the directory says that they are.
@@ -77,7 +81,7 @@ impl Member {
         let messages = tokio_stream::iter(traders.clone().sign_in(challenge));
         let messages = messages.chain(ReceiverStream::new(queued));
         let mut stub = TradingClient::new(channel).max_decoding_message_size(MESSAGE_BYTES_MAX);
-        Ok((outbound, Inbound(stub.trade(messages).await?.into_inner())))
+        Ok((outbound, Inbound { messages: stub.trade(messages).await?.into_inner(), challenge }))
     }
 }
 
@@ -108,7 +112,7 @@ impl Traders {
 impl Inbound {
     /// Fails once the stream has ended.
     pub async fn next(&mut self) -> Result<Heard, Status> {
-        let message = self.0.message().await?;
+        let message = self.messages.message().await?;
         let message = message.ok_or_else(|| Status::unavailable("the stream has closed"))?;
         Heard::decode(&message).map_err(|error| Status::internal(error.to_string()))
     }

@@ -82,7 +82,7 @@ async fn demonstrate(up: &Up, scratch: &Path) -> anyhow::Result<Results> {
     let workload =
         Reference { rate, traders: TRADERS, length: TRADING, seed: rand::random(), burst: None };
     let options = Options {
-        exchanges: Vec::new(),
+        exchanges: None,
         ledgers: cluster.urls(Role::Ledger),
         gateways: cluster.urls(Role::Gateway),
         out: cluster.path().join("load"),

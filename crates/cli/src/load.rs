@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Result, ensure};
 use tokio::sync::watch;
 use veil_api::ledger::LedgerClient;
+use veil_load::brokerage::Venues;
 use veil_load::workload::{Burst, Reference, Workload, read_trace};
 use veil_load::{DEFAULT_PATIENCE, Options, Progress, Summary, tradable_assets};
 use veil_wallet::Rollup;
@@ -41,7 +42,7 @@ pub struct Command {
 enum Through {
     /// Direct swaps between two wallets.
     Swaps,
-    /// Resting orders and takers' orders, on all of the cluster's exchanges or on that of --exchange.
+    /// Makers' quotes and takers' orders, at each market's home or on the exchange of --exchange.
     Exchange,
 }
 
@@ -91,8 +92,8 @@ impl Command {
             ledgers: self.target.ledger_urls()?,
             gateways: self.target.gateway_urls()?,
             exchanges: match self.through {
-                Through::Swaps => Vec::new(),
-                Through::Exchange => self.target.every_exchange()?,
+                Through::Swaps => None,
+                Through::Exchange => Some(venues(&self.target)?),
             },
             out: self.out,
             patience: self.patience.into(),
@@ -123,6 +124,14 @@ impl Traffic {
             burst,
         }
     }
+}
+
+/// The exchange that `target` names, or else each market's home.
+pub fn venues(target: &Target) -> Result<Venues> {
+    if target.has_exchange_urls() {
+        return Ok(Venues::At(target.exchange_urls()?));
+    }
+    Ok(target.named_exchange()?.map_or(Venues::Homes, Venues::Named))
 }
 
 /// [`veil_load::run`], with a line on standard error for each phase and every few seconds.

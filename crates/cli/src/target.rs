@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
+use veil_market::ExchangeId;
 use veil_rpc::{NodeUrl, Role};
 
 use crate::cluster::ClusterDir;
@@ -20,7 +21,7 @@ pub struct Target {
     #[arg(long, value_name = "URL", value_delimiter = ',', global = true)]
     pub gateway: Vec<NodeUrl>,
     /// An exchange's name in the cluster, or its members' URLs with commas between them [default:
-    /// the cluster's first].
+    /// each market's home].
     #[arg(long, value_name = "URL", global = true)]
     pub exchange: Option<String>,
 }
@@ -32,6 +33,21 @@ impl Target {
 
     pub fn gateway_urls(&self) -> anyhow::Result<Vec<NodeUrl>> {
         self.urls(Role::Gateway, &self.gateway)
+    }
+
+    pub fn has_exchange_urls(&self) -> bool {
+        self.exchange.as_ref().is_some_and(|exchange| exchange.contains(':'))
+    }
+
+    /// The exchange that was given by its name, or by that of one of its members.
+    pub fn named_exchange(&self) -> anyhow::Result<Option<ExchangeId>> {
+        let Some(name) = self.exchange.as_deref().filter(|_| !self.has_exchange_urls()) else {
+            return Ok(None);
+        };
+        let cluster = self.cluster.as_deref().map(ClusterDir::open).transpose()?;
+        let node = cluster.as_ref().map(|cluster| cluster.node(name)).transpose()?;
+        let first_member = node.and_then(|node| node.joins.as_deref()).unwrap_or(name);
+        Ok(Some(first_member.parse().ok().with_context(|| format!("{name} is not an exchange"))?))
     }
 
     /// The members of one exchange. Each exchange has its own book, so there is no failover between them.

@@ -10,8 +10,8 @@ pub enum Error {
     Url(#[from] veil_rpc::Error),
     #[error(transparent)]
     Ledger(#[from] LedgerError),
-    #[error("this build cannot trade through exchanges")]
-    NoExchange,
+    #[error("cannot trade on the exchanges: {0}; check `veil cluster status`")]
+    NoExchange(String),
     #[error(
         "this takes {wanted} tokens to trade, and the chain has {listed}; add some with `veil operator list-token`"
     )]

@@ -4,6 +4,7 @@
 //! library, checks each receipt against the ledger, and rebuilds every trader's balances from their
 //! phrase to compare with a plain model. `docs/spec/traffic.md` describes the files that it writes.
 
+pub mod brokerage;
 mod checks;
 mod error;
 mod events;
@@ -15,6 +16,7 @@ mod report;
 mod run;
 #[cfg(test)]
 mod tests;
+mod through_exchange;
 mod tokens;
 mod trading;
 pub mod workload;

@@ -11,10 +11,12 @@ use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::gateways::Gateways;
 use veil_api::ledger::LedgerClient;
+use veil_protocol::{HeldNote, Seed};
 use veil_rpc::NodeUrl;
-use veil_wallet::{Phrase, Purse, Rollup, recover_all};
+use veil_wallet::{OwnedNote, Phrase, Purse, Rollup, recover_all};
 
-use crate::checks::{Model, Settled, count_exact};
+use crate::brokerage::{Brokerage, Route, Venues};
+use crate::checks::{Model, Payer, Settled, count_exact};
 use crate::follower::Follower;
 use crate::funding::{Deposits, FEE_TOKENS, Funder};
 use crate::recorder::Recorder;
@@ -37,8 +39,8 @@ pub struct Options {
     pub ledgers: Vec<NodeUrl>,
     /// Trades are spread evenly over all of them.
     pub gateways: Vec<NodeUrl>,
-    /// The members of each exchange that the trades go through. With none, they are direct swaps.
-    pub exchanges: Vec<Vec<NodeUrl>>,
+    /// Where the trades are made as orders. With `None`, they are direct swaps.
+    pub exchanges: Option<Venues>,
     pub out: PathBuf,
     /// How long to go on waiting while nothing advances. What is unanswered or not final by then is
     /// reported as a broken promise.
@@ -56,16 +58,18 @@ pub async fn run(
     progress: &watch::Sender<Progress>,
 ) -> Result<Summary, Error> {
     let run = Run::connect(options, workload.tokens, progress).await?;
+    let route = run.find_route(options).await?;
 
     let began = Instant::now();
     let purses = run.fund(&workload).await?;
     let funding_s = began.elapsed().as_secs_f64();
+    let brokerage = route.map(|route| Brokerage::open(route, purses.iter().map(deposits_of)));
     if let Some(Ok(wait)) = options.start_at.map(|at| at.duration_since(SystemTime::now())) {
         tokio::time::sleep(wait).await;
     }
 
     let (traders, names) = (purses.len(), workload.traders.clone());
-    let (summary, model) = run.trade(workload, purses).await?;
+    let (summary, model) = run.trade(workload, purses, brokerage).await?;
     let mut summary = Summary { traders, funding_s, ..summary };
     run.out.write_balances(&names, &model)?;
 
@@ -107,9 +111,6 @@ impl<'a> Run<'a> {
         // Only this first request gives up soon, because a cluster that is down should be reported.
         let ledger = LedgerClient::new(&options.ledgers, None)?;
         let rollup = Rollup::fetch(&ledger).await?;
-        if !options.exchanges.is_empty() {
-            return Err(Error::NoExchange);
-        }
         Ok(Self {
             ledger: ledger.with_patience(options.patience),
             gateways,
@@ -119,6 +120,13 @@ impl<'a> Run<'a> {
             patience: options.patience,
             progress,
         })
+    }
+
+    async fn find_route(&self, options: &Options) -> Result<Option<Route>, Error> {
+        let Some(venues) = options.exchanges.clone() else { return Ok(None) };
+        let ledger = LedgerClient::new(&options.ledgers, None)?;
+        let authority = options.gateways[0].authority();
+        Route::find(ledger, self.gateways.clone(), authority, venues).await.map(Some)
     }
 
     async fn fund(&self, workload: &Workload) -> Result<Vec<Purse>, Error> {
@@ -144,9 +152,11 @@ impl<'a> Run<'a> {
         &self,
         workload: Workload,
         purses: Vec<Purse>,
+        brokerage: Option<Brokerage>,
     ) -> Result<(Summary, Model), Error> {
-        let model =
-            Model::new(purses.len(), &workload.funding, FEE_TOKENS, Rollup::clone(&self.rollup));
+        let payer = if brokerage.is_some() { Payer::Taker } else { Payer::Both };
+        let rollup = Rollup::clone(&self.rollup);
+        let model = Model::new(purses.len(), &workload.funding, FEE_TOKENS, payer, rollup);
         let status = self.ledger.status().await?;
         let settled =
             Settled::new(status.finalized.rollup.batches, self.rollup.genesis().block_time());
@@ -155,6 +165,7 @@ impl<'a> Run<'a> {
         let final_height = Arc::new(AtomicU32::new(status.finalized.height));
         let floor = Floor {
             operator: self.gateways.clone(),
+            brokerage,
             rollup: self.rollup.clone(),
             tokens: self.tokens.clone(),
             purses,
@@ -184,6 +195,11 @@ impl<'a> Run<'a> {
         let recovered = recover_all(&self.ledger, &self.rollup, seeds.await?).await?;
         Ok(count_exact(&recovered, model, &self.tokens))
     }
+}
+
+fn deposits_of(purse: &Purse) -> (Seed, Vec<HeldNote>) {
+    let held = |owned: &OwnedNote| HeldNote::plain(owned.keys.clone(), owned.note());
+    (purse.seed().clone(), purse.notes().iter().map(held).collect())
 }
 
 async fn off_runtime<T: Send + 'static>(

@@ -6,7 +6,7 @@ use tokio::sync::watch;
 use veil_load::workload::one_market;
 use veil_load::{DEFAULT_PATIENCE, Options};
 
-use crate::load::run_showing_progress;
+use crate::load::{run_showing_progress, venues};
 use crate::{Output, Target};
 
 #[derive(clap::Args)]
@@ -31,7 +31,7 @@ impl Command {
         let options = Options {
             ledgers: target.ledger_urls()?,
             gateways: target.gateway_urls()?,
-            exchanges: vec![target.exchange_urls()?],
+            exchanges: Some(venues(&target)?),
             out: scratch.path().join("out"),
             patience: DEFAULT_PATIENCE,
             start_at: None,

@@ -68,6 +68,14 @@ impl Desk {
         self.search.finished >= round && !self.orders.iter().any(Order::is_being_read)
     }
 
+    /// Whether it has no order and nothing under way, so that only its notes matter.
+    pub fn is_idle(&self) -> bool {
+        self.orders.len() == 0
+            && self.calls.pending.is_empty()
+            && self.chores.is_empty()
+            && self.has_searched()
+    }
+
     /// Whether it [has searched](Self::has_searched), and every exchange is in reach.
     pub fn is_up_to_date(&self) -> bool {
         self.has_searched()

@@ -4,6 +4,6 @@ mod model;
 mod recovery;
 mod settlement;
 
-pub(crate) use model::Model;
+pub(crate) use model::{Model, Payer};
 pub(crate) use recovery::count_exact;
 pub(crate) use settlement::{Settled, Verdict};

@@ -10,26 +10,46 @@ type Holding = (Option<Token>, i128);
 
 pub(crate) struct Model {
     traders: Vec<Vec<Holding>>,
+    payer: Payer,
     rollup: Rollup,
 }
 
+/// Who pays a trade's fee.
+#[derive(Clone, Copy)]
+pub(crate) enum Payer {
+    /// Each side of a direct swap pays half, and the taker any odd unit.
+    Both,
+    /// On an exchange, the maker pays nothing.
+    Taker,
+}
+
 impl Model {
-    pub fn new(traders: usize, funding: &[Funding], fee_tokens: u64, rollup: Rollup) -> Self {
+    pub fn new(
+        traders: usize,
+        funding: &[Funding],
+        fee_tokens: u64,
+        payer: Payer,
+        rollup: Rollup,
+    ) -> Self {
         let traders = vec![vec![(None, fee_tokens.into())]; traders];
-        let mut model = Self { traders, rollup };
+        let mut model = Self { traders, payer, rollup };
         funding.iter().for_each(|row| model.add(row.trader, Some(row.token), row.amount.into()));
         model
     }
 
-    /// A trade got its receipt. Each side pays half the fee, and the taker any odd unit.
+    /// A trade got its receipt.
     pub fn trade(&mut self, Trade { maker, taker, .. }: &Trade, receipt: &Receipt) {
         let fee = self.fee_of(receipt);
         for (from, to) in [(maker, taker), (taker, maker)] {
             self.add(from.trader, Some(from.token), -i128::from(from.amount));
             self.add(to.trader, Some(from.token), i128::from(from.amount));
         }
-        self.add(maker.trader, None, -(fee / 2));
-        self.add(taker.trader, None, fee / 2 - fee);
+        let makers_part = match self.payer {
+            Payer::Both => fee / 2,
+            Payer::Taker => 0,
+        };
+        self.add(maker.trader, None, -makers_part);
+        self.add(taker.trader, None, makers_part - fee);
     }
 
     /// A split or merge got its receipt.

@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use veil_wallet::Phrase;
 
 use self::operator::{Behaviour, FakeOperator};
-use crate::checks::{Model, Settled, count_exact};
+use crate::checks::{Model, Payer, Settled, count_exact};
 use crate::events::Event;
 use crate::funding::{Deposits, FEE_TOKENS};
 use crate::recorder::Recorder;
@@ -38,11 +38,12 @@ fn run(behaviour: Behaviour, workload: Workload) -> Outcome {
     operator.deposit(&purses);
 
     let dir = tempfile::tempdir().unwrap();
-    let model = Model::new(traders, &workload.funding, FEE_TOKENS, (*rollup).clone());
+    let model = Model::new(traders, &workload.funding, FEE_TOKENS, Payer::Both, (*rollup).clone());
     let settled = Settled::new(0, rollup.genesis().block_time());
     let recorder = Recorder::new(OutDir::create(dir.path()).unwrap(), model, settled).unwrap();
     let floor = Floor {
         operator: operator.clone(),
+        brokerage: None,
         rollup,
         tokens: tokens.clone(),
         purses,

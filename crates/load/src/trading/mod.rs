@@ -27,7 +27,9 @@ use self::purses::Purses;
 use self::receipts::Receipts;
 use self::sender::Sender;
 pub(crate) use self::venue::{Operator, Venue};
+use crate::brokerage::Brokerage;
 use crate::events::{Event, Events, Received};
+use crate::through_exchange::ThroughExchange;
 use crate::tokens::Tokens;
 use crate::workload::{Trade, Workload};
 
@@ -41,6 +43,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Funded traders, and all else that it takes to trade.
 pub(crate) struct Floor<O> {
     pub operator: O,
+    /// With none, trades are direct swaps.
+    pub brokerage: Option<Brokerage>,
     pub rollup: Arc<Rollup>,
     pub tokens: Tokens,
     pub purses: Vec<Purse>,
@@ -56,8 +60,8 @@ pub(crate) struct Trading {
 impl<O: Operator> Floor<O> {
     /// Starts the run's clock, and trades on threads of its own.
     pub fn trade(self, workload: Workload) -> io::Result<(Trading, Events, Received)> {
-        let Self { operator, rollup, tokens, purses, final_height } = self;
-        let desk_rollup = rollup.clone();
+        let Self { operator, brokerage, rollup, tokens, purses, final_height } = self;
+        let purses_rollup = rollup.clone();
         let pit = move |events, tasks| Pit {
             rollup,
             tokens,
@@ -66,8 +70,17 @@ impl<O: Operator> Floor<O> {
             tasks,
             receipts: Receipts::default(),
         };
-        let purses = Purses::new(desk_rollup, purses);
-        start(workload, pit, |pit| Direct::new(pit, operator, purses))
+        match brokerage {
+            Some(brokerage) => {
+                let traders = purses.len();
+                let signed = workload.signed_requotes;
+                start(workload, pit, |pit| ThroughExchange::new(pit, brokerage, traders, signed))
+            }
+            None => {
+                let purses = Purses::new(purses_rollup, purses);
+                start(workload, pit, |pit| Direct::new(pit, operator, purses))
+            }
+        }
     }
 }
 
@@ -113,8 +126,14 @@ fn pace<V: Venue>(
         let due = std::iter::from_fn(|| trades.next_if(|(_, trade)| trade.due <= now));
         sender.arrive(due.take(ARRIVALS_MAX).collect());
     }
-    while !sender.tasks.is_empty() {
-        pause(POLL_INTERVAL)?;
-    }
-    Some(())
+    let await_tasks = || {
+        while !sender.tasks.is_empty() {
+            pause(POLL_INTERVAL)?;
+        }
+        Some(())
+    };
+    await_tasks()?;
+    let venue = sender.venue.clone();
+    sender.tasks.spawn(async move { venue.close().await });
+    await_tasks()
 }

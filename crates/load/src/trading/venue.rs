@@ -35,4 +35,9 @@ pub(crate) trait Venue: Send + Sync + 'static {
         trade: &Trade,
         first_sent: &mut Option<Duration>,
     ) -> impl Future<Output = Result<Receipt, Reason>> + Send;
+
+    /// Ends whatever the trades have left behind.
+    fn close(&self) -> impl Future<Output = ()> + Send {
+        async {}
+    }
 }

@@ -1,0 +1,97 @@
+//! The streams to the exchanges' members, and what they say to every trader.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use tokio::sync::{mpsc, watch};
+use veil_api::trading::{Event, Guest, Link, Member, Traders};
+use veil_desk::{Chain, Stream};
+use veil_market::{FromExchange, SignedMoment, Term, ToExchange};
+
+use super::route::Route;
+
+pub(super) struct Exchanges {
+    links: RwLock<BTreeMap<Stream, (Member, Link)>>,
+    events: mpsc::Sender<(Stream, Event)>,
+    /// Desks read these three when they next run, so that no news wakes them all.
+    pub chain: watch::Sender<Chain>,
+    pub leaders: watch::Sender<Leaders>,
+    pub clock: RwLock<Option<(Stream, SignedMoment)>>,
+}
+
+/// The streams whose members say that they lead.
+pub(super) type Leaders = BTreeMap<Stream, Lead>;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Lead {
+    pub term: Term,
+    /// It differs once a stream has been opened again, even if the term is the same.
+    announcement: u64,
+}
+
+impl Exchanges {
+    pub fn connect(route: &Route, events: mpsc::Sender<(Stream, Event)>) -> Self {
+        let exchanges = Self {
+            links: RwLock::default(),
+            events,
+            chain: watch::Sender::new(route.chain()),
+            leaders: watch::Sender::default(),
+            clock: RwLock::default(),
+        };
+        exchanges.follow(route);
+        exchanges
+    }
+
+    /// Opens a stream to each member that is new, or has moved.
+    pub fn follow(&self, route: &Route) {
+        let chain = route.chain();
+        let nobody =
+            Traders { chain: *chain.charter.chain(), keys: Arc::new([]), watch_prices: false };
+        for (stream, member) in route.members() {
+            if self.links.read().get(&stream).is_none_or(|(known, _)| *known != member) {
+                let link = Link::open(member.clone(), nobody.clone(), stream, self.events.clone());
+                self.links.write().insert(stream, (member, link));
+            }
+        }
+        self.chain.send_replace(chain);
+    }
+
+    /// Takes note of the news for all, and returns the messages for single traders.
+    pub fn hear(&self, stream: Stream, event: Event) -> Vec<(usize, FromExchange)> {
+        let Event::Heard(heard) = event else {
+            self.note_role(stream, None);
+            return Vec::new();
+        };
+        for news in heard.news {
+            match news {
+                FromExchange::Leading(term) => self.note_role(stream, term),
+                FromExchange::Clock(stamp) => *self.clock.write() = Some((stream, stamp)),
+                _ => {}
+            }
+        }
+        if let Some((_, rejection)) = heard.rejected.first() {
+            tracing::debug!("{} dropped a message: {rejection}", stream.exchange);
+        }
+        heard.items
+    }
+
+    pub fn streams(&self) -> Vec<Stream> {
+        self.links.read().keys().copied().collect()
+    }
+
+    /// Nothing comes between the `messages`.
+    pub fn send(&self, stream: Stream, messages: Vec<(Guest, ToExchange)>) {
+        if let Some((_, link)) = self.links.read().get(&stream) {
+            link.send_as(messages);
+        }
+    }
+
+    fn note_role(&self, stream: Stream, term: Option<Term>) {
+        let lead = term.map(|term| Lead { term, announcement: rand::random() });
+        self.leaders.send_if_modified(|leaders| match lead {
+            Some(lead) => leaders.insert(stream, lead) != Some(lead),
+            None => leaders.remove(&stream).is_some(),
+        });
+    }
+}

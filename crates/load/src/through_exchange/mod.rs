@@ -1,0 +1,67 @@
+//! Makes each trade on an exchange, as a maker's quote and a taker's immediate order.
+//!
+//! Quotes stand outside the prices that trade. For each trade, three messages in a row move its
+//! maker's quote to the trade's price, place the taker's order, and move the quote back. So the
+//! exchange's own matching makes exactly the workload's trades, and the model that checks direct swaps
+//! checks these too. Each trader's own desk makes its messages, and checks its fills.
+
+mod crossing;
+mod making;
+mod markets;
+mod quote;
+mod requoting;
+mod state;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::timeout;
+use veil_desk::Input;
+use veil_protocol::{Fee, Receipt};
+
+use self::quote::Sale;
+pub(crate) use self::state::ThroughExchange;
+use self::state::{PATIENCE, Setback};
+use crate::events::{Reason, Turn};
+use crate::trading::Venue;
+use crate::workload::Trade;
+
+const NEVER_ENDED: &str = "an order had not ended when the run gave up";
+
+impl Venue for ThroughExchange {
+    async fn attempt(
+        self: &Arc<Self>,
+        _: Turn,
+        trade: &Trade,
+        first_sent: &mut Option<Duration>,
+    ) -> Result<Receipt, Reason> {
+        let swap = self.pit.swap(trade);
+        swap.need(Fee::ZERO)?;
+        let sale = Sale::new(trade.maker.trader, trade.taker.trader, swap);
+        let made = self.make(sale, first_sent).await;
+        self.report_moves();
+        match made {
+            Ok(receipt) => Ok(receipt),
+            Err(Setback::Other(reason)) => Err(reason),
+            // This waits for other trades, so it comes only once this one holds nothing.
+            Err(Setback::Short(trader, funds)) => {
+                self.free(trader, funds).await;
+                Err(Reason::Undone)
+            }
+        }
+    }
+
+    async fn close(&self) {
+        let cancel_all =
+            |maker| self.brokerage.work(maker, |desk| desk.handle(Input::Guard(false)));
+        let closing = async {
+            join_all(self.makers.all().into_iter().map(cancel_all)).await;
+            self.brokerage.close().await;
+        };
+        if timeout(PATIENCE, closing).await.is_err() {
+            self.broken(NEVER_ENDED);
+        }
+        self.report_moves();
+    }
+}

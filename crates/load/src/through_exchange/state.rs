@@ -1,0 +1,143 @@
+//! All that trading through exchanges holds, and what its parts share.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::{Mutex, RwLock};
+use rand::seq::IteratorRandom;
+use veil_desk::{Effect, Failure, Outcome, Summary};
+use veil_market::{Decline, Market, OrderId};
+use veil_protocol::Slot;
+
+use super::markets::Markets;
+use super::quote::Stand;
+use crate::brokerage::Brokerage;
+use crate::events::{Event, Reason};
+use crate::trading::Pit;
+use crate::workload::Trader;
+
+/// It outlasts the longest outage that the promises cover, and a desk's next search after that.
+pub(super) const PATIENCE: Duration = Duration::from_mins(5);
+/// A trader keeps quotes standing once it has been the maker this many times as often as the taker.
+const MAKER_RATIO: u64 = 4;
+
+pub(crate) struct ThroughExchange {
+    pub(super) pit: Pit,
+    pub(super) brokerage: Brokerage,
+    pub(super) markets: Markets,
+    pub(super) makers: Makers,
+    pub(super) signed_requotes: Option<f64>,
+}
+
+pub(super) struct Makers {
+    roles: Vec<Mutex<Roles>>,
+    /// Each trader who has been a market maker.
+    books: RwLock<BTreeMap<Trader, Arc<Mutex<Book>>>>,
+}
+
+#[derive(Default)]
+struct Roles {
+    made: u64,
+    taken: u64,
+}
+
+/// What one market maker has on the exchanges.
+#[derive(Default)]
+pub(super) struct Book {
+    /// Each sells the base of its market.
+    pub stands: BTreeMap<Market, Arc<tokio::sync::RwLock<Stand>>>,
+    pub requoted_last: Option<Market>,
+    /// Orders that rest only to be replaced, while no replacement is under way.
+    pub replaceable: Vec<OrderId>,
+}
+
+/// Why one try at a trade has not made it.
+pub(super) enum Setback {
+    /// This trader's quotes may hold the funds that it needs.
+    Short(Trader, Slot),
+    Other(Reason),
+}
+
+impl ThroughExchange {
+    pub fn new(
+        pit: Pit,
+        brokerage: Brokerage,
+        traders: usize,
+        signed_requotes: Option<f64>,
+    ) -> Self {
+        let roles = std::iter::repeat_with(Mutex::default).take(traders).collect();
+        let makers = Makers { roles, books: RwLock::default() };
+        Self { pit, brokerage, markets: Markets::default(), makers, signed_requotes }
+    }
+
+    pub(super) fn broken(&self, promise: &str) -> Setback {
+        self.pit.events.send(Event::Broken(promise.into()));
+        Setback::Other(Reason::BadReceipt)
+    }
+
+    pub(super) fn report_moves(&self) {
+        for (trader, receipt) in self.brokerage.take_moves() {
+            self.pit.events.send(Event::Moved { trader, receipt });
+        }
+    }
+}
+
+impl Makers {
+    /// Counts a trade, and returns whether its maker makes markets.
+    pub fn count(&self, maker: Trader, taker: Trader) -> bool {
+        self.roles[taker as usize].lock().taken += 1;
+        let mut roles = self.roles[maker as usize].lock();
+        roles.made += 1;
+        roles.made > MAKER_RATIO * roles.taken + 1
+    }
+
+    pub fn book(&self, trader: Trader) -> Option<Arc<Mutex<Book>>> {
+        self.books.read().get(&trader).cloned()
+    }
+
+    /// Calls `begin` before anyone gets a new book.
+    pub fn book_or_new(&self, trader: Trader, begin: impl FnOnce()) -> Arc<Mutex<Book>> {
+        let new = || {
+            begin();
+            Arc::default()
+        };
+        self.book(trader)
+            .unwrap_or_else(|| self.books.write().entry(trader).or_insert_with(new).clone())
+    }
+
+    pub fn all(&self) -> Vec<Trader> {
+        self.books.read().keys().copied().collect()
+    }
+
+    /// One of the first few, which in the reference traffic are its makers.
+    pub fn any(&self) -> Option<Trader> {
+        self.books.read().keys().copied().take(20).choose(&mut rand::rng())
+    }
+}
+
+/// The order that a call has placed or changed, for which `trader` was to give `funds`.
+pub(super) fn order_of(outcome: Outcome, trader: Trader, funds: Slot) -> Result<Summary, Setback> {
+    use Decline::{Cancelled, Disconnected, Late, OtherEra};
+    let failure = match outcome {
+        Outcome::Done(Effect::Order(order)) => return Ok(*order),
+        Outcome::Done(Effect::Quotes(mut parts)) => {
+            return order_of(parts.remove(0), trader, funds);
+        }
+        Outcome::Done(_) | Outcome::Unknown => return Err(Setback::Other(Reason::Undone)),
+        Outcome::Refused(failure) | Outcome::Failed(failure) => failure,
+    };
+    Err(Setback::Other(match failure {
+        Failure::NoFunds => return Err(Setback::Short(trader, funds)),
+        Failure::Declined(Decline::Unavailable(refusal) | Decline::Move(refusal)) => {
+            Reason::Operator(refusal)
+        }
+        Failure::Declined(Cancelled | Disconnected | Late | OtherEra)
+        | Failure::Cancelled
+        | Failure::Deadline => Reason::Undone,
+        Failure::Declined(Decline::Overloaded { .. }) => {
+            Reason::Exchange("it is overloaded".into())
+        }
+        other => Reason::Exchange(other.to_string()),
+    }))
+}

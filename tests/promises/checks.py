@@ -13,7 +13,7 @@ DEADLINE_BLOCKS = 50
 SWITCH_SECONDS = 5
 REFUSED_SHARE = 0.001
 EXIT_STATUS = {"done": 0, "refused": 1, "failed": 1, "unknown": 3}
-FEES = {"trade": Decimal("0.0004"), "move": Decimal("0.0008"), "withdrawal": Decimal("0.0008")}
+FEE = Decimal("0.0008")
 
 Funds = tuple[str, Decimal] | None
 # Whose funds changed, what left them, and what came.
@@ -155,6 +155,14 @@ def the_book_keeps_its_orders_and_cancels(events: list[Event]) -> Iterator[str]:
             yield f"the sweep filled at {filled}, and not at {sorted(resting.values())}"
 
 
+def a_power_cut_suspends_orders_and_loses_none(events: list[Event]) -> Iterator[str]:
+    for resumed in of_type(events, "resumed"):
+        if resumed["before"] != {"statuses": ["suspended"], "filled": "0"}:
+            yield f"before the operator resumed orders: {resumed['before']}"
+        if resumed["after"] != {"statuses": ["open"], "filled": "1"}:
+            yield f"after the operator resumed orders: {resumed['after']}"
+
+
 def deposits_count_once_and_exits_pay_all(events: list[Event]) -> Iterator[str]:
     restored = {it["wallet"]: it for it in of_type(events, "restored")}
     for left in of_type(events, "left"):
@@ -281,9 +289,17 @@ def restored_balances_add_up(events: list[Event]) -> Iterator[str]:
                 model[wallet][side[0]] += sign * side[1]
         if gave and not got:
             model[f"{wallet} on the ledger"][gave[0]] += gave[1]
+    for command in done(events):
+        request = command["request"]
+        if request["words"][0] == "accept":
+            model[request["wallet"]]["FEE"] -= FEE / 2
+            model[request["other"]]["FEE"] -= FEE / 2
+        elif request["words"][0] == "buy":
+            model[request["wallet"]]["FEE"] -= FEE * len(command["answer"]["fills"])
     for restored in restored_traders(events):
         name, balance = restored["wallet"], restored["balance"]
-        model[name]["FEE"] -= sum(FEES.get(row["kind"], 0) for row in restored["history"])
+        kinds = Counter(row["kind"] for row in restored["history"])
+        model[name]["FEE"] -= FEE * (kinds["move"] + kinds["withdrawal"])
         withdrawn = totals([it for it in balance["ledger_balances"] if it["asset"] != "FEE"])
         for place, held in (
             (name, totals(balance["balances"])),
@@ -372,6 +388,7 @@ CHECKS: list[Callable[[list[Event]], Iterator[str]]] = [
     a_revoked_offer_is_never_taken,
     an_offer_is_taken_once,
     the_book_keeps_its_orders_and_cancels,
+    a_power_cut_suspends_orders_and_loses_none,
     deposits_count_once_and_exits_pay_all,
     every_refusal_has_a_kind,
     every_unknown_is_resolved,

@@ -24,8 +24,10 @@ def frozen(pid: int) -> Iterator[None]:
         os.kill(pid, signal.SIGCONT)
 
 
-async def pause(cluster: Cluster, role: str) -> None:
-    with frozen((await cluster.nodes(role))[0]["pid"]):
+async def pause(cluster: Cluster, role: str, count: int = 1) -> None:
+    with contextlib.ExitStack() as paused:
+        for node in (await cluster.nodes(role))[:count]:
+            paused.enter_context(frozen(node["pid"]))
         await asyncio.sleep(OUTAGE_SECONDS)
 
 
@@ -51,11 +53,19 @@ async def reorganize(cluster: Cluster) -> None:
     cluster.record.add("reorg", batches=ledger["included_batches"] - ledger["final_batches"])
 
 
-async def inject(cluster: Cluster) -> None:
+async def cut_power(cluster: Cluster, resume: Callable[[], Awaitable[None]]) -> None:
+    """Kills every sequencer, which suspends all orders until the operator resumes them."""
+    await kill(cluster, "sequencer", count=3)
+    await cluster.recovers()
+    await resume()
+
+
+async def inject(cluster: Cluster, resume: Callable[[], Awaitable[None]]) -> None:
     faults: dict[str, Callable[[], Awaitable[object]]] = {}
-    for role in ("sequencer", "exchange", "ledger"):
-        faults[f"kill the leading {role}"] = partial(kill, cluster, role)
-        faults[f"pause the leading {role}"] = partial(pause, cluster, role)
+    # Markets are spread over both exchanges, and each of those has a leader.
+    for role, leaders in (("sequencer", 1), ("exchange", 2), ("ledger", 1)):
+        faults[f"kill the leading {role}"] = partial(kill, cluster, role, leaders)
+        faults[f"pause the leading {role}"] = partial(pause, cluster, role, leaders)
     faults |= {
         "pause the posting builder": partial(pause, cluster, "builder"),
         "wipe the posting builder": partial(kill, cluster, "builder", wipe=True),
@@ -66,6 +76,7 @@ async def inject(cluster: Cluster) -> None:
         ),
         "wipe the leading sequencer": partial(kill, cluster, "sequencer", wipe=True),
         "wipe both builders": partial(kill, cluster, "builder", count=2, wipe=True),
+        "kill every sequencer": partial(cut_power, cluster, resume),
     }
     for name, fault in faults.items():
         await asyncio.sleep(CALM_SECONDS)

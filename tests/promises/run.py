@@ -23,7 +23,7 @@ import faults
 import makers
 import report
 from cluster import Cluster
-from traders import Book, Leavers, Pair
+from traders import Book, Leavers, Pair, Sleeper
 
 # For all but the trading itself.
 LONGEST_WAIT_SECONDS = 1240
@@ -33,9 +33,7 @@ LOADS = ("swaps", "orders")
 async def load(cluster: Cluster, name: str, rate: int, options: argparse.Namespace) -> None:
     traffic = f"--rate {rate} --traders {5 * rate} --seconds {options.seconds}"
     if name == "orders":
-        # Such a load needs an exchange to itself, and the wallets use the first.
-        exchange = (await cluster.status())["exchanges"][1]["name"]
-        traffic += f" --through exchange --exchange {exchange}"
+        traffic += " --through exchange"
     words = f"load --out {name} {traffic} --seed {options.seed} --patience 5m".split()
     longest = options.seconds + LONGEST_WAIT_SECONDS
     answer = await cluster.run(*words, "--cluster", cluster.dir, kill_after=longest)
@@ -55,9 +53,12 @@ async def trade_through_faults(cluster: Cluster, options: argparse.Namespace) ->
     seed: int = options.seed
     pairs = [Pair(cluster, token, seed) for token in ("T900", "T901", "T902")]
     book = Book(cluster, "T910", seed)
+    sleeper = Sleeper(cluster, "T911", seed)
     bots = [makers.Maker(cluster, name, seed + 2 * n) for n, name in enumerate(makers.MARKETS)]
     async with asyncio.TaskGroup() as tasks:
-        await asyncio.gather(makers.fund(cluster), book.fund(), *(pair.fund() for pair in pairs))
+        await asyncio.gather(
+            makers.fund(cluster), *(each.fund() for each in (book, sleeper, *pairs))
+        )
         tasks.create_task(load(cluster, "swaps", options.swaps, options))
         tasks.create_task(load(cluster, "orders", options.orders, options))
         while not all((cluster.out / name / "started").exists() for name in LOADS):
@@ -71,7 +72,10 @@ async def trade_through_faults(cluster: Cluster, options: argparse.Namespace) ->
         ]
         trading = [tasks.create_task(client) for client in clients]
         (cluster.out / "started").write_text(f"{time.time() * 1000:.0f}\n")
-        await (asyncio.sleep(options.seconds) if options.cluster else faults.inject(cluster))
+        if options.cluster:
+            await asyncio.sleep(options.seconds)
+        else:
+            await faults.inject(cluster, sleeper.wake)
         cluster.stopping.set()
         await asyncio.wait(trading)
         print("waiting for the ledger", flush=True)
@@ -104,7 +108,7 @@ def main() -> int:
     parser.add_argument("out", type=Path, help="a new folder")
     parser.add_argument("--cluster", type=Path, help="the directory of a running cluster")
     parser.add_argument("--block-seconds", type=int, default=4, help="the cluster's block time")
-    parser.add_argument("--seconds", type=int, default=260, help="how long the loads last")
+    parser.add_argument("--seconds", type=int, default=290, help="how long the loads last")
     parser.add_argument("--swaps", type=int, default=20, help="direct swaps a second")
     parser.add_argument("--orders", type=int, default=10, help="trades a second, as orders")
     parser.add_argument("--seed", type=int, default=1)

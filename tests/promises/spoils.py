@@ -30,6 +30,15 @@ def shift(event_type: str, seconds: int) -> Spoil:
     return lambda events: [it.update(at=it["at"] + seconds) for it in of_type(events, event_type)]
 
 
+def resume(before: list[str], after: list[str]) -> Spoil:
+    """Adds a power cut, since a record from other machines may have none."""
+    looks = {
+        "before": {"statuses": before, "filled": "0"},
+        "after": {"statuses": after, "filled": "1"},
+    }
+    return lambda events: events.append({"type": "resumed", **looks})
+
+
 def take_a_revoked_offer(events: list[Event]) -> None:
     file = runs_of(events, "revoke", "done")[0]["request"]["words"][1]
     for command in of_type(events, "command"):
@@ -69,6 +78,8 @@ SPOILS: list[tuple[Callable[[list[Event]], Iterator[str]], Spoil]] = [
         checks.the_book_keeps_its_orders_and_cancels,
         lambda events: of_type(events, "book")[0]["sweep"]["fills"].reverse(),
     ),
+    (checks.a_power_cut_suspends_orders_and_loses_none, resume(["open"], ["open"])),
+    (checks.a_power_cut_suspends_orders_and_loses_none, resume(["suspended"], [])),
     (checks.deposits_count_once_and_exits_pay_all, deposit_twice),
     (checks.deposits_count_once_and_exits_pay_all, change("left", token="T999")),
     (checks.every_refusal_has_a_kind, refuse_every_trade),

@@ -118,6 +118,25 @@ class Book(Traders):
         self.cluster.record.add("book", wallet=self.seller, **orders, sweep=sweep)
 
 
+class Sleeper(Traders):
+    """Has one order that rests until a power cut, and tries to buy it before and after a resume."""
+
+    async def fund(self) -> None:
+        await super().fund()
+        await self.command(self.seller, f"sell 1 {self.token}/USDC --price 5")
+
+    async def look(self) -> Event:
+        orders = await self.cluster.must(*self.cluster.wallet(self.seller), "orders")
+        bought = await self.command(self.buyer, f"buy 1 {self.token}/USDC --price 5 --ioc")
+        statuses = [order["status"] for order in orders["orders"]]
+        return {"statuses": statuses, "filled": bought and bought["filled"]}
+
+    async def wake(self) -> None:
+        before = await self.look()
+        await self.cluster.must("operator", "orders", "resume", "--cluster", self.cluster.dir)
+        self.cluster.record.add("resumed", before=before, after=await self.look())
+
+
 class Leavers(Traders):
     """One wallet after another deposits in parts, and leaves. Every other exit is forced."""
 

@@ -13,9 +13,8 @@ use tokio::process::Child;
 use tokio::time::sleep;
 use tokio_tungstenite::tungstenite::ClientRequestBuilder;
 use tokio_tungstenite::{WebSocketStream, client_async};
-use veil_rpc::Role;
 
-use crate::cluster::{Cluster, POLL, list};
+use crate::cluster::{Cluster, POLL};
 
 pub(crate) type Feed = WebSocketStream<TcpStream>;
 
@@ -61,9 +60,7 @@ impl Directory<'_> {
     fn spawn(&self, line: &str) -> Result<Child> {
         let mut command = self.cluster.veil();
         command.arg("wallet").args(line.split(' ')).arg("--json").arg("--wallet").arg(&self.path);
-        for role in [Role::Ledger, Role::Gateway, Role::Exchange] {
-            command.arg(format!("--{role}")).arg(list(&self.cluster.public_urls(role)));
-        }
+        command.args(self.cluster.wallet_flags());
         let log =
             OpenOptions::new().create(true).append(true).open(self.path.with_extension("log"))?;
         command.env("VEIL_PASSPHRASE", "fault harness").env_remove("VEIL_TOKEN");

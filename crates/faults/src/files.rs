@@ -43,6 +43,10 @@ impl RunDir {
         self.0.join("orders.jsonl")
     }
 
+    pub(crate) fn vigil(&self) -> PathBuf {
+        self.0.join("vigil.jsonl")
+    }
+
     pub(crate) fn wallets(&self) -> PathBuf {
         self.0.join("wallets")
     }

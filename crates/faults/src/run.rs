@@ -16,9 +16,9 @@ use crate::cluster::{Cluster, Held, Node, POLL, list};
 use crate::customers::{self, Customers};
 use crate::files::{now_ms, write_csv, write_lines};
 use crate::makers::{self, Makers};
-use crate::orders;
+use crate::orders::{self, Flow, Watch};
 use crate::probes::Probes;
-use crate::record::{Fault, FaultKind, MARKET, Order};
+use crate::record::{Fault, FaultKind, MARKET, Order, Vigil};
 use crate::schedule::STORM;
 use crate::{RunDir, Scenario, Schedule, scenarios, trace, watch_ledgers};
 
@@ -70,6 +70,7 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     let (faults, seen) = (Mutex::default(), Mutex::default());
     let (cluster, orders, commands) = (&cluster, &Mutex::default(), &Mutex::default());
     let making = &Mutex::default();
+    let vigil = &Mutex::default();
     let run = Run {
         options,
         schedule,
@@ -80,6 +81,7 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
         orders,
         commands,
         making,
+        vigil,
     };
     let played = tokio::select! {
         played = run.play() => played,
@@ -97,6 +99,7 @@ pub async fn run(options: &Options, schedule: &Schedule, dir: &RunDir) -> Result
     write_lines(&dir.orders(), &orders.lock())?;
     write_lines(&dir.commands(), &commands.lock())?;
     write_lines(&dir.making(), &making.lock())?;
+    write_lines(&dir.vigil(), vigil.lock().as_slice())?;
     probes.save(dir)?;
     played.and(exported)
 }
@@ -111,6 +114,7 @@ struct Run<'a> {
     orders: &'a Mutex<Vec<Order<String>>>,
     commands: &'a customers::Log,
     making: &'a makers::Log,
+    vigil: &'a Mutex<Option<Vigil>>,
 }
 
 impl Run<'_> {
@@ -131,7 +135,8 @@ impl Run<'_> {
         }
         let mut load = self.start_load()?;
         let deposits = async { tokio::try_join!(self.probes.deposit(), self.probes.deposit()) };
-        let (first_trade, lone_traders) = tokio::try_join!(self.first_trade(&mut load), deposits)?;
+        let (first_trade, lone_traders, watch) =
+            tokio::try_join!(self.first_trade(&mut load), deposits, self.rest_an_order())?;
 
         let storm = self.schedule.episodes.iter().map(|episode| {
             scenarios::play(
@@ -142,6 +147,14 @@ impl Run<'_> {
                 (self.faults, self.making),
             )
         });
+        let storm = async {
+            try_join_all(storm).await?;
+            if let Some(watch) = watch {
+                let vigil = watch.end().await?;
+                *self.vigil.lock() = Some(vigil);
+            }
+            anyhow::Ok(())
+        };
         // A race takes about ten blocks from its deposits to its retries, so these span the storm.
         // A restored ledger would lose the deposits of the later ones.
         let rounds =
@@ -151,7 +164,7 @@ impl Run<'_> {
             self.probes.race(round).await
         });
         let (storm, races, flow, served, made) = tokio::join!(
-            try_join_all(storm),
+            storm,
             join_all(races),
             self.send_orders(first_trade),
             self.serve(customers, first_trade),
@@ -178,9 +191,21 @@ impl Run<'_> {
     }
 
     /// If there is an exchange with no makers, for as long as the load trades.
-    async fn send_orders(&self, _: Instant) -> Result<()> {
-        ensure!(!self.has_order_flow(), "this build cannot send orders");
-        Ok(())
+    async fn send_orders(&self, first_trade: Instant) -> Result<()> {
+        if !self.has_order_flow() {
+            return Ok(());
+        }
+        let until = first_trade + self.options.block_time.mul_f64(self.schedule.trading_blocks());
+        let Self { cluster, probes, orders, .. } = *self;
+        Flow { cluster, probes, until, orders }.run(self.schedule.seed).await
+    }
+
+    /// If there is an exchange, for as long as the storm lasts.
+    async fn rest_an_order(&self) -> Result<Option<Watch<'_>>> {
+        match self.schedule.has_exchange() {
+            true => Watch::begin(self.cluster, self.probes).await.map(Some),
+            false => Ok(None),
+        }
     }
 
     /// If there are customers, for as long as the load trades.

@@ -80,8 +80,8 @@ const RECOVERY_PARTNERS: [Scenario; 3] =
     [Scenario::DropReplies, Scenario::LoseGateway, Scenario::CrashProvers];
 /// A backup is restored only once a later batch is final.
 const TRADING_BLOCKS_WITH_RESTORE: f64 = 54.0;
-/// These seeds restore the exchange, alone and then beside each of those partners.
-const RESTORED_EXCHANGE_SEEDS: Range<u64> = 640..652;
+/// These seeds restart the exchange, alone and then beside each of those partners.
+const RESTARTED_EXCHANGE_SEEDS: Range<u64> = 640..652;
 /// These seeds are those of wallet commands, with devices that race each other.
 const RACE_SEEDS: Range<u64> = 700..724;
 /// These seeds do the same to makers' bots and daemons.
@@ -203,8 +203,8 @@ pub enum Scenario {
     /// Two devices and a daemon share each phrase. They make equal transfers, race takers with cancels and
     /// replacements, and show their books while actions are on their way.
     RaceDevices,
-    /// All members of the exchange go back to backups for good, under running makers.
-    RestoreExchange,
+    /// All members of the exchange are killed and start again at once, under running makers.
+    RestartExchange,
 }
 
 /// A scenario's place in a schedule.
@@ -233,8 +233,9 @@ impl Scenario {
         matches!(self, Self::SlowLink | Self::SlowLog)
     }
 
-    pub(crate) fn harms_disk(self) -> bool {
-        DISK_FAULTS.contains(&self)
+    /// Whether its victims must have disks.
+    pub(crate) fn needs_disks(self) -> bool {
+        DISK_FAULTS.contains(&self) || RECOVERY_SCENARIOS.contains(&self)
     }
 
     /// Whether a mock prover proves batches well, and misbehaves on groups.
@@ -288,9 +289,9 @@ impl Schedule {
         if RECOVERY_SEEDS.contains(&seed) {
             return Self::in_turn(seed, RECOVERY_SEEDS, &RECOVERY_SCENARIOS, &RECOVERY_PARTNERS);
         }
-        if RESTORED_EXCHANGE_SEEDS.contains(&seed) {
-            let restore = [Scenario::RestoreExchange];
-            let turn = Self::in_turn(seed, RESTORED_EXCHANGE_SEEDS, &restore, &RECOVERY_PARTNERS);
+        if RESTARTED_EXCHANGE_SEEDS.contains(&seed) {
+            let restart = [Scenario::RestartExchange];
+            let turn = Self::in_turn(seed, RESTARTED_EXCHANGE_SEEDS, &restart, &RECOVERY_PARTNERS);
             let scenarios = [Scenario::KillMakers].into_iter().chain(turn.scenarios());
             return Self::with(seed, &Vec::from_iter(scenarios));
         }
@@ -419,7 +420,7 @@ mod tests {
 
     #[test]
     fn the_makers_and_racers_seeds_play_each_of_their_scenarios() {
-        let seeds = MAKER_SEEDS.chain(RESTORED_EXCHANGE_SEEDS).chain(RACE_SEEDS);
+        let seeds = MAKER_SEEDS.chain(RESTARTED_EXCHANGE_SEEDS).chain(RACE_SEEDS);
         let schedules = Vec::from_iter(seeds.map(Schedule::of_seed));
         play_alone_and_overlapping(&schedules, |scenario| scenario == Scenario::KillMakers);
         for &scenario in Scenario::value_variants().iter().filter(|it| **it > Scenario::KillMakers)

@@ -5,7 +5,7 @@ use std::fs;
 use veil_faults::Promise::{self, *};
 use veil_faults::record::{
     Action, Answer, Asked, Command, Fault, FaultKind, Intent, Making, Order, Outcome, Receipt,
-    Request, View,
+    Request, View, Vigil,
 };
 use veil_faults::{Record, RunDir, check};
 
@@ -126,6 +126,8 @@ pub const IN_ORDERS: &[(Promise, Defect)] = &[
     (FillsAddUp, |record| filled_order(record).price = 0),
     (FillsAddUp, |record| filled_order(record).announced[0].receipt.index += 1),
     (FillsAddUp, |record| filled_order(record).fills[0].nullifier[0] ^= 1),
+    // It fills after its cancel is done.
+    (FillsAddUp, |record| filled_order(record).filled -= 1),
     // One side never hears of a match.
     (FillsAddUp, |record| {
         let order = filled_order(record);
@@ -141,7 +143,26 @@ pub const IN_ORDERS: &[(Promise, Defect)] = &[
     (FundsAreFree, |record| {
         record.requests.retain(|request| !matches!(request.intent, Intent::Withdrawal(_)));
     }),
+    (OrdersOutlastFaults, |record| vigil(record).before.is_open = false),
+    (OrdersOutlastFaults, |record| vigil(record).after.is_on_book = false),
 ];
+
+/// For a run with an exchange, in which every node dies.
+pub const IN_A_POWER_CUT: &[(Promise, Defect)] = &[
+    // An order is back on the book before the operator's word.
+    (OrdersOutlastFaults, |record| vigil(record).before.is_on_book = true),
+    (OrdersOutlastFaults, |record| vigil(record).after.is_suspended = true),
+    // The sequencers go on as if nothing had happened.
+    (OrdersOutlastFaults, |record| {
+        let vigil = vigil(record);
+        vigil.resumed_ms = None;
+        vigil.before = vigil.after;
+    }),
+];
+
+fn vigil(record: &mut Record) -> &mut Vigil {
+    record.vigil.as_mut().unwrap()
+}
 
 /// Plants each of `defects` in a copy of the run's record, and returns that record unspoiled.
 pub fn plant(defects: &[(Promise, Defect)], run: &RunDir) -> Record {

@@ -91,8 +91,14 @@ fn no_fill_is_lost_or_doubled_when_the_exchange_and_the_leader_die() {
 }
 
 #[test]
-fn no_order_or_cancel_is_undone_when_a_member_of_the_exchange_comes_back_with_an_old_disk() {
+fn no_order_or_cancel_is_undone_when_the_exchange_dies_and_a_sequencer_has_an_old_disk() {
     play(203, &[KillExchange, OldDisk]);
+}
+
+#[test]
+fn a_power_cut_loses_no_order_and_each_waits_for_the_operator() {
+    let dir = play(204, &[KillExchange, KillAll]);
+    defects::plant(defects::IN_A_POWER_CUT, &RunDir(dir.path().into()));
 }
 
 #[test]

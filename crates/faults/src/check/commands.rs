@@ -1,6 +1,7 @@
 //! Whether each wallet command took effect exactly as it reported, once.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::ops::Range;
 
 use super::service::faults_at;
 use crate::record::{
@@ -22,13 +23,15 @@ impl Command {
             (_, Some(Intent::Withdrawal(it))) => {
                 vec![((it.owner, it.asset), -i128::from(it.amount))]
             }
-            (_, Some(Intent::Swap([maker, taker]))) => [(maker, taker), (taker, maker)]
-                .into_iter()
-                .flat_map(|(from, to)| {
-                    let amount = i128::from(from.amount);
-                    [((from.owner, from.asset), -amount), ((to.owner, from.asset), amount)]
-                })
-                .collect(),
+            (_, Some(Intent::Swap([maker, taker]) | Intent::Fill([maker, taker]))) => {
+                [(maker, taker), (taker, maker)]
+                    .into_iter()
+                    .flat_map(|(from, to)| {
+                        let amount = i128::from(from.amount);
+                        [((from.owner, from.asset), -amount), ((to.owner, from.asset), amount)]
+                    })
+                    .collect()
+            }
             (_, None) => Vec::new(),
         }
     }
@@ -94,7 +97,10 @@ pub(super) fn wrong_accounts(record: &Record) -> Vec<String> {
 
 /// An order or offer can be taken from when it is reported until it is reported ended, and at no other time.
 pub(super) fn wrong_trades(record: &Record) -> Vec<String> {
-    let mut standing = Standing::default();
+    let first_fault_ms = record.faults.iter().map(|fault| fault.start_ms).min();
+    let resumed_ms = record.vigil.and_then(|vigil| vigil.resumed_ms);
+    let suspension = first_fault_ms.zip(resumed_ms).map_or(0..0, |(from, to)| from..to);
+    let mut standing = Standing { suspension, ..Standing::default() };
     record
         .commands
         .iter()
@@ -108,6 +114,8 @@ struct Standing {
     offers: HashSet<Owner>,
     /// How much of the order has filled.
     orders: HashMap<Owner, u64>,
+    /// When a break of the sequencers may have kept orders off the book.
+    suspension: Range<u64>,
 }
 
 impl Standing {
@@ -121,6 +129,8 @@ impl Standing {
         if !command.is_done() {
             return None;
         }
+        let may_be_suspended =
+            command.sent_ms < self.suspension.end && self.suspension.start < command.ended_ms;
         match command.asked {
             Asked::Offer => drop(self.offers.insert(owner)),
             Asked::Revoke => drop(self.offers.remove(&owner)),
@@ -140,6 +150,7 @@ impl Standing {
             }
             Asked::Take { maker, size, .. } => match self.orders.get_mut(&maker) {
                 None if *filled > 0 => return Some("filled an order that was not open"),
+                Some(_) if *filled == 0 && may_be_suspended => {}
                 Some(_) if (*filled, receipts.len()) != (size, 1) => {
                     return Some("missed a confirmed order");
                 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use super::service::trades;
-use crate::record::{Fill, Intent, Order, Record};
+use crate::record::{FaultKind, Fill, Found, Intent, Order, Record};
 
 /// Fewer than this after the last fault, and the exchange has not come back.
 const LATER_FILLS_MIN: usize = 20;
@@ -34,7 +34,10 @@ fn order_flaw(order: &Order) -> Option<&'static str> {
     };
     let is_promised =
         |fill: &Fill| fill.receipt.legs.iter().any(|leg| leg.nullifier == fill.nullifier);
-    if order.fills.iter().map(|fill| fill.size).sum::<u64>() != order.filled {
+    let traded: u64 = order.fills.iter().map(|fill| fill.size).sum();
+    if traded > order.filled {
+        Some("had a fill after its cancel was done")
+    } else if traded < order.filled {
         Some("has fills that do not add up to its report")
     } else if order.filled > order.size || !order.fills.iter().all(keeps_price) {
         Some("was filled beyond its size or price")
@@ -69,4 +72,24 @@ pub(super) fn stuck_funds(record: &Record) -> Vec<String> {
         Some(format!("an order of trader {}: {}", order.owner, order.trouble.as_ref()?))
     });
     troubles.chain(stuck.iter().map(|owner| format!("trader {owner} could not withdraw"))).collect()
+}
+
+/// A break takes an order off the book until the operator resumes it, and nothing else does.
+pub(super) fn lost_orders(record: &Record) -> Vec<String> {
+    let Some(vigil) = record.vigil else { return Vec::new() };
+    let had_break = vigil.resumed_ms.is_some();
+    let open =
+        |is_suspended: bool| Found { is_open: true, is_suspended, is_on_book: !is_suspended };
+    let mut faults = record.faults.iter().filter(|fault| fault.start_ms > vigil.rested_ms);
+    let mut breaches = Vec::new();
+    if !had_break && faults.any(|fault| fault.kind == FaultKind::PowerCut) {
+        breaches.push("the sequencers did not take a power cut for a break".into());
+    }
+    if vigil.before != open(had_break) {
+        breaches.push(format!("after the storm, a resting order is {:?}", vigil.before));
+    }
+    if vigil.after != open(false) {
+        breaches.push(format!("in the end, a resting order is {:?}", vigil.after));
+    }
+    breaches
 }

@@ -51,13 +51,17 @@ pub enum Promise {
     /// A key and the ledger alone rebuild the funds. It is broken if a balance recovered from a phrase and the
     /// export differs from the model's.
     OwnersRecover,
-    /// No fill is lost or doubled. It is broken if a match lacks one seller and one buyer who agree on it, an
-    /// order's fills break its size, price or report, a fill has another's receipt, an announced fill is gone,
-    /// or under 20 fills follow the last fault.
+    /// No fill is lost or doubled, and none follows a cancel that is done. It is broken if a match lacks one
+    /// seller and one buyer who agree on it, an order's fills break its size, its price or the log's answer to its
+    /// cancel, a fill has another's receipt, an announced fill is gone, or under 20 fills follow the last fault.
     FillsAddUp,
     /// An exchange cannot strand funds. It is broken if an order cannot be placed, cancelled or followed, or
     /// its trader cannot withdraw at the end.
     FundsAreFree,
+    /// No fault loses an order, and after a break orders wait for the operator. It is broken if an order that
+    /// rested through the storm is gone, is on the book between a power cut and `veil operator orders resume`, or
+    /// is suspended or off the book at any other time.
+    OrdersOutlastFaults,
     /// Every wallet command can be brought to an end. It is broken if one is still unknown after 50 block times
     /// of reruns, or fewer than 20 were done after a kill.
     CommandsEnd,
@@ -66,7 +70,7 @@ pub enum Promise {
     /// `OwnersRecover` cover trades.
     AccountsAddUp,
     /// A confirmed order, cancel or revocation holds. It is broken if a taker misses an order that was reported
-    /// as resting, or takes an order or offer that was refused or ended.
+    /// as resting and that no break has suspended, or takes an order or offer that was refused or ended.
     ReportedOrdersStand,
     /// A request id gives its first outcome for ever. It is broken if a rerun at the end gives another outcome,
     /// order or receipt.
@@ -111,8 +115,8 @@ pub enum Promise {
     BurstsAreJudged,
     /// Queues are bounded. It is broken if a ledger, sequencer, gateway or exchange peaks above 1 GiB.
     MemoryIsBounded,
-    /// A replica with any disk rejoins. It is broken if a node panics, stops with no full disk, or does not
-    /// rejoin in 50 block times.
+    /// A replica with any disk rejoins, and an exchange needs none. It is broken if a node panics, stops with no
+    /// full disk or does not rejoin in 50 block times, or if a member of an exchange has stored anything.
     NodesComeBack,
 }
 
@@ -134,6 +138,7 @@ const CHECKS: &[(Promise, Check)] = &[
     (Promise::OwnersRecover, model::wrong_balances),
     (Promise::FillsAddUp, exchange::wrong_fills),
     (Promise::FundsAreFree, exchange::stuck_funds),
+    (Promise::OrdersOutlastFaults, exchange::lost_orders),
     (Promise::CommandsEnd, commands::never_ended),
     (Promise::AccountsAddUp, commands::wrong_accounts),
     (Promise::ReportedOrdersStand, commands::wrong_trades),
@@ -180,6 +185,7 @@ impl Promise {
                 record.requests.iter().any(|each| matches!(each.action, Action::Probe(_)))
             }
             Self::FillsAddUp | Self::FundsAreFree => !record.orders.is_empty(),
+            Self::OrdersOutlastFaults => record.vigil.is_some(),
             Self::CommandsEnd
             | Self::AccountsAddUp
             | Self::ReportedOrdersStand

@@ -8,7 +8,7 @@ fn settled(record: &Record) -> impl Iterator<Item = &Settled> {
     record.chain.batches.iter().flat_map(|batch| &batch.actions)
 }
 
-/// What each owner should hold. A maker pays half the fee, and a taker the rest.
+/// What each owner should hold. A taker pays the fee, less the half that the maker of a swap pays.
 fn expected(record: &Record) -> BTreeMap<(Owner, Asset), i128> {
     let (mut balances, fee) = (BTreeMap::new(), i128::from(record.fee));
     let mut add =
@@ -21,6 +21,9 @@ fn expected(record: &Record) -> BTreeMap<(Owner, Asset), i128> {
         let payments: &[(Side, Option<Owner>, i128)] = match request.intent {
             Intent::Swap([maker, taker]) => {
                 &[(maker, Some(taker.owner), fee / 2), (taker, Some(maker.owner), fee - fee / 2)]
+            }
+            Intent::Fill([maker, taker]) => {
+                &[(maker, Some(taker.owner), 0), (taker, Some(maker.owner), fee)]
             }
             Intent::Withdrawal(side) => &[(side, None, fee)],
         };

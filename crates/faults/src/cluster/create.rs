@@ -64,7 +64,8 @@ impl Cluster {
             cluster.configure(node, schedule)?;
         }
         if schedule.has(Scenario::FullDisk) && options.can_mount {
-            let mounts = cluster.replicas().map(|node| SmallDisk::mount(&node.data_dir()));
+            let with_disks = cluster.replicas().filter(|node| node.role != Role::Exchange);
+            let mounts = with_disks.map(|node| SmallDisk::mount(&node.data_dir()));
             cluster.disks = mounts.collect::<Result<_>>()?;
         }
         Ok(cluster)
@@ -72,7 +73,7 @@ impl Cluster {
 
     fn open_links(&self, ip: IpAddr, schedule: &Schedule) -> Result<Vec<Link>> {
         let mut links = Vec::new();
-        // Members that move tell everyone their own addresses, so those get no proxies.
+        // Wallets find members that move in the operator's listing, so those get no proxies.
         let moves =
             |node: &Node| node.role == Role::Exchange && schedule.has(Scenario::MoveExchange);
         for to in self.nodes.iter().filter(|node| !moves(node)) {
@@ -106,9 +107,7 @@ impl Cluster {
             }
             _ => {}
         }
-        if schedule.short_logs
-            && matches!(node.role, Role::Ledger | Role::Sequencer | Role::Exchange)
-        {
+        if schedule.short_logs && matches!(node.role, Role::Ledger | Role::Sequencer) {
             let bytes =
                 if node.role == Role::Ledger { SHORT_LEDGER_LOG_BYTES } else { SHORT_LOG_BYTES };
             set("replication.tuning.snapshot_every_bytes", bytes)?;

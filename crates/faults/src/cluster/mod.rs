@@ -16,7 +16,6 @@ use futures::future::join_all;
 use tokio::process::Command;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::{DEADLINE_BLOCKS, Genesis, SigningKey};
-use veil_replication::Status;
 use veil_rpc::{Identity, NodeUrl, Role, keyfile};
 
 use self::disk::SmallDisk;
@@ -39,6 +38,13 @@ pub(crate) struct Cluster {
     pub genesis: Genesis,
     /// The operator's commands refuse to run side by side.
     pub operators_turn: tokio::sync::Mutex<()>,
+}
+
+/// How a replica, or a member of an exchange, stands in its group.
+pub(crate) struct Status {
+    /// The term in which it leads. Exchanges do not show theirs.
+    leading: Option<u64>,
+    pub waiting_for: Option<String>,
 }
 
 impl Cluster {
@@ -68,6 +74,14 @@ impl Cluster {
             .iter()
             .filter_map(|node| self.route(CLIENT, node).or_else(|| node.url_now()))
             .collect()
+    }
+
+    /// The flags that send a wallet through the traders' links. It finds by itself the members of an
+    /// exchange that have none.
+    pub fn wallet_flags(&self) -> impl Iterator<Item = String> {
+        let roles = [Role::Ledger, Role::Gateway, Role::Exchange].into_iter();
+        let linked = roles.filter(|&role| self.links.iter().any(|link| link.reaches(role)));
+        linked.flat_map(|role| [format!("--{role}"), list(&self.public_urls(role))])
     }
 
     /// A URL pins the authority and not the host, so it can name a proxy.
@@ -142,7 +156,7 @@ impl Cluster {
     pub async fn leader(&self, role: Role) -> Option<&Node> {
         let replicas = self.with_role(role);
         let statuses = join_all(replicas.iter().map(|node| self.status(node))).await;
-        let terms = statuses.into_iter().map(|status| status?.leadership.leading);
+        let terms = statuses.into_iter().map(|status| status?.leading);
         terms
             .zip(replicas)
             .filter(|(term, _)| term.is_some())
@@ -182,7 +196,14 @@ impl Cluster {
     }
 
     pub async fn status(&self, node: &Node) -> Option<Status> {
-        veil_replication::status_of(&node.url_now()?, &self.admin()).await.ok()
+        let url = node.url_now()?;
+        if node.role == Role::Exchange {
+            let status = veil_api::trading::status_of(&url, &self.admin()).await?;
+            let leading = status.is_leading.then_some(0);
+            return Some(Status { leading, waiting_for: status.waiting_for });
+        }
+        let status = veil_replication::status_of(&url, &self.admin()).await.ok()?;
+        Some(Status { leading: status.leadership.leading, waiting_for: status.waiting_for })
     }
 
     fn admin(&self) -> Identity {

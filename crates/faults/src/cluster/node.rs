@@ -130,6 +130,10 @@ impl Node {
         let mut troubles = process.troubles.clone();
         let log = String::from_utf8_lossy(&log);
         troubles.extend(log.lines().filter(|line| line.contains("panicked at")).map(Into::into));
+        let has_data = fs::read_dir(self.data_dir()).is_ok_and(|mut files| files.next().is_some());
+        if self.role == Role::Exchange && has_data {
+            troubles.push("has stored data".into());
+        }
         NodeReport { name: self.name.clone(), peak_mib: process.peak_mib, troubles }
     }
 

@@ -12,9 +12,8 @@ use serde_json::Value;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::process::Child;
 use tokio::time::{Instant, sleep, timeout};
-use veil_rpc::Role;
 
-use crate::cluster::{Cluster, POLL, list};
+use crate::cluster::{Cluster, POLL};
 use crate::record::{Outcome, Printed};
 
 const PASSPHRASE: &str = "fault harness";
@@ -133,9 +132,7 @@ impl<'a> Terminal<'a> {
     fn spawn(&self, line: &str) -> Result<Child> {
         let mut command = self.cluster.veil();
         command.arg("wallet").args(line.split(' ')).arg("--json").arg("--wallet").arg(&self.dir);
-        for role in [Role::Ledger, Role::Gateway, Role::Exchange] {
-            command.arg(format!("--{role}")).arg(list(&self.cluster.public_urls(role)));
-        }
+        command.args(self.cluster.wallet_flags());
         command.env("VEIL_PASSPHRASE", PASSPHRASE);
         command.current_dir(self.dir.parent().context("a wallet is in a folder")?);
         Ok(command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn()?)

@@ -58,6 +58,9 @@ pub(super) fn read_history(
         asset: assets[usize::from(side.token)].0,
         amount: side.amount,
     };
+    let summary = fs::read(out.join("summary.json")).unwrap_or_default();
+    let summary: serde_json::Value = serde_json::from_slice(&summary).unwrap_or_default();
+    let intent = if summary["quoting"].is_null() { Intent::Swap } else { Intent::Fill };
     let mut requests = Vec::new();
     for trade in workload.trades {
         let (due_ms, line) = (trade.due.as_secs_f64() * 1e3, history.remove(&trade.row));
@@ -68,7 +71,7 @@ pub(super) fn read_history(
             .unwrap_or_default();
         requests.push(Request {
             action: Action::Row(trade.row),
-            intent: Intent::Swap([side(trade.maker), side(trade.taker)]),
+            intent: intent([side(trade.maker), side(trade.taker)]),
             sent_ms: unix_ms(due_ms),
             answered_ms: unix_ms(answered_ms.unwrap_or(due_ms)),
             answer: signer.answer(receipt, reason)?,

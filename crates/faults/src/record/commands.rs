@@ -230,7 +230,7 @@ impl Command {
                 let mut given = [(base, size), (quote, size * price)];
                 given.rotate_left(usize::from(!maker_sells));
                 let side = |owner, (asset, amount)| Side { owner, asset, amount };
-                Some(Intent::Swap([side(maker, given[0]), side(self.owner, given[1])]))
+                Some(Intent::Fill([side(maker, given[0]), side(self.owner, given[1])]))
             }
             _ => None,
         }

@@ -32,7 +32,7 @@ impl Secrets {
     /// Only swaps are private: deposits and withdrawals show their amounts by design.
     pub fn new(requests: &[Request], commands: &[Command], owners: &[(Owner, Seed)]) -> Self {
         let swapped = requests.iter().flat_map(|request| match request.intent {
-            Intent::Swap(sides) => sides.map(|side| side.amount),
+            Intent::Swap(sides) | Intent::Fill(sides) => sides.map(|side| side.amount),
             Intent::Withdrawal(_) => [0; 2],
         });
         // Little-endian, big-endian, and as the circuit's first two limbs.

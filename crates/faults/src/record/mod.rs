@@ -20,7 +20,7 @@ pub(crate) use self::clients::{PhraseRow, ProbeRow};
 pub use self::commands::{Asked, Command, Funds, Outcome, Printed, View};
 pub use self::makers::{Making, SWITCH_MS};
 pub(crate) use self::orders::MARKET;
-pub use self::orders::{Fill, Order};
+pub use self::orders::{Fill, Found, Order, Vigil};
 pub use self::reading::Record;
 pub use crate::files::Sources;
 
@@ -62,6 +62,8 @@ pub enum Action {
 pub enum Intent {
     /// The maker and the taker.
     Swap([Side; 2]),
+    /// The same, on an exchange.
+    Fill([Side; 2]),
     Withdrawal(Side),
 }
 
@@ -183,6 +185,8 @@ pub enum FaultKind {
     Closed,
     /// Every replica of the ledger runs on a backup, so the blocks that they show do not count.
     Rewound,
+    /// Every sequencer is down at once, so orders must be suspended. It excuses what any fault does.
+    PowerCut,
 }
 
 /// How one node fared.

@@ -22,9 +22,9 @@ pub struct Order<R = Receipt> {
     pub sells: bool,
     pub size: u64,
     pub price: u64,
-    /// The size traded, by the report of its end.
+    /// The size traded, by the log's answer to its cancel.
     pub filled: u64,
-    /// As listed after its end.
+    /// All that had spent its note after that answer, by the gateways' word.
     pub fills: Vec<Fill<R>>,
     /// As they came while it was open. A broken stream loses some, and a restart repeats some.
     pub announced: Vec<Fill<R>>,
@@ -43,6 +43,24 @@ pub struct Fill<R = Receipt> {
     pub nullifier: Nullifier,
     pub receipt: R,
     pub heard_ms: u64,
+}
+
+/// What became of an order that rested through the whole storm.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Vigil {
+    pub rested_ms: u64,
+    pub before: Found,
+    /// When the operator resumed orders. It does so only if the sequencers have had a break.
+    pub resumed_ms: Option<u64>,
+    pub after: Found,
+}
+
+/// What the log and the exchange showed of that order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Found {
+    pub is_open: bool,
+    pub is_suspended: bool,
+    pub is_on_book: bool,
 }
 
 pub(super) fn read(genesis: &Genesis, run: &RunDir) -> Result<Vec<Order>> {
@@ -90,12 +108,12 @@ pub(super) fn matches(orders: &[Order]) -> impl Iterator<Item = Request> {
     };
     Order::by_place(orders).into_iter().filter_map(move |((batch, index), sides)| {
         let mut sides: [_; 2] = sides.try_into().ok()?;
-        // The maker never pays the larger share.
+        // The maker pays no fee.
         sides.sort_by_key(|(_, fill)| fill.fee);
         let heard_ms = sides[0].1.heard_ms.min(sides[1].1.heard_ms);
         Some(Request {
             action: Action::Match(batch, index),
-            intent: Intent::Swap(sides.map(given)),
+            intent: Intent::Fill(sides.map(given)),
             sent_ms: heard_ms,
             answered_ms: heard_ms,
             answer: Answer::Receipt(sides[0].1.receipt.clone()),

@@ -10,7 +10,7 @@ use super::clients::{PhraseRow, Signer};
 use super::commands::Command;
 use super::leaks::Secrets;
 use super::makers::Making;
-use super::orders::Order;
+use super::orders::{Order, Vigil};
 use super::{
     Answer, Chain, Fault, NodeReport, Owner, RATE_MIN, Receipt, Request, Sighting, chain, clients,
     commands, orders,
@@ -28,6 +28,7 @@ pub struct Record {
     pub requests: Vec<Request>,
     pub making: Vec<Making>,
     pub orders: Vec<Order>,
+    pub vigil: Option<Vigil>,
     pub commands: Vec<Command>,
     pub chain: Chain,
     pub sightings: Vec<Sighting>,
@@ -47,7 +48,9 @@ impl Record {
         let mut requests = clients::read_history((&genesis, &signer), workload, &load)?;
         let mut phrases: Vec<PhraseRow> = read_csv(&load.join("phrases.csv"))?;
         let (mut sightings, mut nodes, mut orders, mut commands, mut making) = Default::default();
+        let mut vigil = None;
         if let Some(run) = harness {
+            vigil = read_lines(&run.vigil())?.pop();
             requests.extend(clients::read_probes(&signer, &run)?);
             making = read_lines(&run.making())?;
             orders = orders::read(&genesis, &run)?;
@@ -64,6 +67,7 @@ impl Record {
             requests,
             making,
             orders,
+            vigil,
             commands,
             sightings,
             faults,

@@ -36,15 +36,15 @@ impl<'a> Stage<'a> {
         }
     }
 
-    /// Leaves matches on their way to a gateway, or else their receipts on the way back.
+    /// Leaves matches on their way to the sequencers, or else their receipts on the way back.
     ///
-    /// A match is in flight for milliseconds, and a plain cut stops orders before they can match,
-    /// while their notes are looked up. So this lets through one step at a time.
+    /// A match is in flight for milliseconds, and a plain cut stops orders before they can rest,
+    /// while they wait for their rows. So this lets through one step at a time.
     async fn catch_matches(&mut self, exchange: &Node) -> (Flow, Held<'a>) {
         let steps = [Flow::Replies, Flow::Requests, Flow::Replies];
         let mut last = (Flow::Replies, Held::until(|| {}));
         for &flow in &steps[..self.rng.random_range(2..=3)] {
-            let is_its = |link: &Link| link.from == exchange.name && link.to.starts_with("gateway");
+            let is_its = |link: &Link| link.from == exchange.name && link.reaches(Role::Sequencer);
             last = (flow, self.cluster.hold(|link, of| is_its(link) && of == flow));
             sleep(STEP).await;
         }

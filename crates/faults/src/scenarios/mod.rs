@@ -36,9 +36,8 @@ struct Stage<'a> {
     scenario: Scenario,
     /// Whether it is its schedule's only one.
     alone: bool,
-    /// Whether faults of a group go to the exchange's, as all do beside wallet commands, and those
-    /// of a disk do beside any orders.
-    on_exchange: bool,
+    /// The group that its faults go to, unless that is drawn.
+    aim: Option<Role>,
     rng: StdRng,
     start: Instant,
     end: Instant,
@@ -64,14 +63,17 @@ pub(crate) async fn play(
     }
     sleep_until(start).await;
     let alone = schedule.episodes.len() == 1;
-    let on_exchange = schedule.has(Scenario::KillWallets)
-        || schedule.has(Scenario::KillMakers)
-        || schedule.has_exchange() && scenario.harms_disk();
+    // The sequencers' disks hold the orders, and an exchange has none.
+    let aim = if scenario.needs_disks() {
+        schedule.has_exchange().then_some(Role::Sequencer)
+    } else {
+        (schedule.has(KillWallets) || schedule.has(KillMakers)).then_some(Role::Exchange)
+    };
     let mut stage = Stage {
         cluster,
         scenario,
         alone,
-        on_exchange,
+        aim,
         rng: StdRng::seed_from_u64(seed),
         start,
         end,
@@ -104,7 +106,7 @@ impl<'a> Stage<'a> {
             SpreadDamage => self.spread_damage().await?,
             MissingMount => self.miss_mounts().await?,
             RestoreGroup => self.restore_group().await?,
-            RestoreExchange => self.restore_exchange().await?,
+            RestartExchange => self.restart_exchange().await,
             FullDisk => self.fill_disk().await?,
             ClockJump => self.jump_clocks().await?,
             CrashProvers => self.crash_provers().await,
@@ -136,8 +138,8 @@ impl<'a> Stage<'a> {
 
     /// The sequencer's group twice as often as the ledger's.
     fn group(&mut self) -> Role {
-        if self.on_exchange {
-            return Role::Exchange;
+        if let Some(role) = self.aim {
+            return role;
         }
         if self.rng.random_ratio(2, 3) { Role::Sequencer } else { Role::Ledger }
     }

@@ -11,6 +11,8 @@ use veil_rpc::Role;
 use super::Stage;
 use crate::Scenario;
 use crate::cluster::{CLOCK_FILE, Flow, Held, Link, Node};
+use crate::files::now_ms;
+use crate::record::FaultKind;
 
 /// Shorter than a leader's lease, and long enough for a dozen trades.
 const UNACKNOWLEDGED: Duration = Duration::from_millis(250);
@@ -43,7 +45,9 @@ impl<'a> Stage<'a> {
             (Scenario::PauseLeader, _) => ("is paused", node.pause()),
             (Scenario::CutLeader, 0 | 1) => ("is cut off", cluster.cut_off(node)),
             (Scenario::CutLeader, _) => {
-                let peers = |link: &Link, _| touches(link) && link.joins(node.role, node.role);
+                // An exchange's members agree through the sequencers.
+                let group = if node.role == Role::Exchange { Role::Sequencer } else { node.role };
+                let peers = |link: &Link, _| touches(link) && link.joins(node.role, group);
                 ("is cut off from its group, but not from its clients", cluster.hold(peers))
             }
             (_, 0) => ("cannot send", cluster.hold(sends)),
@@ -77,7 +81,7 @@ impl<'a> Stage<'a> {
     pub(super) async fn drop_replies(&mut self) {
         for round in 1..=8 {
             let callees = [Role::Gateway, Role::Sequencer, Role::Ledger, Role::Exchange];
-            let callees = &callees[..if self.on_exchange { 4 } else { 3 }];
+            let callees = &callees[..if self.aim.is_some() { 4 } else { 3 }];
             let callee = *callees.choose(&mut self.rng).expect("there are roles");
             let picked = |link: &Link| link.reaches(callee) && !link.joins(callee, callee);
             let held = self.cluster.hold(|link, flow| picked(link) && flow == Flow::Replies);
@@ -117,7 +121,7 @@ impl<'a> Stage<'a> {
         drop(frozen);
         killed.shuffle(&mut self.rng);
         memos.iter().try_for_each(std::fs::remove_file)?;
-        self.note(format!("{} memos are erased", memos.len()));
+        self.record(now_ms(), FaultKind::PowerCut, &format!("{} memos are erased", memos.len()));
         let count = killed.len() as f64;
         for (node, turn) in killed.into_iter().zip(1..) {
             self.until(0.5 + 0.5 * f64::from(turn) / count).await;

@@ -12,7 +12,7 @@ use veil_rpc::Role;
 use super::Stage;
 use crate::cluster::{Held, Node, POLL, disk};
 use crate::files::now_ms;
-use crate::record::{FaultKind, Making};
+use crate::record::FaultKind;
 
 /// Longer than admission may take to close.
 const BLOCKS_ON_BACKUP: u32 = 7;
@@ -99,19 +99,6 @@ impl Stage<'_> {
         if role == Role::Ledger {
             self.record(since, FaultKind::Rewound, "the ledger has lost its latest blocks");
         }
-        Ok(())
-    }
-
-    /// The backups lack the latest fills and cancels, so no order from before may fill afterwards.
-    pub(super) async fn restore_exchange(&mut self) -> Result<()> {
-        let group = self.cluster.with_role(Role::Exchange);
-        back_up(&group).await?;
-        self.until(0.7).await;
-        let (what, fired_ms) = (String::from("the exchange went back to backups"), now_ms());
-        restart_on(&group, "backup", "latest-data")?;
-        self.note(&what);
-        self.making.lock().push(Making::Switch { daemon: None, what, fired_ms, due_ms: now_ms() });
-        self.until(1.0).await;
         Ok(())
     }
 

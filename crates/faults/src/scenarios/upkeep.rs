@@ -1,4 +1,4 @@
-//! A whole exchange that is lost or moved, and a key that is replaced, under running makers.
+//! A whole exchange that is lost, restarted or moved, and a key that is replaced, under running makers.
 
 use std::net::TcpListener;
 use std::time::Duration;
@@ -14,7 +14,7 @@ use crate::files::now_ms;
 use crate::record::{Making, SWITCH_MS};
 
 impl Stage<'_> {
-    /// Every member is killed or paused, for longer than any lease lasts.
+    /// Every member is killed or paused, for longer than cancel on disconnect allows.
     pub(super) async fn lose_exchange(&mut self) {
         let is_killed = self.rng.random();
         let lose = if is_killed { Node::kill } else { Node::pause };
@@ -29,6 +29,14 @@ impl Stage<'_> {
             due_ms: fired_ms + SWITCH_MS,
         });
         sleep(Duration::from_millis(SWITCH_MS + self.rng.random_range(0..3000))).await;
+    }
+
+    /// Every member forgets all that it knew, and is back before any maker's switch has fired.
+    pub(super) async fn restart_exchange(&mut self) {
+        self.until(0.7).await;
+        drop(Held::from_iter(self.cluster.with_role(Role::Exchange).into_iter().map(Node::kill)));
+        self.note("every member of the exchange is restarted");
+        self.until(1.0).await;
     }
 
     /// Each member in turn gets a new port, as `docs/deployment.md` says to move one.

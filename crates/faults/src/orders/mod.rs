@@ -1,8 +1,14 @@
-//! Traders on an exchange, who repeat each request until it is answered, as its manual tells them to.
+//! Traders who speak to an exchange and the log themselves, so that no wallet can cover up a fault.
+
+mod client;
+mod flow;
+mod vigil;
 
 use anyhow::Result;
 use veil_wallet::Rollup;
 
+pub(crate) use self::flow::Flow;
+pub(crate) use self::vigil::Watch;
 use crate::cluster::Cluster;
 use crate::record::MARKET;
 

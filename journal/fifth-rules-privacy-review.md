@@ -83,3 +83,15 @@ Those tests put the openings together themselves, so they could not see what the
 - The step from an honest verifier to a transcript of hashes is not written out, and salts of 124 bits hide only if Poseidon2 is ideal.
 - The review did not look at timing or the sizes of messages, the book, or the desk's files. Nodes for the new path, catching up through a gateway and a wallet's closures do not exist yet, and need a review of their own.
   In what exists of `market`, `orders`, `book` and `desk`, nothing logs, and no error or `Debug` holds an amount, a price or a secret.
+
+## What was mended before the path went on
+
+The model that had led the work made these changes, and the reviewer has not seen them.
+
+| Finding | Change | Weighed and dropped |
+|---|---|---|
+| 1 | The desk seals the move with HPKE, to a key that sequencers derive from the receipt key and sign in their listing. The log keeps it in the clear, so a replay needs no key | Giving sequencers the unsealing key needs a step from every operator, and lets them read offers that nobody takes. Sending the move through a gateway cannot serve a replacement |
+| 2 | An exchange is shown only its own rows (rule M35). A gateway takes a request only with a second signature, which no exchange gets | Naming the carrier inside the request fails because the sequencers show a gateway's cancel to the exchange, which could then replay it. Sealing each answer would cost a key exchange for every order |
+| 3 | Each leaf has a salt of 128 bits, from the receipt key and the entry's moment | |
+
+With several exchanges a sweep now goes to a gateway first, since only a gateway is told of every row that it ends. Findings 4 and 7 stay open.

@@ -2,20 +2,24 @@
 
 use std::io;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use parking_lot::RwLock;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
-use veil_chain::{BadBlock, Block, ChainState, Provisional, Settled, Verifier};
+use veil_chain::{BadBlock, Block, ChainState, Header, Provisional, Settled, Verifier};
 use veil_protocol::{Genesis, Token};
-use veil_store::Location;
+use veil_store::{Location, NullifierSet};
 
 use crate::spent::{FrozenSet, Spent};
+use crate::state_dir::{Bookmark, StateDir};
 use crate::{BadLink, Error, LateBatch, Report};
 
 /// How far the first stage may run ahead: some 120 full batches, or three blocks of any size.
 const AHEAD_BYTES: u32 = 48 << 20;
 /// The same for small blocks.
 pub(crate) const AHEAD_BLOCKS: usize = 64;
+/// A killed audit repeats about this much of its work.
+const SAVE_INTERVAL: Duration = Duration::from_secs(10);
 
 /// An audit in progress. Its methods block, and use every core.
 pub struct Auditor {
@@ -41,6 +45,8 @@ pub(crate) struct Findings {
     late: Vec<LateBatch>,
     /// The audit ends at the first bad link.
     spent: Result<Arc<RwLock<Spent>>, BadLink>,
+    /// Where it keeps its place, and when it last did.
+    kept: Option<(StateDir, Instant)>,
 }
 
 impl Auditor {
@@ -50,6 +56,27 @@ impl Auditor {
         let spent =
             Spent::at_genesis(genesis, scratch)?.map_err(|fault| bad_genesis(fault.to_string()));
         Self::starting_at(ChainState::genesis(genesis), genesis.tokens.clone(), spent)
+    }
+
+    /// Goes on from the last good block that an audit saved in `dir`, or else starts at `genesis`.
+    pub fn open(genesis: &Genesis, dir: StateDir) -> Result<Self, Error> {
+        dir.claim(&genesis.rules().chain)?;
+        let Bookmark { chain, late } = match dir.read()? {
+            Some(bookmark) => bookmark,
+            None => {
+                let fresh = Self::new(genesis, &dir.nullifiers())?;
+                if !fresh.findings.is_valid() {
+                    return Ok(fresh);
+                }
+                Bookmark { chain: fresh.findings.chain, late: Vec::new() }
+            }
+        };
+        let set = NullifierSet::open(&dir.nullifiers(), &genesis.aged, &chain.header().rollup)
+            .map_err(|cause| dir.unusable(cause))?;
+        let mut auditor = Self::starting_at(chain, genesis.tokens.clone(), Ok(Spent(set)))?;
+        auditor.findings.late = late;
+        auditor.findings.kept = Some((dir, Instant::now()));
+        Ok(auditor)
     }
 
     /// Takes `chain` on trust, and knows of no nullifier. Only a proof can then stop a double spend.
@@ -77,6 +104,7 @@ impl Auditor {
                 tokens,
                 late: Vec::new(),
                 spent: spent.map(|it| Arc::new(it.into())),
+                kept: None,
             },
         })
     }
@@ -139,7 +167,34 @@ impl Findings {
         }
         self.late.extend(settled.iter().filter_map(|settled| lateness(settled, &chain)));
         self.chain = chain;
+        let is_due = self.kept.as_ref().is_some_and(|(_, saved)| saved.elapsed() >= SAVE_INTERVAL);
+        if is_due { self.save() } else { Ok(()) }
+    }
+
+    /// Saves nothing after a bad link, so that each later audit finds that again.
+    pub fn save(&mut self) -> Result<(), Error> {
+        let (Some((dir, saved)), Ok(spent)) = (&mut self.kept, &self.spent) else { return Ok(()) };
+        spent.read().0.checkpoint().save().map_err(Error::State)?;
+        dir.write(&Bookmark { chain: self.chain.clone(), late: self.late.clone() })?;
+        *saved = Instant::now();
         Ok(())
+    }
+
+    pub fn last_good(&self) -> &Header {
+        self.chain.header()
+    }
+
+    /// Takes what the ledger now has in place of the last good block.
+    pub fn compare(&mut self, header: &Header) {
+        if header.hash() != self.last_good().hash() {
+            let reason = "it is not the final block that an earlier audit saw, so the ledger has \
+                          rewritten that block, and perhaps earlier ones";
+            self.spent = Err(BadLink {
+                height: self.last_good().height,
+                batch: None,
+                reason: reason.into(),
+            });
+        }
     }
 
     pub fn report(&self) -> Report {

@@ -8,13 +8,18 @@ mod auditor;
 mod report;
 mod source;
 mod spent;
+mod state_dir;
 
 use std::io;
+use std::path::PathBuf;
+
+use veil_protocol::Height;
 
 pub use auditor::Auditor;
 pub use report::{BadLink, Escrowed, LateBatch, Report};
-pub use source::{Progress, Until, audit_export, audit_ledger};
+pub use source::{Progress, Storage, Until, audit_export, audit_ledger};
 pub use spent::FrozenSet;
+pub use state_dir::StateDir;
 
 /// Why an audit could not be carried out. A chain that is invalid is a [`Report`], not an error.
 #[derive(Debug, thiserror::Error)]
@@ -29,4 +34,15 @@ pub enum Error {
     Store(#[from] veil_store::Error),
     #[error("cannot run the auditor's threads: {0}")]
     Threads(io::Error),
+    #[error("cannot keep the audit's state: {0}")]
+    State(io::Error),
+    #[error("another audit is using {}; stop it, or give this one its own directory", .0.display())]
+    StateInUse(PathBuf),
+    #[error("cannot go on from {}: {cause}; remove that directory to audit from genesis", dir.display())]
+    UnusableState { dir: PathBuf, cause: String },
+    #[error(
+        "the ledger's final block is {ledger}, and this audit has seen block {audited} final; if the \
+         ledger does not catch up, it has lost final blocks"
+    )]
+    LedgerBehind { ledger: Height, audited: Height },
 }

@@ -2,6 +2,7 @@
 
 use std::fmt;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
 use veil_chain::ChainState;
 use veil_protocol::{Asset, Height, Token};
@@ -37,7 +38,7 @@ pub struct Report {
     pub bad_link: Option<BadLink>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, BorshSerialize, BorshDeserialize)]
 pub struct LateBatch {
     pub batch: u64,
     pub deadline: Height,

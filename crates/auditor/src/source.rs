@@ -11,12 +11,12 @@ use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::ledger::{LedgerClient, LedgerError};
-use veil_chain::{Block, export};
+use veil_chain::{Block, Header, export};
 use veil_protocol::Height;
 use veil_store::Location;
 
-use crate::auditor::{AHEAD_BLOCKS, Replayed, Replayer};
-use crate::{Auditor, Error, FrozenSet, Report};
+use crate::auditor::{AHEAD_BLOCKS, Findings, Replayed, Replayer};
+use crate::{Auditor, Error, FrozenSet, Report, StateDir};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -27,6 +27,14 @@ pub enum Until {
     CaughtUp,
     /// When the token is cancelled. It waits for new blocks, and outlasts the ledger's outages.
     Cancelled(CancellationToken),
+}
+
+/// Where an audit of a running ledger has its nullifier set.
+pub enum Storage {
+    /// It leaves nothing behind.
+    Scratch(Location),
+    /// It keeps its place there, and goes on from it.
+    Kept(StateDir),
 }
 
 /// What an audit tells its caller as it goes.
@@ -78,7 +86,7 @@ pub fn audit_export(
 /// Audits a ledger's final blocks.
 pub async fn audit_ledger(
     ledger: &LedgerClient,
-    scratch: &Location,
+    storage: Storage,
     until: Until,
     mut progress: impl FnMut(Progress),
 ) -> Result<Report, Error> {
@@ -98,13 +106,31 @@ pub async fn audit_ledger(
             answer => break answer?,
         }
     };
-    let scratch = scratch.clone();
-    let Auditor { replayer, mut findings } =
-        blocking(move || Auditor::new(&genesis, &scratch)).await?;
+    let start = move || match storage {
+        Storage::Scratch(scratch) => Auditor::new(&genesis, &scratch),
+        Storage::Kept(dir) => Auditor::open(&genesis, dir),
+    };
+    let Auditor { replayer, mut findings } = blocking(start).await?;
+    let audited = findings.last_good().height;
+    if audited > 0 {
+        let header = loop {
+            let asked = stop.run_until_cancelled(final_header(ledger, audited)).await;
+            match asked.ok_or(Error::NeverAnswered)? {
+                Err(Error::Ledger(error @ LedgerError::Unavailable(_))) if last.is_none() => {
+                    progress(Progress::Waiting(error));
+                    tokio::time::sleep(RETRY_PAUSE).await;
+                }
+                answer => break answer?,
+            }
+        };
+        findings.compare(&header);
+        tell(&findings, &mut progress);
+    }
 
     let (to_replay, fetched) = mpsc::channel(1);
     let (to_check, mut replayed) = mpsc::channel(AHEAD_BLOCKS);
-    let fetching = AbortOnDropHandle::new(tokio::spawn(fetch(ledger.clone(), last, to_replay)));
+    let fetching =
+        AbortOnDropHandle::new(tokio::spawn(fetch(ledger.clone(), audited + 1, last, to_replay)));
     let replaying = AbortOnDropHandle::new(tokio::spawn(replay(replayer, fetched, to_check)));
     while findings.is_valid()
         && let Some(next) = stop.run_until_cancelled(replayed.recv()).await
@@ -112,8 +138,7 @@ pub async fn audit_ledger(
         match next {
             Some(Ok(block)) => {
                 findings = blocking(move || findings.take(block).map(|()| findings)).await?;
-                findings.frozen_set().into_iter().for_each(|set| progress(Progress::Frozen(set)));
-                progress(Progress::Checked(findings.report().into()));
+                tell(&findings, &mut progress);
             }
             Some(Err(error @ LedgerError::Unavailable(_))) if last.is_none() => {
                 progress(Progress::Waiting(error));
@@ -127,16 +152,30 @@ pub async fn audit_ledger(
             }
         }
     }
-    Ok(findings.report())
+    blocking(move || findings.save().map(|()| findings.report())).await
 }
 
-/// Passes on the final blocks up to `last`, and each failure to get the next.
+fn tell(findings: &Findings, progress: &mut impl FnMut(Progress)) {
+    findings.frozen_set().into_iter().for_each(|set| progress(Progress::Frozen(set)));
+    progress(Progress::Checked(findings.report().into()));
+}
+
+async fn final_header(ledger: &LedgerClient, audited: Height) -> Result<Header, Error> {
+    let finalized = ledger.status().await?.finalized.height;
+    if finalized < audited {
+        return Err(Error::LedgerBehind { ledger: finalized, audited });
+    }
+    Ok(next_block(ledger, &mut None, audited).await?.header)
+}
+
+/// Passes on the final blocks from `first` to `last`, and each failure to get the next.
 async fn fetch(
     ledger: LedgerClient,
+    first: Height,
     last: Option<Height>,
     to_replay: mpsc::Sender<Result<Block, LedgerError>>,
 ) {
-    let (mut height, mut blocks) = (1, None);
+    let (mut height, mut blocks) = (first, None);
     while last.is_none_or(|last| height <= last)
         && let Ok(place) = to_replay.reserve().await
     {

@@ -14,7 +14,9 @@ use axum::routing::get;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use veil_api::ledger::LedgerClient;
-use veil_auditor::{BadLink, FrozenSet, Progress, Report, Until, audit_export, audit_ledger};
+use veil_auditor::{
+    BadLink, FrozenSet, Progress, Report, StateDir, Storage, Until, audit_export, audit_ledger,
+};
 use veil_monitor::{Gauge, Monitor};
 use veil_protocol::Nullifier;
 use veil_store::Location;
@@ -54,6 +56,9 @@ pub struct Command {
     /// outgrows a third of memory. The default is the system's temporary directory.
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
+    /// Keep the audit's place and its nullifier set in this directory, and go on from there.
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["file", "scratch"])]
+    state: Option<PathBuf>,
 }
 
 impl Command {
@@ -62,7 +67,7 @@ impl Command {
         let scratch = Location::new(self.scratch_dir());
         let report = match &self.file {
             Some(path) => tokio::task::block_in_place(|| audit_file(path, &scratch))?,
-            None => self.audit_cluster(&scratch).await?,
+            None => self.audit_cluster(scratch).await?,
         };
         output.print(&report, &report)?;
         match report.bad_link {
@@ -71,10 +76,14 @@ impl Command {
         }
     }
 
-    async fn audit_cluster(&self, scratch: &Location) -> anyhow::Result<Report> {
+    async fn audit_cluster(&self, scratch: Location) -> anyhow::Result<Report> {
+        let storage = match &self.state {
+            Some(dir) => Storage::Kept(StateDir::open(dir)?),
+            None => Storage::Scratch(scratch),
+        };
         let ledger = LedgerClient::new(&self.target.ledger_urls()?, None)?;
         if !self.follow {
-            return Ok(audit_ledger(&ledger, scratch, Until::CaughtUp, progress()).await?);
+            return Ok(audit_ledger(&ledger, storage, Until::CaughtUp, progress()).await?);
         }
         let (ledger, stop) = (ledger.with_patience(FOLLOWING_PATIENCE), on_interrupt()?);
         let (mut print, mut publish) = (progress(), self.monitored(&stop));
@@ -82,11 +91,11 @@ impl Command {
             publish(&progress);
             print(progress);
         };
-        Ok(audit_ledger(&ledger, scratch, Until::Cancelled(stop.clone()), report).await?)
+        Ok(audit_ledger(&ledger, storage, Until::Cancelled(stop.clone()), report).await?)
     }
 
     fn scratch_dir(&self) -> PathBuf {
-        self.scratch.clone().unwrap_or_else(std::env::temp_dir)
+        self.state.clone().or(self.scratch.clone()).unwrap_or_else(std::env::temp_dir)
     }
 
     /// Serves what the result is told, for as long as that is kept.

@@ -12,7 +12,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use veil_api::ledger::{Fate, LedgerClient};
-use veil_auditor::{Report, Until, audit_ledger};
+use veil_auditor::{Report, Storage, Until, audit_ledger};
 use veil_load::workload::Reference;
 use veil_load::{DEFAULT_PATIENCE, Options, Phase, Progress, Summary};
 use veil_protocol::SigningKey;
@@ -102,7 +102,9 @@ async fn demonstrate(up: &Up, scratch: &Path) -> anyhow::Result<Results> {
         cluster.kill(node).await?;
     }
     announce("Auditing every link of the chain, with no key");
-    let audit = audit_ledger(&ledger, &Location::new(scratch), Until::CaughtUp, |_| ()).await?;
+    let audit =
+        audit_ledger(&ledger, Storage::Scratch(Location::new(scratch)), Until::CaughtUp, |_| ())
+            .await?;
     ensure!(audit.valid, "{audit}");
     announce("Restoring a trader's wallet from its phrase and the ledger alone");
     let restored =

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 use veil_market::{GatewayRequest, SignedAnswer, SignedListing};
 use veil_protocol::{Encoded, Note, Nullifier, Receipt, Refusal, Submission};
-use veil_rpc::{Failover, NodeUrl};
+use veil_rpc::{AuthorityKey, Failover, NodeUrl};
 
 use self::proto::{GuideRequest, ListingRequest, Packed};
 pub use crate::generated::gateway as proto;
@@ -52,13 +52,20 @@ impl Future for Pending {
 pub struct GatewayClient {
     gateways: Failover<Stub>,
     relay: Relay,
+    authority: AuthorityKey,
 }
 
 impl GatewayClient {
     /// Starts connecting. Must be called inside a Tokio runtime.
     pub fn new(urls: &[NodeUrl]) -> Result<Self, veil_rpc::Error> {
         let gateways = Failover::new(urls, None, Stub::new)?;
-        Ok(Self { relay: Relay::start(gateways.clone()), gateways })
+        let authority = urls.first().expect("a failover has a node").authority();
+        Ok(Self { relay: Relay::start(gateways.clone()), gateways, authority })
+    }
+
+    /// The authority that the cluster's URLs name.
+    pub fn authority(&self) -> AuthorityKey {
+        self.authority
     }
 
     /// Sends an action that has never been sent before, behind all those sent so far. Never blocks.

@@ -80,6 +80,8 @@ pub struct Order {
     pub closings: u32,
 
     pub revision: u64,
+    /// The base units that it had traded when that came.
+    pub filled_at_revision: u64,
     pub statement: Option<Statement>,
     /// Why its last revision does not stand.
     pub off_book: Option<OffBook>,
@@ -119,6 +121,7 @@ impl Order {
             is_cancelled: false,
             closings: 0,
             revision: 0,
+            filled_at_revision: 0,
             statement: None,
             off_book: None,
             inherited: None,

@@ -26,8 +26,9 @@ impl Book {
             }
             None => Err(OffBook::NoSuchQuote),
         };
+        let filled = self.orders.get(&id).map_or(0, |order| order.filled_at_revision);
         let Set { id, term, revision, .. } = set;
-        self.notices.push((trader, FromExchange::Stated { id, term, revision, result }));
+        self.notices.push((trader, FromExchange::Stated { id, term, revision, filled, result }));
     }
 
     /// Withdraws a quote's statement, and tells its owner. Its row stays.
@@ -41,6 +42,7 @@ impl Book {
                 id: order.ticket.id,
                 term: leadership.term,
                 revision: order.revision,
+                filled: order.filled_at_revision,
                 result: Err(reason),
             };
             self.notices.push((order.ticket.trader, notice));
@@ -81,6 +83,7 @@ impl Book {
             let statement = Statement { price: set.price, total: set.total, until: set.until };
             order.rank = kept.map_or(last_rank, |(_, rank)| rank);
             order.revision = set.revision;
+            order.filled_at_revision = (order.logged + order.reserved + order.speculated).size;
             order.off_book = result.err();
             order.statement =
                 (result.is_ok() && set.total > order.logged.size).then_some(statement);

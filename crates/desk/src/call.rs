@@ -171,8 +171,10 @@ pub enum Failure {
     NoPrice,
     #[error("the cluster has no such exchange")]
     NoExchange,
-    #[error("the order to replace is not open, or is a quote")]
+    #[error("the order has filled or ended; see `veil wallet orders --all`")]
     NothingToReplace,
+    #[error("the order is a quote, which only its daemon can move; cancel it, and place a new one")]
+    ReplacesQuote,
     #[error("the order could not be placed before its deadline; try again")]
     Deadline,
     #[error("the order was cancelled before it was placed")]
@@ -220,6 +222,8 @@ pub struct Summary {
     pub is_at_market: bool,
     /// The worst price that a quote has signed. Other orders have none.
     pub quote_limit: Option<Rate>,
+    /// The price that it waits for, off the book.
+    pub stop: Option<Rate>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

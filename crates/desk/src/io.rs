@@ -33,6 +33,9 @@ pub struct Setup {
 pub struct Chain {
     pub charter: Arc<Charter>,
     pub height: Height,
+    /// The ledger cannot have passed this height, so the operator is not believed beyond it. A greater
+    /// one would make signatures last too long. `None` if the ledger has not been asked.
+    pub height_max: Option<Height>,
     pub settled: RollupState,
     pub block_time: Duration,
     pub directory: Directory,

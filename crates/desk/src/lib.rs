@@ -67,7 +67,7 @@ pub use call::{
     Wish,
 };
 pub use conference::{Briefing, Holding, Holdings, Sighting, Spend};
-pub use desk::Desk;
+pub use desk::{Desk, PRICES_MAX};
 pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};
 pub use names::{Exposure, Tag, order_id, trader_key};
 pub use order::Run;

@@ -65,6 +65,8 @@ pub enum FromExchange {
         id: OrderId,
         term: Term,
         revision: u64,
+        /// The base units that the row had traded when the `Set` came. Its owner may not know of them all.
+        filled: u64,
         result: Result<(), OffBook>,
     },
     /// They are for [`Pair::market`].

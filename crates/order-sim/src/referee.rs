@@ -51,7 +51,7 @@ pub(crate) struct KnownOrder {
 
 /// A desk puts an order's generation in the upper half of `attempt`, and adds it to the id.
 pub(crate) fn owned(ticket: &Ticket) -> Owned {
-    (ticket.trader, OrderId(ticket.id.0.wrapping_sub((ticket.attempt >> 16).into())))
+    (ticket.trader, OrderId(ticket.id.0.wrapping_sub((ticket.attempt >> 16 & 0x7fff).into())))
 }
 
 fn words(hash: TicketHash) -> [u32; 8] {

@@ -59,6 +59,7 @@ impl Desk {
             Some(_) => return Life::Over,
         }
         if !order.is_cancelled {
+            order.make_up_for_fills();
             if order.work.attempt.is_some() {
                 self.chase_attempt(order);
             } else if order.row.is_some() {

@@ -110,6 +110,7 @@ impl Desk {
             })
         };
         legs.iter().all(is_promised)
+            && self.chain.height_max.is_none_or(|most| receipt.promise.height() <= most)
             && self.chain.charter.believes(receipt, self.chain.height, &self.chain.settled)
     }
 

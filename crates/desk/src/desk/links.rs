@@ -16,7 +16,7 @@ use crate::pace::{Chase, Pace};
 /// A guard outlasts three lost renewals.
 const GUARD_RENEWAL: Duration = Duration::from_secs(1);
 /// The most markets whose prices one exchange can make the desk keep.
-const PRICES_MAX: usize = 1 << 20;
+pub const PRICES_MAX: usize = 1 << 20;
 
 impl Desk {
     pub(super) fn hear(&mut self, stream: Stream, message: FromExchange) {
@@ -37,8 +37,8 @@ impl Desk {
                     order.work.rumoured_fills = order.work.rumoured_fills.max(fills);
                 }
             }
-            FromExchange::Stated { id, term, revision, result } => {
-                self.take_stated(id, term, revision, result);
+            FromExchange::Stated { id, term, revision, filled, result } => {
+                self.take_stated(id, term, revision, filled, result);
             }
             FromExchange::Prices(pair, prices) => {
                 let link = self.links.entry(stream.exchange).or_default();

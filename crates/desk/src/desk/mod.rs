@@ -40,6 +40,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 
 use self::following::News;
+pub use self::links::PRICES_MAX;
 pub use self::state::Desk;
 use self::state::{Calls, Search};
 use crate::clock::Clock;

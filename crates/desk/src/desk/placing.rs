@@ -267,7 +267,9 @@ impl Desk {
             |old: &&Order| old.is_described && !old.wanted.is_quote && !old.is_immediate();
         let Some(old) = self.orders.get(old).filter(is_replaceable) else {
             let mut order = Order::undescribed(self.trader.public(), id);
-            order.work.failure = Some(Failure::NothingToReplace);
+            let is_quote = self.orders.get(old).is_some_and(|old| old.wanted.is_quote);
+            order.work.failure =
+                Some(if is_quote { Failure::ReplacesQuote } else { Failure::NothingToReplace });
             return order;
         };
         let was = old.wanted;

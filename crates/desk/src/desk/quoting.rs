@@ -17,6 +17,8 @@ use crate::planner::Need;
 
 /// A quote gets a new id after this many signatures, well before its salts run out.
 const SIGNINGS_MAX: u16 = 60_000;
+/// A setting waits this long for fills that overtook it. The log may refuse them.
+const FILLS_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Desk {
     /// Returns `false` if the call has to wait.
@@ -144,6 +146,8 @@ impl Desk {
         let before = order.work.quote.take();
         order.work.quote = Some(Stating {
             price,
+            amount: size,
+            filled_at_set: None,
             lasts_until: start + lifetime / 2,
             revision: before.map_or(0, |before| before.revision),
             sent: None,
@@ -180,6 +184,9 @@ impl Desk {
             .filter(|old| self.orders.get(*old).is_some_and(|old| old.end.is_none()));
         let until = row.ticket.deadline.min(order.wanted.deadline);
         let has_outgrown = order.has_outgrown_row();
+        let lacks_fills = quote.filled_at_set > Some(order.traded.filled(signed.side));
+        let must_wait =
+            follows.is_some() || (lacks_fills && self.now < order.work.arrived + FILLS_PATIENCE);
 
         let quote = order.work.quote.as_mut().expect("it was just read");
         if quote.sent.replace(statement) != Some(statement) {
@@ -187,10 +194,10 @@ impl Desk {
             quote.is_acknowledged = false;
             order.work.chases.restart(Chase::Set);
         }
-        quote.is_settled |= quote.is_acknowledged && !has_outgrown && follows.is_none();
+        quote.is_settled |= quote.is_acknowledged && !has_outgrown && !must_wait;
         let revision = quote.revision;
         let is_acknowledged = quote.is_acknowledged;
-        let is_due = (!is_acknowledged || follows.is_some())
+        let is_due = (!is_acknowledged || must_wait)
             && order.work.chases.take(Chase::Set, self.now).is_some();
         if is_due && !is_acknowledged {
             let set = Set { id: statement.row, term, revision, price, total, until };
@@ -203,6 +210,7 @@ impl Desk {
         id: OrderId,
         term: Term,
         revision: u64,
+        filled: u64,
         result: Result<(), OffBook>,
     ) {
         let Some(order) = self.orders.stir_by_log_id(id) else {
@@ -216,11 +224,15 @@ impl Desk {
         let Some(sent) = quote.sent.filter(|sent| (sent.row, sent.term) == (id, term)) else {
             return;
         };
+        if !quote.is_settled {
+            quote.filled_at_set.get_or_insert(order.work.filled_before.saturating_add(filled));
+        }
+        let was_overtaken = sent.total < filled.saturating_add(quote.amount);
         match result {
             // The row has ended or has been replaced, or this leader has not heard of it yet.
             Err(OffBook::NoSuchQuote) => order.work.is_in_doubt = true,
             // Its fills have used up the total, or the next row will have what this one lacks.
-            Err(OffBook::TooSmall) if quote.is_acknowledged || has_outgrown => {
+            Err(OffBook::TooSmall) if quote.is_acknowledged || has_outgrown || was_overtaken => {
                 quote.is_acknowledged = true
             }
             Err(reason) if sent.total > 0 && !order.is_cancelled => {

@@ -235,7 +235,8 @@ impl Desk {
     }
 
     pub(super) fn height(&self) -> Height {
-        self.clock.moment().map_or(0, |moment| moment.height).max(self.chain.height)
+        let stated = self.clock.moment().map_or(0, |moment| moment.height);
+        stated.min(self.chain.height_max.unwrap_or(stated)).max(self.chain.height)
     }
 
     pub(super) fn flat_fee(&self) -> Fee {

@@ -279,6 +279,7 @@ impl Order {
             terms: self.is_described.then_some(terms),
             status,
             traded: self.traded,
+            stop: self.wanted.stop.filter(|_| self.awaits_stop()),
             has_opened: self.has_opened,
             is_at_market: self.is_at_market,
             quote_limit: self.wanted.is_quote.then_some(self.wanted.order.price),

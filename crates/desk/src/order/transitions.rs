@@ -201,6 +201,16 @@ impl Order {
         self.is_cancelled = true;
     }
 
+    /// Makes up for the checked fills that overtook a quote's `Set`, so that its amount is open.
+    pub fn make_up_for_fills(&mut self) {
+        let Some(quote) = self.work.quote.as_ref().filter(|quote| !quote.is_settled) else {
+            return;
+        };
+        let terms = &mut self.wanted.order;
+        let earlier = self.traded.filled(terms.side).min(quote.filled_at_set.unwrap_or(0));
+        terms.size = terms.size.max(earlier.saturating_add(quote.amount));
+    }
+
     /// Ends a quote that cannot stand as its call asked.
     pub fn withdraw(&mut self, failure: Failure) {
         self.work.failure = Some(failure);

@@ -131,6 +131,10 @@ pub(crate) enum Awaits {
 #[derive(Clone)]
 pub(crate) struct Stating {
     pub price: Rate,
+    /// How much its latest call wants open.
+    pub amount: u64,
+    /// What it had traded when that call's first `Set` came, by the exchange's word.
+    pub filled_at_set: Option<u64>,
     /// The row must last until then, or else be signed again.
     pub lasts_until: Time,
     pub revision: u64,

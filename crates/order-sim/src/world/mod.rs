@@ -38,6 +38,7 @@ impl World {
             chain: Chain {
                 charter: charter.into(),
                 height: memory.rollup.height,
+                height_max: None,
                 settled: RollupState::empty(),
                 block_time: BLOCK_TIME,
                 directory: Directory { spread: ids.clone(), ..Directory::default() },

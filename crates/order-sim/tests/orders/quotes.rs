@@ -99,3 +99,42 @@ fn a_repeated_call_does_not_undo_a_later_one() {
     assert!(ask(&world, bob) == Some(price(2050)));
     world.settle();
 }
+
+#[test]
+fn a_setting_leaves_its_amount_open_even_if_a_fill_has_overtaken_it() {
+    let mut overtaken = 0;
+    for lead in 0..8 {
+        let (mut world, alice, bob) = scene();
+        let ask = |at| set([("ask", Some(Quote { limit: price(1000), ..quote(Sell, 3, at) }))]);
+        place(&mut world, bob, "ready", immediate(Buy, 1, 2000));
+        done(&parts(world.ask(alice, "first", ask(2000)))[0]);
+        let taking = world.call(bob, "early", Wish::Place(immediate(Buy, 2, 2000)));
+        world.run(ms(lead));
+        let was_unheard = world.fills(alice).is_empty();
+        done(&parts(world.ask(alice, "second", ask(2001)))[0]);
+        overtaken += u32::from(was_unheard && done(&world.wait(taking).outcome).status == FILLED);
+        let rest = place(&mut world, bob, "late", immediate(Buy, 9, 2001));
+        assert_eq!(rest.traded.got.amount, 3 * UNIT);
+        world.settle();
+    }
+    assert!(overtaken > 0);
+}
+
+#[test]
+fn a_limit_on_fills_binds_a_quote_and_outlasts_a_replacement_from_another_folder() {
+    let (mut world, alice, bob) = scene();
+    let twice = Quote { fills: Some(2), ..quote(Sell, 9, 2000) };
+    done(&parts(world.ask(alice, "quote", set([("ask", Some(twice))])))[0]);
+    let thrice = veil_desk::Placement { fills: Some(3), ..limit(Sell, 9, 2001) };
+    let order = place(&mut world, alice, "order", thrice).id;
+    let other = world.restore_phrase(alice);
+    let paid = (0..6).map(|call| {
+        if call == 3 {
+            let replace = Wish::Replace { order, price: Some(price(2002)), size: None };
+            done(&world.ask(other, "replace", replace).outcome);
+        }
+        place(&mut world, bob, &call.to_string(), immediate(Buy, 1, 2100)).traded.gave.amount / UNIT
+    });
+    assert_eq!(Vec::from_iter(paid), [2000, 2000, 2001, 2002, 2002, 0]);
+    world.settle();
+}

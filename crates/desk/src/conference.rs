@@ -5,23 +5,23 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Market, OrderId, Time};
-use veil_protocol::{HeldNote, PostedLeg, PublicKey, Receipt, Withdrawal};
+use veil_protocol::{HeldNote, Nullifier, PostedLeg, PublicKey, Receipt, Withdrawal};
 
 use crate::call::{Balance, LoanId};
 use crate::names::Exposure;
 
-/// Its lists name notes by what they will post. Each replaces that of the briefing before, so a
+/// Each of its lists of notes replaces that of the briefing before, so a
 /// command that dies leaves no loan behind.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Briefing {
     /// They come in the order in which they happened. Repeats do nothing.
     pub sightings: Vec<Sighting>,
     /// The notes to lend as [`LoanId::BRIEF`].
-    pub borrowed: Vec<PublicKey>,
+    pub borrowed: Vec<Nullifier>,
     /// The notes to lend as [`LoanId::LASTING`].
-    pub kept: Vec<PublicKey>,
+    pub kept: Vec<Nullifier>,
     /// The notes to lend as [`LoanId::LAST_RESORT`].
-    pub spared: Vec<PublicKey>,
+    pub spared: Vec<Nullifier>,
 }
 
 /// Something that the wallet has checked for itself.
@@ -31,8 +31,8 @@ pub enum Sighting {
     Found(Box<HeldNote>, Exposure),
     /// An action's legs, or at least the owner's. One that has no receipt is final.
     Spent(Vec<PostedLeg>, Option<Receipt>),
-    /// As [`crate::Input::Exited`].
-    Exited(PublicKey),
+    /// An exit or a claim has paid the note.
+    Exited(Nullifier),
     /// The receipted action with these legs will never settle, and nor will any that came of it.
     Broken(Vec<PostedLeg>),
 }
@@ -48,8 +48,7 @@ pub struct Holdings {
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Holding {
-    /// What the leg that spends the note will post.
-    pub name: PublicKey,
+    pub nullifier: Nullifier,
     pub exposure: Exposure,
     pub loan: Option<LoanId>,
     /// An order or a move of the desk's has it.

@@ -139,7 +139,7 @@ impl Seed {
         });
         later_fill
             .or_else(|| self.follow_first_fill(chain, held, leg))
-            .or_else(|| self.follow_plain_order(chain, held, leg))
+            .or_else(|| self.follow_plain_order(chain, &held.note.balances, leg))
     }
 
     fn follow_first_fill(
@@ -161,15 +161,16 @@ impl Seed {
         follow_run(held, leg, &run, SpentBy::FirstFill(self.order_tag(chain, &leg.key, &leg.salt)))
     }
 
-    fn follow_plain_order(
+    /// [`Self::follow`] for a plain order, which needs only what its note held `before`.
+    pub fn follow_plain_order(
         &self,
         chain: &ChainId,
-        held: &HeldNote,
+        before: &Balances,
         leg: &PostedLeg,
     ) -> Option<Followed> {
         let pad = self.pad(chain, &leg.key, &leg.salt);
         let change = Change::decrypt(leg.key.kind(), &leg.ciphertext, &pad)?;
-        let (origin, balances) = (leg.nullifier(), change.apply(&held.note.balances).ok()?);
+        let (origin, balances) = (leg.nullifier(), change.apply(before).ok()?);
         let keys = (self.possible_successors(chain, &leg.key, &leg.salt))
             .chain(self.successor_before_ladders(chain, &leg.key, &leg.salt))
             .find(|keys| keys.lock().commit(&origin, &balances) == leg.commitment)?;

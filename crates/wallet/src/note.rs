@@ -1,13 +1,14 @@
 //! A note together with the keys that spend it.
 
 use std::collections::BTreeMap;
-use std::iter::once_with;
+use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{
-    AccountId, Asset, Balances, ChainId, Change, Deposit, KeyKind, Note, NoteKeys, Nullifier,
-    Origin, PublicKey, Seed,
+    AccountId, Asset, Balances, ChainId, Change, Deposit, Elements, Followed, HeldNote, KeyKind,
+    Line, Note, NoteHead, NoteKeys, Nullifier, Origin, PostedLeg, PublicKey, RunSecrets, Seed,
+    SpentBy,
 };
 
 use crate::Rollup;
@@ -16,17 +17,31 @@ use crate::Rollup;
 pub type Totals = BTreeMap<Asset, u128>;
 
 /// A note that its holder can spend. The keys are kept expanded, which halves the cost of a leg.
-#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug)]
 pub struct OwnedNote {
-    /// Signs for the note.
+    /// Signs for the note. All the notes of a line share these.
     pub keys: NoteKeys,
     /// The parent's nullifier, or the name of the deposit.
     pub origin: Origin,
     /// What it holds.
     pub balances: Balances,
+    on_line: Option<Box<OnLine>>,
+}
+
+/// What a note has if a standing order's fill made it.
+#[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
+struct OnLine {
+    run: RunSecrets,
+    step: u32,
+    posted_key: PublicKey,
 }
 
 impl OwnedNote {
+    /// A note that is of no line.
+    pub fn plain(keys: NoteKeys, origin: Origin, balances: Balances) -> Self {
+        Self { keys, origin, balances, on_line: None }
+    }
+
     /// The `index`th note of the deposit that the owner's `account` makes with `nonce`.
     pub fn to_deposit(
         seed: &Seed,
@@ -35,11 +50,7 @@ impl OwnedNote {
         balances: Balances,
     ) -> Self {
         let origin = Nullifier::of_deposit(account, nonce, index);
-        Self {
-            keys: seed.deposit_keys(rollup.chain(), rollup.key_kind(), &origin),
-            origin,
-            balances,
-        }
+        Self::plain(seed.deposit_keys(rollup.chain(), rollup.key_kind(), &origin), origin, balances)
     }
 
     /// The note that `deposit` made, if its keys come from `seed`.
@@ -47,41 +58,62 @@ impl OwnedNote {
         let Deposit { origin, balances, lock, .. } = *deposit;
         let kinds = [KeyKind::Schnorr, KeyKind::Ed25519].into_iter();
         let mut keys = kinds.map(|kind| seed.deposit_keys(chain, kind, &origin));
-        keys.find(|keys| keys.lock() == lock).map(|keys| Self { keys, origin, balances })
+        keys.find(|keys| keys.lock() == lock).map(|keys| Self::plain(keys, origin, balances))
     }
 
-    /// The note that `leg` made out of one that held `before`, if its keys come from `seed`.
+    /// The note that `leg` made out of this one, if the leg was signed from `seed`.
     pub fn successor(
+        &self,
         seed: &Seed,
         chain: &ChainId,
-        before: &Balances,
         leg: &ScanLeg,
-    ) -> Option<(Self, Change)> {
-        Self::expected_successor(seed, chain, before, leg, None)
+    ) -> Option<(Self, Change, SpentBy)> {
+        Some(Self::made_by(leg, seed.follow(chain, &self.held_note(), &posted(leg))?))
     }
 
-    /// Tries the `expected` keys first, as deriving them is most of the work.
-    pub(crate) fn expected_successor(
+    /// The same for a leg that spent the empty note of a split.
+    pub fn split_off(
         seed: &Seed,
         chain: &ChainId,
-        before: &Balances,
         leg: &ScanLeg,
-        expected: Option<NoteKeys>,
-    ) -> Option<(Self, Change)> {
-        let change = decrypt(seed, chain, leg)?;
-        let (origin, balances) = (Nullifier::of_key(&leg.key), change.apply(before).ok()?);
-        let mut keys = (expected.into_iter())
-            .chain(seed.possible_successors(chain, &leg.key, &leg.salt))
-            .chain(
-                once_with(|| seed.successor_before_ladders(chain, &leg.key, &leg.salt)).flatten(),
-            );
-        let keys = keys.find(|keys| keys.lock().commit(&origin, &balances) == leg.commitment)?;
-        Some((Self { keys, origin, balances }, change))
+    ) -> Option<(Self, Change, SpentBy)> {
+        Some(Self::made_by(leg, seed.follow_plain_order(chain, &Balances::EMPTY, &posted(leg))?))
     }
 
-    /// The one-time key, which is posted when the note is spent.
+    fn made_by(
+        leg: &ScanLeg,
+        Followed { successor, change, spent_by }: Followed,
+    ) -> (Self, Change, SpentBy) {
+        let Note { head, balances } = successor.note;
+        let on_line = successor
+            .run()
+            .map(|run| Box::new(OnLine { run, step: head.step(), posted_key: head.posted_key() }));
+        let origin = Nullifier::of_key(&leg.key);
+        (Self { keys: successor.keys, origin, balances, on_line }, change, spent_by)
+    }
+
+    /// What the leg that spends it posts: its one-time key, or its name on its line.
     pub fn key(&self) -> PublicKey {
-        self.keys.key()
+        self.on_line.as_ref().map_or_else(|| self.keys.key(), |on_line| on_line.posted_key)
+    }
+
+    /// Its line and its step, unless it is plain.
+    pub fn place(&self) -> Option<(Line, u32)> {
+        self.on_line.as_ref().map(|on_line| (on_line.run.line, on_line.step))
+    }
+
+    /// All of it but its keys and balances.
+    pub fn head(&self) -> NoteHead {
+        match &self.on_line {
+            Some(on_line) => on_line.run.step(on_line.step).head,
+            None => self.keys.head(self.origin),
+        }
+    }
+
+    /// The note as the desk keeps it.
+    pub fn held_note(&self) -> HeldNote {
+        let run_pad = self.on_line.as_ref().map(|on_line| on_line.run.pad);
+        HeldNote { keys: self.keys.clone(), note: self.note(), run_pad }
     }
 
     /// What marks the note as spent.
@@ -91,7 +123,7 @@ impl OwnedNote {
 
     /// The opening of its commitment.
     pub fn note(&self) -> Note {
-        Note { head: self.keys.head(self.origin), balances: self.balances }
+        Note { head: self.head(), balances: self.balances }
     }
 
     /// The base units of `asset` in it.
@@ -103,6 +135,37 @@ impl OwnedNote {
     pub fn is_empty(&self) -> bool {
         self.balances == Balances::EMPTY
     }
+}
+
+/// A plain note has the bytes that every release gave it. In the place of its origin, a note of a
+/// line first has [`Nullifier::MAX`], which is no origin.
+impl BorshSerialize for OwnedNote {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.keys.serialize(writer)?;
+        if let Some(on_line) = &self.on_line {
+            (Nullifier::MAX, on_line).serialize(writer)?;
+        }
+        (self.origin, self.balances).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for OwnedNote {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let keys = NoteKeys::deserialize_reader(reader)?;
+        let (on_line, origin) = match Origin::deserialize_reader(reader)? {
+            Nullifier::MAX => (
+                Some(OnLine::deserialize_reader(reader)?.into()),
+                Origin::deserialize_reader(reader)?,
+            ),
+            origin => (None, origin),
+        };
+        Ok(Self { keys, origin, balances: Balances::deserialize_reader(reader)?, on_line })
+    }
+}
+
+/// `leg` with zeros for its order and signature, which a scan drops and following a note does not read.
+pub(crate) fn posted(&ScanLeg { key, salt, ciphertext, commitment }: &ScanLeg) -> PostedLeg {
+    PostedLeg { key, salt, ciphertext, commitment, order: Elements::ZERO, signature_point: [0; 32] }
 }
 
 /// Whether both `legs` of an action are `seed`'s, as in a split or a merge. A short leg decrypts to

@@ -1,7 +1,7 @@
 //! Holding the operator to a receipt.
 
 use veil_chain::{Call, Challenge, Refusal};
-use veil_protocol::{CompensationClaim, Height, Receipt};
+use veil_protocol::{CompensationClaim, Height, LineCompensationClaim, Receipt};
 
 use super::{LedgerClient, LedgerError};
 
@@ -33,6 +33,14 @@ impl LedgerClient {
         claim: CompensationClaim,
     ) -> Result<Result<Height, Refusal>, LedgerError> {
         self.commit_anonymously(Call::Compensate(claim)).await
+    }
+
+    /// The same for a leg that spent a note of a line.
+    pub async fn compensate_line(
+        &self,
+        claim: LineCompensationClaim,
+    ) -> Result<Result<Height, Refusal>, LedgerError> {
+        self.commit_anonymously(Call::CompensateLine(claim.into())).await
     }
 
     /// Evidence takes a scan, so it is gathered only once the ledger has asked for it.

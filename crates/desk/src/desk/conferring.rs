@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use veil_protocol::{Nullifier, PublicKey};
+
 use super::following::News;
 use super::state::Desk;
 use crate::call::LoanId;
@@ -17,7 +19,7 @@ impl Desk {
 
     pub fn holdings(&self) -> Holdings {
         let holding = |kept: &Kept| Holding {
-            name: kept.name,
+            nullifier: Nullifier::of_key(&kept.name),
             exposure: kept.exposure,
             loan: kept.loan(),
             is_in_use: self.is_in_use(kept),
@@ -33,8 +35,24 @@ impl Desk {
         &mut self,
         Briefing { sightings, borrowed, kept, spared }: Briefing,
     ) {
+        let mut exited = Vec::new();
         for sighting in sightings {
-            self.take_sighting(sighting);
+            match sighting {
+                Sighting::Found(note, exposure) => self.take_note(Kept::new(*note, exposure)),
+                Sighting::Spent(legs, receipt) => {
+                    for key in self.follow(&legs, None, receipt.as_ref(), News::Sighted) {
+                        self.check_note(key);
+                    }
+                }
+                Sighting::Broken(legs) => self.take_back(&legs),
+                Sighting::Exited(note) => exited.push(note),
+            }
+        }
+        let names = BTreeMap::from_iter(
+            self.notes.iter().map(|kept| (Nullifier::of_key(&kept.name), kept.name)),
+        );
+        for name in exited.iter().filter_map(|note| names.get(note)) {
+            self.forget_note(name);
         }
         let lists =
             [(LoanId::LAST_RESORT, spared), (LoanId::LASTING, kept), (LoanId::BRIEF, borrowed)];
@@ -43,26 +61,13 @@ impl Desk {
             let lent = self.notes.reserved_by(Holder::Loan(*loan));
             holders.extend(lent.into_iter().map(|key| (key, None)));
         }
-        for (loan, names) in &lists {
-            let notes = names.iter().filter_map(|name| self.notes.named(name));
+        for (loan, notes) in &lists {
+            let notes = notes.iter().filter_map(|note| self.notes.named(names.get(note)?));
             let idle = notes.filter(|kept| !self.is_in_use(kept));
             holders.extend(idle.map(|kept| (kept.key(), Some(Holder::Loan(*loan)))));
         }
         for (key, holder) in holders {
             self.notes.set_holder(&key, holder);
-        }
-    }
-
-    fn take_sighting(&mut self, sighting: Sighting) {
-        match sighting {
-            Sighting::Found(note, exposure) => self.take_note(Kept::new(*note, exposure)),
-            Sighting::Spent(legs, receipt) => {
-                for key in self.follow(&legs, None, receipt.as_ref(), News::Sighted) {
-                    self.check_note(key);
-                }
-            }
-            Sighting::Exited(name) => self.forget_note(&name),
-            Sighting::Broken(legs) => self.take_back(&legs),
         }
     }
 

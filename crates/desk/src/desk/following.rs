@@ -5,8 +5,8 @@
 
 use veil_market::Time;
 use veil_protocol::{
-    Balances, Followed, HeldNote, Nullifier, PostedAction, PostedLeg, PublicKey, Receipt, Salt,
-    Slot, SpentBy, Withdrawal,
+    Balances, Followed, PostedAction, PostedLeg, PublicKey, Receipt, Salt, Slot, SpentBy,
+    Withdrawal,
 };
 
 use super::state::Desk;
@@ -201,11 +201,7 @@ impl Desk {
     /// The other leg of the owner's own action may have made a note out of an empty one. Returns its
     /// key and its name.
     fn follow_split(&mut self, parent: &Kept, leg: &PostedLeg) -> Option<(Key, PublicKey)> {
-        let mut blank = HeldNote::plain(parent.held.keys.clone(), parent.held.note);
-        blank.note.head = blank.keys.head(Nullifier::MIN);
-        blank.note.head.key = leg.key;
-        blank.note.balances = Balances::EMPTY;
-        let followed = self.seed.follow(self.chain_id(), &blank, leg)?;
+        let followed = self.seed.follow_plain_order(self.chain_id(), &Balances::EMPTY, leg)?;
         let kept = Kept::new(followed.successor, exposure_in(&self.seed, &leg.key, &leg.salt));
         let name = kept.name;
         Some((self.keep_note(Kept { holder: parent.heir(), ..kept }), name))

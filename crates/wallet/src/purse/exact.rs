@@ -45,7 +45,7 @@ impl Exact {
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
         let salt = Moment::salt(seed, &note.key());
         let salt = self.mark.map_or(salt, |mark| mark.stamped(seed, &note.key(), salt));
-        let head = note.keys.head(note.origin);
+        let head = note.head();
         let salt = self.lapse.map_or(salt, |lapse| lapse.salt(&head, &terms));
         let (order, keys) = seed.order(rollup.chain(), rollup.key_kind(), head, terms, salt);
         let draft = Draft {
@@ -54,7 +54,7 @@ impl Exact {
             balances: note.balances,
             withdrawal: self.withdrawal,
         };
-        let successor = OwnedNote { keys, origin: note.nullifier(), balances };
+        let successor = OwnedNote::plain(keys, note.nullifier(), balances);
         Ok(Drafted { draft, fill, successor })
     }
 

@@ -200,10 +200,8 @@ impl Purse {
         let input = self.ahead.only_input(ticket).ok_or(BadAnswer::Contradiction)?;
         let leg = posted.legs().iter().find(|leg| leg.key == input.key());
         let leg = leg.filter(|leg| receipt.promises(&leg.nullifier(), &leg.commitment));
-        let made = leg.and_then(|leg| {
-            OwnedNote::successor(&self.seed, rollup.chain(), &input.balances, &leg.into())
-        });
-        let (successor, _) = made.ok_or(BadAnswer::WrongAction)?;
+        let made = leg.and_then(|leg| input.successor(&self.seed, rollup.chain(), &leg.into()));
+        let (successor, ..) = made.ok_or(BadAnswer::WrongAction)?;
         self.ahead.correct(ticket, input.key(), successor)
     }
 
@@ -332,7 +330,7 @@ fn random_keys(rollup: &Rollup) -> NoteKeys {
 
 /// The note that a split spends. Recovery needs only its posted key, so any secrets will do.
 fn empty_note(keys: NoteKeys) -> OwnedNote {
-    OwnedNote { keys, origin: Nullifier(rand::random()), balances: Balances::EMPTY }
+    OwnedNote::plain(keys, Nullifier(rand::random()), Balances::EMPTY)
 }
 
 impl Swap {

@@ -83,7 +83,7 @@ impl World {
         let leg =
             Leg { signed: note.keys.sign(&chain, order, withdrawal), balances: note.balances };
         let balances = leg.fill(fill).ok()?.successor;
-        Some((leg, (*owner, OwnedNote { keys, origin: note.nullifier(), balances })))
+        Some((leg, (*owner, OwnedNote::plain(keys, note.nullifier(), balances))))
     }
 
     /// Tries one action, and returns its shape if the rules took it.

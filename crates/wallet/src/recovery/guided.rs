@@ -1,22 +1,24 @@
 //! Finding one owner's final items by asking the operator, and believing only what the ledger backs.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::iter::successors;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tonic::Status;
 use veil_api::guide::{Attestation, GUIDED_NULLIFIERS_MAX, Leaves};
 use veil_api::ledger::{BatchHead, Excerpt, Item, ProvenExcerpt, ScanLeg, Summary};
-use veil_protocol::{ChainId, Charter, NoteKeys, Nullifier, PublicKey, Seed};
+use veil_protocol::{ChainId, Charter, Line, NoteKeys, Nullifier, PublicKey, STEP_LIMIT, Seed};
 
 use crate::note::are_both_own;
-use crate::{BadAnswer, Mark, OwnedNote};
+use crate::{BadAnswer, Mark, OwnedNote, Scanner};
 
 /// Asking for one item can take as long as reading this much of a scan.
 const ITEM_COST_BYTES: u64 = 64 << 10;
 /// The least and the most items that an owner asks for before it reads whole batches.
 const ITEMS_MAX: (u64, u64) = (256, 1 << 20);
 const REQUESTS_AT_ONCE: usize = 8;
+/// The most steps of a line that are asked about beyond the last that is known to be spent.
+const STEPS_AHEAD_MAX: u32 = (REQUESTS_AT_ONCE * GUIDED_NULLIFIERS_MAX) as u32;
 
 /// The operator, as a gateway or as a test's liar.
 pub(crate) trait Guide {
@@ -52,27 +54,42 @@ pub(crate) struct Inquiry<'a, G> {
 #[derive(Default)]
 struct Findings(BTreeMap<u64, (BatchHead, BTreeMap<u32, Item>)>);
 
+/// The notes that the operator has been asked about, or is about to be.
+#[derive(Default)]
+struct Sought {
+    asked: HashSet<Nullifier>,
+    /// The line and the step of each that is of a line.
+    places: HashMap<Nullifier, (Line, u32)>,
+    /// The last such step of each line, by the line's key.
+    reached: HashMap<PublicKey, u32>,
+}
+
 impl<G: Guide> Inquiry<'_, G> {
-    /// The owner's `deposits`, and all that came of them and of `notes`, in order. Withdrawals make
+    /// The owner's `deposits`, and all that came of them and of the notes `held`, in order. Withdrawals make
     /// accounts, so `more_deposits` is shown what has been found whenever the trail ends.
     pub async fn follow<F: Future<Output = Result<Vec<Excerpt>, Unguided>>>(
         &self,
-        notes: Vec<Nullifier>,
+        held: &Scanner,
         deposits: Vec<Excerpt>,
         more_deposits: impl Fn(Vec<Excerpt>) -> F,
     ) -> Result<Vec<Excerpt>, Unguided> {
-        let (mut findings, mut asked, mut items) = (Findings::default(), HashSet::new(), 0);
-        let (mut to_ask, mut news) = (notes, deposits);
+        let mut findings = Findings::default();
+        let mut items = 0;
+        let places =
+            held.notes().filter_map(|found| Some((found.note.nullifier(), found.note.place()?)));
+        let mut sought = Sought { places: places.collect(), ..Sought::default() };
+        let mut to_ask = Vec::from_iter(held.nullifiers());
+        let mut news = deposits;
         let mut unshown = Vec::new();
         loop {
             unshown.extend(news.iter().cloned());
             for excerpt in news {
-                let made = |(_, item): &(_, Item)| self.notes_made_by(item, &asked);
+                let made = |(_, item): &(_, Item)| self.notes_made_by(item, &mut sought);
                 to_ask.extend(excerpt.items.iter().flat_map(made));
                 items += excerpt.items.len();
                 findings.add(excerpt);
             }
-            to_ask.retain(|nullifier| asked.insert(*nullifier));
+            to_ask.retain(|nullifier| sought.asked.insert(*nullifier));
             if to_ask.is_empty() {
                 news = more_deposits(std::mem::take(&mut unshown)).await?;
                 if news.is_empty() {
@@ -117,7 +134,7 @@ impl<G: Guide> Inquiry<'_, G> {
     }
 
     /// Keys do not depend on balances, so items can be followed in any order.
-    fn notes_made_by(&self, item: &Item, own: &HashSet<Nullifier>) -> Vec<Nullifier> {
+    fn notes_made_by(&self, item: &Item, sought: &mut Sought) -> Vec<Nullifier> {
         let Self { seed, chain, .. } = *self;
         match item {
             Item::Deposit { deposit, .. } => OwnedNote::deposited(seed, chain, deposit)
@@ -127,16 +144,39 @@ impl<G: Guide> Inquiry<'_, G> {
             Item::Exit { .. } => Vec::new(),
             Item::Action { action, .. } => {
                 let both = are_both_own(seed, chain, action.legs());
-                (action.legs().iter())
-                    .filter(|leg| both || own.contains(&Nullifier::of_key(&leg.key)))
-                    .flat_map(|leg| self.notes_after(leg, own))
-                    .collect()
+                let mut notes = Vec::new();
+                for leg in action.legs() {
+                    if both || sought.asked.contains(&Nullifier::of_key(&leg.key)) {
+                        notes.extend(self.notes_after(leg, &sought.asked));
+                        // A move is no fill.
+                        if !both {
+                            notes.extend(self.steps_after(leg, sought));
+                        }
+                    }
+                }
+                notes
             }
         }
     }
 
-    /// The successor of an own leg. If the leg is a link of an order, also those of the next links,
-    /// which follow from the seed. So an order's fills are fetched side by side.
+    /// The next notes of the line that an own leg may have begun or gone on with. The longer a line
+    /// has turned out to be, the more of its fills are fetched side by side.
+    fn steps_after(&self, leg: &ScanLeg, sought: &mut Sought) -> Vec<Nullifier> {
+        let begun = || {
+            Some((Line { owner: leg.key.name()?, trail: self.seed.trail(self.chain, &leg.key) }, 0))
+        };
+        let known = sought.places.get(&Nullifier::of_key(&leg.key)).copied();
+        let Some((line, step)) = known.or_else(begun) else { return Vec::new() };
+        let reached = sought.reached.entry(PublicKey::of_name(&line.owner)).or_insert(step);
+        let last = (step + 1 + step.min(STEPS_AHEAD_MAX)).clamp(*reached, STEP_LIMIT - 1);
+        let steps = std::mem::replace(reached, last) + 1..=last;
+        let notes = line.nullifiers(steps.clone());
+        sought.places.extend(notes.iter().zip(steps).map(|(note, step)| (*note, (line, step))));
+        notes
+    }
+
+    /// The plain successor of an own leg. If it is a link of a chain, also those of the next links,
+    /// which follow from the seed. So a chain's fills are fetched side by side.
     fn notes_after(&self, leg: &ScanLeg, asked: &HashSet<Nullifier>) -> Vec<Nullifier> {
         let Self { seed, chain, .. } = *self;
         let mut marks = [Mark::Order, Mark::Immediate].into_iter();

@@ -6,7 +6,7 @@ use futures::StreamExt;
 use rayon::prelude::*;
 use veil_api::ledger::{LedgerClient, LedgerError, NoteFate};
 use veil_chain::{Arrival, Header};
-use veil_protocol::{AccountId, Height, InboxEntry, Nullifier, Seed};
+use veil_protocol::{AccountId, Height, InboxEntry, Nullifier, PublicKey, Seed};
 
 use super::{Activity, Checkpoint, Event, Scanner};
 use crate::{Rollup, Totals, totals};
@@ -116,8 +116,13 @@ impl Scanner {
                 // Its note may be one that a receipt has yet to show.
                 self.revoking.extend(exit.is_revocation().then_some(exit.nullifier));
             }
-            // It names no note until a batch gives its step.
-            InboxEntry::Closure(_) => {}
+            InboxEntry::Closure(line) => {
+                let key = PublicKey::of_name(&line.owner);
+                if let Some(note) = self.lines.get(&key) {
+                    self.leaving(note, seen);
+                }
+                self.closing.insert(key);
+            }
         }
     }
 
@@ -144,8 +149,11 @@ impl Scanner {
         self.parked.contains(note)
     }
 
+    /// Whether a revocation of its key, or the closure of its line, waits in the inbox.
     pub(crate) fn is_being_revoked(&self, note: &Nullifier) -> bool {
+        let on_line = self.note(note).filter(|note| note.place().is_some());
         self.revoking.contains(note)
+            || on_line.is_some_and(|note| self.closing.contains(&note.keys.key()))
     }
 
     async fn fates(

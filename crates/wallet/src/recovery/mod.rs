@@ -18,7 +18,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::{BatchHead, Excerpt, Item, ScanAction, ScanBatch, ScanLeg};
 use veil_protocol::{
-    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, Seed, SigningKey,
+    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, Seed, SigningKey, SpentBy,
     Withdrawal, hash_of,
 };
 
@@ -43,6 +43,7 @@ pub struct Found {
 pub(crate) struct Succession {
     pub leg: ScanLeg,
     pub successor: Nullifier,
+    pub spent_by: SpentBy,
 }
 
 /// How far a scan has come.
@@ -77,10 +78,14 @@ pub struct Scanner {
     notes: HashMap<PublicKey, Box<Found>>,
     /// An exit shows a nullifier and not a key.
     keys: HashMap<Nullifier, PublicKey>,
+    /// The notes of lines, by the key that signs for each, which is what a closure shows.
+    lines: HashMap<PublicKey, Nullifier>,
     doubted: BTreeSet<Nullifier>,
     /// The notes that can be claimed, and anyone's revocations that wait, as [`add_unsettled`] found them.
     parked: HashSet<Nullifier>,
     revoking: HashSet<Nullifier>,
+    /// The same for the keys of the lines whose closures wait.
+    closing: HashSet<PublicKey>,
     /// The legs followed since it was last taken, if anyone has asked for them.
     trail: Option<Vec<Succession>>,
 }
@@ -95,6 +100,13 @@ pub fn payout_key(seed: &Seed, note: &Nullifier) -> SigningKey {
 /// on the ledger ties it to the account that deposited.
 pub fn exit_key(seed: &Seed) -> SigningKey {
     SigningKey::from_bytes(&hash_of("veil/exit-account", seed))
+}
+
+impl Succession {
+    /// When it filled a standing order, in Unix milliseconds. A first fill does not say.
+    pub fn filled_at(&self) -> Option<u64> {
+        if let SpentBy::LaterFill { clock_ms } = self.spent_by { Some(clock_ms) } else { None }
+    }
 }
 
 impl Checkpoint {
@@ -125,6 +137,8 @@ impl Scanner {
             doubted,
             parked,
             revoking,
+            lines: HashMap::new(),
+            closing: HashSet::new(),
             trail: None,
         };
         checkpoint.notes.into_iter().for_each(|found| scanner.keep(found));
@@ -260,7 +274,7 @@ impl Scanner {
             let (owner, before) =
                 input.map_or((some_owner, Balances::EMPTY), |i| (i.owner, i.note.balances));
             let position = first_position.map(|first| first + side as u64);
-            let change = self.follow(owner, &before, leg, position);
+            let change = self.follow(owner, input.map(|input| &input.note), leg, position);
             let event = || Event::of_leg(leg, &before, change, withdrawal);
             (input.is_some() || change.is_some()).then(|| (owner, event()))
         });
@@ -319,13 +333,16 @@ impl Scanner {
     fn follow(
         &mut self,
         owner: usize,
-        before: &Balances,
+        spent: Option<&OwnedNote>,
         leg: &ScanLeg,
         position: Option<u64>,
     ) -> Option<Change> {
-        let (note, change) = OwnedNote::successor(&self.seeds[owner], &self.chain, before, leg)?;
+        let (note, change, spent_by) = match spent {
+            Some(spent) => spent.successor(&self.seeds[owner], &self.chain, leg)?,
+            None => OwnedNote::split_off(&self.seeds[owner], &self.chain, leg)?,
+        };
         if let Some(trail) = &mut self.trail {
-            trail.push(Succession { leg: *leg, successor: note.nullifier() });
+            trail.push(Succession { leg: *leg, successor: note.nullifier(), spent_by });
         }
         self.keep(Found { owner, note, position });
         Some(change)
@@ -334,7 +351,9 @@ impl Scanner {
     /// An empty note is not worth following: were it ever spent, it would be found as a split.
     fn keep(&mut self, found: Found) {
         if !found.note.is_empty() {
-            self.keys.insert(found.note.nullifier(), found.note.key());
+            let nullifier = found.note.nullifier();
+            self.keys.insert(nullifier, found.note.key());
+            self.lines.extend(found.note.place().map(|_| (found.note.keys.key(), nullifier)));
             self.notes.insert(found.note.key(), Box::new(found));
         }
     }
@@ -343,6 +362,7 @@ impl Scanner {
         let found = self.notes.remove(key)?;
         let nullifier = found.note.nullifier();
         self.keys.remove(&nullifier);
+        self.lines.remove(&found.note.keys.key());
         self.doubted.remove(&nullifier);
         Some(found)
     }

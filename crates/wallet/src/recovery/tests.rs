@@ -171,7 +171,7 @@ fn a_chain_of_orders_is_followed_through_partial_fills_of_any_size() {
         let (_, offer) = taker.offer(&rollup, swap((2, 2 * give), (1, give)), EXPIRY).unwrap().then;
         let legs = [leg.into(), veil_protocol::Envelope::Sealed(offer.leg)];
         operator.submit(&Action::Swap { legs, first }).unwrap();
-        note = OwnedNote { keys, origin: note.nullifier(), balances };
+        note = OwnedNote::plain(keys, note.nullifier(), balances);
     }
 
     let found = totals(&notes_of(&recover(&operator, &[1]).0, 0));

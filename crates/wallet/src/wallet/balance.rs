@@ -11,10 +11,12 @@ pub struct Balance {
     pub total: Totals,
     /// The part of the total that is set aside for `offers`.
     pub in_offers: Totals,
-    /// The part that is set aside for open orders, or may be while an exchange cannot be asked.
+    /// The part that open orders may still give, or pay in fees. What they have received is not in it.
     pub in_orders: Totals,
     /// The part of the total that a forced exit is about to pay out.
     pub exiting: Totals,
+    /// The rest of the total, which an order, an offer or a withdrawal can use.
+    pub available: Totals,
     /// Any device's deposits that are not final yet. They are in neither the total nor the account.
     pub arriving: Totals,
     /// What the wallet's ledger accounts hold: its own, and the fresh ones that withdrawals paid.
@@ -25,7 +27,7 @@ pub struct Balance {
     pub offers: Vec<Offer>,
     /// Commands that have or may have taken effect, and were interrupted before they said so.
     pub unfinished: Vec<Unfinished>,
-    /// The operator and every exchange answered, so what other devices and takers did is all counted.
+    /// The operator answered, so what other devices and takers did is all counted.
     /// And the ledger has confirmed all that the operator said of final batches.
     pub up_to_date: bool,
 }
@@ -43,25 +45,41 @@ impl Wallet {
     /// Catches up, and adds up. It needs only the ledger.
     pub async fn balance(&mut self) -> Result<Balance, Error> {
         let view = self.sync_to_read().await?;
-        let (notes, ordered) = (self.sort(&view), self.notes_in_orders(&view));
-        let (in_orders, in_offers): (Vec<_>, Vec<_>) =
-            notes.set_aside.iter().partition(|note| ordered.contains(&note.nullifier()));
+        let notes = self.sort(&view);
+        let in_offers =
+            totals(notes.set_aside.iter().filter(|note| !view.is_in_use(&note.nullifier())));
+        let exiting = totals(&notes.exiting);
+        let total = totals(view.notes());
+        let unlent = less(&less(&total, &in_offers), &exiting);
+        let ordered = view.desk_balances.iter().map(|balance| (balance.asset, balance.in_orders));
+        // A freeze ends every order.
+        let available = less(&unlent, &ordered.filter(|_| !view.ledger.finalized.frozen).collect());
         let accounts = self.accounts_ahead(&view).await?;
         let held = accounts.each.iter().map(|account| (account.id, account.staying()));
         Ok(Balance {
-            total: totals(view.notes()),
-            in_offers: totals(in_offers),
-            in_orders: totals(in_orders.into_iter().chain(&notes.maybe_ordered)),
-            exiting: totals(&notes.exiting),
+            total,
+            in_offers,
+            in_orders: less(&unlent, &available),
+            exiting,
+            available,
             arriving: accounts.arriving.clone(),
             account: accounts.staying(),
             by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),
             offers: self.listed_offers(&view).cloned().collect(),
             unfinished: self.unfinished(),
             up_to_date: view.operator.is_ok()
+                && view.knows_orders
                 && !view.is_behind
                 && accounts.is_exact
                 && self.state.unconfirmed.is_empty(),
         })
     }
+}
+
+/// What is left of `funds` without `part`.
+fn less(funds: &Totals, part: &Totals) -> Totals {
+    let left = funds
+        .iter()
+        .map(|(asset, units)| (*asset, units.saturating_sub(*part.get(asset).unwrap_or(&0))));
+    left.filter(|(_, units)| *units > 0).collect()
 }

@@ -8,6 +8,8 @@ use tokio::time::timeout;
 use veil_protocol::{Asset, DEADLINE_BLOCKS, Height, Refusal, Unavailable};
 
 use super::awaiting::Goal;
+use super::borrowing::spent_by;
+use super::revoke::Orders;
 use super::view::View;
 use super::{Amount, Error, Exited, Wallet, WithdrawRequest};
 use crate::{OwnedNote, totals};
@@ -106,7 +108,7 @@ impl Wallet {
         let mut has_waited = false;
         // A trade during the wait shows a note again.
         loop {
-            self.spend_notes(&mut view, shown).await?;
+            self.spend_notes(&mut view, Orders::End, shown).await?;
             let Some(batch) = self.batch_to_keep_clear_of(&view) else { break };
             // A bot that trades on would never let it end.
             let kept =
@@ -123,8 +125,13 @@ impl Wallet {
                 amount: Amount::All,
                 payee: WithdrawRequest::FRESH_ACCOUNT,
             };
-            let notes = self.spendable(&view).await?;
-            match self.plan(&notes, |purse| request.sign(purse, &rollup, None, soon)) {
+            let plan = |wallet: &Self, _: &View, notes| {
+                let actions =
+                    wallet.plan(&notes, |purse| request.sign(purse, &rollup, None, soon))?;
+                let spent = spent_by(&actions);
+                Ok((actions, spent))
+            };
+            match self.plan_on_loan(&mut view, None, plan).await {
                 // Only dust is left of it.
                 Err(Error::NoFunds) if asset == Asset::FEE => {}
                 actions => self.send_payments(&mut view, actions?).await?,

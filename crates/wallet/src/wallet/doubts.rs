@@ -8,8 +8,10 @@
 use veil_api::gateway::Spend;
 use veil_protocol::{DEADLINE_BLOCKS, Envelope, Height, Nullifier, Receipt, Submission};
 
+use super::borrowing::spent_by;
 use super::connection::ask;
 use super::flight::{ACTION_LIFETIME, is_move, own_legs, withdrawal_in};
+use super::notes::Notes;
 use super::state::{Doubt, Flight};
 use super::view::View;
 use super::{Effect, Entry, Error, Request, Status, Wallet};
@@ -198,9 +200,14 @@ impl Wallet {
         }
         self.require_operator(view)?;
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
-        let mut spendable = self.spendable(view).await?;
-        spendable.release(notes);
-        let moves = self.plan(&spendable, |purse| purse.hard_cancel_all(&rollup, notes, soon))?;
+        let plan = |wallet: &Self, _: &View, mut spendable: Notes| {
+            spendable.release(notes);
+            let moves =
+                wallet.plan(&spendable, |purse| purse.hard_cancel_all(&rollup, notes, soon))?;
+            let spent = spent_by(&moves);
+            Ok((moves, spent))
+        };
+        let moves = self.plan_on_loan(view, None, plan).await?;
         self.send(view, moves).await
     }
 }

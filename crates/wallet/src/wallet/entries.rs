@@ -59,7 +59,7 @@ pub struct Entry {
     pub height: Option<Height>,
     /// The order that a trade filled, if this directory knew it.
     pub order: Option<OrderTag>,
-    /// When it happened by this machine's clock, if this directory was there to see it.
+    /// When it happened, if this directory was there to see it, or it is a fill that posts its time.
     pub unix_ms: Option<u64>,
     /// When the owner signed it, if it was sent at once. Every device reads the same.
     pub(crate) signed: Option<Moment>,
@@ -180,16 +180,13 @@ impl Entry {
 }
 
 impl History {
-    pub fn settled(
-        &mut self,
-        event: Event,
-        head: &BatchHead,
-        signed: Option<Moment>,
-        link: Option<Link>,
-    ) {
-        let (batch, block, height) = (Some(head.number), Some(head.included), Some(head.height));
-        let entry =
-            Entry { batch, block, height, signed, link, ..Entry::new(event, Status::Final) };
+    pub fn settled(&mut self, entry: Entry, head: &BatchHead) {
+        let entry = Entry {
+            batch: Some(head.number),
+            block: Some(head.included),
+            height: Some(head.height),
+            ..entry
+        };
         self.recent.push(entry.judged());
     }
 
@@ -401,7 +398,9 @@ mod tests {
         let mut scanner = Scanner::new(&operator.rollup, vec![seed(1)], start);
         let mut history = History::default();
         for batch in &operator.batches {
-            scanner.scan(batch, |_, event| history.settled(event, &batch.head(), None, None));
+            scanner.scan(batch, |_, event| {
+                history.settled(Entry::new(event, Status::Final), &batch.head())
+            });
         }
         history
     }

@@ -67,9 +67,13 @@ pub enum Error {
     )]
     SetAside,
     #[error(
-        "the funds or fee tokens for this may back another device's order, and not every exchange could be asked; give --exchange, try again, or end every order with `veil wallet revoke --all`"
+        "the funds or fee tokens for this may back another device's order, and the operator did not list the open orders; try again, or end every order with `veil wallet revoke --all`"
     )]
     MaybeOrdered,
+    #[error(
+        "the funds for this are on the note of an open order, which could not be moved in time; try again, or free them with `veil wallet cancel`"
+    )]
+    NotFreed,
     #[error("the funds or fee tokens for this are kept for a withdrawal; try again in 1 s")]
     Withdrawing,
     #[error("the funds or fee tokens for this are leaving by forced exit")]

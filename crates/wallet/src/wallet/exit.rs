@@ -1,11 +1,15 @@
 //! Leaving without the operator's help, from ledger data alone.
 //!
 //! A settled note leaves by an exit. Every other key that holds the owner's funds, or could come to, is
-//! revoked at the same time. So one exit delay later each note has been paid or is parked, or else the
-//! rollup has frozen, and a claim pays it at once.
+//! revoked at the same time, and every line on which a standing order could move them is closed. So one
+//! exit delay later each note has been paid or is parked, or else the rollup has frozen, and a claim pays
+//! it at once.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
 
 use veil_chain::{BLOCK_REVOCATIONS_MAX, Call, Limits, REVOCATIONS_MAX, Refusal};
-use veil_protocol::{Asset, NoteKeys, Revocation};
+use veil_protocol::{Asset, LineClosure, NoteKeys};
 
 use super::accounts::AccountAhead;
 use super::awaiting::Goal;
@@ -87,6 +91,7 @@ impl Wallet {
             Err(error) if !error.is_ledger_outage() => {
                 let mut view = self.sync_with_ledger().await?;
                 self.apply_receipts(&mut view);
+                self.confer(&mut view, Duration::ZERO).await;
                 Ok(view)
             }
             synced => synced,
@@ -99,15 +104,23 @@ impl Wallet {
         let mut is_demand = calls.iter().any(|call| matches!(call, Call::Exit(_)));
         if !view.ledger.finalized.frozen {
             let demanded = opened.iter().map(|(_, note)| note).chain(&revoked);
+            let demanded =
+                Vec::from_iter(demanded.filter(|note| !view.is_parked(&note.nullifier())));
+            let closures = self.closures(&demanded);
             let ahead =
-                self.keys_ahead(view, demanded.filter(|it| !view.is_parked(&it.nullifier())));
-            let mut keys = Vec::from_iter(revoked.into_iter().map(|note| note.keys).chain(ahead));
-            is_demand |= !keys.is_empty();
+                self.keys_ahead(view, demanded.into_iter().filter(|note| note.place().is_none()));
+            let plain = revoked.into_iter().filter(|note| note.place().is_none());
+            let mut keys = Vec::from_iter(plain.map(|note| note.keys).chain(ahead));
+            is_demand |= !keys.is_empty() || !closures.is_empty();
             // Whatever else is sent. A claim, a repeat or a refused exit makes no inbox entry.
             if self.is_time_to_prod(view) {
                 keys.push(NoteKeys::new(self.rollup().key_kind(), rand::random()));
             }
-            calls.extend(self.revocations(&keys, &view.ledger.settings.limits));
+            let revocations =
+                Vec::from_iter(keys.iter().map(|keys| keys.revoke(self.rollup().chain())));
+            let limits = &view.ledger.settings.limits;
+            calls.extend(in_calls(&closures, Call::CloseLines, limits));
+            calls.extend(in_calls(&revocations, Call::Revoke, limits));
         }
         if calls.is_empty() {
             return Ok(());
@@ -141,7 +154,8 @@ impl Wallet {
         })
     }
 
-    /// The settled notes to open, with their positions, and the notes whose keys to revoke.
+    /// The settled notes to open, with their positions, and the notes whose keys to revoke or
+    /// whose lines to close.
     ///
     /// Opening a note shows its balances. That would be wasted on one that a receipt has spent.
     fn to_demand(&self, view: &View) -> (Vec<(u64, OwnedNote)>, Vec<OwnedNote>) {
@@ -151,7 +165,7 @@ impl Wallet {
             let nullifier = note.nullifier();
             let can_claim = view.is_parked(&nullifier) && !self.is_being_opened(&nullifier);
             let is_new = !self.is_exiting(view, note);
-            if can_claim || (is_new && view.holds(&nullifier)) {
+            if can_claim || (is_new && view.holds(&nullifier) && note.place().is_none()) {
                 opened.push((position, note.clone()));
             } else if is_new {
                 revoked.push(note.clone());
@@ -168,10 +182,10 @@ impl Wallet {
         view: &View,
         demanded: impl Iterator<Item = &'a OwnedNote>,
     ) -> Vec<NoteKeys> {
-        // An order that was signed elsewhere has outrun an earlier round. Its length is unknown.
+        // A chain that was signed elsewhere has outrun an earlier round. Its length is unknown.
         for note in demanded.filter(|_| self.state.leaving.is_some()) {
             let mark = match self.state.exposures.of(&note.nullifier()) {
-                Some(Exposure::OrderedElsewhere) => Mark::Order,
+                Some(Exposure::Ordered) => Mark::Order,
                 Some(Exposure::Quoted) => Mark::Quote,
                 _ => continue,
             };
@@ -191,11 +205,17 @@ impl Wallet {
         has_funds && self.state.leaving.as_ref().is_some_and(|it| it.owes_prod(view.height()))
     }
 
-    fn revocations(&self, keys: &[NoteKeys], limits: &Limits) -> Vec<Call> {
-        let signed = Vec::from_iter(keys.iter().map(|keys| keys.revoke(self.rollup().chain())));
-        let fitting =
-            (limits.max_post_bytes as usize - CALL_OVERHEAD_BYTES) / size_of::<Revocation>();
-        signed.chunks(fitting.min(REVOCATIONS_MAX)).map(|list| Call::Revoke(list.into())).collect()
+    /// One for each line that `notes` are on or could begin. Nothing on the ledger shows which of them
+    /// another device has signed an order on.
+    fn closures(&self, notes: &[&OwnedNote]) -> Vec<LineClosure> {
+        if !self.rollup().takes_orders() {
+            return Vec::new();
+        }
+        let chain = self.rollup().chain();
+        let keys = BTreeMap::from_iter(notes.iter().map(|note| (note.keys.key(), &note.keys)));
+        keys.iter()
+            .filter_map(|(key, keys)| keys.close_line(chain, self.seed.trail(chain, key)))
+            .collect()
     }
 
     /// The exit account pays with the faucet's allowance. Any other account would name the owner.
@@ -213,6 +233,12 @@ impl Wallet {
         }
         self.transact(view, calls.into_iter().map(|call| (sender, call)).collect()).await
     }
+}
+
+/// As few calls as can list all of these revocations or closures.
+fn in_calls<T: Clone>(items: &[T], call: fn(Vec<T>) -> Call, limits: &Limits) -> Vec<Call> {
+    let fitting = (limits.max_post_bytes as usize - CALL_OVERHEAD_BYTES) / size_of::<T>();
+    items.chunks(fitting.min(REVOCATIONS_MAX)).map(|list| call(list.into())).collect()
 }
 
 /// Whether another device or a freeze got in first. A later round sees that, and demands the rest.

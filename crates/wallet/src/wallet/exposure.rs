@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{Nullifier, Receipt, Seed};
+use veil_protocol::{Nullifier, Receipt, Seed, SpentBy};
 
 use crate::recovery::Succession;
 use crate::{Mark, OwnedNote};
@@ -21,9 +21,9 @@ pub(super) enum Exposure {
     Shown,
     /// The ledger shows that it was made for an offer, and another directory may have signed one.
     OfferedElsewhere,
-    /// The same for an order.
-    OrderedElsewhere,
-    /// A quote's fill made it, here or elsewhere.
+    /// The ledger shows that it was made for an order of any directory, or by a fill of one.
+    Ordered,
+    /// The fill of an earlier release's quote made it, here or elsewhere.
     Quoted,
 }
 
@@ -48,13 +48,19 @@ impl Exposures {
         self.notes.insert(note, Exposure::Shown);
     }
 
+    /// Takes note that an order stands on `note`, even if no move has marked it.
+    pub fn order_on(&mut self, note: Nullifier) {
+        self.notes.entry(note).or_insert(Exposure::Ordered);
+    }
+
     /// Reads what a leg says of its successor.  
-    pub fn follow(&mut self, seed: &Seed, Succession { leg, successor }: &Succession) {
+    pub fn follow(&mut self, seed: &Seed, Succession { leg, successor, spent_by }: &Succession) {
         let is_marked = |mark: Mark| mark.is_on(seed, &leg.key, &leg.salt);
         let exposure = match () {
+            () if *spent_by != SpentBy::PlainOrder => Exposure::Ordered,
             () if is_marked(Mark::Immediate) => Exposure::Shown,
             () if is_marked(Mark::Offer) => Exposure::OfferedElsewhere,
-            () if is_marked(Mark::Order) => Exposure::OrderedElsewhere,
+            () if is_marked(Mark::Order) => Exposure::Ordered,
             () if is_marked(Mark::Quote) => Exposure::Quoted,
             () => return,
         };

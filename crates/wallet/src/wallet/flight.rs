@@ -110,7 +110,7 @@ impl Wallet {
 /// Puts the refusal of an action on the wallet's own notes in the user's terms.
 pub(super) fn explain_own(error: Error) -> Error {
     match error {
-        Error::Refused(Refusal::Spent { .. }) => Error::SpentElsewhere,
+        Error::Refused(Refusal::Spent { .. } | Refusal::Held { .. }) => Error::SpentElsewhere,
         other => other,
     }
 }

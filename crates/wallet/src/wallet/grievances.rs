@@ -63,8 +63,15 @@ impl Wallet {
             let Some(note) = spent.iter().find(|note| note.nullifier() == *nullifier) else {
                 return Ok::<_, Error>(0);
             };
-            let claim = note.keys.claim_compensation(self.rollup().chain(), self.exit_account());
-            Ok(ledger.compensate(claim).await?.map_or(0, |_| amount))
+            let (chain, payee) = (self.rollup().chain(), self.exit_account());
+            let of_line = note.place().and_then(|(line, step)| {
+                note.keys.claim_line_compensation(chain, line.trail, step, payee)
+            });
+            let paid = match of_line {
+                Some(claim) => ledger.compensate_line(claim).await?,
+                None => ledger.compensate(note.keys.claim_compensation(chain, payee)).await?,
+            };
+            Ok(paid.map_or(0, |_| amount))
         };
         let paid = try_join_all(owed.iter().map(collect)).await?.into_iter().sum();
         Ok(Challenged { receipt, verdict, paid })

@@ -6,16 +6,19 @@ use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
-use veil_api::gateway::Spend;
+use veil_api::gateway;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
-use veil_protocol::Nullifier;
+use veil_desk::Spend;
+use veil_market::Time;
+use veil_protocol::{Nullifier, SpentBy};
 
 use super::entries::{Entry, OrderTag, Status, read_segment};
 use super::state::{State, state_file};
 use super::view::View;
 use super::{Error, Wallet};
 use crate::moment::Moment;
+use crate::recovery::Succession;
 use crate::{Activity, Event, Mark, Swap, VaultError};
 
 /// The operator finds a look-up's settled actions one after another.
@@ -76,13 +79,16 @@ impl Wallet {
         was_sent_at_once.then(|| Moment::of(&self.seed, key, salt))
     }
 
-    /// Whether `event`, in which the owner has `leg`, is a fill of an order that any device signed.
-    pub(super) fn is_fill(&self, event: &Event, leg: Option<&ScanLeg>) -> bool {
-        let is_link = |ScanLeg { key, salt, .. }: &ScanLeg| {
-            let marks = [Mark::Quote, Mark::Order, Mark::Immediate];
-            marks.iter().any(|mark| mark.is_on(&self.seed, key, salt))
-        };
-        matches!(event.activity, Activity::Trade(_)) && leg.is_some_and(is_link)
+    /// Whether `event`, in which the owner has this leg, is a fill of an order that any device signed.
+    pub(super) fn is_fill(
+        &self,
+        event: &Event,
+        Succession { leg, spent_by, .. }: &Succession,
+    ) -> bool {
+        let marks = [Mark::Quote, Mark::Order, Mark::Immediate];
+        let is_link = || marks.iter().any(|mark| mark.is_on(&self.seed, &leg.key, &leg.salt));
+        matches!(event.activity, Activity::Trade(_))
+            && (*spent_by != SpentBy::PlainOrder || is_link())
     }
 
     /// The entries of one of the history's files.
@@ -90,23 +96,28 @@ impl Wallet {
         read_segment(&self.vault, &state_file(self.rollup()), segment)
     }
 
-    /// Records which order each trade filled, for those of `orders` by the note that it spent.
-    pub(super) fn attribute(&mut self, orders: &HashMap<Nullifier, OrderTag>) {
+    /// Gives the trades among `spends` the orders and the times that the desk has for them.
+    pub(super) fn label_fills(&mut self, spends: &[Spend]) {
+        let fills =
+            spends.iter().filter_map(|spend| Some((spend.legs.first()?.nullifier(), spend)));
+        let fills = HashMap::<_, _>::from_iter(fills);
         let State { receipted, history, .. } = &mut self.state;
-        let receipted = receipted.iter_mut().map(|held| (&held.event, &mut held.order));
-        let closed = history.recent.iter_mut().map(|entry| (&entry.event, &mut entry.order));
-        for (event, order) in receipted.chain(closed).filter(|(_, order)| order.is_none()) {
-            *order = orders.get(&event.id).copied();
-        }
-    }
-
-    /// Records when each of `times` happened, by the note that it spent, unless that is known.
-    pub(super) fn date(&mut self, times: &HashMap<Nullifier, u64>) {
-        let State { receipted, history, .. } = &mut self.state;
-        let receipted = receipted.iter_mut().map(|held| (&held.event, &mut held.unix_ms));
-        let closed = history.recent.iter_mut().map(|entry| (&entry.event, &mut entry.unix_ms));
-        for (event, unix_ms) in receipted.chain(closed).filter(|(_, unix_ms)| unix_ms.is_none()) {
-            *unix_ms = times.get(&event.id).copied();
+        let receipted =
+            receipted.iter_mut().map(|held| (held.event, &mut held.order, &mut held.unix_ms));
+        let closed = history
+            .recent
+            .iter_mut()
+            .map(|entry| (entry.event, &mut entry.order, &mut entry.unix_ms));
+        for (event, order, unix_ms) in receipted.chain(closed) {
+            let (Some(fill), Activity::Trade(swap)) = (fills.get(&event.id), event.activity) else {
+                continue;
+            };
+            let usual = || self.connection.rollup.usual_market([swap.give.asset, swap.get.asset]);
+            let tag = fill
+                .order
+                .map(|(id, market)| OrderTag { id, market: market.unwrap_or_else(usual) });
+            *order = tag.or(*order);
+            *unix_ms = fill.time.map(Time::millis).or(*unix_ms);
         }
     }
 
@@ -163,7 +174,7 @@ impl Wallet {
         let mut answers = pin!(answers.take_until(sleep(FETCH_RECEIPTS_FOR)));
         while let Some(Ok(spends)) = answers.next().await {
             for spend in spends.into_iter().flatten() {
-                if let Spend::Action { receipt, .. } = spend {
+                if let gateway::Spend::Action { receipt, .. } = spend {
                     let receipt = self.connection.rollup.verify(receipt)?;
                     self.state.history.attach(&receipt, None, None);
                 }

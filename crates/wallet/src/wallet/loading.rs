@@ -33,6 +33,7 @@ impl Wallet {
             settled,
             state,
             running: None,
+            loans: Default::default(),
             awaited: "",
             warnings: Mutex::default(),
             is_scratch: false,

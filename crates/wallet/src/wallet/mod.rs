@@ -7,7 +7,9 @@ mod absence;
 mod accounts;
 mod awaiting;
 mod balance;
+mod borrowing;
 mod claims;
+mod conferring;
 mod connection;
 mod dealings;
 mod departure;
@@ -72,6 +74,7 @@ pub struct Wallet {
     settled: Scanner,
     state: State,
     running: Option<Running>,
+    loans: conferring::Loans,
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
     /// What the running command has warned of.

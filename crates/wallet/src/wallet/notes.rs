@@ -21,7 +21,7 @@ pub(super) struct Notes {
     pub last_resort: Vec<OwnedNote>,
     pub arriving: Vec<OwnedNote>,
     pub set_aside: Vec<OwnedNote>,
-    /// Made for another device's order, while an exchange could not be asked about it.
+    /// Made for an order, while the open orders could not be read.
     pub maybe_ordered: Vec<OwnedNote>,
     pub exiting: Vec<OwnedNote>,
     /// Kept for another command's withdrawal, which is waiting for a later batch.
@@ -90,7 +90,13 @@ impl Wallet {
 
     /// Whether the note is on its way out, by a call that may not be final yet.
     pub(super) fn is_exiting(&self, view: &View, note: &OwnedNote) -> bool {
-        let lists = |call: &Call| matches!(call, Call::Revoke(keys) if keys.iter().any(|it| it.key == note.key()));
+        let lists = |call: &Call| match (call, note.place()) {
+            (Call::Revoke(keys), None) => keys.iter().any(|revoked| revoked.key == note.key()),
+            (Call::CloseLines(closures), Some((line, _))) => {
+                closures.iter().any(|closure| closure.line == line)
+            }
+            _ => false,
+        };
         let mut calls = self.state.transactions.iter().map(|sending| sending.transaction.call());
         view.is_exiting(&note.nullifier())
             || self.is_being_opened(&note.nullifier())
@@ -103,13 +109,9 @@ impl Wallet {
         calls.any(|call| demanded(call) == Some(*note))
     }
 
-    pub(super) fn notes_in_orders(&self, _view: &View) -> HashSet<Nullifier> {
-        HashSet::new()
-    }
-
     pub(super) fn sort(&self, view: &View) -> Notes {
-        let mut aside = self.notes_in_orders(view);
-        aside.extend(self.listed_offers(view).map(|offer| offer.nullifier));
+        let offered =
+            HashSet::<_>::from_iter(self.listed_offers(view).map(|offer| offer.nullifier));
         let mut notes = Notes { arriving: self.depositing(), ..Notes::default() };
         // One may have become final while the wallet was catching up.
         notes.arriving.retain(|note| !view.is_queued(note) && !view.holds(&note.nullifier()));
@@ -117,9 +119,12 @@ impl Wallet {
         for (nullifier, note) in &held {
             let kind = match self.state.exposures.of(nullifier) {
                 _ if self.is_exiting(view, note) => &mut notes.exiting,
-                _ if aside.contains(nullifier) => &mut notes.set_aside,
+                _ if offered.contains(nullifier) || view.is_in_use(nullifier) => {
+                    &mut notes.set_aside
+                }
                 _ if self.is_reserved_by_another(nullifier) => &mut notes.withdrawing,
                 Some(Exposure::OfferedElsewhere) => &mut notes.last_resort,
+                Some(Exposure::Ordered) if !view.knows_orders => &mut notes.maybe_ordered,
                 _ => &mut notes.free,
             };
             kind.push((*note).clone());

@@ -7,7 +7,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use veil_api::gateway::Spend;
 use veil_api::ledger::ScanLeg;
-use veil_protocol::{Balances, Height, KeyKind, NoteKeys, Nullifier, hash_of};
+use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, hash_of};
 
 use super::connection::ask;
 use super::receipts::in_ms;
@@ -53,7 +53,7 @@ impl Wallet {
         let leg = posted.legs().iter().find(|leg| blanks.contains(&leg.nullifier()));
         let leg = leg.filter(|leg| receipt.promises(&leg.nullifier(), &leg.commitment));
         let leg = ScanLeg::from(leg.ok_or(BadAnswer::WrongAction)?);
-        let made = OwnedNote::successor(&self.seed, self.rollup().chain(), &Balances::EMPTY, &leg);
+        let made = OwnedNote::split_off(&self.seed, self.rollup().chain(), &leg);
         Ok(Some(Split {
             note: made.ok_or(BadAnswer::WrongAction)?.0,
             signed: Moment::of(&self.seed, &leg.key, &leg.salt),

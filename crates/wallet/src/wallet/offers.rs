@@ -5,9 +5,11 @@ use std::time::Duration;
 use veil_api::gateway::Spend;
 use veil_protocol::{Breach, Height, Lapse, NoteKeys, Nullifier, PostedLeg, Receipt, Refusal};
 
+use super::borrowing::spent_by;
 use super::connection::ask;
 use super::exposure::Exposure;
 use super::flight::explain_own;
+use super::notes::Notes;
 use super::receipts::unix_ms;
 use super::state::OpenOffer;
 use super::view::View;
@@ -22,8 +24,8 @@ impl OpenOffer {
     }
 
     /// A clock can be put back, so this never lets the wallet forget the offer.
-    fn has_lapsed(&self, view: &View) -> bool {
-        let by_both_clocks = view.now().map(|now| now.min(unix_ms() / 1000));
+    fn has_lapsed(&self, operators_clock: Option<u64>) -> bool {
+        let by_both_clocks = operators_clock.map(|now| now.min(unix_ms() / 1000));
         by_both_clocks.zip(self.until).is_some_and(|(now, until)| now > until)
     }
 }
@@ -31,7 +33,12 @@ impl OpenOffer {
 impl Wallet {
     /// This directory's offers that the operator would take now.
     pub(super) fn listed_offers(&self, view: &View) -> impl Iterator<Item = &Offer> {
-        self.state.offers.iter().filter(|open| !open.has_lapsed(view)).map(|open| &open.offer)
+        self.offers_open_at(view.now())
+    }
+
+    /// The same for a Unix second by the operator's clock, if that is known.
+    pub(super) fn offers_open_at(&self, now: Option<u64>) -> impl Iterator<Item = &Offer> {
+        self.state.offers.iter().filter(move |open| !open.has_lapsed(now)).map(|open| &open.offer)
     }
 
     /// Whether anyone could still take `offer`, whoever made it.
@@ -106,23 +113,32 @@ impl Wallet {
         let need = request.swap.need(rollup.maker_fee())?;
         let material = id.map_or_else(rand::random, |id| self.blank_for(id, request));
         let blank = NoteKeys::new(rollup.key_kind(), material);
-        // A second offer on a note would tell its holders that the two have one maker.
-        let is_fresh =
-            |note: &_| id.is_none() && self.state.exposures.of(note) == Some(Exposure::Prepared);
-        let hidden = view.notes().map(OwnedNote::nullifier).filter(|note| !is_fresh(note));
-        let (hidden, notes) = (Vec::from_iter(hidden), self.spendable(view).await?);
-        let (moves, note) = self.plan(&notes, |purse| {
-            let split = (blank.clone(), Some(Mark::Offer));
-            let Prepared { moves, then: key } =
-                purse.isolate_with(&rollup, need, split, &hidden, soon)?;
-            let note =
-                purse.notes().iter().find(|it| it.key() == key).ok_or(PurseError::NoSuchNote)?;
-            let is_marked =
-                note.origin == Nullifier::of_key(&blank.key()) || is_fresh(&note.nullifier());
-            // Without that move, another folder would make the offer again under its request id.
-            let can_be_found = is_marked || (id.is_none() && self.is_too_poor_to_mark(note));
-            can_be_found.then(|| (moves, note.clone())).ok_or(Shortfall::Fees.into())
-        })?;
+        let plan = |wallet: &Self, view: &View, notes: Notes| {
+            // A second offer on a note would tell its holders that the two have one maker.
+            let is_fresh = |note: &_| {
+                id.is_none() && wallet.state.exposures.of(note) == Some(Exposure::Prepared)
+            };
+            let hidden = view.notes().map(OwnedNote::nullifier).filter(|note| !is_fresh(note));
+            let hidden = Vec::from_iter(hidden);
+            let (moves, note) = wallet.plan(&notes, |purse| {
+                let split = (blank.clone(), Some(Mark::Offer));
+                let Prepared { moves, then: key } =
+                    purse.isolate_with(&rollup, need, split, &hidden, soon)?;
+                let note = purse
+                    .notes()
+                    .iter()
+                    .find(|it| it.key() == key)
+                    .ok_or(PurseError::NoSuchNote)?;
+                let is_marked =
+                    note.origin == Nullifier::of_key(&blank.key()) || is_fresh(&note.nullifier());
+                // Without that move, another folder would make the offer again under its request id.
+                let can_be_found = is_marked || (id.is_none() && wallet.is_too_poor_to_mark(note));
+                can_be_found.then(|| (moves, note.clone())).ok_or(Shortfall::Fees.into())
+            })?;
+            let used = [spent_by(&moves), vec![note.nullifier()]].concat();
+            Ok(((moves, note), used))
+        };
+        let (moves, note) = self.plan_on_loan(view, Some(request.swap.give), plan).await?;
         self.send(view, moves).await.map_err(explain_own)?;
         Ok(note)
     }
@@ -143,6 +159,7 @@ impl Wallet {
         let salt = drafted.leg.salt();
         let offer = drafted.seal(self.rollup())?;
         self.state.signatures.add_leg(key, salt, expiry);
+        self.loans.are_open = true;
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });
         Ok(offer)
     }
@@ -164,8 +181,12 @@ impl Wallet {
                 return Err(Error::OfferExpired);
             }
             let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
-            let notes = self.spendable(&view).await?;
-            let actions = self.plan(&notes, |purse| purse.accept(&rollup, offer, soon))?;
+            let plan = |wallet: &Self, _: &View, notes: Notes| {
+                let actions = wallet.plan(&notes, |purse| purse.accept(&rollup, offer, soon))?;
+                let spent = spent_by(actions.moves.iter().chain([&actions.then]));
+                Ok((actions, spent))
+            };
+            let actions = self.plan_on_loan(&mut view, Some(offer.swap.get), plan).await?;
             // Apart, so that a refusal of the swap is known to be about the offer.
             self.send(&mut view, actions.moves).await.map_err(explain_own)?;
             self.pay(&mut view, actions.then, explain_swap).await?;

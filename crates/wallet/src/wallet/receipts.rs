@@ -8,9 +8,10 @@ use veil_api::gateway::Spend;
 use veil_api::ledger::{Excerpt, Item, ScanAction, ScanLeg};
 use veil_chain::Header;
 use veil_protocol::{
-    Balances, Height, Nullifier, PostedAction, Receipt, ReceiptLeg, RollupState, Withdrawal,
+    Height, Nullifier, PostedAction, Promise, Receipt, ReceiptLeg, RollupState, Withdrawal,
 };
 
+use super::conferring::{deposited, spent};
 use super::connection::ask;
 use super::entries::{Receipted, Spent};
 use super::view::View;
@@ -34,16 +35,56 @@ impl Wallet {
         legs: Vec<ScanLeg>,
         withdrawal: Option<Withdrawal>,
     ) -> Result<Option<Event>, Error> {
+        // The receipt shows that the operator has taken these deposits in.
+        let notes = legs.iter().filter_map(|leg| view.note(&Nullifier::of_key(&leg.key)));
+        let mut sightings =
+            Vec::from_iter(notes.filter(|note| view.is_queued(note)).map(deposited));
+        sightings.push(spent(&legs, Some(&receipt)));
         let news = self.record_new(view, receipt.clone(), legs, withdrawal).await?;
         if let Some(last) = news.and_then(|_| self.state.receipted.pop()) {
             self.state.receipted.retain(|held| held.receipt != receipt);
             self.state.receipted.push(last);
+            self.state.sightings.extend(sightings);
         }
         Ok(news)
     }
 
+    /// [`Self::record`] for an action that the desk has followed, and whose receipt is not saved here.
+    pub(super) async fn record_from_desk(
+        &mut self,
+        view: &mut View,
+        receipt: Receipt,
+        legs: Vec<ScanLeg>,
+        withdrawal: Option<Withdrawal>,
+    ) {
+        // The desk tells of a merge again when it has found the other note.
+        let spends_a_note = legs.iter().any(|leg| view.holds(&Nullifier::of_key(&leg.key)));
+        if spends_a_note && self.unknown_input(view, &legs).is_some() {
+            return;
+        }
+        let promise = receipt.promise.clone();
+        // A false receipt is noted where it is found.
+        if let Ok(Some(event)) = self.record_new(view, receipt, legs.clone(), withdrawal).await {
+            self.note_sent_elsewhere(&event, &legs, &promise);
+        }
+    }
+
+    /// Takes note of an action that no command of this directory has sent.
+    fn note_sent_elsewhere(&mut self, event: &Event, legs: &[ScanLeg], promise: &Promise) {
+        match event.activity {
+            Activity::Move => {
+                let parents = Vec::from_iter(promise.legs.iter().map(|leg| leg.nullifier));
+                self.state.exposures.spent_in(promise.batch, &parents);
+            }
+            Activity::Withdrawal(paid) => {
+                self.note_withdrawn_elsewhere(legs[0], paid, promise.height(), false)
+            }
+            _ => {}
+        }
+    }
+
     /// [`Self::record`] for a receipt that is not among the saved ones, which may be many to search.
-    pub(super) async fn record_new(
+    async fn record_new(
         &mut self,
         view: &mut View,
         receipt: Receipt,
@@ -214,13 +255,23 @@ impl Wallet {
     pub(super) async fn follow_operator(&mut self, view: &mut View) -> Result<(), Error> {
         let started = Instant::now();
         // A note that was unspent since the start is up to date, however fast a daemon trades on.
-        let mut behind: HashSet<_> = view.notes().map(OwnedNote::nullifier).collect();
+        // So are those that the desk has just followed, and is trading on.
+        let is_idle = |note: &OwnedNote| {
+            view.at_desk.get(&note.nullifier()).is_some_and(|note| !note.is_in_use)
+        };
+        let unchecked = view.notes().filter(|note| {
+            !view.knows_orders || view.at_desk.is_empty() || is_idle(note) || view.is_queued(note)
+        });
+        let mut behind: HashSet<_> = unchecked.map(OwnedNote::nullifier).collect();
         let mut unexplained = None;
         while started.elapsed() < FOLLOW_FOR {
             let asked = Instant::now();
             let (spends, spent) = self.next_spends(view).await?;
             // It may be a deposit that has become final since the ledger was read.
-            if let Some(note) = spends.first().and_then(|(_, it)| self.unknown_input(view, it)) {
+            if let Some(note) = spends
+                .first()
+                .and_then(|(_, posted)| self.unknown_input(view, ScanAction::from(posted).legs()))
+            {
                 if unexplained.replace(note) == Some(note) {
                     return Err(BadAnswer::HiddenSpend.into());
                 }
@@ -232,15 +283,10 @@ impl Wallet {
             for (receipt, posted) in spends {
                 let parents = Vec::from_iter(posted.legs().iter().map(|leg| leg.nullifier()));
                 let legs = Vec::from_iter(posted.legs().iter().map(Into::into));
-                let (first, paid) = (legs[0], posted.withdrawal().copied());
-                let (batch, height) = (receipt.promise.batch, receipt.promise.height());
-                let news = self.record(view, receipt, legs, paid).await?;
-                if news.ok_or(BadAnswer::WrongAction)?.activity == Activity::Move {
-                    self.state.exposures.spent_in(batch, &parents);
-                }
-                if let Some(paid) = paid {
-                    self.note_withdrawn_elsewhere(first, paid, height, false);
-                }
+                let promise = receipt.promise.clone();
+                let news =
+                    self.record(view, receipt, legs.clone(), posted.withdrawal().copied()).await?;
+                self.note_sent_elsewhere(&news.ok_or(BadAnswer::WrongAction)?, &legs, &promise);
                 if parents.iter().any(|note| behind.contains(note)) {
                     let made = view.notes().filter(|note| parents.contains(&note.origin));
                     behind.extend(made.map(OwnedNote::nullifier));
@@ -281,15 +327,15 @@ impl Wallet {
         Ok(held.iter().zip(spends).map(is_other).collect())
     }
 
-    /// The note of the owner's that `posted` merges, if `view` lacks it. A split's second note is empty.
-    fn unknown_input(&self, view: &View, posted: &PostedAction) -> Option<Nullifier> {
-        let (action, chain) = (ScanAction::from(posted), self.rollup().chain());
+    /// The note of the owner's that `legs` merge, if `view` lacks it. A split's second note is empty.
+    fn unknown_input(&self, view: &View, legs: &[ScanLeg]) -> Option<Nullifier> {
+        let chain = self.rollup().chain();
         let is_unknown = |leg: &&ScanLeg| {
             !view.holds(&Nullifier::of_key(&leg.key))
-                && are_both_own(&self.seed, chain, action.legs())
-                && OwnedNote::successor(&self.seed, chain, &Balances::EMPTY, leg).is_none()
+                && are_both_own(&self.seed, chain, legs)
+                && OwnedNote::split_off(&self.seed, chain, leg).is_none()
         };
-        action.legs().iter().find(is_unknown).map(|leg| Nullifier::of_key(&leg.key))
+        legs.iter().find(is_unknown).map(|leg| Nullifier::of_key(&leg.key))
     }
 
     /// The actions that spend the notes in `view` and can be applied now, in order. Also all

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use veil_api::gateway::Spend;
-use veil_protocol::{Nullifier, Refusal};
+use veil_protocol::{Nullifier, Refusal, Slot};
 
+use super::borrowing::spent_by;
 use super::connection::ask;
 use super::exposure::Exposure;
 use super::flight::explain_own;
+use super::notes::Notes;
 use super::view::View;
 use super::{Error, RevokeRequest, Wallet};
 use crate::{Offer, OwnedNote};
@@ -17,6 +19,13 @@ use crate::{Offer, OwnedNote};
 const TRIES: usize = 16;
 /// Short, as the folder stays locked meanwhile.
 const TAKE_IN_PATIENCE: Duration = Duration::from_secs(15);
+
+/// What becomes of the open orders, whose notes nothing else can spend.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Orders {
+    End,
+    Spare,
+}
 
 impl Wallet {
     /// Returns those of this directory's offers that it revoked.
@@ -33,7 +42,9 @@ impl Wallet {
         if !(matches!(request, RevokeRequest::Offer(_)) && self.has_spent_doomed()) {
             self.require_operator(&mut view)?;
         }
-        self.spend_notes(&mut view, |wallet, view| wallet.to_revoke(view, request)).await?;
+        let orders =
+            if *request == RevokeRequest::Everything { Orders::End } else { Orders::Spare };
+        self.spend_notes(&mut view, orders, |wallet, view| wallet.to_revoke(view, request)).await?;
         let intent = self.intent();
         let revoked = intent.offers.iter().filter(|offer| intent.has_spent(&offer.nullifier));
         let revoked: Vec<_> = revoked.cloned().collect();
@@ -48,9 +59,13 @@ impl Wallet {
     pub(super) async fn spend_notes(
         &mut self,
         view: &mut View,
+        orders: Orders,
         doomed: impl Fn(&Self, &View) -> Vec<Nullifier>,
     ) -> Result<(), Error> {
         for _ in 0..TRIES {
+            if orders == Orders::End {
+                self.sweep_orders(view).await?;
+            }
             let mut doomed = doomed(self, view);
             doomed.retain(|note| !view.is_parked(note));
             if doomed.is_empty() {
@@ -60,22 +75,36 @@ impl Wallet {
             let gone = self.taken_by_exits(view, &doomed).await?;
             doomed.retain(|note| !gone.contains(note));
             let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
-            let mut notes = self.spendable(view).await?;
-            notes.release(&doomed);
-            // Only the gateway says that a final deposit has not been taken in, and so has nothing on it.
-            let arriving = notes.arriving.extract_if(.., |it| doomed.contains(&it.nullifier()));
-            let arriving = Vec::from_iter(arriving);
-            doomed.retain(|note| arriving.iter().all(|it| it.nullifier() != *note));
-            // An offer or order can outrun an exit, so a note that is leaving is spent like any other.
-            notes.free.extend(notes.exiting.extract_if(.., |it| doomed.contains(&it.nullifier())));
-            let actions =
-                self.plan(&notes, |purse| purse.hard_cancel_all(&rollup, &doomed, soon))?;
+            let plan = |wallet: &Self, view: &View, mut notes: Notes| {
+                // An order has taken one of the notes since they were chosen.
+                if doomed.iter().any(|note| !view.holds(note) || view.is_in_use(note)) {
+                    return Ok((None, Vec::new()));
+                }
+                notes.release(&doomed);
+                let is_doomed = |note: &mut OwnedNote| doomed.contains(&note.nullifier());
+                // Only the gateway says that a final deposit has not been taken in, and so has nothing on it.
+                let arriving = Vec::from_iter(notes.arriving.extract_if(.., is_doomed));
+                // An offer or order can outrun an exit, so a note that is leaving is spent like any other.
+                notes.free.extend(notes.exiting.extract_if(.., is_doomed));
+                let actions =
+                    wallet.plan(&notes, |purse| purse.hard_cancel_all(&rollup, &doomed, soon))?;
+                let spent = spent_by(&actions);
+                Ok((Some((actions, arriving)), spent))
+            };
+            let Some((actions, arriving)) =
+                self.plan_on_loan(view, Some(Slot::default()), plan).await?
+            else {
+                continue;
+            };
+            doomed.retain(|note| arriving.iter().all(|late| late.nullifier() != *note));
             if !actions.is_empty() {
                 self.begin_afresh();
                 self.intent_mut().doomed = doomed;
             }
             match self.send(view, actions).await {
-                Err(Error::Refused(Refusal::Spent { .. })) => self.follow_operator(view).await?,
+                Err(Error::Refused(Refusal::Spent { .. } | Refusal::Held { .. })) => {
+                    self.follow_operator(view).await?
+                }
                 Ok(()) if !arriving.is_empty() => {
                     let taken_in = timeout(TAKE_IN_PATIENCE, self.connection.taken_in(&arriving));
                     taken_in.await.map_err(|_| Error::NotTakenIn)??;
@@ -110,7 +139,7 @@ impl Wallet {
     }
 
     fn to_revoke(&self, view: &View, request: &RevokeRequest) -> Vec<Nullifier> {
-        let (intent, ordered) = (self.intent(), self.notes_in_orders(view));
+        let intent = self.intent();
         let maybe_ordered = self.sort(view).maybe_ordered;
         let may_be_unmarked_offer = |note: &OwnedNote| {
             self.is_too_poor_to_mark(note)
@@ -123,7 +152,7 @@ impl Wallet {
             match request {
                 RevokeRequest::Offer(_) => is_listed,
                 // A device puts an order on an offer's note only once the offer has ended.
-                RevokeRequest::Offers if ordered.contains(&note.nullifier()) => is_listed,
+                RevokeRequest::Offers if view.is_in_use(&note.nullifier()) => is_listed,
                 RevokeRequest::Offers => {
                     is_listed
                         || exposure == Some(Exposure::OfferedElsewhere)
@@ -132,7 +161,7 @@ impl Wallet {
                 RevokeRequest::Everything => {
                     !intent.has_spent(&note.origin)
                         || exposure.is_some()
-                        || ordered.contains(&note.nullifier())
+                        || view.is_in_use(&note.nullifier())
                 }
             }
         };

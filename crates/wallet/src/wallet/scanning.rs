@@ -16,10 +16,11 @@ use veil_protocol::{DEADLINE_BLOCKS, Nullifier};
 
 use super::awaiting::Goal;
 use super::connection::OPERATOR_PATIENCE;
-use super::entries::Link;
+use super::entries::{self, Entry, Link};
 use super::receipts::{is_due, keeps};
 use super::state::{Payout, Unconfirmed};
 use super::{Error, Notice, Wallet};
+use crate::recovery::Succession;
 use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
 use crate::recovery::unseen::{Retrieved, SPAN_BATCHES_MAX, SPAN_BATCHES_MIN, retrieve};
 use crate::{Activity, BadAnswer, Cursor};
@@ -176,7 +177,7 @@ impl Wallet {
         let more = |found| {
             self.deposits_after(found, span, finalized.height).map_err(|_| Unguided::Silent)
         };
-        let excerpts = inquiry.follow(self.settled.nullifiers().collect(), deposits, more).await?;
+        let excerpts = inquiry.follow(&self.settled, deposits, more).await?;
         // Only the ledger may say that a receipt is broken.
         let receipts = self.state.receipted.iter().map(|held| &held.receipt);
         let mut due = receipts.filter(|receipt| is_due(receipt, &finalized.rollup));
@@ -205,6 +206,7 @@ impl Wallet {
             };
             batches.iter().for_each(|batch| self.take_excerpt(&batch.excerpt(|_| true)));
             self.settled.advance(Cursor { batch: span.end, inbox: inbox_cursor });
+            self.pass_sightings_on().await;
             self.save_progress()?;
         }
         Ok(())
@@ -232,6 +234,7 @@ impl Wallet {
         while let Some(batch) = stream.try_next().await? {
             self.take_excerpt(&batch.excerpt(|_| true));
             if saved.elapsed() >= self.connection.checkpoint_every {
+                self.pass_sightings_on().await;
                 self.save_progress()?;
                 self.connection
                     .notify(Notice::Scanning { batch: batch.number + 1, batches: span.end });
@@ -248,17 +251,24 @@ impl Wallet {
         if events.is_empty() {
             return;
         }
+        self.sight_settled(excerpt, &events);
         let trail = self.settled.take_trail();
-        let legs = trail.iter().map(|step| (Nullifier::of_key(&step.leg.key), &step.leg));
-        let legs = HashMap::<_, _>::from_iter(legs);
+        let steps = trail.iter().map(|step| (Nullifier::of_key(&step.leg.key), step));
+        let steps = HashMap::<_, _>::from_iter(steps);
         for &event in &events {
-            if let (Activity::Withdrawal(paid), Some(leg)) = (event.activity, legs.get(&event.id)) {
-                self.note_final_withdrawal(**leg, paid, excerpt.head.height);
+            let step = steps.get(&event.id).copied();
+            if let (Activity::Withdrawal(paid), Some(step)) = (event.activity, step) {
+                self.note_final_withdrawal(step.leg, paid, excerpt.head.height);
             }
-            let leg = legs.get(&event.id).copied();
-            let (signed, fill) =
-                (self.moment_of(&event, leg), leg.filter(|_| self.is_fill(&event, leg)));
-            self.state.history.settled(event, &excerpt.head, signed, fill.map(Link::of));
+            let entry = Entry {
+                signed: self.moment_of(&event, step.map(|step| &step.leg)),
+                link: step
+                    .filter(|step| self.is_fill(&event, step))
+                    .map(|step| Link::of(&step.leg)),
+                unix_ms: step.and_then(Succession::filled_at),
+                ..Entry::new(event, entries::Status::Final)
+            };
+            self.state.history.settled(entry, &excerpt.head);
         }
         if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {
             let is_new = |payout: &Payout| {

@@ -7,6 +7,7 @@ use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
+use veil_desk::Sighting;
 use veil_protocol::Height;
 use veil_protocol::Receipt;
 use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
@@ -53,6 +54,10 @@ pub(super) struct State {
     /// What the legs of the flight and the doubts have made in final batches.
     pub landed: Vec<Commitment>,
     pub elsewhere: Elsewhere,
+    /// What the desk has yet to be told, oldest first.
+    pub sightings: Vec<Sighting>,
+    /// The number of the last of the desk's spends that is in the history or among the receipts.
+    pub spends_taken: u64,
     /// What an earlier release has left of its orders, until the desk has taken that over.
     pub remains: Option<Remains>,
 }

@@ -1,14 +1,17 @@
-//! Catching up: the final ledger first, then its inbox, saved receipts, the operator and exchanges.
+//! Catching up: the final ledger first, then its inbox, saved receipts, the desk and the operator.
 
+use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
 use veil_api::ledger::LedgerStatus;
 use veil_chain::Header;
+use veil_desk::Sighting;
 
 use super::connection::OPERATOR_PATIENCE;
 use super::state::Landmark;
 use super::view::View;
 use super::{Error, Notice, Wallet};
+use crate::Event;
 use crate::recovery::{Succession, add_unsettled};
 
 /// A command that fails without the operator can afford to outwait several hung gateways.
@@ -17,16 +20,28 @@ const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
 const STATUS_AGE_MAX: Duration = Duration::from_secs(5);
 
 impl Wallet {
+    /// Catches up, so that the desk has every deposit that can be used, and the history every fill.
+    pub async fn catch_up(&mut self) -> Result<(), Error> {
+        self.running = None;
+        self.take_directory().await?;
+        // A desk that keeps running searches by itself.
+        let search = if self.loans.has_searched { Duration::ZERO } else { OPERATOR_PATIENCE };
+        match self.sync_within(OPERATOR_PATIENCE, search).await?.operator {
+            Err(Error::Frozen) => Err(Error::Frozen),
+            _ => Ok(()),
+        }
+    }
+
     /// Catches up with everything. A node that is down is noted in the view, and no error.
     pub(super) async fn sync(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.sync_within(OPERATOR_PATIENCE).await
+        self.sync_within(OPERATOR_PATIENCE, OPERATOR_PATIENCE).await
     }
 
     /// [`Self::sync`] for a command that is likely to sign actions.
     pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.sync_within(PATIENCE_TO_ACT).await
+        self.sync_within(PATIENCE_TO_ACT, OPERATOR_PATIENCE).await
     }
 
     /// [`Self::sync`] for a command that only reads, telling the user what it could not find out.
@@ -34,11 +49,11 @@ impl Wallet {
         self.running = None;
         let view = self.sync().await?;
         let mut notices = Vec::from_iter(match &view.operator {
-            Ok(_) => None,
+            Ok(_) if view.knows_orders => None,
             Err(Error::BadAnswer(answer)) => Some(Notice::Distrusted(*answer)),
             Err(Error::Frozen) => Some(Notice::Frozen),
             Err(Error::NoGateway) => Some(Notice::OperatorUnasked),
-            Err(_) => Some(Notice::OperatorSilent),
+            _ => Some(Notice::OperatorSilent),
         });
         let can_claim = |note| view.is_parked(&note) && !self.is_being_opened(&note);
         notices.extend(view.notes().any(|it| can_claim(it.nullifier())).then_some(Notice::Parked));
@@ -66,7 +81,8 @@ impl Wallet {
         }
     }
 
-    async fn sync_within(&mut self, patience: Duration) -> Result<View, Error> {
+    /// It waits `patience` for the operator, and gives the desk `search` to read the open orders.
+    async fn sync_within(&mut self, patience: Duration, search: Duration) -> Result<View, Error> {
         let connection = self.connection.clone();
         let operator = connection.operator_status(patience);
         let (operator, view) = tokio::join!(operator, self.sync_with_ledger());
@@ -86,13 +102,14 @@ impl Wallet {
         self.apply_receipts(&mut view);
         if view.operator.is_ok() {
             // An operator that lies must not be able to stop a balance or an exit.
-            match self.sync_with_operator(&mut view).await {
+            match self.sync_with_operator(&mut view, search).await {
                 Err(error @ (Error::OperatorDown(_) | Error::BadAnswer(_))) => {
                     view.operator = Err(error);
                 }
                 other => other?,
             }
         }
+        self.confer(&mut view, Duration::ZERO).await;
         self.state.offers.retain(|open| open.may_be_taken(&view));
         self.state.exposures.keep(|note| view.holds(note) || self.settled.holds(note));
         self.drop_void_doubts(&view)?;
@@ -105,8 +122,13 @@ impl Wallet {
         Ok(view)
     }
 
-    async fn sync_with_operator(&mut self, view: &mut View) -> Result<(), Error> {
+    async fn sync_with_operator(&mut self, view: &mut View, search: Duration) -> Result<(), Error> {
         self.resume_flight(view).await?;
+        self.sight_live_deposits(view).await?;
+        if self.rollup().takes_orders() {
+            self.confer(view, search).await;
+            view.knows_orders |= search.is_zero();
+        }
         self.follow_operator(view).await?;
         self.look_doubts_up(view).await
     }
@@ -164,10 +186,11 @@ impl Wallet {
         if ledger.finalized.frozen {
             self.settled.doubt_all();
         }
-        let history = &mut self.state.history;
-        self.settled
-            .close_claims(&self.connection.ledger, |_, event| history.claimed(event))
-            .await?;
+        let claimed = |_, event: Event| {
+            self.state.history.claimed(event);
+            self.state.sightings.push(Sighting::Exited(event.id));
+        };
+        self.settled.close_claims(&self.connection.ledger, claimed).await?;
         let (frozen, is_behind) = (ledger.finalized.frozen, self.unread(&ledger) > 0);
         if let Some(flight) = self.state.flight.take_if(|_| frozen) {
             flight.actions.iter().for_each(|action| self.doubt(&flight, action));

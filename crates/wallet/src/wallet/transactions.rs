@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 
 use veil_api::ledger::{AccountStatus, Progress, Sent};
 use veil_chain::{Call, Limits, NewNote, Refusal, Transaction, gas, postage_max};
-use veil_protocol::{AccountId, Asset, Balances, Nullifier};
+use veil_protocol::{AccountId, Asset, Balances, InboxEntry, Nullifier};
 
 use super::awaiting::Goal;
 use super::state::Sending;
@@ -366,6 +366,9 @@ pub(super) fn cost_of(call: &Call, limits: &Limits) -> u64 {
     let entries = match call {
         Call::Exit(_) => 1,
         Call::Revoke(keys) => keys.len(),
+        Call::CloseLines(closures) => {
+            closures.iter().map(|closure| InboxEntry::Closure(closure.line).weight()).sum()
+        }
         _ => deposited(call).map_or(0, <[_]>::len),
     };
     gas::cost(gas::of_call(call)) + postage_max(entries as u64, limits)

@@ -6,8 +6,9 @@ use std::time::Instant;
 use veil_api::ledger::LedgerStatus;
 use veil_api::sequencer::SequencerStatus;
 use veil_chain::Header;
+use veil_desk::{Balance, Holding};
 use veil_protocol::RollupState;
-use veil_protocol::{Height, Nullifier, Receipt};
+use veil_protocol::{Asset, Height, Nullifier, Receipt};
 
 use super::Error;
 use crate::{Activity, Event, OwnedNote, Scanner};
@@ -23,6 +24,11 @@ pub(super) struct View {
     pub unsettled: Vec<Event>,
     /// The block of each exit or revocation that waits in the inbox, whoever sent it.
     pub demanded_in: HashMap<Nullifier, Height>,
+    /// The notes as the desk last had them. There are none if it has not answered.
+    pub at_desk: HashMap<Nullifier, Holding>,
+    pub desk_balances: Vec<Balance>,
+    /// The desk has read every device's open orders, or the chain takes none.
+    pub knows_orders: bool,
     /// The scan has not reached the last final batch of `ledger`.
     pub is_behind: bool,
     /// When the view was found to have every action that the operator had taken.
@@ -40,6 +46,19 @@ impl View {
 
     pub fn holds(&self, nullifier: &Nullifier) -> bool {
         self.ahead.holds(nullifier)
+    }
+
+    /// Whether an order, or a move of the desk's, has the note.
+    pub fn is_in_use(&self, nullifier: &Nullifier) -> bool {
+        self.at_desk.get(nullifier).is_some_and(|note| note.is_in_use)
+    }
+
+    /// The base units of `asset` that the desk has not lent, and that no order needs.
+    pub fn available(&self, asset: Asset) -> u128 {
+        self.desk_balances
+            .iter()
+            .find(|balance| balance.asset == asset)
+            .map_or(0, |balance| balance.available)
     }
 
     /// Whether the note's exit or revocation is in the inbox, or it is parked or claimed.

@@ -2,9 +2,10 @@
 
 use std::time::{Duration, SystemTime};
 
-use veil_protocol::{AccountId, Asset, Height, Nullifier, Seed, Withdrawal};
+use veil_protocol::{AccountId, Asset, Height, Nullifier, Seed, Slot, Withdrawal};
 
 use super::awaiting::{Goal, SEALING_BLOCKS};
+use super::borrowing::spent_by;
 use super::flight::{explain_own, withdrawal_in};
 use super::notes::Notes;
 use super::state::Reservation;
@@ -36,10 +37,23 @@ impl Wallet {
         let (mut chosen, mut has_waited) = (Vec::new(), false);
         // Until it has hidden a note, those that would pay may hold far more, which others need meanwhile.
         let mut reserves = request.amount == Amount::All;
+        let wanted = match request.amount {
+            Amount::Units(amount) => Some(Slot { asset: request.asset, amount }),
+            Amount::All => None,
+        };
+        if wanted.is_none() && self.intent().payments.is_empty() {
+            self.require_operator(&mut view)?;
+            self.free_proceeds(&mut view, request.asset).await?;
+        }
         while self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
-            let notes = self.spendable(&view).await?;
-            let actions = match self.plan_withdrawal(&view, notes, &chosen, request)? {
+            let plan = |wallet: &Self, view: &View, notes| {
+                let step = wallet.plan_withdrawal(view, notes, &chosen, request)?;
+                let (Step::Pay(actions) | Step::Hide(actions, _)) = &step;
+                let spent = spent_by(actions);
+                Ok((step, spent))
+            };
+            let actions = match self.plan_on_loan(&mut view, wanted, plan).await? {
                 Step::Pay(actions) => actions,
                 Step::Hide(moves, note) => {
                     self.send(&mut view, moves).await.map_err(explain_own)?;
@@ -66,6 +80,24 @@ impl Wallet {
         }))
     }
 
+    /// Takes out of open orders what they hold of `asset` and do not need. Their FEE stays, as taking
+    /// it out would cost much of it.
+    async fn free_proceeds(&mut self, view: &mut View, asset: Asset) -> Result<(), Error> {
+        let notes = self.sort(view);
+        let free = totals(notes.free.iter().chain(&notes.last_resort))
+            .get(&asset)
+            .map_or(0, |units| *units);
+        let amount = u64::try_from(view.available(asset)).unwrap_or(u64::MAX);
+        if asset == Asset::FEE || free >= amount.into() {
+            return Ok(());
+        }
+        match self.gather(view, Slot { asset, amount }).await {
+            // The outcome says what was left behind.
+            Err(Error::NotFreed) if free > 0 => Ok(()),
+            gathered => gathered,
+        }
+    }
+
     /// What the running intent has receipts for.
     pub(super) fn withdrawn(&self, left_behind: u128) -> Withdrawn {
         let paid = self.intent().payments.iter();
@@ -89,6 +121,12 @@ impl Wallet {
         self.state.reservations.iter().filter(is_anothers).any(|it| it.notes.contains(note))
     }
 
+    /// The notes that any command keeps for a withdrawal.
+    pub(super) fn reserved_notes(&self) -> impl Iterator<Item = Nullifier> {
+        let reservations = self.state.reservations.iter().filter(|kept| kept.holds(self.rollup()));
+        reservations.flat_map(|kept| &kept.notes).copied()
+    }
+
     /// The one in which a note that a counterparty knows was spent, if that is recent.
     pub(super) fn batch_to_keep_clear_of(&self, view: &View) -> Option<u64> {
         self.state
@@ -107,7 +145,9 @@ impl Wallet {
         let reservation =
             Reservation { intent: intent.clone(), notes: notes.into(), made_at: now() };
         self.state.reservations.push(reservation);
+        self.give_back().await;
         let waited = self.wait_for(Goal::Distance(batch)).await;
+        self.loans.are_open = true;
         let rollup = &self.connection.rollup;
         self.state.reservations.retain(|it| it.intent != intent && it.holds(rollup));
         waited?;

@@ -34,6 +34,7 @@ impl Wallet {
                 result => break result,
             }
         };
+        self.give_back().await;
         let outcome = self.judge(result);
         drop(presence);
         if !self.vault.is_released() {

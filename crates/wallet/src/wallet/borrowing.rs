@@ -1,0 +1,108 @@
+//! Getting from the desk the notes that a command is to spend.
+//!
+//! A command plans on the notes that the desk last called free, as it alone knows which of them can pay
+//! without giving the owner away. It sends nothing until the desk has lent it those.
+
+use std::time::Duration;
+
+use veil_desk::{Effect, Failure, LoanId, Outcome, Wish};
+use veil_protocol::{Nullifier, Slot};
+
+use super::notes::Notes;
+use super::view::View;
+use super::{Error, Wallet};
+use crate::Outgoing;
+
+/// Orders may take a note between the plan and the loan.
+const TRIES: usize = 16;
+/// A command that has lost its notes this often queues for one, as orders do.
+const TRIES_BEFORE_QUEUEING: usize = 2;
+/// A withdrawal or an offer pays for at most a split and itself, once one note holds its funds.
+const FEES_WANTED: u64 = 2;
+
+impl Wallet {
+    /// Runs `plan` until the desk lends the notes that it lists. If open orders are in the way, the
+    /// desk takes the `wanted` funds from what they can spare.
+    pub(super) async fn plan_on_loan<T>(
+        &mut self,
+        view: &mut View,
+        mut wanted: Option<Slot>,
+        plan: impl Fn(&Self, &View, Notes) -> Result<(T, Vec<Nullifier>), Error>,
+    ) -> Result<T, Error> {
+        for tries in 1..=TRIES {
+            let notes = self.spendable(view).await?;
+            let should_gather = match plan(self, view, notes) {
+                Ok((planned, notes)) => {
+                    if self.borrow(view, notes).await {
+                        return Ok(planned);
+                    }
+                    tries >= TRIES_BEFORE_QUEUEING
+                }
+                Err(Error::SetAside) if wanted.is_some() => true,
+                Err(error) => return Err(error),
+            };
+            if let Some(funds) = wanted.take_if(|_| should_gather) {
+                self.gather(view, funds).await?;
+            }
+        }
+        Err(Error::SpentElsewhere)
+    }
+
+    /// Has the desk put `funds` on one note and lend that, if so much is available.
+    pub(super) async fn gather(&mut self, view: &mut View, funds: Slot) -> Result<(), Error> {
+        if view.available(funds.asset) < funds.amount.into() {
+            return Ok(());
+        }
+        // The desk would wait for the notes that this command has borrowed so far.
+        self.give_back().await;
+        self.loans.are_open = true;
+        let fees = FEES_WANTED * self.rollup().fee();
+        match self.call_desk(Wish::Borrow { loan: LoanId::BRIEF, funds, fees }).await? {
+            Outcome::Done(Effect::Lent(name)) => self.loans.borrowed.push(Nullifier::of_key(&name)),
+            Outcome::Failed(Failure::NoFunds | Failure::NoFees) => {}
+            _ => return Err(Error::NotFreed),
+        }
+        self.confer(view, Duration::ZERO).await;
+        Ok(())
+    }
+
+    /// Cancels every order of the phrase, since no other action can spend a note that one holds.
+    pub(super) async fn sweep_orders(&mut self, view: &mut View) -> Result<(), Error> {
+        if !self.rollup().takes_orders() {
+            return Ok(());
+        }
+        let swept = self.call_desk(Wish::Sweep { market: None, is_hard: false }).await?;
+        let Outcome::Done(Effect::Swept { orders, .. }) = swept else {
+            return Err(Error::OperatorDown(
+                "it did not confirm that every order has ended".into(),
+            ));
+        };
+        self.intent_mut().ended_orders.extend(orders.iter().map(|order| order.id));
+        self.confer(view, Duration::ZERO).await;
+        self.save()
+    }
+
+    /// Returns whether no order has taken or spent any of `notes`.
+    async fn borrow(&mut self, view: &mut View, mut notes: Vec<Nullifier>) -> bool {
+        notes.retain(|note| view.holds(note));
+        self.loans.borrowed.extend(&notes);
+        self.loans.are_open = true;
+        self.confer(view, Duration::ZERO).await;
+        notes.iter().all(|note| view.holds(note) && !view.is_in_use(note))
+    }
+
+    /// The running intent pays for any moves. A rerun decides anew, so each call has an id of its own.
+    async fn call_desk(&mut self, wish: Wish) -> Result<Outcome, Error> {
+        let request_id = format!("veil/wallet/{:032x}", rand::random::<u128>());
+        let (outcome, cost) = self.trader.call_desk(&request_id, wish).await?;
+        let paid = &mut self.intent_mut().cost;
+        paid.fee += cost.fee;
+        paid.moves.extend(cost.moves);
+        Ok(outcome)
+    }
+}
+
+/// The notes that `actions` spend.
+pub(super) fn spent_by<'a>(actions: impl IntoIterator<Item = &'a Outgoing>) -> Vec<Nullifier> {
+    actions.into_iter().flat_map(|action| &action.spends).copied().collect()
+}

@@ -1,0 +1,185 @@
+//! Keeping the wallet and its desk in step.
+//!
+//! What the wallet sees waits in its state until the desk has saved it, and the desk numbers what it
+//! sees. So a crash between the two loses nothing, and a desk that does not answer stops no command.
+
+use std::collections::{HashMap, HashSet};
+use std::time::Duration;
+
+use veil_api::ledger::{Excerpt, Item, ScanLeg};
+use veil_desk::{Briefing, Exposure, Holdings, Sighting, Spend};
+use veil_protocol::{Nullifier, Receipt};
+
+use super::connection::ask;
+use super::view::View;
+use super::{Error, Wallet};
+use crate::note::posted;
+use crate::{Activity, Event, OwnedNote};
+
+/// The most sightings in one briefing. A long scan passes them on whenever it has this many.
+const SIGHTINGS_MAX: usize = 4096;
+
+/// What a briefing needs beyond the saved state.
+#[derive(Default)]
+pub(super) struct Loans {
+    /// The notes that the running command is about to spend.
+    pub borrowed: Vec<Nullifier>,
+    /// Whether the desk may have lent that command any, or has yet to hear what it did.
+    pub are_open: bool,
+    /// These two are as in the latest view.
+    exiting: Vec<Nullifier>,
+    operators_clock: Option<u64>,
+    /// Whether the desk has finished a search since the wallet was opened.
+    pub has_searched: bool,
+}
+
+impl Wallet {
+    /// Tells the desk all that it lacks, and brings `view` up to what it knows. Unless `patience` is
+    /// zero, the desk first searches for what other devices have done.
+    pub(super) async fn confer(&mut self, view: &mut View, patience: Duration) {
+        let exiting = view.notes().filter(|note| self.is_exiting(view, note));
+        self.loans.exiting = exiting.map(OwnedNote::nullifier).collect();
+        self.loans.operators_clock = view.now();
+        let Ok(holdings) = self.brief_desk(patience).await else { return };
+        if !patience.is_zero() {
+            view.knows_orders |= holdings.has_searched;
+            self.loans.has_searched |= holdings.has_searched;
+        }
+        view.knows_orders &= self.take_spends(view).await.is_ok();
+        for note in holdings.notes.iter().filter(|note| note.exposure == Exposure::Shown) {
+            self.state.exposures.order_on(note.nullifier);
+        }
+        view.at_desk = holdings.notes.iter().map(|note| (note.nullifier, *note)).collect();
+        view.desk_balances = holdings.balances;
+    }
+
+    /// Frees the notes that the running command has borrowed, but for those that it keeps.
+    pub(super) async fn give_back(&mut self) {
+        self.loans.borrowed.clear();
+        if std::mem::take(&mut self.loans.are_open) && !self.vault.is_released() {
+            // If this fails, any later briefing does the same.
+            let _ = self.brief_desk(Duration::ZERO).await;
+        }
+    }
+
+    /// Keeps a long scan's sightings from piling up in the state.
+    pub(super) async fn pass_sightings_on(&mut self) {
+        if self.state.sightings.len() >= SIGHTINGS_MAX && !self.is_scratch {
+            let _ = self.brief_desk(Duration::ZERO).await;
+        }
+    }
+
+    /// Notes for the desk the items of a final `excerpt` that gave the owner these `events`.
+    pub(super) fn sight_settled(&mut self, excerpt: &Excerpt, events: &[Event]) {
+        let own = HashSet::<_>::from_iter(events.iter().map(|event| event.id));
+        for (_, item) in &excerpt.items {
+            let is_own = |leg: &ScanLeg| own.contains(&Nullifier::of_key(&leg.key));
+            let sighting = match item {
+                Item::Deposit { deposit, .. } if own.contains(&deposit.origin) => {
+                    OwnedNote::deposited(&self.seed, self.rollup().chain(), deposit)
+                        .as_ref()
+                        .map(deposited)
+                }
+                _ if item.legs().iter().any(is_own) => Some(spent(item.legs(), None)),
+                _ => None,
+            };
+            self.state.sightings.extend(sighting);
+        }
+        let exits = events
+            .iter()
+            .filter(|event| matches!(event.activity, Activity::Exit(_) | Activity::Foreign(_)));
+        self.state.sightings.extend(exits.map(|exit| Sighting::Exited(exit.id)));
+    }
+
+    /// Notes for the desk the deposits that the operator has taken in, and no final batch has.
+    pub(super) async fn sight_live_deposits(&mut self, view: &View) -> Result<(), Error> {
+        let queued = Vec::from_iter(view.notes().filter(|note| view.is_queued(note)));
+        if !queued.is_empty() {
+            let opened = Vec::from_iter(queued.iter().map(|note| note.note()));
+            let are_live = ask(self.connection.gateway()?.are_live(&opened)).await?;
+            let live = queued.into_iter().zip(are_live).filter(|(_, is_live)| *is_live);
+            self.state.sightings.extend(live.map(|(note, _)| deposited(note)));
+        }
+        Ok(())
+    }
+
+    async fn brief_desk(&mut self, mut patience: Duration) -> Result<Holdings, Error> {
+        self.hand_over_remains().await?;
+        // A desk that follows new notes by itself gets their fills' receipts, which no scan has.
+        let is_found = |sighting: &&Sighting| matches!(sighting, Sighting::Found(..));
+        let mut sightings = Vec::from_iter(
+            self.state.sightings.iter().filter(is_found).take(SIGHTINGS_MAX).cloned(),
+        );
+        let mut told =
+            if sightings.len() == self.state.sightings.len() { sightings.len() } else { 0 };
+        let mut has_searched = false;
+        loop {
+            let holdings =
+                self.trader.confer(Briefing { sightings, ..self.briefing() }, patience).await?;
+            has_searched |= holdings.has_searched;
+            self.state.sightings.drain(..told);
+            if self.state.sightings.is_empty() {
+                return Ok(Holdings { has_searched, ..holdings });
+            }
+            told = self.state.sightings.len().min(SIGHTINGS_MAX);
+            sightings = self.state.sightings[..told].to_vec();
+            patience = Duration::ZERO;
+        }
+    }
+
+    /// One with no sightings.
+    fn briefing(&self) -> Briefing {
+        let offered = self.offers_open_at(self.loans.operators_clock).map(|offer| offer.nullifier);
+        let exiting = self.loans.exiting.iter().copied();
+        Briefing {
+            sightings: Vec::new(),
+            borrowed: self.loans.borrowed.clone(),
+            kept: offered.chain(self.reserved_notes()).chain(exiting).collect(),
+            spared: self.state.exposures.offered_elsewhere().collect(),
+        }
+    }
+
+    /// Adds to `view` and to the history what the desk has followed since the last time.
+    async fn take_spends(&mut self, view: &mut View) -> Result<(), Error> {
+        let held = HashSet::<_>::from_iter(
+            self.state.receipted.iter().map(|held| held.receipt.promise.legs[0].commitment),
+        );
+        let mut longest = 0;
+        loop {
+            let mut spends = self.trader.spends(self.state.spends_taken).await?;
+            let Some(last) = spends.last().map(|spend| spend.sequence) else { return Ok(()) };
+            // The desk may come to a merge by one of its notes before it has found the other.
+            spends.sort_by_key(|spend| {
+                spend.receipt.as_ref().map(|receipt| (receipt.promise.batch, receipt.promise.index))
+            });
+            for Spend { legs, withdrawal, receipt, .. } in &spends {
+                let is_news =
+                    |receipt: &Receipt| !held.contains(&receipt.promise.legs[0].commitment);
+                if let Some(receipt) = receipt.clone().filter(is_news) {
+                    self.record_from_desk(
+                        view,
+                        receipt,
+                        legs.iter().map(Into::into).collect(),
+                        *withdrawal,
+                    )
+                    .await;
+                }
+            }
+            self.label_fills(&spends);
+            self.state.spends_taken = last;
+            // A busy desk always has a few more.
+            if spends.len() < longest {
+                return Ok(());
+            }
+            longest = spends.len();
+        }
+    }
+}
+
+pub(super) fn deposited(note: &OwnedNote) -> Sighting {
+    Sighting::Found(note.held_note().into(), Exposure::Hidden)
+}
+
+pub(super) fn spent(legs: &[ScanLeg], receipt: Option<&Receipt>) -> Sighting {
+    Sighting::Spent(legs.iter().map(posted).collect(), receipt.cloned())
+}

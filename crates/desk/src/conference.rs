@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Market, OrderId, Time};
-use veil_protocol::{HeldNote, Nullifier, PostedLeg, PublicKey, Receipt, Withdrawal};
+use veil_protocol::{HeldNote, Nullifier, PostedLeg, Receipt, Withdrawal};
 
 use crate::call::{Balance, LoanId};
 use crate::names::Exposure;

@@ -52,6 +52,11 @@ impl Mark {
         self.stamped(seed, key, *salt) == *salt
     }
 
+    /// Whether that leg, if it is of a trade, was a link of an earlier release's chain.
+    pub fn is_of_chain(seed: &Seed, key: &PublicKey, salt: &Salt) -> bool {
+        [Self::Quote, Self::Order, Self::Immediate].iter().any(|mark| mark.is_on(seed, key, salt))
+    }
+
     /// Whether that leg took an offer, whichever it was.
     pub fn is_any_acceptance(seed: &Seed, key: &PublicKey, salt: &Salt) -> bool {
         let expected = Self::Acceptance([0; 32]).stamped(seed, key, *salt);

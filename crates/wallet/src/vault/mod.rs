@@ -242,6 +242,16 @@ impl Vault {
         name: &str,
         migrate: impl FnOnce(Stored) -> Result<T, E>,
     ) -> Result<Option<T>, E> {
+        self.read_stored(name, |stored| {
+            if stored.version == VERSION { Ok(stored.parse()?) } else { migrate(stored) }
+        })
+    }
+
+    fn read_stored<T, E: From<VaultError>>(
+        &self,
+        name: &str,
+        parse: impl FnOnce(Stored) -> Result<T, E>,
+    ) -> Result<Option<T>, E> {
         let path = self.dir.join(name);
         let Some(sealed) = read(&path).map_err(VaultError::from)? else { return Ok(None) };
         let damaged = || VaultError::Damaged(path.clone());
@@ -255,10 +265,20 @@ impl Vault {
         let (&version, body) = bytes.split_first().ok_or_else(damaged)?;
         let stored = Stored { version, body, path: &path };
         match version {
-            VERSION => Ok(Some(stored.parse()?)),
-            1..VERSION => migrate(stored).map(Some),
+            1..=VERSION => parse(stored).map(Some),
             _ => Err(VaultError::UnknownVersion(path, version).into()),
         }
+    }
+
+    /// Reads a file, if it is there and an earlier release wrote it.
+    pub(crate) fn load_earlier<T: BorshDeserialize>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>, VaultError> {
+        let parsed = self.read_stored(name, |stored| {
+            (stored.version < VERSION).then(|| stored.parse()).transpose()
+        });
+        Ok(parsed?.flatten())
     }
 
     /// Reads a file that must be there.

@@ -3,14 +3,16 @@
 //! What the wallet sees waits in its state until the desk has saved it, and the desk numbers what it
 //! sees. So a crash between the two loses nothing, and a desk that does not answer stops no command.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 use std::time::Duration;
 
 use veil_api::ledger::{Excerpt, Item, ScanLeg};
 use veil_desk::{Briefing, Exposure, Holdings, Sighting, Spend};
+use veil_market::Time;
 use veil_protocol::{Nullifier, Receipt};
 
 use super::connection::ask;
+use super::history::Label;
 use super::view::View;
 use super::{Error, Wallet};
 use crate::note::posted;
@@ -40,6 +42,10 @@ impl Wallet {
         let exiting = view.notes().filter(|note| self.is_exiting(view, note));
         self.loans.exiting = exiting.map(OwnedNote::nullifier).collect();
         self.loans.operators_clock = view.now();
+        // An earlier release's fills must have their numbers before the desk finds any.
+        if self.state.remains.is_some() {
+            return;
+        }
         let Ok(holdings) = self.brief_desk(patience).await else { return };
         if !patience.is_zero() {
             view.knows_orders |= holdings.has_searched;
@@ -56,7 +62,10 @@ impl Wallet {
     /// Frees the notes that the running command has borrowed, but for those that it keeps.
     pub(super) async fn give_back(&mut self) {
         self.loans.borrowed.clear();
-        if std::mem::take(&mut self.loans.are_open) && !self.vault.is_released() {
+        if std::mem::take(&mut self.loans.are_open)
+            && !self.vault.is_released()
+            && self.state.remains.is_none()
+        {
             // If this fails, any later briefing does the same.
             let _ = self.brief_desk(Duration::ZERO).await;
         }
@@ -64,7 +73,10 @@ impl Wallet {
 
     /// Keeps a long scan's sightings from piling up in the state.
     pub(super) async fn pass_sightings_on(&mut self) {
-        if self.state.sightings.len() >= SIGHTINGS_MAX && !self.is_scratch {
+        if self.state.sightings.len() >= SIGHTINGS_MAX
+            && !self.is_scratch
+            && self.state.remains.is_none()
+        {
             let _ = self.brief_desk(Duration::ZERO).await;
         }
     }
@@ -104,7 +116,6 @@ impl Wallet {
     }
 
     async fn brief_desk(&mut self, mut patience: Duration) -> Result<Holdings, Error> {
-        self.hand_over_remains().await?;
         // A desk that follows new notes by itself gets their fills' receipts, which no scan has.
         let is_found = |sighting: &&Sighting| matches!(sighting, Sighting::Found(..));
         let mut sightings = Vec::from_iter(
@@ -152,7 +163,7 @@ impl Wallet {
             spends.sort_by_key(|spend| {
                 spend.receipt.as_ref().map(|receipt| (receipt.promise.batch, receipt.promise.index))
             });
-            for Spend { legs, withdrawal, receipt, .. } in &spends {
+            for Spend { legs, withdrawal, receipt, .. } in &spends[..] {
                 let is_news =
                     |receipt: &Receipt| !held.contains(&receipt.promise.legs[0].commitment);
                 if let Some(receipt) = receipt.clone().filter(is_news) {
@@ -165,7 +176,11 @@ impl Wallet {
                     .await;
                 }
             }
-            self.label_fills(&spends);
+            let label =
+                |spend: &Spend| Label { order: spend.order, unix_ms: spend.time.map(Time::millis) };
+            self.label_fills(
+                &spends.iter().map(|spend| (spend.legs[0].nullifier(), label(spend))).collect(),
+            );
             self.state.spends_taken = last;
             // A busy desk always has a few more.
             if spends.len() < longest {

@@ -48,6 +48,12 @@ impl Exposures {
         self.notes.insert(note, Exposure::Shown);
     }
 
+    pub fn offered_elsewhere(&self) -> impl Iterator<Item = Nullifier> {
+        let offered =
+            self.notes.iter().filter(|(_, exposure)| **exposure == Exposure::OfferedElsewhere);
+        offered.map(|(note, _)| *note)
+    }
+
     /// Takes note that an order stands on `note`, even if no move has marked it.
     pub fn order_on(&mut self, note: Nullifier) {
         self.notes.entry(note).or_insert(Exposure::Ordered);

@@ -1,6 +1,6 @@
 //! Everything that has happened to a wallet, and how far each thing has come.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::pin::pin;
 use std::time::Duration;
 
@@ -9,8 +9,7 @@ use tokio::time::sleep;
 use veil_api::gateway;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
-use veil_desk::Spend;
-use veil_market::Time;
+use veil_market::{Market, OrderId};
 use veil_protocol::{Nullifier, SpentBy};
 
 use super::entries::{Entry, OrderTag, Status, read_segment};
@@ -25,6 +24,12 @@ use crate::{Activity, Event, Mark, Swap, VaultError};
 const RECEIPTS_A_LOOKUP: usize = 32;
 const LOOKUPS_AT_ONCE: usize = 8;
 const FETCH_RECEIPTS_FOR: Duration = Duration::from_secs(3);
+
+/// What is known of a fill beyond its leg.
+pub(super) struct Label {
+    pub order: Option<(OrderId, Option<Market>)>,
+    pub unix_ms: Option<u64>,
+}
 
 impl Wallet {
     /// Catches up, and lists all that has happened in the rollup, oldest first.
@@ -85,10 +90,9 @@ impl Wallet {
         event: &Event,
         Succession { leg, spent_by, .. }: &Succession,
     ) -> bool {
-        let marks = [Mark::Quote, Mark::Order, Mark::Immediate];
-        let is_link = || marks.iter().any(|mark| mark.is_on(&self.seed, &leg.key, &leg.salt));
         matches!(event.activity, Activity::Trade(_))
-            && (*spent_by != SpentBy::PlainOrder || is_link())
+            && (*spent_by != SpentBy::PlainOrder
+                || Mark::is_of_chain(&self.seed, &leg.key, &leg.salt))
     }
 
     /// The entries of one of the history's files.
@@ -96,11 +100,8 @@ impl Wallet {
         read_segment(&self.vault, &state_file(self.rollup()), segment)
     }
 
-    /// Gives the trades among `spends` the orders and the times that the desk has for them.
-    pub(super) fn label_fills(&mut self, spends: &[Spend]) {
-        let fills =
-            spends.iter().filter_map(|spend| Some((spend.legs.first()?.nullifier(), spend)));
-        let fills = HashMap::<_, _>::from_iter(fills);
+    /// Gives trades their orders and times, by the notes that they spent.
+    pub(super) fn label_fills(&mut self, fills: &BTreeMap<Nullifier, Label>) {
         let State { receipted, history, .. } = &mut self.state;
         let receipted =
             receipted.iter_mut().map(|held| (held.event, &mut held.order, &mut held.unix_ms));
@@ -117,7 +118,7 @@ impl Wallet {
                 .order
                 .map(|(id, market)| OrderTag { id, market: market.unwrap_or_else(usual) });
             *order = tag.or(*order);
-            *unix_ms = fill.time.map(Time::millis).or(*unix_ms);
+            *unix_ms = fill.unix_ms.or(*unix_ms);
         }
     }
 

@@ -66,7 +66,7 @@ impl Wallet {
         let (id, earlier_moves) = (id.as_ref(), self.intent().cost.moves.len());
         let note = match split {
             // Taking the offer would end an order that has been signed on its note since.
-            Some(split) if self.notes_in_orders(&view).contains(&split.note.nullifier()) => {
+            Some(split) if view.is_in_use(&split.note.nullifier()) => {
                 return Err(Error::OfferNoteSpent);
             }
             // Another folder's offer may stand on it, and of two on one note only one can be taken.

@@ -26,7 +26,9 @@ impl Wallet {
         self.take_directory().await?;
         // A desk that keeps running searches by itself.
         let search = if self.loans.has_searched { Duration::ZERO } else { OPERATOR_PATIENCE };
-        match self.sync_within(OPERATOR_PATIENCE, search).await?.operator {
+        let view = self.sync_within(OPERATOR_PATIENCE, search).await?;
+        self.hand_over_remains(&view).await?;
+        match view.operator {
             Err(Error::Frozen) => Err(Error::Frozen),
             _ => Ok(()),
         }
@@ -100,6 +102,7 @@ impl Wallet {
             view.operator = Err(error);
         }
         self.apply_receipts(&mut view);
+        self.take_old_fills(&mut view).await;
         if view.operator.is_ok() {
             // An operator that lies must not be able to stop a balance or an exit.
             match self.sync_with_operator(&mut view, search).await {
@@ -109,6 +112,8 @@ impl Wallet {
                 other => other?,
             }
         }
+        // Only orders need this, and `catch_up` says why it fails.
+        let _ = self.hand_over_remains(&view).await;
         self.confer(&mut view, Duration::ZERO).await;
         self.state.offers.retain(|open| open.may_be_taken(&view));
         self.state.exposures.keep(|note| view.holds(note) || self.settled.holds(note));
@@ -125,6 +130,11 @@ impl Wallet {
     async fn sync_with_operator(&mut self, view: &mut View, search: Duration) -> Result<(), Error> {
         self.resume_flight(view).await?;
         self.sight_live_deposits(view).await?;
+        if self.state.remains.is_some() {
+            // What is left of an old order depends on its last fills.
+            self.follow_operator(view).await?;
+            let _ = self.hand_over_remains(view).await;
+        }
         if self.rollup().takes_orders() {
             self.confer(view, search).await;
             view.knows_orders |= search.is_zero();
@@ -208,8 +218,18 @@ impl Wallet {
         )
         .await?;
         let ([ahead], operator) = (ahead, Err(Error::NoGateway));
-        let view =
-            View { ledger, operator, ahead, unsettled, demanded_in, is_behind, followed_at: None };
+        let view = View {
+            ledger,
+            operator,
+            ahead,
+            unsettled,
+            demanded_in,
+            is_behind,
+            at_desk: HashMap::new(),
+            desk_balances: Vec::new(),
+            knows_orders: !self.rollup().takes_orders(),
+            followed_at: None,
+        };
         self.follow_transactions(&view).await?;
         self.follow_queued(&view)?;
         Ok(view)

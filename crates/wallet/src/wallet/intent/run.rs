@@ -1,5 +1,6 @@
 //! Carrying a command out, and judging how it ended.
 
+use super::claim::Claim;
 use super::presence::Presence;
 use super::{
     Command, Effect, Exited, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn,
@@ -16,7 +17,7 @@ impl Wallet {
         let (wait, verb, id) = (command.wait, command.request.verb(), command.id.clone());
         self.running = None;
         self.warnings.lock().clear();
-        let claim = match self.take_directory().await.and_then(|()| self.take_up(command)) {
+        let claim = match self.begin(command).await {
             Ok(claim) => claim,
             Err(error) => {
                 let is_rerun = !matches!(error, Error::OtherTerms)
@@ -42,6 +43,17 @@ impl Wallet {
         }
         self.running = None;
         Outcome { untold: Untold(claim.filter(|_| outcome.verdict != Verdict::Unknown)), ..outcome }
+    }
+
+    async fn begin(&mut self, command: Command) -> Result<Option<Claim>, Error> {
+        self.take_directory().await?;
+        // A desk that does not answer must not hold a command up.
+        if let Some(id) = &command.id
+            && let Err(Error::OtherTerms) = self.trader.reserve(id).await
+        {
+            return Err(Error::OtherTerms);
+        }
+        self.take_up(command)
     }
 
     async fn carry_out(&mut self, wait: bool) -> Result<Effect, Error> {

@@ -69,6 +69,7 @@ impl From<State> for state::State {
                 intents: old.intents,
                 fills_taken: old.fills_taken,
             }),
+            ..Self::default()
         }
     }
 }

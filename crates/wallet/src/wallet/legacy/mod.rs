@@ -1,7 +1,9 @@
 //! Reading what earlier releases saved.
 
+mod fills;
 mod first;
 mod fourth;
+mod handing_over;
 mod intent;
 mod orders;
 pub(super) mod remains;
@@ -35,7 +37,9 @@ pub(super) fn migrate(
         }
         _ => stored.parse()?,
     };
-    Ok((checkpoint, state.into()))
+    let mut state = State::from(state);
+    state.sightings = handing_over::sightings_of(&checkpoint, &state);
+    Ok((checkpoint, state))
 }
 
 impl Wallet {

@@ -1,7 +1,7 @@
 //! Orders as releases up to 0.4.0 saved them. The layouts must never change.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Kind, LimitOrder, Market, OrderId, Rate, Side};
+use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Side};
 use veil_protocol::{Nullifier, Receipt, Refusal};
 
 use crate::Swap;
@@ -118,6 +118,45 @@ pub enum Ending {
     Restored,
     UnmatchedAfterRefusal,
     Frozen,
+}
+
+impl OrderState {
+    pub fn is_open(&self) -> bool {
+        matches!(self, Self::Sent | Self::Open)
+    }
+
+    /// Why an order in this state has ended, once the wallet is upgraded.
+    pub fn cause(&self) -> Option<Cause> {
+        let Self::Ended(ending) = self else { return self.is_open().then_some(Cause::Upgraded) };
+        Some(match ending {
+            Ending::Filled => Cause::Filled,
+            Ending::Dust => Cause::Dust,
+            Ending::Cancelled => Cause::Cancelled,
+            Ending::Replaced => Cause::Replaced,
+            Ending::Expired => Cause::Expired,
+            Ending::WouldTake => Cause::WouldTake,
+            Ending::SelfTrade => Cause::SelfTrade,
+            Ending::NoteSpent => Cause::NoteSpent,
+            Ending::Indivisible => Cause::Indivisible,
+            Ending::FeeRaised => Cause::FeeRaised,
+            Ending::Disconnected => Cause::Disconnected,
+            Ending::TimerFired => Cause::TimerFired,
+            Ending::BelowLeast => Cause::BelowLeast,
+            Ending::Halted => Cause::Halted,
+            Ending::Restored => Cause::Restored,
+            Ending::Frozen => Cause::Frozen,
+            Ending::Unmatched | Ending::UnmatchedAfterRefusal => Cause::Unmatched,
+            Ending::OutOfLinks => Cause::OutOfSteps,
+            Ending::Refused(Refusal::Unavailable { .. }) => Cause::Unavailable,
+            Ending::Refused(_) => Cause::Unfillable,
+        })
+    }
+}
+
+impl From<Tracked> for Order {
+    fn from(Tracked { id, terms, at_market, fills, state, .. }: Tracked) -> Self {
+        Self { id, terms, at_market, fills, state }
+    }
 }
 
 impl Tracked {

@@ -1,0 +1,300 @@
+//! Giving the desk the notes, fills, orders and outcomes of a folder from an earlier release.
+//!
+//! Every step can be repeated, and the state keeps its remains until the desk has saved them all.
+
+use std::collections::{BTreeMap, HashSet};
+
+use veil_chain::FINALITY_DEPTH;
+use veil_desk::Sighting;
+use veil_market::{Cause, ExchangeId, OrderId, Side};
+use veil_protocol::Nullifier;
+
+use super::fills;
+use super::intent::{Effect, Intent, Request};
+use super::orders::{
+    Ending, Limit, Order, OrderFill, OrderRequest, OrderState, ReplaceRequest, Tracked,
+};
+use super::remains::Remains;
+use crate::trader::{self, Cancel, Imported, OldOutcome, OldRequest, RecordedFill};
+use crate::wallet::conferring::spent;
+use crate::wallet::entries::{Entry, OrderTag, Status};
+use crate::wallet::exposure::Exposure;
+use crate::wallet::history::Label;
+use crate::wallet::intent::claim;
+use crate::wallet::receipts::{in_ms, unix_ms};
+use crate::wallet::state::{State, chain_tag};
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
+use crate::{Activity, Checkpoint, Mark, VaultError};
+
+/// The most fills or outcomes that go to the desk at once.
+const PART: usize = 4096;
+
+/// What the desk must be told in order to hold the notes of this state.
+pub(super) fn sightings_of(checkpoint: &Checkpoint, state: &State) -> Vec<Sighting> {
+    let settled = checkpoint.notes.iter().map(|found| {
+        let exposure = match state.exposures.of(&found.note.nullifier()) {
+            None => veil_desk::Exposure::Hidden,
+            Some(Exposure::Ordered | Exposure::Quoted) => veil_desk::Exposure::Shown,
+            Some(_) => veil_desk::Exposure::Offered,
+        };
+        Sighting::Found(found.note.held_note().into(), exposure)
+    });
+    let standing = state.receipted.iter().filter(|held| !held.disowned);
+    settled.chain(standing.map(|held| spent(&held.legs, Some(&held.receipt)))).collect()
+}
+
+impl Wallet {
+    /// Takes the receipts that only an earlier release's daemon had.
+    pub(in crate::wallet) async fn take_old_fills(&mut self, view: &mut View) {
+        let Some(remains) = &mut self.state.remains else { return };
+        // The wallet can find the trades by itself.
+        let Ok(fills) = fills::read(&self.vault, &chain_tag(&self.connection.rollup)) else {
+            return;
+        };
+        let taken = std::mem::replace(&mut remains.fills_taken, fills.len() as u64);
+        let mut labels = BTreeMap::new();
+        for old in fills.into_iter().filter(|old| old.sequence > taken && old.voids.is_none()) {
+            let order = old.order().map(|id| (id, Some(old.market)));
+            labels.insert(old.fill.spent, Label { order, unix_ms: old.leg.map(|_| old.unix_ms) });
+            if let Some((receipt, leg)) = old.fill.receipt.zip(old.leg) {
+                // A false receipt is noted where it is found.
+                let _ = self.record(view, receipt, vec![leg], None).await;
+            }
+        }
+        self.label_fills(&labels);
+    }
+
+    /// It is over only once `view` has every trade, since the old orders' last fills decide their rests.
+    pub(in crate::wallet) async fn hand_over_remains(&mut self, view: &View) -> Result<(), Error> {
+        let Some(Remains { orders, intents, .. }) = self.state.remains.clone() else {
+            return Ok(());
+        };
+        let is_last = view.followed_at.is_some() || view.ledger.finalized.frozen;
+        let orders = self.end_old_orders(view, orders)?;
+
+        let recorded = fills::read(&self.vault, &chain_tag(self.rollup()))?;
+        let mut fills = Vec::from_iter(recorded.into_iter().map(RecordedFill::from));
+        if is_last {
+            self.add_unnumbered(&mut fills).await?;
+        }
+        for part in fills.chunks(PART) {
+            self.trader.import(Imported { fills: part.to_vec(), ..Imported::default() }).await?;
+        }
+
+        let mut files = claim::names(self.vault.dir(), "request-").map_err(VaultError::from)?;
+        files.retain(|name| name.ends_with(&chain_tag(self.rollup())));
+        for part in files.chunks(PART) {
+            let mut outcomes = Vec::new();
+            for name in part {
+                let intent = self.vault.load_earlier(name)?;
+                outcomes.extend(intent.and_then(|intent| outcome_of(intent, &orders)));
+            }
+            self.trader.import(Imported { outcomes, ..Imported::default() }).await?;
+        }
+        // These are newer than their own files.
+        let outcomes =
+            intents.into_iter().filter_map(|intent| outcome_of(intent, &orders)).collect();
+        let orders = orders.into_values().map(Into::into).collect();
+        self.trader.import(Imported { orders, outcomes, ..Imported::default() }).await?;
+        if is_last {
+            self.state.remains = None;
+            self.save()?;
+        }
+        Ok(())
+    }
+
+    /// Counts the fills that the open `orders` have had since their release last caught up.
+    fn end_old_orders(
+        &mut self,
+        view: &View,
+        mut orders: Vec<Tracked>,
+    ) -> Result<BTreeMap<OrderId, Order>, Error> {
+        let fills = orders.iter().flat_map(|order| &order.fills);
+        let counted = HashSet::<_>::from_iter(fills.map(|fill| fill.spent));
+        let open = orders.iter().filter(|order| order.state.is_open());
+        let trades = self
+            .own_trades_since(0, open.flat_map(links_of).filter(|note| !counted.contains(note)))?;
+        let mut labels = BTreeMap::new();
+        for order in orders.iter_mut().filter(|order| order.state.is_open()) {
+            for note in links_of(order) {
+                if let Some(swap) = trades.get(&note) {
+                    let held = self.state.receipted.iter().find(|held| held.event.id == note);
+                    order.count_fill(note, *swap, held.map(|held| &held.receipt));
+                    labels.insert(
+                        note,
+                        Label { order: Some((order.id, Some(order.terms.market))), unix_ms: None },
+                    );
+                }
+            }
+            if order.terms.expiry < view.height() {
+                order.state = OrderState::Ended(Ending::Expired);
+            } else if order.chains.is_empty() || order.reported.is_some() {
+                // Only the folder that signed it can know what is left.
+                order.state = OrderState::Lost;
+            }
+        }
+        self.label_fills(&labels);
+        orders.retain(|order| order.state != OrderState::Rejected || !order.fills.is_empty());
+        Ok(orders.into_iter().map(|order| (order.id, order.into())).collect())
+    }
+
+    /// Adds to `fills` those of old chains that no daemon had numbered yet.
+    async fn add_unnumbered(&self, fills: &mut Vec<RecordedFill>) -> Result<(), Error> {
+        let stands =
+            BTreeMap::from_iter(fills.iter().map(|old| (old.fill.spent, old.voids.is_none())));
+        let mut entries = self.find_closed(
+            |_| false,
+            |entry| entry.link.is_some() && stands.get(&entry.event.id) != Some(&true),
+        )?;
+        let receipted = self.state.receipted.iter().filter(|held| {
+            !held.disowned
+                && stands.get(&held.event.id) != Some(&true)
+                && held
+                    .own_leg()
+                    .is_some_and(|leg| Mark::is_of_chain(&self.seed, &leg.key, &leg.salt))
+        });
+        entries.extend(receipted.map(|held| Entry::promised(held, Status::Receipted)));
+        let clock = self.connection.ledger.clock().await?;
+        let block_time = self.rollup().genesis().block_time();
+        for entry in entries {
+            let Activity::Trade(swap) = entry.event.activity else { continue };
+            let opened =
+                entry.height.and_then(|height| clock.time_of(height + FINALITY_DEPTH, block_time));
+            let usual = || self.rollup().usual_market([swap.give.asset, swap.get.asset]);
+            let market = entry.order.map_or_else(usual, |order| order.market);
+            let side = if market.base == swap.give.asset { Side::Sell } else { Side::Buy };
+            let (size, value) = side.give_and_get(swap.give.amount, swap.get.amount);
+            fills.push(RecordedFill {
+                sequence: fills.len() as u64 + 1,
+                unix_ms: entry.unix_ms.or(opened.map(in_ms)).unwrap_or_else(unix_ms),
+                is_time_exact: entry.unix_ms.is_some(),
+                order: entry.order.map(|order| order.id),
+                exchange: None,
+                quote: None,
+                market,
+                side,
+                fee: entry.event.fee.max(0).unsigned_abs(),
+                fill: trader::OrderFill {
+                    size,
+                    value,
+                    receipt: entry.receipt,
+                    spent: entry.event.id,
+                },
+                voids: None,
+            });
+        }
+        Ok(())
+    }
+}
+
+/// The notes that the order's links spend.
+fn links_of(order: &Tracked) -> Vec<Nullifier> {
+    order.chains.iter().flat_map(|chain| &chain[..chain.len() - 1]).copied().collect()
+}
+
+/// `None` if the intent has no request id, or has had no effect that a rerun must not repeat.
+fn outcome_of(
+    Intent { id, request, progress, .. }: Intent,
+    orders: &BTreeMap<OrderId, Order>,
+) -> Option<OldOutcome> {
+    let request = OldRequest::from(request);
+    let result = match progress.conclusion {
+        _ if matches!(request, OldRequest::Other) => Ok(Vec::new()),
+        Some(Err(refusal)) => Err(refusal.cause),
+        Some(Ok(Effect::Placed(order))) => {
+            Ok(vec![orders.get(&order.id).cloned().unwrap_or(order)])
+        }
+        Some(Ok(Effect::Cancelled { orders, .. })) => Ok(orders),
+        _ => Ok(vec![progress.attempts.iter().rev().find_map(|id| orders.get(id))?.clone()]),
+    };
+    let result = result.map(|orders| orders.into_iter().map(Into::into).collect());
+    Some(OldOutcome { id: id?, request, result })
+}
+
+impl From<Request> for OldRequest {
+    fn from(request: Request) -> Self {
+        match request {
+            Request::Place(OrderRequest {
+                market,
+                side,
+                size,
+                limit,
+                kind,
+                lifetime_ms,
+                fills,
+            }) => {
+                let limit = match limit {
+                    Limit::Price(price) => trader::Limit::Price(price),
+                    Limit::Slippage(millionths) => trader::Limit::Slippage(millionths),
+                };
+                Self::Place(trader::OrderRequest {
+                    market,
+                    side,
+                    size,
+                    limit,
+                    kind,
+                    lifetime_ms,
+                    fills,
+                    is_fill_or_kill: false,
+                    stop: None,
+                    exchange: None,
+                })
+            }
+            Request::Replace(ReplaceRequest { order, size, price }) => {
+                Self::Replace(trader::ReplaceRequest { order, size, price })
+            }
+            Request::Cancel { order, hard } => {
+                Self::Cancel(Cancel { order: order.map(Into::into), market: None, hard })
+            }
+            Request::CancelIn(market) => {
+                Self::Cancel(Cancel { market: Some(market), ..Cancel::default() })
+            }
+            _ => Self::Other,
+        }
+    }
+}
+
+impl From<Order> for trader::Order {
+    fn from(Order { id, terms, at_market, fills, state }: Order) -> Self {
+        let filled = fills.iter().map(|fill| fill.size).fold(0, u64::saturating_add);
+        let cause = if filled >= terms.size { Some(Cause::Filled) } else { state.cause() };
+        Self {
+            id,
+            // Exchanges had no numbers then.
+            exchange: ExchangeId(0),
+            terms,
+            at_market,
+            quote_limit: None,
+            stop: None,
+            status: trader::Status::Ended(cause),
+            filled,
+            value: fills.iter().map(|fill| fill.value).fold(0, u64::saturating_add),
+            fills: fills.into_iter().map(Into::into).collect(),
+        }
+    }
+}
+
+impl From<OrderFill> for trader::OrderFill {
+    fn from(OrderFill { size, value, receipt, spent }: OrderFill) -> Self {
+        Self { size, value, receipt, spent }
+    }
+}
+
+impl From<fills::RecordedFill> for RecordedFill {
+    fn from(old: fills::RecordedFill) -> Self {
+        Self {
+            sequence: old.sequence,
+            unix_ms: old.unix_ms,
+            is_time_exact: true,
+            order: old.order(),
+            exchange: None,
+            quote: old.quote,
+            market: old.market,
+            side: old.side,
+            fee: old.fee.max(0).unsigned_abs(),
+            fill: old.fill.into(),
+            voids: old.voids,
+        }
+    }
+}

@@ -18,6 +18,8 @@ pub struct Command {
 #[derive(Serialize, ToSchema)]
 pub struct BalanceReport {
     balances: Vec<Funds>,
+    /// The part that a new order, offer or withdrawal can use.
+    available: Vec<Funds>,
     in_offers: Vec<Funds>,
     in_orders: Vec<Funds>,
     exiting: Vec<Funds>,
@@ -79,6 +81,7 @@ impl BalanceReport {
         };
         Self {
             balances: list(&balance.total),
+            available: list(&balance.available),
             in_offers: list(&balance.in_offers),
             in_orders: list(&balance.in_orders),
             exiting: list(&balance.exiting),
@@ -108,10 +111,13 @@ impl BalanceReport {
         if lines.is_empty() {
             lines.push("Nothing in the rollup.".into());
         }
+        let is_all_free =
+            [&self.in_offers, &self.in_orders, &self.exiting].iter().all(|part| part.is_empty());
         for (label, list) in [
-            ("Of that, in open offers", &self.in_offers),
+            ("Of that, in open offers", &self.in_offers[..]),
             ("Of that, in open orders", &self.in_orders),
             ("Of that, leaving by forced exit", &self.exiting),
+            ("Available", if is_all_free { &[] } else { &self.available[..] }),
             ("Deposited, and not final yet", &self.arriving),
             ("On the ledger", &self.ledger_balances),
         ] {

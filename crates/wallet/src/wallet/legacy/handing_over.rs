@@ -17,7 +17,7 @@ use super::orders::{
 use super::remains::Remains;
 use crate::trader::{self, Cancel, Imported, OldOutcome, OldRequest, RecordedFill};
 use crate::wallet::conferring::spent;
-use crate::wallet::entries::{Entry, OrderTag, Status};
+use crate::wallet::entries::{Entry, Status};
 use crate::wallet::exposure::Exposure;
 use crate::wallet::history::Label;
 use crate::wallet::intent::claim;

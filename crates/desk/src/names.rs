@@ -1,18 +1,16 @@
 //! The ids, tags and salts that follow from the seed, so that every folder of a phrase agrees on them.
 
+use std::time::{Duration, SystemTime};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{OrderId, Time};
 use veil_protocol::{ChainId, NoteHead, OrderTag, PublicKey, Salt, Seed, SigningKey, hash_of};
 
+use crate::mark::Mark;
+use crate::moment::Moment;
+
 /// The rest of a salt's 64 bits is a tag.
 const NONCE_BITS: u32 = 16;
-/// A move's salt starts with its time in ticks of this length, as all of a wallet's salts do.
-const TICK_MICROS: u64 = 250;
-
-/// The numbers of the marks that a wallet puts in its salts.
-const OFFER_MARK: u8 = 0;
-const ORDER_MARK: u8 = 1;
-const IMMEDIATE_MARK: u8 = 2;
 
 /// Who else may know a note's name, and so would recognize the action that spends it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,27 +81,21 @@ pub(crate) fn move_salt(
     random: u64,
     is_shown: bool,
 ) -> Salt {
-    let moment = (time.0 / TICK_MICROS) ^ number("veil/moment", &(seed, name));
-    let salt = Salt(((moment % (1 << 24)) | (random << 24)).to_le_bytes());
-    if is_shown { marked(seed, name, salt, ORDER_MARK) } else { salt }
+    let salt =
+        Moment::salt(seed, name, SystemTime::UNIX_EPOCH + Duration::from_micros(time.0), random);
+    if is_shown { Mark::Order.stamped(seed, name, salt) } else { salt }
 }
 
 /// What a plain leg's salt says of its successor.
 pub(crate) fn exposure_in(seed: &Seed, name: &PublicKey, salt: &Salt) -> Exposure {
-    let has = |mark| marked(seed, name, *salt, mark) == *salt;
-    if has(OFFER_MARK) {
+    let has = |mark: Mark| mark.is_on(seed, name, salt);
+    if has(Mark::Offer) {
         Exposure::Offered
-    } else if has(ORDER_MARK) || has(IMMEDIATE_MARK) {
+    } else if has(Mark::Order) || has(Mark::Immediate) {
         Exposure::Shown
     } else {
         Exposure::Hidden
     }
-}
-
-fn marked(seed: &Seed, name: &PublicKey, Salt(mut salt): Salt, mark: u8) -> Salt {
-    let (head, stamp) = salt.split_at_mut(5);
-    stamp.copy_from_slice(&hash_of("veil/mark", &(seed, name, &*head, mark))[..3]);
-    Salt(salt)
 }
 
 fn number(domain: &str, value: &impl BorshSerialize) -> u64 {

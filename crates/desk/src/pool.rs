@@ -52,7 +52,7 @@ pub(crate) struct Pool {
 }
 
 /// The slot that holds `asset`, or else the first that is free to.
-pub(crate) fn slot_for(balances: &Balances, asset: Asset) -> Option<SlotIndex> {
+pub fn slot_for(balances: &Balances, asset: Asset) -> Option<SlotIndex> {
     let holding = SlotIndex::all().find(|&index| balances.slot(index).asset == asset);
     holding.or_else(|| SlotIndex::all().find(|&index| balances.can_hold(index, asset)))
 }

@@ -7,9 +7,7 @@
 
 mod amount;
 mod best_price;
-mod mark;
 mod market;
-mod moment;
 mod note;
 mod offer;
 mod offer_file;
@@ -25,18 +23,18 @@ mod wallet;
 
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use best_price::least_amount;
-pub use mark::Mark;
 pub use market::MarketError;
 pub use note::{OwnedNote, Totals, totals};
 pub use offer::{Offer, Swap};
 pub use offer_file::OfferFileError;
 pub use phrase::{Phrase, PhraseError};
-pub use purse::{Acceptance, Draft, Outgoing, Prepared, Purse, PurseError, Ticket, slot_for};
+pub use purse::{Acceptance, Draft, Outgoing, Prepared, Purse, PurseError, Ticket};
 pub use recovery::{
     Activity, Checkpoint, Cursor, Event, Found, Scanner, exit_key, payout_key, recover_all,
 };
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use vault::{Vault, VaultError};
+pub use veil_desk::{Mark, slot_for};
 pub use wallet::{
     Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
     Exited, Happening, Line, Notice, OfferRequest, OrderTag, Outcome, Request, RequestId,

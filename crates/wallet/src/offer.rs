@@ -1,7 +1,8 @@
 //! One half of a direct swap, as it travels from maker to taker.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{ChainId, Encoded, Format, Height, Nullifier, SealedLeg, Slot};
+use veil_desk::Mark;
+use veil_protocol::{ChainId, Encoded, Format, Height, Nullifier, SealedLeg, Slot, hash_of};
 
 /// An exact swap, seen from one side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -32,6 +33,13 @@ pub struct Offer<L = SealedLeg> {
 
 impl Encoded for Offer {
     const FORMAT: Format = Format { name: "offer", version: 1, bytes_max: 1200 };
+}
+
+impl Offer {
+    /// The mark of a leg that takes it.
+    pub(crate) fn acceptance_mark(&self) -> Mark {
+        Mark::Acceptance(hash_of("veil/accepted-offer", &self.leg))
+    }
 }
 
 impl Swap {

@@ -1,12 +1,11 @@
 //! Orders that leave the operator no choice of amounts.
 
-use veil_protocol::{
-    Asset, Balances, Breach, Fee, Fill, Height, Lapse, Nullifier, Price, Seed, Slot, SlotIndex,
-    Terms, Withdrawal,
-};
+use std::time::SystemTime;
+
+use veil_desk::{ExactLeg, Moment};
+use veil_protocol::{Breach, Fee, Fill, Height, Lapse, Nullifier, Seed, Slot, Withdrawal};
 
 use super::Draft;
-use crate::moment::Moment;
 use crate::{Mark, OwnedNote, Rollup};
 
 /// Exactly what one leg is to do.
@@ -29,21 +28,15 @@ pub(super) struct Drafted {
     pub successor: OwnedNote,
 }
 
-/// The slot that holds `asset`, or else the first that is free to.
-pub fn slot_for(balances: &Balances, asset: Asset) -> Option<SlotIndex> {
-    let holding = SlotIndex::all().find(|&index| balances.slot(index).asset == asset);
-    holding.or_else(|| SlotIndex::all().find(|&index| balances.can_hold(index, asset)))
-}
-
 impl Exact {
     /// Drafts a leg on `note`. An empty one is taken to be in no tree.
     pub fn draft(&self, seed: &Seed, rollup: &Rollup, note: &OwnedNote) -> Result<Drafted, Breach> {
-        let amount = |funds: Option<Slot>| funds.map_or(0, |funds| funds.amount);
-        let fill = Fill { give: amount(self.give), get: amount(self.get), fee: self.fee };
-        let terms = self.terms(note, fill)?;
+        let leg = ExactLeg { give: self.give, get: self.get, fee: self.fee };
+        let fill = leg.fill();
+        let terms = leg.terms(&note.balances, self.expiry, self.counterparty)?;
         let (_, balances) = terms.fill(&note.balances, fill)?;
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
-        let salt = Moment::salt(seed, &note.key());
+        let salt = Moment::salt(seed, &note.key(), SystemTime::now(), rand::random());
         let salt = self.mark.map_or(salt, |mark| mark.stamped(seed, &note.key(), salt));
         let head = note.head();
         let salt = self.lapse.map_or(salt, |lapse| lapse.salt(&head, &terms));
@@ -56,32 +49,5 @@ impl Exact {
         };
         let successor = OwnedNote::plain(keys, note.nullifier(), balances);
         Ok(Drafted { draft, fill, successor })
-    }
-
-    fn terms(&self, note: &OwnedNote, fill: Fill) -> Result<Terms, Breach> {
-        let balances = &note.balances;
-        let find = |funds: Option<Slot>| {
-            funds.map(|funds| slot_for(balances, funds.asset).ok_or(Breach::WrongSlot)).transpose()
-        };
-        // A direction in which nothing moves still has to name a slot, and not the other one's.
-        let other_than = |taken| SlotIndex::all().find(|&index| Some(index) != taken);
-        let get_slot = find(self.get)?;
-        let give_slot = find(self.give)?.or(other_than(get_slot)).ok_or(Breach::WrongSlot)?;
-        let get_slot = get_slot.or(other_than(Some(give_slot))).ok_or(Breach::WrongSlot)?;
-        let (giving, getting) = (balances.slot(give_slot), balances.slot(get_slot));
-        Ok(Terms {
-            from_empty: note.is_empty(),
-            give_slot,
-            give_asset: self.give.unwrap_or(giving).asset,
-            get_slot,
-            get_asset: self.get.unwrap_or(getting).asset,
-            price: Price { give: fill.give, get: fill.get },
-            least_get: fill.get,
-            floor: giving.amount.checked_sub(fill.give).ok_or(Breach::Overdrawn)?,
-            ceiling: getting.amount.checked_add(fill.get).ok_or(Breach::Overflow)?,
-            max_fee: self.fee,
-            expiry: self.expiry,
-            counterparty: self.counterparty,
-        })
     }
 }

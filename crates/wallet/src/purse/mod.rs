@@ -14,7 +14,6 @@ use veil_protocol::{
 };
 
 pub use self::draft::{Acceptance, Draft};
-pub use self::exact::slot_for;
 use self::exact::{Drafted, Exact};
 pub use self::outgoing::{Outgoing, Prepared, PurseError};
 use self::pending::Ahead;
@@ -118,7 +117,7 @@ impl Purse {
         if offer.nullifier == Nullifier::MIN {
             return Err(PurseError::NamesNoNote);
         }
-        let (expiry, mark) = (expiry.min(offer.expiry), Some(Mark::accepting(offer)));
+        let (expiry, mark) = (expiry.min(offer.expiry), Some(offer.acceptance_mark()));
         let drafted = self.draft_marked_acceptance(rollup, offer.swap, expiry, mark)?;
         Ok(drafted.map(|acceptance| acceptance.sign(rollup, offer.clone())))
     }

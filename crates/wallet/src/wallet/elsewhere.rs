@@ -8,6 +8,7 @@ use std::mem::discriminant;
 
 use veil_api::ledger::{AccountStatus, ScanLeg, SentPage};
 use veil_chain::{Call, Transaction};
+use veil_desk::RequestTag;
 use veil_protocol::{AccountId, Asset, Height, Nullifier, SigningKey, Slot, Withdrawal, hash_of};
 
 use super::flight::ACTION_LIFETIME;
@@ -15,7 +16,6 @@ use super::state::{Doubt, Elsewhere, Sending, WithdrawnElsewhere};
 use super::transactions::funds_of;
 use super::view::View;
 use super::{Amount, Error, Notice, Request, RequestId, Wallet, WithdrawRequest};
-use crate::mark::RequestTag;
 use crate::note::add;
 use crate::{Mark, Totals};
 

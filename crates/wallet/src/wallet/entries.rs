@@ -6,13 +6,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::BatchHead;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
+use veil_desk::Moment;
 use veil_market::{Market, OrderId};
 use veil_protocol::Withdrawal;
 use veil_protocol::{
     DEADLINE_BLOCKS, Height, Nullifier, Origin, PublicKey, Receipt, ReceiptLeg, Salt,
 };
 
-use crate::moment::Moment;
 use crate::recovery::Succession;
 use crate::vault::Stored;
 use crate::{Activity, Event, OwnedNote, Vault, VaultError};

@@ -9,6 +9,7 @@ use tokio::time::sleep;
 use veil_api::gateway;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
+use veil_desk::Moment;
 use veil_market::{Market, OrderId};
 use veil_protocol::{Nullifier, SpentBy};
 
@@ -16,7 +17,6 @@ use super::entries::{Entry, OrderTag, Status, read_segment};
 use super::state::{State, state_file};
 use super::view::View;
 use super::{Error, Wallet};
-use crate::moment::Moment;
 use crate::recovery::Succession;
 use crate::{Activity, Event, Mark, Swap, VaultError};
 

@@ -7,13 +7,13 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use veil_api::gateway::Spend;
 use veil_api::ledger::ScanLeg;
+use veil_desk::Moment;
 use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, hash_of};
 
 use super::connection::ask;
 use super::receipts::in_ms;
 use super::view::View;
 use super::{Command, Error, OfferRequest, Request, RequestId, Wallet};
-use crate::moment::Moment;
 use crate::{BadAnswer, Offer, OwnedNote};
 
 /// The move that made an offer's note.

@@ -211,7 +211,7 @@ impl Wallet {
         let Some(taker) = takers.first() else { return Err(Error::OfferGone) };
         // Equal offers can stand on one note, and the mark tells which of them was taken. A leg of
         // release 0.2.0 has none.
-        let mark = Mark::accepting(offer);
+        let mark = offer.acceptance_mark();
         let was_another = Mark::is_any_acceptance(&self.seed, &taker.key, &taker.salt)
             && !mark.is_on(&self.seed, &taker.key, &taker.salt);
         let is_own = self

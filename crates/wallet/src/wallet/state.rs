@@ -7,6 +7,7 @@ use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
+use veil_desk::RequestTag;
 use veil_desk::Sighting;
 use veil_protocol::Height;
 use veil_protocol::Receipt;
@@ -19,7 +20,6 @@ use super::intent::Intent;
 use super::leaving::Leaving;
 use super::legacy::remains::Remains;
 use super::signed::Signatures;
-use crate::mark::RequestTag;
 use crate::{Offer, OwnedNote, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.

@@ -1,12 +1,10 @@
 //! Notes to self in the salt of a leg, which the ledger keeps and only the seed can read.
 //!
-//! A salt starts with a moment, an order's tag or random bytes, which make it differ between the orders on
-//! one key. The rest is a keyed hash of what the leg was for. To anyone else that looks just as random.
+//! A salt starts with a moment or random bytes, which make it differ between the legs on one key.
+//! The rest is a keyed hash of what the leg was for. To anyone else that looks just as random.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{PublicKey, Salt, SealedLeg, Seed, hash_of};
-
-use crate::Offer;
+use veil_protocol::{PublicKey, Salt, Seed, hash_of};
 
 /// A maker may sign a million orders on one key, and no two should share a successor.
 const RANDOM_BYTES: usize = 5;
@@ -35,11 +33,6 @@ pub enum Mark {
 pub type RequestTag = [u8; 5];
 
 impl Mark {
-    /// The mark of a leg that takes `offer`.
-    pub fn accepting(offer: &Offer<SealedLeg>) -> Self {
-        Self::Acceptance(hash_of("veil/accepted-offer", &offer.leg))
-    }
-
     /// The salt of a chain's link, other than its first. As nothing in it is random, the seed and
     /// one note of a chain give all the notes that follow. For a quote it gives only their keys.
     pub fn link_salt(self, seed: &Seed, key: &PublicKey) -> Salt {
@@ -64,14 +57,14 @@ impl Mark {
     }
 
     /// The tag in the salt of a withdrawal. That of one with no request id is random.
-    pub(crate) fn request_in(seed: &Seed, key: &PublicKey, salt: &Salt) -> RequestTag {
+    pub fn request_in(seed: &Seed, key: &PublicKey, salt: &Salt) -> RequestTag {
         let [a, b, c, masked @ ..] = salt.0;
         let mask = hash_of("veil/request-mask", &(seed, key, [a, b, c]));
         std::array::from_fn(|at| masked[at] ^ mask[at])
     }
 
     /// Keeps the random start of `salt`, and writes the mark after it.
-    pub(crate) fn stamped(self, seed: &Seed, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
+    pub fn stamped(self, seed: &Seed, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
         if self == Self::Quote {
             return seed.ladder_salt(key, Salt(salt));
         }
@@ -97,7 +90,10 @@ impl Mark {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::testing::seed;
+
+    fn seed(owner: u8) -> Seed {
+        Seed::from_entropy(&[owner])
+    }
 
     #[test]
     fn a_mark_is_read_only_under_its_own_seed_and_key() {

@@ -15,18 +15,18 @@ const PERIOD_TICKS: u64 = 1 << 24;
 pub struct Moment(u32);
 
 impl Moment {
-    /// A fresh salt that starts with the present moment, masked so that only the seed can read it.
-    pub(crate) fn salt(seed: &Seed, key: &PublicKey) -> Salt {
-        let start = (ticks(SystemTime::now()) ^ mask(seed, key)) % PERIOD_TICKS;
-        Salt((start | (rand::random::<u64>() / PERIOD_TICKS * PERIOD_TICKS)).to_le_bytes())
+    /// A salt that starts with the moment `now`, masked so that only the seed can read it.
+    pub fn salt(seed: &Seed, key: &PublicKey, now: SystemTime, random: u64) -> Salt {
+        let start = (ticks(now) ^ mask(seed, key)) % PERIOD_TICKS;
+        Salt((start | random.wrapping_mul(PERIOD_TICKS)).to_le_bytes())
     }
 
-    pub(crate) fn of(seed: &Seed, key: &PublicKey, salt: &Salt) -> Self {
+    pub fn of(seed: &Seed, key: &PublicKey, salt: &Salt) -> Self {
         Self(((u64::from_le_bytes(salt.0) ^ mask(seed, key)) % PERIOD_TICKS) as u32)
     }
 
     /// The first time from `start` on that it can stand for.
-    pub(crate) fn first_from(self, start: SystemTime) -> SystemTime {
+    pub fn first_from(self, start: SystemTime) -> SystemTime {
         let start = ticks(start);
         let wait = u64::from(self.0).wrapping_sub(start) % PERIOD_TICKS;
         SystemTime::UNIX_EPOCH + Duration::from_micros((start + wait) * TICK_MICROS)
@@ -44,13 +44,16 @@ fn mask(seed: &Seed, key: &PublicKey) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Mark;
-    use crate::testing::seed;
+    use crate::mark::Mark;
+
+    fn seed(owner: u8) -> Seed {
+        Seed::from_entropy(&[owner])
+    }
 
     #[test]
     fn the_moment_of_signing_is_read_back_under_any_mark_and_only_with_the_seed() {
         let (key, before) = (PublicKey([1; 32]), SystemTime::now() - Duration::from_millis(1));
-        let salt = Moment::salt(&seed(1), &key);
+        let salt = Moment::salt(&seed(1), &key, SystemTime::now(), u64::MAX / 7);
         let window = before..=SystemTime::now();
         let start = before - Duration::from_hours(1);
         for salt in [salt, Mark::Acceptance([7; 32]).stamped(&seed(1), &key, salt)] {

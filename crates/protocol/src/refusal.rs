@@ -137,6 +137,8 @@ pub enum Refusal {
     Unavailable { cause: Unavailable, retry_after_ms: u32 },
     #[error("the time for which a sealed order was offered has passed")]
     Lapsed,
+    #[error("an open order holds the note of leg {leg}; cancel that order first (rule M13)")]
+    Held { leg: u8 },
 }
 
 impl Encoded for Refusal {
@@ -161,6 +163,7 @@ impl Refusal {
             Self::Lapsed => "lapsed",
             Self::Spent { .. } => "spent",
             Self::UnknownNote { .. } => "unknown_note",
+            Self::Held { .. } => "held",
             Self::RefusedBefore => "refused_before",
             Self::Unavailable { cause, .. } => match cause {
                 Unavailable::ProvingBacklog => "proving_backlog",

@@ -2,11 +2,13 @@
 //!
 //! [`Purse`] is the core: it signs actions and keeps track of notes, in memory and with no I/O.
 //! [`Scanner`] rebuilds notes from the ledger. [`Wallet`] joins the two with an encrypted directory
-//! and the network, for one command at a time. `veil-desk` is its engine for orders.
+//! and the network, for one command at a time. [`trader::Trader`] has its orders, and [`Daemon`]
+//! keeps both running.
 //! `docs/wallet.md` shows how to use each.
 
 mod amount;
 mod best_price;
+mod daemon;
 mod market;
 mod note;
 mod offer;
@@ -18,11 +20,13 @@ mod recovery;
 mod rollup;
 #[cfg(test)]
 mod testing;
+pub mod trader;
 mod vault;
 mod wallet;
 
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use best_price::least_amount;
+pub use daemon::{CancelOnDisconnect, Daemon};
 pub use market::MarketError;
 pub use note::{OwnedNote, Totals, totals};
 pub use offer::{Offer, Swap};

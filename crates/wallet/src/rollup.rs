@@ -106,6 +106,18 @@ impl Rollup {
         Self { tokens, terms, ..self.clone() }
     }
 
+    /// The same chain as of the final block `height`, which has this `charter`.
+    pub(crate) fn with_charter(
+        self,
+        charter: Arc<Charter>,
+        height: Height,
+        settled: &RollupState,
+    ) -> Self {
+        let tokens = self.genesis.tokens.iter().chain(&charter.listed).cloned().collect();
+        let terms = Arc::new(ArcSwap::from_pointee(Terms::at(charter, height, settled)));
+        Self { tokens, terms, ..self }
+    }
+
     /// Takes up the fee and the keys in `status`. A program that runs for long calls this for each block.
     pub fn follow(&self, status: &LedgerStatus) {
         self.terms.store(Terms::of(status).into());
@@ -131,6 +143,16 @@ impl Rollup {
         self.terms.load().height
     }
 
+    /// Whether its terms come from the folder, and so may be of any age.
+    pub(crate) fn is_recalled(&self) -> bool {
+        self.terms.load().pace.is_none()
+    }
+
+    /// What had settled by then.
+    pub(crate) fn settled(&self) -> RollupState {
+        self.terms.load().settled.clone()
+    }
+
     /// The flat fee of an action, in base units of the fee token.
     pub fn fee(&self) -> u64 {
         self.flat_fee().units().unsigned_abs()
@@ -144,6 +166,11 @@ impl Rollup {
     /// The kind of key that a new note gets.
     pub fn key_kind(&self) -> KeyKind {
         self.terms.load().key_kind
+    }
+
+    /// Whether the chain has started the fifth rules, without which it has no orders and no lines.
+    pub fn takes_orders(&self) -> bool {
+        self.charter().version() >= veil_protocol::RulesVersion::Fifth
     }
 
     /// The flat fee that the action behind `receipt` paid.

@@ -76,7 +76,7 @@ impl BalanceReport {
     pub fn new(wallet: &Wallet, balance: &Balance) -> Self {
         let list = |totals| Funds::list(wallet.rollup(), totals);
         let unfinished = |it: &veil_wallet::Unfinished| Unfinished {
-            command: it.request.verb(),
+            command: it.verb,
             request_id: it.id.as_ref().map(|id| id.as_str().into()),
         };
         Self {

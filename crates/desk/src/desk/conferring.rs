@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use veil_protocol::{Nullifier, PublicKey};
+use veil_protocol::Nullifier;
 
 use super::following::News;
 use super::state::Desk;

@@ -71,6 +71,7 @@ impl Route {
             None => Directory { exchanges: BTreeMap::new(), ..listed.clone() },
         };
         Chain {
+            height_max: None,
             charter: self.status.charter.clone(),
             height: self.status.finalized.height,
             settled: self.status.finalized.rollup.clone(),

@@ -195,6 +195,15 @@ impl Vault {
         })
     }
 
+    /// Encrypts `bytes`, so that they open only in this `context`.
+    pub(crate) fn seal(&self, context: &impl BorshSerialize, bytes: &[u8]) -> Vec<u8> {
+        self.key.seal(&encode(0, context), bytes)
+    }
+
+    pub(crate) fn unseal(&self, context: &impl BorshSerialize, sealed: &[u8]) -> Option<Vec<u8>> {
+        self.key.open(&encode(0, context), sealed).ok()
+    }
+
     /// Lets others use the directory, until [`Self::take_back`].
     pub(crate) fn release(&mut self) {
         self.lock = None;

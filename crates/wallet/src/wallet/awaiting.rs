@@ -55,7 +55,7 @@ impl Wallet {
         };
         let was_concluded = is_concluded(self);
         self.save()?;
-        self.vault.release();
+        self.release();
         if std::mem::replace(&mut self.awaited, goal.name()) != goal.name() {
             self.connection.notify(Notice::Waiting(goal.name()));
         }

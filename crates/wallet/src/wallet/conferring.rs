@@ -116,6 +116,7 @@ impl Wallet {
     }
 
     async fn brief_desk(&mut self, mut patience: Duration) -> Result<Holdings, Error> {
+        self.trader.follow(&self.connection.rollup);
         // A desk that follows new notes by itself gets their fills' receipts, which no scan has.
         let is_found = |sighting: &&Sighting| matches!(sighting, Sighting::Found(..));
         let mut sightings = Vec::from_iter(

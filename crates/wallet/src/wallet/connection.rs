@@ -11,7 +11,7 @@ use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::sequencer::SequencerStatus;
 use veil_chain::Limits;
 use veil_protocol::{Height, Refusal};
-use veil_rpc::NodeUrl;
+use veil_rpc::{AuthorityKey, NodeUrl};
 
 use super::Error;
 use super::dealings::LatestDealings;
@@ -25,17 +25,17 @@ const READ_WHOLE_UP_TO: u64 = 1 << 20;
 /// Clients for one chain. Clones share them.
 #[derive(Clone)]
 pub struct Connection {
-    pub(super) ledger: LedgerClient,
+    pub(crate) ledger: LedgerClient,
     pub(super) dealings: Arc<Mutex<LatestDealings>>,
-    pub(super) rollup: Arc<Rollup>,
+    pub(crate) rollup: Arc<Rollup>,
     /// As the ledger last showed them.
     pub(super) limits: Limits,
     pub(super) checkpoint_every: Duration,
     pub(super) read_whole_up_to: u64,
     pub(super) auditor: Option<String>,
-    /// The members of each exchange.
-    pub(super) exchanges: Vec<Vec<NodeUrl>>,
-    gateway: Option<GatewayClient>,
+    /// The way to one exchange, in the place of the addresses that the operator lists.
+    pub(crate) exchange: Option<Vec<NodeUrl>>,
+    pub(crate) gateway: Option<GatewayClient>,
     listener: Arc<dyn Fn(Notice) + Send + Sync>,
 }
 
@@ -106,27 +106,34 @@ impl Connection {
         gateway: Option<GatewayClient>,
         listener: impl Fn(Notice) + Send + Sync + 'static,
     ) -> Result<Self, Error> {
-        let ledger = ledger.voting();
-        let (rollup, limits) = (Arc::new(Rollup::fetch(&ledger).await?), Limits::default());
-        let (checkpoint_every, listener) = (CHECKPOINT_EVERY, Arc::new(listener));
-        Ok(Self {
-            auditor: None,
-            read_whole_up_to: READ_WHOLE_UP_TO,
-            ledger,
-            dealings: Arc::default(),
-            rollup,
-            limits,
-            checkpoint_every,
-            exchanges: Vec::new(),
-            gateway,
-            listener,
-        })
+        let rollup = Rollup::fetch(&ledger.clone().voting()).await?;
+        Ok(Self::to_chain(rollup, ledger, gateway, listener))
     }
 
-    /// Adds the exchange that has these `members`. Every command asks it for the owner's open orders.
-    /// New orders go to the first that is added.
+    pub(crate) fn to_chain(
+        rollup: Rollup,
+        ledger: LedgerClient,
+        gateway: Option<GatewayClient>,
+        listener: impl Fn(Notice) + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            auditor: None,
+            read_whole_up_to: READ_WHOLE_UP_TO,
+            ledger: ledger.voting(),
+            dealings: Arc::default(),
+            rollup: rollup.into(),
+            limits: Limits::default(),
+            checkpoint_every: CHECKPOINT_EVERY,
+            exchange: None,
+            gateway,
+            listener: Arc::new(listener),
+        }
+    }
+
+    /// Reaches one exchange only at the URLs of these `members`, and sends new orders there. Without
+    /// this, a gateway says where the exchanges are, and an order goes to its market's home.
     pub fn with_exchange(mut self, members: Vec<NodeUrl>) -> Self {
-        self.exchanges.push(members);
+        self.exchange = Some(members);
         self
     }
 
@@ -159,15 +166,21 @@ impl Connection {
     }
 
     /// Takes up the terms in `status`. Clones keep theirs, so that none changes in the middle of a plan.
-    pub(super) fn follow(&mut self, status: &LedgerStatus) {
+    pub(crate) fn follow(&mut self, status: &LedgerStatus) {
         (self.rollup, self.limits) = (self.rollup.at(status).into(), status.settings.limits);
     }
 
-    pub(super) fn notify(&self, notice: Notice) {
+    pub(crate) fn notify(&self, notice: Notice) {
         (self.listener)(notice);
     }
 
-    pub(super) fn gateway(&self) -> Result<&GatewayClient, Error> {
+    /// That of the operator's certificates. `None` if the wallet is to ask nobody but the ledger.
+    pub(crate) fn authority(&self) -> Option<AuthorityKey> {
+        let of_exchange = || self.exchange.as_ref()?.first().map(NodeUrl::authority);
+        self.gateway.as_ref().map(GatewayClient::authority).or_else(of_exchange)
+    }
+
+    pub(crate) fn gateway(&self) -> Result<&GatewayClient, Error> {
         self.gateway.as_ref().ok_or(Error::NoGateway)
     }
 

@@ -3,6 +3,7 @@
 use veil_api::ledger::LedgerError;
 use veil_protocol::{Asset, Refusal};
 
+use crate::trader::TradeError;
 use crate::{BadAnswer, PhraseError, PurseError, VaultError};
 
 /// What the wallet's own passing refusals ask for.
@@ -11,6 +12,8 @@ const RETRY_MS: u32 = 1000;
 /// Why a wallet command failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    #[error(transparent)]
+    Trade(#[from] TradeError),
     #[error(transparent)]
     Vault(#[from] VaultError),
     #[error(transparent)]
@@ -145,6 +148,9 @@ pub enum Error {
 impl Error {
     /// Whether the wallet or a node said no, as opposed to a fault on the way.
     pub fn is_refusal(&self) -> bool {
+        if let Self::Trade(error) = self {
+            return error.is_refusal();
+        }
         matches!(
             self,
             Self::Purse(_)
@@ -184,6 +190,7 @@ impl Error {
         match self {
             Self::Refused(Refusal::Unavailable { retry_after_ms, .. }) => Some(*retry_after_ms),
             Self::TooManyCommands | Self::Withdrawing => Some(RETRY_MS),
+            Self::Trade(error) => error.retry_after_ms(),
             Self::Unproven(cause) => cause.retry_after_ms(),
             Self::RefusedEarlier { retry_after_ms, .. } => *retry_after_ms,
             _ => None,

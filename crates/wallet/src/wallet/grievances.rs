@@ -28,7 +28,7 @@ impl Wallet {
         let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
         let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
         let mut grievances = Vec::from_iter(self.state.grievances.iter().cloned().chain(due));
-        self.vault.release();
+        self.release();
         if let Some(receipt) = receipt {
             grievances.retain(|known| known.receipt == receipt);
             if grievances.is_empty() {

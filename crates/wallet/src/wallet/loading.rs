@@ -7,20 +7,32 @@ use super::connection::Connection;
 use super::error::Error;
 use super::state::{State, state_file, used_file};
 use super::{Wallet, legacy};
+use crate::trader::Trader;
 use crate::vault::Stored;
 use crate::{Checkpoint, Phrase, Rollup, Scanner, Vault, VaultError};
 
 impl Wallet {
     /// Loads what `vault` knows of the chain behind `connection`.
     pub async fn open(vault: Vault, connection: Connection) -> Result<Self, Error> {
+        let trader = Trader::new(&vault, &connection);
+        Self::open_with(vault, connection, trader).await
+    }
+
+    /// The same, for a program that has the folder's `trader` already.
+    pub async fn open_with(
+        vault: Vault,
+        connection: Connection,
+        trader: Trader,
+    ) -> Result<Self, Error> {
         let seed = vault.phrase().parse::<Phrase>()?.seed();
         let (settled, state) = load(&vault, &connection, &seed).await?;
-        Ok(Self::with_state(vault, connection, seed, settled, state))
+        Ok(Self::with_state(vault, connection, trader, seed, settled, state))
     }
 
     pub(super) fn with_state(
         vault: Vault,
         connection: Connection,
+        trader: Trader,
         seed: Seed,
         settled: Scanner,
         state: State,
@@ -30,6 +42,7 @@ impl Wallet {
             connection,
             vault,
             seed,
+            trader,
             settled,
             state,
             running: None,

@@ -23,7 +23,7 @@ mod flight;
 mod funding;
 mod grievances;
 mod history;
-mod intent;
+pub(crate) mod intent;
 mod leaving;
 mod legacy;
 mod loading;
@@ -62,6 +62,7 @@ pub use self::intent::{
 };
 use self::state::{State, state_file, used_file};
 pub use self::statement::{Happening, Line, Selection};
+use crate::trader::Trader;
 use crate::{Rollup, Scanner, Vault, VaultError};
 
 /// One owner's funds on one chain. It keeps its directory locked until it is dropped, except while a
@@ -70,6 +71,7 @@ pub struct Wallet {
     connection: Connection,
     vault: Vault,
     seed: Seed,
+    trader: Trader,
     /// The notes according to the final ledger.
     settled: Scanner,
     state: State,
@@ -99,7 +101,13 @@ impl Wallet {
     /// Lets other commands use the directory until this wallet next needs it. Call it before anything
     /// that may block, such as printing.
     pub fn release(&mut self) {
+        self.trader.release();
         self.vault.release();
+    }
+
+    /// The handle for the owner's orders.
+    pub fn trader(&self) -> &Trader {
+        &self.trader
     }
 
     /// Tells the user now, and a script in the command's outcome.

@@ -50,7 +50,14 @@ impl Wallet {
         let state = State { payouts, ..State::default() };
         let settled = scanner(self.rollup(), &self.seed, checkpoint, &state);
         let (vault, connection) = (self.vault.share(), self.connection.clone());
-        let mut truth = Self::with_state(vault, connection, self.seed.clone(), settled, state);
+        let mut truth = Self::with_state(
+            vault,
+            connection,
+            self.trader.clone(),
+            self.seed.clone(),
+            settled,
+            state,
+        );
         truth.is_scratch = true;
         Box::pin(truth.scan(finalized)).await?;
 

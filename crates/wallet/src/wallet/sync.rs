@@ -25,13 +25,19 @@ impl Wallet {
         self.running = None;
         self.take_directory().await?;
         // A desk that keeps running searches by itself.
-        let search = if self.loans.has_searched { Duration::ZERO } else { OPERATOR_PATIENCE };
+        let has_searched = self.loans.has_searched || self.trader.is_daemon();
+        let search = if has_searched { Duration::ZERO } else { OPERATOR_PATIENCE };
         let view = self.sync_within(OPERATOR_PATIENCE, search).await?;
         self.hand_over_remains(&view).await?;
         match view.operator {
             Err(Error::Frozen) => Err(Error::Frozen),
             _ => Ok(()),
         }
+    }
+
+    /// The number of batches that the wallet has found final.
+    pub(crate) fn final_batches(&self) -> u64 {
+        self.settled.cursor().batch
     }
 
     /// Catches up with everything. A node that is down is noted in the view, and no error.
@@ -61,7 +67,7 @@ impl Wallet {
         notices.extend(view.notes().any(|it| can_claim(it.nullifier())).then_some(Notice::Parked));
         notices.extend(view.is_behind.then_some(Notice::Outpaced));
         notices.extend((!self.state.unconfirmed.is_empty()).then_some(Notice::Unconfirmed));
-        notices.extend(self.unfinished().iter().map(|it| Notice::Unfinished(it.request.verb())));
+        notices.extend(self.unfinished().iter().map(|command| Notice::Unfinished(command.verb)));
         let mut receipts = self.state.receipted.iter().map(|receipted| &receipted.receipt);
         let late = receipts.find(|receipt| view.is_overdue(receipt));
         notices.extend(late.map(|receipt| Notice::Overdue(receipt.promise.deadline)));

@@ -1,32 +1,20 @@
 //! Finding the intent of an earlier run, and forgetting those that no run can need.
 
-use std::path::Path;
-
 use veil_protocol::{ChainId, hash_of};
 
-use super::claim::{self, Claim, Standing};
+use super::claim::{self, Claim, Standing, UNREPORTED, request_prefix};
 use super::presence::{self, Presence};
 use super::{Command, Intent, Request, RequestId, Running};
 use crate::wallet::state::chain_tag;
 use crate::wallet::{Error, Wallet};
 use crate::{Rollup, Vault, VaultError};
 
-const UNREPORTED: &str = "unreported-";
-
 /// A command that has, or may have, taken effect without saying so.
 pub struct Unfinished {
-    /// Run it again to learn the outcome.
-    pub request: Request,
+    /// The command's name. Run it again to learn the outcome.
+    pub verb: &'static str,
     /// Its id, if it had one.
     pub id: Option<RequestId>,
-}
-
-/// Whether a command with this `verb` or `id` could be a rerun. One that cannot open the wallet in
-/// `dir` must then not say that it has had no effect.
-pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
-    let prefix = id.map_or_else(|| format!("{UNREPORTED}{verb}-"), request_prefix);
-    let is_unreadable = |error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound;
-    claim::names(dir, &prefix).map_or_else(is_unreadable, |names| !names.is_empty())
 }
 
 /// Keyed, as the names of files are not encrypted.
@@ -40,10 +28,6 @@ pub(in crate::wallet) fn unreported_name(verb: &str, number: u64, rollup: &Rollu
 
 pub(in crate::wallet) fn request_name(id: &RequestId, chain: &ChainId) -> String {
     request_prefix(id) + &hex::encode(&chain.0[..8])
-}
-
-fn request_prefix(id: &RequestId) -> String {
-    format!("request-{}-", hex::encode(&hash_of("veil/request-id", id)[..16]))
 }
 
 impl Wallet {
@@ -177,7 +161,10 @@ impl Wallet {
             })
         };
         let intents = self.state.intents.iter().filter(untold).filter(acted).filter(has_stopped);
-        intents.map(|it| Unfinished { request: it.request.clone(), id: it.id.clone() }).collect()
+        let commands = intents.map(|intent| (intent.request.verb(), intent.id.clone()));
+        let orders =
+            crate::trader::interrupted(&self.vault, self.rollup().chain()).unwrap_or_default();
+        commands.chain(orders).map(|(verb, id)| Unfinished { verb, id }).collect()
     }
 
     /// Whether something that was sent for `intent` has no lasting answer yet.

@@ -5,7 +5,7 @@
 //! a run of the same request takes the next step, and it chooses that step from the record alone. So a
 //! first run and a rerun are the same code.
 
-pub(super) mod claim;
+pub(crate) mod claim;
 mod keeping;
 mod outcome;
 mod presence;
@@ -16,8 +16,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::OrderId;
 use veil_protocol::{Nullifier, Receipt, Withdrawal};
 
+pub use self::claim::may_have_run;
+pub use self::keeping::Unfinished;
 pub(super) use self::keeping::unreported_name;
-pub use self::keeping::{Unfinished, may_have_run};
 pub use self::outcome::{Cost, Effect, Exited, Outcome, Untold, Verdict, Withdrawn};
 pub use self::request::{
     Amount, BadRequestId, Command, OfferRequest, Request, RequestId, RevokeRequest, WithdrawRequest,

@@ -12,9 +12,9 @@ use crate::{Offer, Totals};
 
 /// The result of [`Wallet::run`](crate::Wallet::run).
 #[must_use = "until it is reported, the same request counts as a rerun of this one"]
-pub struct Outcome {
+pub struct Outcome<E = Effect> {
     /// What the command did, or why it did not.
-    pub result: Result<Effect, Error>,
+    pub result: Result<E, Error>,
     /// What a program can conclude from that.
     pub verdict: Verdict,
     /// An earlier run did the work, and this one only finished or reported it.
@@ -33,7 +33,7 @@ pub struct Outcome {
 
 /// An outcome that nobody has been told yet. If it is dropped, the same request counts as a rerun.
 #[derive(Default)]
-pub struct Untold(pub(super) Option<Claim>);
+pub struct Untold(pub(crate) Option<Claim>);
 
 /// Whether a command took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -131,15 +131,15 @@ impl Untold {
     }
 }
 
-impl Outcome {
+impl<E> Outcome<E> {
     /// Of a command that paid for no move and ended no order.
-    pub(in crate::wallet) fn undone(error: Error, verdict: Verdict) -> Self {
+    pub(crate) fn undone(error: Error, verdict: Verdict) -> Self {
         let (repeated, usable, cost, ended_orders, warnings, untold) = Default::default();
         Self { result: Err(error), verdict, repeated, usable, cost, ended_orders, warnings, untold }
     }
 
     /// Counts as reporting it, for a caller that keeps nothing across a crash.
-    pub fn into_result(self) -> Result<Effect, Error> {
+    pub fn into_result(self) -> Result<E, Error> {
         self.untold.reported().map_err(crate::VaultError::from)?;
         self.result
     }

@@ -1,0 +1,288 @@
+//! A wallet for a program that keeps running: it hosts the desk, follows the ledger and gives news.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, broadcast, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::{sleep, timeout};
+use veil_api::gateway::GatewayClient;
+use veil_api::ledger::LedgerClient;
+use veil_market::GUARD_LIFETIME;
+
+use crate::trader::{Host, News, Reach, TradeError, Trader};
+use crate::{Connection, Error, Notice, RequestId, Vault, Wallet};
+
+/// Each has a thread, and they take turns at the folder.
+const COMMANDS_MAX: usize = 64;
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+/// It outlasts a change of leader.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
+/// How long a start waits for the exchanges, and a stop for the sequencers or the disk.
+const SHORT_PATIENCE: Duration = Duration::from_secs(2);
+const GUARD_POLL: Duration = Duration::from_millis(100);
+/// For this long after a session has ended, a call may be one that it sent as it died.
+const LAST_CALLS: Duration = Duration::from_secs(1);
+
+/// Clones share it, and it stops with the last of them.
+#[derive(Clone)]
+pub struct Daemon {
+    shared: Arc<Shared>,
+    _tasks: Arc<JoinSet<()>>,
+}
+
+struct Shared {
+    vault: Vault,
+    trader: Trader,
+    host: Arc<Host>,
+    sessions: Mutex<Sessions>,
+    new_block: Notify,
+    commands: Arc<Semaphore>,
+    is_closing: watch::Sender<bool>,
+    _only_daemon: std::fs::File,
+}
+
+/// Those with cancel on disconnect.
+#[derive(Default)]
+struct Sessions {
+    open: usize,
+    /// When one last showed that it is there. `None` while nothing is guarded.
+    heard: Option<Instant>,
+    lapsed: Option<Instant>,
+}
+
+/// Every order and quote that the daemon has sent ends when the last of these is dropped. They also
+/// end when none is [renewed](Self::renew), or their exchange hears nothing, for four seconds.
+pub struct CancelOnDisconnect(Arc<Shared>);
+
+impl Daemon {
+    /// Takes over `vault`, and cancels the quotes that an earlier daemon has left. Commands can go on
+    /// using the folder, but no second daemon can.
+    pub async fn open(mut vault: Vault, connection: Connection) -> Result<Self, Error> {
+        let chain = hex::encode(&connection.rollup().chain().0[..8]);
+        let only_daemon = vault.lock_alone(&format!("quotes-{chain}-lock"))?;
+        vault.release();
+        let (trader, host) = Trader::hosting(&vault, &connection).await?;
+        let shared = Arc::new(Shared {
+            vault,
+            trader,
+            host,
+            sessions: Mutex::default(),
+            new_block: Notify::new(),
+            commands: Semaphore::new(COMMANDS_MAX).into(),
+            is_closing: watch::Sender::new(false),
+            _only_daemon: only_daemon,
+        });
+        // The first search gets fills with their receipts, and the second follows what the scan finds.
+        shared.trader.catch_up().await?;
+        shared.catch_up().await?;
+        shared.trader.catch_up().await?;
+        let mut reach = shared.host.reach.clone();
+        let _ = timeout(SHORT_PATIENCE, reach.wait_for(|reach| reach.exchange)).await;
+        let mut tasks = JoinSet::new();
+        tasks.spawn(shared.clone().follow_ledger());
+        tasks.spawn(shared.clone().follow_wallet());
+        tasks.spawn(shared.clone().watch_sessions());
+        Ok(Self { shared, _tasks: tasks.into() })
+    }
+
+    /// Cuts every command off, as a kill would, and cancels the quotes. Call it before the runtime
+    /// stops.
+    pub async fn close(self) -> Result<(), Error> {
+        let shared = &self.shared;
+        shared.is_closing.send_replace(true);
+        let cancelled = shared.trader.within(SHORT_PATIENCE).cancel_quotes(None).await;
+        let _all = shared.commands.acquire_many(COMMANDS_MAX as u32).await;
+        shared.commands.close();
+        let _ = timeout(SHORT_PATIENCE, shared.host.stop()).await;
+        cancelled.map(drop)
+    }
+
+    /// Returns only if the desk has had to stop, because the folder cannot be read.
+    pub async fn failed(&self) -> Error {
+        let mut fault = self.shared.host.fault.clone();
+        let cause = fault.wait_for(Option::is_some).await.ok().and_then(|cause| cause.clone());
+        cause.map_or(TradeError::HostSilent, TradeError::Unreadable).into()
+    }
+
+    pub fn trader(&self) -> &Trader {
+        &self.shared.trader
+    }
+
+    /// Runs `command` on the wallet. It goes on to its end even if the future is dropped.
+    pub async fn with_wallet<T: Send + 'static>(
+        &self,
+        command: impl AsyncFnOnce(&mut Wallet) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        self.shared.with_wallet(command).await
+    }
+
+    /// Whether a command of [`Wallet::run`] with this id has been begun, at any time.
+    pub fn may_have_run(&self, id: &RequestId) -> bool {
+        crate::may_have_run(self.shared.vault.dir(), "", Some(id))
+    }
+
+    /// What happens from now on.
+    pub fn news(&self) -> broadcast::Receiver<News> {
+        self.shared.host.news.subscribe()
+    }
+
+    /// The number of the last fill that can be read. Later ones come as news, and so may this one.
+    pub fn last_fill(&self) -> u64 {
+        self.shared.host.last_fill()
+    }
+
+    /// Which nodes answer. Its changes are among the news.
+    pub fn reach(&self) -> Reach {
+        self.shared.host.reach.borrow().clone()
+    }
+
+    /// Takes a client for the same ledger at other addresses.
+    pub fn find_ledger_at(&self, ledger: LedgerClient) {
+        self.shared.trader.reconnect(|connection| connection.ledger = ledger.voting());
+    }
+
+    /// The same for the gateways.
+    pub fn find_gateways_at(&self, gateway: GatewayClient) {
+        self.shared.trader.reconnect(|connection| connection.gateway = Some(gateway));
+    }
+
+    pub fn cancel_on_disconnect(&self) -> CancelOnDisconnect {
+        self.shared.sessions.lock().open += 1;
+        let session = CancelOnDisconnect(self.shared.clone());
+        session.renew();
+        session
+    }
+
+    /// Gives the connection of a program that has just died the time to close, so that its server
+    /// drops the last calls that it sent.
+    pub async fn outwait_the_dead(&self) {
+        let lapsed = self.shared.sessions.lock().lapsed;
+        if lapsed.is_some_and(|lapsed| lapsed.elapsed() < LAST_CALLS) {
+            sleep(GUARD_POLL).await;
+        }
+    }
+}
+
+impl CancelOnDisconnect {
+    /// The program has just been heard from. After a lapse, that guards what it sends from now on.
+    pub fn renew(&self) {
+        let mut sessions = self.0.sessions.lock();
+        sessions.lapsed = None;
+        if sessions.heard.replace(Instant::now()).is_none() {
+            self.0.host.set_guard(true);
+        }
+    }
+}
+
+impl Drop for CancelOnDisconnect {
+    fn drop(&mut self) {
+        self.0.sessions.lock().open -= 1;
+        self.0.notice_lapse();
+    }
+}
+
+impl Shared {
+    async fn watch_sessions(self: Arc<Self>) {
+        loop {
+            sleep(GUARD_POLL).await;
+            self.notice_lapse();
+        }
+    }
+
+    fn notice_lapse(&self) {
+        let Sessions { open, heard, lapsed } = &mut *self.sessions.lock();
+        if heard.take_if(|heard| *open == 0 || heard.elapsed() >= GUARD_LIFETIME).is_some() {
+            *lapsed = Some(Instant::now());
+            self.host.set_guard(false);
+        }
+    }
+
+    async fn follow_ledger(self: Arc<Self>) {
+        loop {
+            let ledger = self.trader.connection().ledger.clone().with_patience(LEDGER_PATIENCE);
+            let mut next = ledger.status().await;
+            while let Ok(status) = next {
+                self.host.note_ledger(true);
+                if self.trader.rollup().final_height() != status.finalized.height {
+                    self.trader.reconnect(|connection| connection.follow(&status));
+                }
+                self.new_block.notify_one();
+                next = ledger.next_status(&status).await;
+            }
+            self.host.note_ledger(false);
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn follow_wallet(self: Arc<Self>) {
+        let mut last_error = String::new();
+        let mut last_height = None;
+        loop {
+            self.new_block.notified().await;
+            let started = Instant::now();
+            match self.catch_up().await {
+                Ok((height, batches)) => {
+                    last_error.clear();
+                    if last_height.replace(height) != Some(height) {
+                        let _ = self.host.news.send(News::Final { height, batches });
+                    }
+                }
+                Err(_) if *self.is_closing.borrow() => return,
+                Err(error) => {
+                    let cause = error.to_string();
+                    if std::mem::replace(&mut last_error, cause.clone()) != cause {
+                        self.trader.connection().notify(Notice::Behind(cause));
+                    }
+                    sleep(RETRY_PAUSE).await;
+                    self.new_block.notify_one();
+                }
+            }
+            // Commands get the folder at least half of the time.
+            sleep(started.elapsed().min(RETRY_PAUSE)).await;
+        }
+    }
+
+    /// Returns the final height, and the number of final batches.
+    async fn catch_up(&self) -> Result<(veil_protocol::Height, u64), Error> {
+        let catch_up = async |wallet: &mut Wallet| {
+            match wallet.catch_up().await {
+                // A daemon must still serve the way out.
+                Err(Error::Frozen) => {}
+                caught_up => caught_up?,
+            }
+            Ok((wallet.rollup().final_height(), wallet.final_batches()))
+        };
+        self.with_wallet(catch_up).await?
+    }
+
+    /// It has a thread of its own, as a command waits for the disk and may compute for long.
+    async fn with_wallet<T: Send + 'static>(
+        &self,
+        command: impl AsyncFnOnce(&mut Wallet) -> T + Send + 'static,
+    ) -> Result<T, Error> {
+        let turn = self.commands.clone().try_acquire_owned().map_err(|_| Error::TooManyCommands)?;
+        let mut vault = self.vault.share();
+        let trader = self.trader.clone();
+        let run = async move || {
+            vault.take_back().await?;
+            let connection = (*trader.connection()).clone();
+            Ok(command(&mut Wallet::open_with(vault, connection, trader).await?).await)
+        };
+        let (reply, result) = oneshot::channel();
+        let mut is_closing = self.is_closing.subscribe();
+        let until_closing = async move || {
+            tokio::select! {
+                result = run() => drop(reply.send(result)),
+                _ = is_closing.wait_for(|is_closing| *is_closing) => {}
+            }
+        };
+        let runtime = tokio::runtime::Handle::current();
+        std::thread::spawn(move || {
+            runtime.block_on(until_closing());
+            drop(turn);
+        });
+        result.await.map_err(|_| Error::Unknown)?
+    }
+}

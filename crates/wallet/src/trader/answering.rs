@@ -1,0 +1,289 @@
+//! Takes the events of the desk's thread, and answers the questions among them.
+
+use std::collections::BTreeSet;
+use std::time::{Duration, Instant};
+
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::sleep;
+use veil_api::trading;
+use veil_desk::{Briefing, Call, CallId, Failure, Input, Status, Stream, Wish};
+use veil_market::{ExchangeId, OrderId, Pair};
+
+use super::engine::{Caller, DISK_PATIENCE, Engine};
+use super::error::TradeError;
+use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
+use super::views::Reach;
+
+/// Silence and deadlines are noticed within this time.
+const TICK: Duration = Duration::from_millis(100);
+/// The most events of each kind between two polls.
+const BATCH: usize = 1024;
+
+pub(super) struct Clerk {
+    engine: Engine,
+    is_daemon: bool,
+    calls: u64,
+    waiting: Vec<Waiting>,
+    is_guarded: bool,
+    /// When the last session with cancel on disconnect ended.
+    last_lapse: Option<Instant>,
+    /// When a gateway last failed to answer.
+    last_failure: Option<Instant>,
+}
+
+struct Waiting {
+    awaited: Awaited,
+    since: Instant,
+    deadline: Instant,
+    reply: oneshot::Sender<Replied>,
+}
+
+enum Awaited {
+    Present(Present),
+    Round(u64),
+    /// A briefing waits for the search, which finds fills with their receipts.
+    Conference(Option<Box<Briefing>>),
+    /// The reply is for when this entry is on the disk.
+    Sync(u64, Reply),
+}
+
+enum Step {
+    Wait(Awaited),
+    Done(Replied),
+}
+
+impl Clerk {
+    pub fn new(engine: Engine, is_daemon: bool) -> Self {
+        Self {
+            engine,
+            is_daemon,
+            calls: 0,
+            waiting: Vec::new(),
+            is_guarded: false,
+            last_lapse: None,
+            last_failure: None,
+        }
+    }
+
+    pub async fn run(
+        mut self,
+        mut events: mpsc::UnboundedReceiver<Event>,
+        mut heard: mpsc::Receiver<(Stream, trading::Event)>,
+    ) -> Result<(), String> {
+        let mut taken = Vec::new();
+        let mut said = Vec::new();
+        loop {
+            self.engine.exchanges.notice_silence();
+            said.extend(std::iter::from_fn(|| heard.try_recv().ok()).take(BATCH));
+            said.drain(..).for_each(|(stream, event)| self.engine.exchanges.hear(stream, event));
+            self.engine.pass_on_exchanges();
+            taken.extend(std::iter::from_fn(|| events.try_recv().ok()).take(BATCH));
+            let is_last = taken.iter().any(|event| matches!(event, Event::Stop));
+            taken.drain(..).for_each(|event| self.take(event));
+            self.engine.poll()?;
+            self.serve_waiting()?;
+            if is_last {
+                return Ok(());
+            }
+            let wake =
+                self.engine.desk.wake_at().saturating_sub(self.engine.time_at(Instant::now()));
+            tokio::select! {
+                event = events.recv() => taken.push(event.unwrap_or(Event::Stop)),
+                event = heard.recv() => said.extend(event),
+                () = sleep(wake.min(TICK)) => {}
+            }
+        }
+    }
+
+    fn take(&mut self, event: Event) {
+        let engine = &mut self.engine;
+        match event {
+            Event::Asked(question, arrival, reply) => self.take_question(question, arrival, reply),
+            Event::Input(input) => engine.handle(input),
+            Event::Guard(is_on) => {
+                if std::mem::replace(&mut self.is_guarded, is_on) && !is_on {
+                    self.last_lapse = Some(Instant::now());
+                }
+                engine.handle(Input::Guard(is_on));
+            }
+            Event::Connection(connection) => {
+                engine.gateways.connection.send_replace(*connection);
+                engine.reroute();
+            }
+            Event::Listed(listing) => {
+                engine.routes.has_asked = true;
+                engine.routes.listing = listing.or(engine.routes.listing.take());
+                engine.reroute();
+            }
+            Event::Pinned(exchange) => {
+                engine.routes.pinned = Some(exchange);
+                engine.reroute();
+            }
+            Event::Synced(entry) => engine.note_synced(entry),
+            Event::DiskFailed(cause) => engine.disk.failure = Some(cause),
+            Event::GatewayFailed => self.last_failure = Some(Instant::now()),
+            Event::LedgerAnswers(ledger) => {
+                let reach = Reach { ledger, ..engine.reach.borrow().clone() };
+                engine.note_reach(reach);
+            }
+            Event::Stop => {}
+        }
+    }
+
+    fn take_question(
+        &mut self,
+        question: Question,
+        arrival: Arrival,
+        reply: oneshot::Sender<Replied>,
+    ) {
+        let since = Instant::now();
+        let mut deadline = since + question.patience();
+        let awaited = match question {
+            Question::Call { request_id, patience_ms, wish } => {
+                if let Some(error) = self.objection(&wish, arrival) {
+                    return drop(reply.send(Err(error)));
+                }
+                self.calls += 1;
+                let id = CallId(self.calls);
+                let came_late = matches!(wish, Wish::Cancel { order, .. } if self.has_ended(order));
+                self.engine
+                    .callers
+                    .insert(id, Caller { reply, is_urgent: wish.only_ends(), came_late });
+                return self.engine.handle(Input::Call(Call {
+                    id,
+                    request_id,
+                    arrived: self.engine.time_at(arrival.at),
+                    patience: Some(Duration::from_millis(patience_ms)),
+                    is_visit: arrival.is_visit,
+                    wish,
+                }));
+            }
+            Question::Confer { briefing, patience_ms } => {
+                if patience_ms > 0 {
+                    self.engine.desk.search_again();
+                }
+                Awaited::Conference(Some(briefing))
+            }
+            Question::Import(legacy, order_fills) => {
+                self.engine.records.append_old_fills(order_fills);
+                self.engine.handle(Input::Import(legacy.into()));
+                deadline = since;
+                Awaited::Conference(None)
+            }
+            Question::CatchUp => Awaited::Round(self.engine.desk.search_again()),
+            Question::Present(present) => Awaited::Present(present),
+            Question::Past(_) => unreachable!("the host reads the archive on another thread"),
+        };
+        self.waiting.push(Waiting { awaited, since, deadline, reply });
+    }
+
+    /// Why the desk must not hear of a call.
+    fn objection(&self, wish: &Wish, arrival: Arrival) -> Option<TradeError> {
+        if wish.only_ends() {
+            return None;
+        }
+        let places = matches!(wish, Wish::Place(_) | Wish::Replace { .. } | Wish::Quotes(_));
+        // A caller that was there at the lapse may not have noticed it yet.
+        let known_since = if self.is_guarded { arrival.at } else { arrival.connected };
+        if places && !arrival.is_visit && self.last_lapse >= Some(known_since) {
+            return Some(TradeError::Disconnected);
+        }
+        self.engine.disk_trouble(DISK_PATIENCE).map(TradeError::Unsaved)
+    }
+
+    fn has_ended(&self, order: OrderId) -> bool {
+        self.engine.desk.order(order).is_some_and(|order| matches!(order.status, Status::Ended(_)))
+    }
+
+    fn serve_waiting(&mut self) -> Result<(), String> {
+        for Waiting { awaited, since, deadline, reply } in std::mem::take(&mut self.waiting) {
+            let is_late = Instant::now() >= deadline;
+            match self.step(awaited, is_late, self.last_failure > Some(since))? {
+                Step::Wait(awaited) => {
+                    self.waiting.push(Waiting { awaited, since, deadline, reply })
+                }
+                Step::Done(replied) => _ = reply.send(replied),
+            }
+        }
+        Ok(())
+    }
+
+    fn step(&mut self, awaited: Awaited, is_late: bool, is_cut_off: bool) -> Result<Step, String> {
+        let engine = &mut self.engine;
+        let gives_up = is_late || is_cut_off;
+        Ok(match awaited {
+            Awaited::Present(present) => {
+                self.read(present, is_late).map_or(Step::Wait(awaited), Step::Done)
+            }
+            Awaited::Round(round) if gives_up || engine.desk.has_ended_round(round) => {
+                Step::Done(Ok(Reply::Yes(engine.desk.has_ended_round(round))))
+            }
+            Awaited::Conference(Some(briefing)) if gives_up || engine.desk.has_searched() => {
+                engine.handle(Input::Brief(briefing));
+                engine.poll()?;
+                self.step(Awaited::Conference(None), is_late, is_cut_off)?
+            }
+            Awaited::Conference(None) if gives_up || engine.desk.has_searched() => {
+                let reply = Reply::Holdings(engine.desk.holdings());
+                match engine.records.is_saved() {
+                    true => Step::Wait(Awaited::Sync(engine.sync(None), reply)),
+                    false => Step::Done(Ok(reply)),
+                }
+            }
+            Awaited::Sync(entry, reply) if engine.disk.synced >= entry => Step::Done(Ok(reply)),
+            Awaited::Sync(..) if let Some(trouble) = engine.disk_trouble(DISK_PATIENCE) => {
+                Step::Done(Err(TradeError::Unsaved(trouble)))
+            }
+            _ => Step::Wait(awaited),
+        })
+    }
+
+    /// `None` if the answer is still to come.
+    fn read(&self, question: Present, is_late: bool) -> Option<Replied> {
+        let Engine { desk, records, routes, .. } = &self.engine;
+        let orders = |ids: &mut dyn Iterator<Item = &OrderId>| {
+            Vec::from_iter(ids.filter_map(|id| desk.order(*id)))
+        };
+        Some(Ok(match question {
+            Present::IsDaemon => Reply::Yes(self.is_daemon),
+            Present::IsUpToDate => {
+                let is_fill = |report| matches!(report, &veil_desk::Report::Fill(_));
+                Reply::Yes(desk.is_up_to_date() && !desk.held_reports().any(is_fill))
+            }
+            Present::Balances => Reply::Balances(desk.balances()),
+            Present::Orders { with_ended } => {
+                let mut listed = BTreeSet::from_iter(desk.orders().map(|order| order.id));
+                let ended = records.index.ended.iter();
+                let ended = orders(&mut ended.filter(|id| with_ended && listed.insert(**id)));
+                Reply::Orders(ended.into_iter().chain(desk.orders()).collect())
+            }
+            Present::Order(id) => Reply::Orders(desk.order(id).into_iter().collect()),
+            Present::Upgraded => Reply::Orders(orders(&mut records.index.upgraded.iter())),
+            Present::Quotes => {
+                Reply::Quotes(desk.quotes().map(|(name, quote)| (name.into(), quote)).collect())
+            }
+            Present::Prices(exchange, pair) => return self.prices(exchange, pair, is_late),
+            Present::Listing => {
+                let listing = routes.listing.clone().ok_or(TradeError::NoListing);
+                return (routes.has_asked || is_late).then(|| listing.map(Reply::Listing));
+            }
+        }))
+    }
+
+    fn prices(&self, exchange: ExchangeId, pair: Option<Pair>, is_late: bool) -> Option<Replied> {
+        let Engine { exchanges, routes, .. } = &self.engine;
+        if routes
+            .listing
+            .as_ref()
+            .is_none_or(|listing| !listing.directory.exchanges.contains_key(&exchange))
+        {
+            return Some(Err(Failure::NoExchange.into()));
+        }
+        let Some(shown) = exchanges.prices(exchange) else {
+            let gives_up = is_late || exchanges.is_down(exchange);
+            return gives_up.then_some(Err(TradeError::ExchangeSilent(exchange)));
+        };
+        let wanted = pair.map_or_else(|| shown.range(..), |pair| shown.range(pair..=pair));
+        Some(Ok(Reply::Prices(wanted.map(|(pair, prices)| (*pair, *prices)).collect())))
+    }
+}

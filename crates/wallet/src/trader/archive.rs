@@ -1,0 +1,286 @@
+//! What is past: ended orders, request ids, fills and spends. It is only ever read by key.
+//!
+//! What the log has gained since its last checkpoint is in memory, and the rest is in a B-tree on
+//! disk. So neither a start nor the memory grows with the wallet's past.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::fs::OpenOptions;
+use std::io;
+use std::ops::RangeInclusive;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use parking_lot::{Mutex, RwLock};
+use redb::{
+    ConcurrencyMode, Database, ReadOnlyDatabase, ReadableDatabase, ReadableTable, TableDefinition,
+};
+use veil_desk::{Fact, Fill, History, Record, Spend, Subject, Summary, Tag};
+use veil_disk::durable;
+use veil_market::OrderId;
+use veil_protocol::hash_of;
+
+use super::views::OrderFill;
+use crate::{Vault, VaultError};
+
+const TABLE: TableDefinition<Key, &[u8]> = TableDefinition::new("past");
+const CACHE_BYTES: usize = 32 << 20;
+/// The most fills or spends in one reply.
+const PAGE: u64 = 4096;
+
+/// A keyed hash of a [`Shelf`], and a number on that shelf.
+type Key = (u128, u64);
+type Layer = BTreeMap<Key, Vec<u8>>;
+
+#[derive(BorshSerialize)]
+enum Shelf {
+    Fact(Subject),
+    Fills,
+    Spends,
+    /// The numbers of the fills with this tag.
+    Tagged(Tag),
+    /// All fills of an order from release 0.4.0 or earlier.
+    OldFills(OrderId),
+}
+
+pub(super) struct Archive {
+    vault: Vault,
+    path: PathBuf,
+    recent: Mutex<Recent>,
+    tree: RwLock<Tree>,
+    /// The numbers of the last fill and the last spend that are synced. No later one is served.
+    pub last_fill: AtomicU64,
+    pub last_spend: AtomicU64,
+    /// The desk has asked for a fact that could not be read, so it must not go on.
+    pub fault: Mutex<Option<String>>,
+}
+
+#[derive(Default)]
+struct Recent {
+    /// Each ends at a checkpoint, and waits to be filed. The oldest comes first.
+    closed: VecDeque<Arc<Layer>>,
+    open: Layer,
+}
+
+enum Tree {
+    Unmade,
+    Own(Database),
+    Shared(ReadOnlyDatabase),
+    /// It could not be opened.
+    Lost,
+}
+
+/// The desk's way into the archive.
+pub(super) struct Facts(pub Arc<Archive>);
+
+impl Archive {
+    /// The file `name` exists once the log has had a checkpoint. A desk that saves nothing is not its
+    /// owner, and does without it if it must.
+    pub fn open(
+        vault: &Vault,
+        name: &str,
+        exists: bool,
+        is_owner: bool,
+    ) -> Result<Self, VaultError> {
+        let path = vault.dir().join(name);
+        let tree = match (exists, is_owner) {
+            (false, _) => Tree::Unmade,
+            (true, true) => Tree::Own(builder().open(&path).map_err(|error| failed(&path, error))?),
+            (true, false) => builder().open_read_only(&path).map_or(Tree::Lost, Tree::Shared),
+        };
+        Ok(Self {
+            vault: vault.share(),
+            path,
+            recent: Mutex::default(),
+            tree: tree.into(),
+            last_fill: AtomicU64::new(0),
+            last_spend: AtomicU64::new(0),
+            fault: Mutex::default(),
+        })
+    }
+
+    pub fn add(&self, record: &Record) {
+        for (subject, fact) in &record.facts {
+            self.put(&Shelf::Fact(*subject), 0, fact);
+        }
+        for fill in &record.fills {
+            self.put(&Shelf::Fills, fill.sequence, fill);
+            if let Some(tag) = fill.tag {
+                self.put(&Shelf::Tagged(tag), fill.sequence, &fill.sequence);
+            }
+        }
+        for spend in &record.spends {
+            self.put(&Shelf::Spends, spend.sequence, spend);
+        }
+    }
+
+    pub fn add_old_fills(&self, orders: &[(OrderId, Vec<OrderFill>)]) {
+        orders.iter().for_each(|(id, fills)| self.put(&Shelf::OldFills(*id), 0, fills));
+    }
+
+    pub fn fills(&self, after: u64, most: u64) -> Result<Vec<Fill>, VaultError> {
+        self.page(&Shelf::Fills, after, most, &self.last_fill)
+    }
+
+    pub fn spends(&self, after: u64) -> Result<Vec<Spend>, VaultError> {
+        self.page(&Shelf::Spends, after, PAGE, &self.last_spend)
+    }
+
+    /// The fills that `order` counts, in order.
+    pub fn fills_of(&self, order: &Summary) -> Result<Vec<OrderFill>, VaultError> {
+        let mut fills: Vec<Fill> = Vec::new();
+        for number in self.read(&Shelf::Tagged(Tag::of(order.id)), 0..=u64::MAX)? {
+            fills.extend(self.read(&Shelf::Fills, number..=number)?);
+        }
+        let Some((_, terms)) = order.terms.filter(|_| !fills.is_empty()) else {
+            return Ok(self.read(&Shelf::OldFills(order.id), 0..=0)?.pop().unwrap_or_default());
+        };
+        let voided = BTreeSet::from_iter(fills.iter().filter_map(|fill| fill.voids));
+        fills.retain(|fill| fill.voids.is_none() && !voided.contains(&fill.sequence));
+        fills.truncate(order.traded.fills as usize);
+        Ok(fills.into_iter().map(|fill| OrderFill::of(fill, terms.side)).collect())
+    }
+
+    /// Marks a checkpoint.
+    pub fn close_layer(&self) {
+        let mut recent = self.recent.lock();
+        let layer = std::mem::take(&mut recent.open);
+        recent.closed.push_back(layer.into());
+    }
+
+    /// Moves the oldest closed layer to the disk. Its records must have been synced, so that the tree
+    /// never has what a crash takes from the log.
+    pub fn file_layer(&self) -> io::Result<()> {
+        let Some(layer) = self.recent.lock().closed.front().cloned() else { return Ok(()) };
+        if matches!(*self.tree.read(), Tree::Unmade) {
+            let made = self.make_tree()?;
+            *self.tree.write() = Tree::Own(made);
+        }
+        if let Err(error) = self.write(&layer) {
+            // After a failed write it takes no other until it is opened again.
+            let mut tree = self.tree.write();
+            *tree = Tree::Lost;
+            *tree = builder().open(&self.path).map_or(Tree::Lost, Tree::Own);
+            return Err(durable::at(&self.path)(io::Error::other(error)));
+        }
+        self.recent.lock().closed.pop_front();
+        Ok(())
+    }
+
+    fn make_tree(&self) -> io::Result<Database> {
+        let mut options = OpenOptions::new();
+        options.write(true).create(true).truncate(true).mode(0o600);
+        options.open(&self.path).map_err(durable::at(&self.path))?;
+        durable::sync_dir(self.vault.dir())?;
+        builder().create(&self.path).map_err(io::Error::other)
+    }
+
+    fn write(&self, layer: &Layer) -> Result<(), redb::Error> {
+        let Tree::Own(tree) = &*self.tree.read() else { return Err(redb::Error::PreviousIo) };
+        let mut transaction = tree.begin_write()?;
+        // A start after a crash would otherwise read the whole tree.
+        transaction.set_quick_repair(true);
+        let mut table = transaction.open_table(TABLE)?;
+        for (key, value) in layer {
+            table.insert(key, &self.vault.seal(key, value)[..])?;
+        }
+        drop(table);
+        Ok(transaction.commit()?)
+    }
+
+    fn put(&self, shelf: &Shelf, number: u64, value: &impl BorshSerialize) {
+        let bytes = borsh::to_vec(value).expect("writing to memory cannot fail");
+        self.recent.lock().open.insert((self.place_of(shelf), number), bytes);
+    }
+
+    fn page<T: BorshDeserialize>(
+        &self,
+        shelf: &Shelf,
+        after: u64,
+        most: u64,
+        last: &AtomicU64,
+    ) -> Result<Vec<T>, VaultError> {
+        let count = last.load(Ordering::Acquire).saturating_sub(after).min(most).min(PAGE);
+        if count == 0 {
+            return Ok(Vec::new());
+        }
+        let page = self.read(shelf, after + 1..=after + count)?;
+        (page.len() as u64 == count).then_some(page).ok_or_else(|| self.damaged())
+    }
+
+    fn read<T: BorshDeserialize>(
+        &self,
+        shelf: &Shelf,
+        numbers: RangeInclusive<u64>,
+    ) -> Result<Vec<T>, VaultError> {
+        let place = self.place_of(shelf);
+        let keys = (place, *numbers.start())..=(place, *numbers.end());
+        // Memory comes first, as a layer leaves it only once the tree has it.
+        let mut found = Layer::new();
+        let recent = self.recent.lock();
+        for layer in recent.closed.iter().map(Arc::as_ref).chain([&recent.open]) {
+            found.extend(layer.range(keys.clone()).map(|(key, value)| (*key, value.clone())));
+        }
+        drop(recent);
+        if found.len() as u64 <= numbers.end() - numbers.start() {
+            for (key, sealed) in self.filed(keys).map_err(|error| failed(&self.path, error))? {
+                let value = self.vault.unseal(&key, &sealed).ok_or_else(|| self.damaged())?;
+                found.entry(key).or_insert(value);
+            }
+        }
+        found.values().map(|bytes| borsh::from_slice(bytes).map_err(|_| self.damaged())).collect()
+    }
+
+    fn filed(&self, keys: RangeInclusive<Key>) -> Result<Vec<(Key, Vec<u8>)>, redb::Error> {
+        let tree = self.tree.read();
+        let transaction = match &*tree {
+            Tree::Unmade => return Ok(Vec::new()),
+            Tree::Own(tree) => tree.begin_read()?,
+            Tree::Shared(tree) => tree.begin_read()?,
+            Tree::Lost => return Err(redb::Error::PreviousIo),
+        };
+        let table = transaction.open_table(TABLE)?;
+        let mut filed = Vec::new();
+        for entry in table.range(keys)? {
+            let (key, sealed) = entry?;
+            filed.push((key.value(), sealed.value().to_vec()));
+        }
+        Ok(filed)
+    }
+
+    fn place_of(&self, shelf: &Shelf) -> u128 {
+        u128::from_le_bytes(hash_of("veil/archive", &(self.vault.phrase(), shelf)).as_chunks().0[0])
+    }
+
+    fn damaged(&self) -> VaultError {
+        VaultError::Damaged(self.path.clone())
+    }
+}
+
+impl History for Facts {
+    fn get(&self, subject: &Subject) -> Option<Fact> {
+        let found = self.0.read(&Shelf::Fact(*subject), 0..=0);
+        found.inspect_err(|error| *self.0.fault.lock() = Some(error.to_string())).ok()?.pop()
+    }
+}
+
+fn builder() -> redb::Builder {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_concurrency_mode(ConcurrencyMode::SingleWriter);
+    builder
+}
+
+fn failed(path: &std::path::Path, error: impl Into<redb::Error>) -> VaultError {
+    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
+    match error.into() {
+        redb::Error::Io(error)
+            if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) =>
+        {
+            durable::at(path)(error).into()
+        }
+        redb::Error::Io(_) | redb::Error::Corrupted(_) => VaultError::Damaged(path.into()),
+        other => durable::at(path)(io::Error::other(other)).into(),
+    }
+}

@@ -1,0 +1,99 @@
+//! The files that mark a command about orders as interrupted, until its outcome has been told.
+//!
+//! The desk knows a call by its request id. A command without one takes the name of its [`Claim`], so
+//! a rerun has the same id.
+
+use veil_desk::Wish;
+use veil_protocol::{ChainId, hash_of};
+
+use crate::wallet::intent::claim::{self, Claim, Standing, UNREPORTED, request_prefix};
+use crate::{RequestId, Untold, Vault, VaultError, Verdict};
+
+const VERBS: [&str; 4] = ["buy", "sell", "replace", "cancel"];
+
+/// One run of a command.
+pub(super) struct Run {
+    /// `None` if any will do.
+    pub request_id: Option<String>,
+    pub may_be_rerun: bool,
+    claim: Option<Claim>,
+    is_named: bool,
+}
+
+impl Run {
+    /// A run that leaves no file.
+    pub fn unclaimed(id: Option<&RequestId>) -> Self {
+        let request_id = id.map(|id| id.as_str().into());
+        Self { request_id, may_be_rerun: id.is_some(), claim: None, is_named: id.is_some() }
+    }
+
+    /// Takes over an interrupted run with the same id or terms, or begins a new one.
+    pub fn begin(
+        vault: &Vault,
+        chain: &ChainId,
+        verb: &str,
+        wish: &Wish,
+        id: Option<&RequestId>,
+    ) -> Result<Self, VaultError> {
+        // The hash of the terms is keyed, as the names of files are not encrypted.
+        let terms = hash_of("veil/unreported-order", &(vault.phrase(), wish.terms()));
+        let subject = id.map_or_else(|| hex::encode(&terms[..8]), id_file);
+        let was_named = id.is_some() && vault.dir().join(&subject).exists();
+        if let Some(id) = id.filter(|_| !was_named) {
+            vault.save_unlocked(&subject, id)?;
+        }
+        let prefix = format!("{}{subject}-", prefix_of(verb, chain));
+        let run = |name: String, claim, is_rerun| Self {
+            request_id: Some(id.map_or(name, |id| id.as_str().into())),
+            may_be_rerun: is_rerun || was_named,
+            claim: Some(claim),
+            is_named: id.is_some(),
+        };
+        for name in claim::names(vault.dir(), &prefix)? {
+            if let Standing::Abandoned(claim) = Claim::take(&vault.dir().join(&name))? {
+                return Ok(run(name, claim, true));
+            }
+        }
+        let name = format!("{prefix}{:032x}", rand::random::<u128>());
+        let claim = Claim::create(&vault.dir().join(&name))?;
+        Ok(run(name, claim, false))
+    }
+
+    /// Returns what the caller must hold until it has shown the outcome.
+    pub fn end(self, verdict: Verdict) -> Untold {
+        let mut claim = self.claim.filter(|_| verdict != Verdict::Unknown);
+        if let Some(claim) = claim.take_if(|_| self.is_named) {
+            // At worst it is listed as unfinished until it is run again.
+            let _ = claim.delete();
+        }
+        Untold(claim)
+    }
+}
+
+/// The verb and the request id of each interrupted command. The caller holds the folder's lock.
+pub(crate) fn interrupted(
+    vault: &Vault,
+    chain: &ChainId,
+) -> Result<Vec<(&'static str, Option<RequestId>)>, VaultError> {
+    let mut found = Vec::new();
+    for name in claim::names(vault.dir(), UNREPORTED)? {
+        for verb in VERBS {
+            let rest = name.strip_prefix(&prefix_of(verb, chain));
+            if let Some((subject, _)) = rest.and_then(|rest| rest.rsplit_once('-'))
+                && let Standing::Abandoned(_) = Claim::take(&vault.dir().join(&name))?
+            {
+                found.push((verb, vault.load(subject)?));
+            }
+        }
+    }
+    Ok(found)
+}
+
+/// It holds the id. Its name shows a command which cannot open the folder that the id has been used.
+fn id_file(id: &RequestId) -> String {
+    request_prefix(id) + "order"
+}
+
+fn prefix_of(verb: &str, chain: &ChainId) -> String {
+    format!("{UNREPORTED}{verb}-order-{}-", hex::encode(&chain.0[..8]))
+}

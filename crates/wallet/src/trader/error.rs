@@ -1,0 +1,76 @@
+//! Why a call about orders has no result.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_desk::Failure;
+use veil_market::{Cause, Decline, ExchangeId, OrderId, RequestFault};
+use veil_protocol::Refusal;
+
+/// What a passing failure asks for, unless it names a time.
+const RETRY_MS: u32 = 1000;
+
+/// No message holds an amount.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub enum TradeError {
+    #[error(transparent)]
+    Desk(#[from] Failure),
+    #[error("nothing was traded, and the order is not on the book: {0}")]
+    NotPlaced(Cause),
+    #[error("the sequencers know no such order of this wallet; see `veil wallet orders --all`")]
+    NoSuchOrder,
+    #[error("several orders have ids that start like that; give more of the digits")]
+    AmbiguousOrder,
+    #[error("the sequencers have not answered, and this folder does not know the order; try again")]
+    CannotLookUp,
+    #[error("the sequencers have not answered, so order {0} may or may not be placed")]
+    OrderUnknown(OrderId),
+    #[error("the sequencers have not confirmed it")]
+    Unconfirmed,
+    #[error("another folder has placed order {0}, and the sequencers no longer have its terms")]
+    PlacedElsewhere(OrderId),
+    #[error("{0} is out of reach, as no member of that exchange answers as its leader; try again")]
+    ExchangeSilent(ExchangeId),
+    #[error("no gateway has said which exchanges there are; check --gateway, and try again")]
+    NoListing,
+    #[error("no exchange of this cluster answers at the URLs given; check --exchange")]
+    StrangeExchange,
+    #[error(
+        "its session had cancel on disconnect, and has ended; open a new feed or a new connection"
+    )]
+    Disconnected,
+    #[error("the wallet cannot save its orders: {0}")]
+    Unsaved(String),
+    #[error("{0}")]
+    Unreadable(String),
+    #[error("the program that keeps this wallet's orders has stopped or hangs; try again")]
+    HostSilent,
+}
+
+impl TradeError {
+    /// Whether the same call would always get it, as opposed to a fault on the way.
+    pub fn is_refusal(&self) -> bool {
+        match self {
+            Self::Desk(failure) => failure.is_refusal(),
+            Self::NotPlaced(_) | Self::NoSuchOrder | Self::Disconnected => true,
+            _ => false,
+        }
+    }
+
+    /// How long to wait, if its cause passes.
+    pub fn retry_after_ms(&self) -> Option<u32> {
+        let Self::Desk(failure) = self else { return None };
+        match failure {
+            Failure::Declined(
+                Decline::Overloaded { retry_after_ms }
+                | Decline::Unavailable(Refusal::Unavailable { retry_after_ms, .. })
+                | Decline::Move(Refusal::Unavailable { retry_after_ms, .. }),
+            ) => Some(*retry_after_ms),
+            Failure::Overloaded
+            | Failure::Deadline
+            | Failure::Rejected(RequestFault::NoRoom)
+            | Failure::Declined(Decline::Late | Decline::Full | Decline::OtherEra) => {
+                Some(RETRY_MS)
+            }
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,250 @@
+//! The handle, and how it finds the folder's desk.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::time::{sleep, timeout};
+use veil_market::ExchangeId;
+
+use super::error::TradeError;
+use super::host::{Host, Role};
+use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
+use super::records::file_name;
+use super::visiting::{Visit, receive_visits};
+use crate::{Connection, Error, Rollup, Vault, VaultError};
+
+/// A cancel waits this long for another process or for the disk, and then does without.
+const URGENT_PATIENCE: Duration = Duration::from_secs(1);
+/// A question that only reads does so after this long.
+const READING_PATIENCE: Duration = Duration::from_secs(5);
+/// Any other fails after this long.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// How much later than its deadline a reply may come, as it waits for the disk.
+const GRACE: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(5);
+
+/// One owner's orders and quotes on every exchange. Clones share it.
+///
+/// It needs neither the folder's lock nor the ledger. A call goes on to its end even if its future
+/// is dropped.
+#[derive(Clone)]
+pub struct Trader {
+    pub(super) shared: Arc<Shared>,
+    arrival: Option<Arrival>,
+    pub(super) patience: Option<Duration>,
+}
+
+pub(super) struct Shared {
+    pub vault: Vault,
+    pub connection: Mutex<Arc<Connection>>,
+    /// The exchange at the connection's URLs.
+    pub pinned: tokio::sync::OnceCell<ExchangeId>,
+    role: Role,
+    seat: Mutex<Option<Seat>>,
+    /// It is held while a seat is being found.
+    finding: tokio::sync::Mutex<()>,
+}
+
+/// Where the desk is.
+#[derive(Clone)]
+enum Seat {
+    Here(Arc<Host>),
+    Elsewhere(Arc<Visit>),
+    /// The folder's desk cannot be had for this reason, so a copy runs here and saves nothing.
+    Copy(Arc<Host>, String),
+}
+
+impl Trader {
+    /// The first call starts the desk, or finds the process that runs it.
+    pub fn new(vault: &Vault, connection: &Connection) -> Self {
+        Self::with_role(vault, connection, Role::Command)
+    }
+
+    /// A handle whose desk runs in this process until it is closed.
+    pub(crate) async fn hosting(
+        vault: &Vault,
+        connection: &Connection,
+    ) -> Result<(Self, Arc<Host>), Error> {
+        let trader = Self::with_role(vault, connection, Role::Daemon);
+        let Seat::Here(host) = trader.find_within(PATIENCE).await? else {
+            unreachable!("a daemon visits nobody")
+        };
+        *trader.shared.seat.lock() = Some(Seat::Here(host.clone()));
+        Ok((trader, host))
+    }
+
+    fn with_role(vault: &Vault, connection: &Connection, role: Role) -> Self {
+        let shared = Shared {
+            vault: vault.share(),
+            connection: Mutex::new(connection.clone().into()),
+            pinned: tokio::sync::OnceCell::new(),
+            role,
+            seat: Mutex::default(),
+            finding: tokio::sync::Mutex::default(),
+        };
+        Self { shared: shared.into(), arrival: None, patience: None }
+    }
+
+    /// A clone for a call that reached this machine when it `arrived`, from a program that has been
+    /// `connected` since then. Its deadline counts from its arrival, and it places nothing after a
+    /// later cancel of all, nor after that program's session has ended.
+    pub fn for_call(&self, arrived: Instant, connected: Instant) -> Self {
+        Self { arrival: Some(Arrival { at: arrived, connected, is_visit: false }), ..self.clone() }
+    }
+
+    /// A clone whose calls are answered within `patience`, or a minute if that is less. By default
+    /// that is 2 s for an immediate order, and otherwise 10 s.
+    pub fn within(&self, patience: Duration) -> Self {
+        Self { patience: Some(patience), ..self.clone() }
+    }
+
+    /// The chain, as of the last connection that it was given.
+    pub fn rollup(&self) -> Arc<Rollup> {
+        self.shared.connection.lock().rollup.clone()
+    }
+
+    /// Whether a daemon runs the folder's desk, and so keeps that up to date with the ledger.
+    pub async fn is_served(&self) -> bool {
+        matches!(self.ask(Question::Present(Present::IsDaemon)).await, Ok(Reply::Yes(true)))
+    }
+
+    /// Takes up the chain's terms, unless it has later ones.
+    pub(crate) fn follow(&self, rollup: &Arc<Rollup>) {
+        self.reconnect(|connection| {
+            if rollup.final_height() >= connection.rollup.final_height() {
+                connection.rollup = rollup.clone();
+            }
+        });
+    }
+
+    pub(crate) fn reconnect(&self, change: impl FnOnce(&mut Connection)) {
+        let mut connection = self.shared.connection.lock();
+        change(Arc::make_mut(&mut connection));
+        if let Some(Seat::Here(host) | Seat::Copy(host, _)) = &*self.shared.seat.lock() {
+            host.send(Event::Connection(Connection::clone(&connection).into()));
+        }
+    }
+
+    /// Lets another process run the desk until the next call. A command does so before it waits or
+    /// prints. A daemon's desk keeps running.
+    pub fn release(&self) {
+        if self.shared.role == Role::Command {
+            self.shared.seat.lock().take();
+        }
+    }
+
+    pub(crate) fn is_daemon(&self) -> bool {
+        self.shared.role == Role::Daemon
+    }
+
+    pub(crate) fn connection(&self) -> Arc<Connection> {
+        self.shared.connection.lock().clone()
+    }
+
+    pub(super) async fn ask(&self, question: Question) -> Result<Reply, Error> {
+        Ok(self.deliver(question).await??)
+    }
+
+    /// The outer error means that no desk has had the question.
+    pub(super) async fn deliver(&self, question: Question) -> Result<Replied, Error> {
+        let seat = self.seat_for(&question).await?;
+        let arrival = self.arrival.unwrap_or_else(Arrival::now);
+        let replied = seat.ask(question.clone(), arrival).await;
+        if !matches!((&seat, &replied), (Seat::Elsewhere(_), Err(TradeError::HostSilent))) {
+            return Ok(replied);
+        }
+        // The other process may simply have finished its own command.
+        self.shared.seat.lock().take_if(|seat| matches!(seat, Seat::Elsewhere(_)));
+        let again = Self { arrival: Some(arrival), ..self.clone() };
+        if arrival.at.elapsed() > question.patience() && question.needs_disk() {
+            return Ok(replied);
+        }
+        Ok(Box::pin(again.deliver(question)).await.ok().filter(Result::is_ok).unwrap_or(replied))
+    }
+
+    async fn seat_for(&self, question: &Question) -> Result<Seat, Error> {
+        let known = self.shared.seat.lock().clone();
+        let seat = match known {
+            Some(seat) => seat,
+            None => self.take_seat(question).await?,
+        };
+        match seat {
+            Seat::Copy(_, cause)
+                if question.needs_disk() || matches!(question, Question::Confer { .. }) =>
+            {
+                Err(TradeError::Unsaved(cause).into())
+            }
+            seat => Ok(seat),
+        }
+    }
+
+    async fn take_seat(&self, question: &Question) -> Result<Seat, Error> {
+        let _alone = self.shared.finding.lock().await;
+        if let Some(seat) = self.shared.seat.lock().clone() {
+            return Ok(seat);
+        }
+        let seat = if question.needs_disk() {
+            self.find_within(PATIENCE).await?
+        } else {
+            let patience = if question.is_urgent() { URGENT_PATIENCE } else { READING_PATIENCE };
+            match self.find_within(patience).await {
+                Err(Error::Vault(cause @ (VaultError::Io(_) | VaultError::Busy(_)))) => {
+                    Seat::Copy(self.start(None).await?, cause.to_string())
+                }
+                found => found?,
+            }
+        };
+        Ok(self.shared.seat.lock().insert(seat).clone())
+    }
+
+    async fn find_within(&self, patience: Duration) -> Result<Seat, Error> {
+        let busy = |_| VaultError::Busy(self.shared.vault.dir().into());
+        timeout(patience, self.find()).await.map_err(busy)?
+    }
+
+    async fn find(&self) -> Result<Seat, Error> {
+        let vault = &self.shared.vault;
+        loop {
+            match vault.lock_alone(&file_name(&self.rollup(), "-lock")) {
+                Ok(lock) => {
+                    let host = self.start(Some(lock)).await?;
+                    // Other processes then do as they do when this one hangs.
+                    let _ = receive_visits(&host, vault, &self.rollup()).await;
+                    return Ok(Seat::Here(host));
+                }
+                Err(VaultError::Served(_)) => {}
+                Err(error) => return Err(error.into()),
+            }
+            if self.shared.role == Role::Command
+                && let Ok(visit) = Visit::begin(vault, &self.rollup()).await
+            {
+                return Ok(Seat::Elsewhere(visit.into()));
+            }
+            sleep(RETRY_PAUSE).await;
+        }
+    }
+
+    async fn start(&self, lock: Option<std::fs::File>) -> Result<Arc<Host>, Error> {
+        let role = if lock.is_some() { self.shared.role } else { Role::Command };
+        Host::start(self.shared.vault.share(), (*self.connection()).clone(), role, lock).await
+    }
+}
+
+impl Seat {
+    async fn ask(&self, question: Question, arrival: Arrival) -> Replied {
+        let patience = question.patience() + GRACE;
+        let replied = match self {
+            Self::Here(host) => timeout(patience, host.ask(question, arrival)).await,
+            Self::Elsewhere(visit) => timeout(patience, visit.ask(question, arrival)).await,
+            Self::Copy(host, cause) => {
+                let mut replied = timeout(patience, host.ask(question, arrival)).await;
+                if let Ok(Ok(Reply::Called(called))) = &mut replied {
+                    called.unsaved = Some(cause.clone());
+                }
+                replied
+            }
+        };
+        replied.unwrap_or(Err(TradeError::HostSilent))
+    }
+}

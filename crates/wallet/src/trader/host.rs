@@ -1,0 +1,228 @@
+//! Starts a desk in this process.
+
+use std::fs::File;
+use std::os::unix::fs::MetadataExt;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tokio::runtime::Handle;
+use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::task::JoinSet;
+use tokio::time::sleep;
+use veil_api::trading::{self, Traders};
+use veil_desk::{Desk, Setup, Stream, trader_key};
+use veil_protocol::hash_of;
+
+use super::answering::Clerk;
+use super::archive::{Archive, Facts};
+use super::engine::{Disk, Engine, Routes, chain_of};
+use super::error::TradeError;
+use super::exchanges::Exchanges;
+use super::gateways::Gateways;
+use super::listing::{self, Kept};
+use super::messages::{Arrival, Event, Past, Present, Question, Replied, Reply};
+use super::records::Records;
+use super::views::{News, Reach};
+use crate::recovery::off_thread;
+use crate::{Connection, Error, Phrase, Vault, VaultError};
+
+/// A reader that falls this far behind is told so, and misses news.
+const NEWS_QUEUED: usize = 1 << 16;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Role {
+    Command,
+    /// Its start ends the quotes that an earlier daemon of the folder has left.
+    Daemon,
+}
+
+/// The desk stops when this is dropped.
+pub(crate) struct Host {
+    events: mpsc::UnboundedSender<Event>,
+    /// The desk's thread closes the files before it lets another process have them.
+    archive: Weak<Archive>,
+    pub news: broadcast::Sender<News>,
+    pub reach: watch::Receiver<Reach>,
+    /// Why the desk has stopped by itself. The sender goes once its files are closed.
+    pub fault: watch::Receiver<Option<String>>,
+    pub(super) tasks: Mutex<JoinSet<()>>,
+}
+
+struct Start {
+    vault: Vault,
+    connection: Connection,
+    role: Role,
+    is_saved: bool,
+    runtime: Handle,
+    events: mpsc::UnboundedSender<Event>,
+}
+
+impl Host {
+    /// Without the desk's `lock`, it runs a copy that saves nothing.
+    pub(super) async fn start(
+        vault: Vault,
+        connection: Connection,
+        role: Role,
+        lock: Option<File>,
+    ) -> Result<Arc<Self>, Error> {
+        let urls = connection.exchange.clone();
+        let (events, queue) = mpsc::unbounded_channel();
+        let (started, host) = oneshot::channel();
+        let is_saved = lock.is_some();
+        let start = Start { vault, connection, role, is_saved, runtime: Handle::current(), events };
+        std::thread::spawn(move || {
+            let fault = watch::Sender::new(None);
+            start.run(queue, started, &fault);
+            drop(lock);
+        });
+        let host = Arc::new(host.await.map_err(|_| TradeError::HostSilent)??);
+        if let Some(urls) = urls {
+            host.tasks.lock().spawn(pin(urls, host.events.clone()));
+        }
+        Ok(host)
+    }
+
+    /// The number of the last fill that is on the disk.
+    pub fn last_fill(&self) -> u64 {
+        self.archive.upgrade().map_or(0, |archive| archive.last_fill.load(Ordering::Acquire))
+    }
+
+    pub fn set_guard(&self, is_on: bool) {
+        self.send(Event::Guard(is_on));
+    }
+
+    pub fn note_ledger(&self, answers: bool) {
+        self.send(Event::LedgerAnswers(answers));
+    }
+
+    /// Returns once the desk has closed its files.
+    pub async fn stop(&self) {
+        self.send(Event::Stop);
+        let _ = self.fault.clone().wait_for(|_| false).await;
+    }
+
+    pub(super) fn send(&self, event: Event) {
+        let _ = self.events.send(event);
+    }
+
+    pub(super) async fn ask(&self, question: Question, arrival: Arrival) -> Replied {
+        let stopped =
+            || self.fault.borrow().clone().map_or(TradeError::HostSilent, TradeError::Unreadable);
+        let Question::Past(past) = question else {
+            return ask(&self.events, question, arrival).await.unwrap_or_else(|| Err(stopped()));
+        };
+        let archive = self.archive.upgrade().ok_or_else(stopped)?;
+        let read = off_thread(move || match past {
+            Past::Fills { after, most } => archive.fills(after, most).map(Reply::Fills),
+            Past::Spends { after } => archive.spends(after).map(Reply::Spends),
+            Past::FillsOf(order) => archive.fills_of(&order).map(Reply::OrderFills),
+        });
+        read.await.map_err(|error| TradeError::Unreadable(error.to_string()))
+    }
+}
+
+impl Drop for Host {
+    fn drop(&mut self) {
+        self.send(Event::Stop);
+    }
+}
+
+impl Start {
+    fn run(
+        self,
+        queue: mpsc::UnboundedReceiver<Event>,
+        started: oneshot::Sender<Result<Host, Error>>,
+        fault: &watch::Sender<Option<String>>,
+    ) {
+        let (engine, heard) = match self.engine() {
+            Ok(loaded) => loaded,
+            Err(error) => return drop(started.send(Err(error))),
+        };
+        let _ = started.send(Ok(Host {
+            events: self.events,
+            archive: Arc::downgrade(&engine.records.archive),
+            news: engine.news.clone(),
+            reach: engine.reach.subscribe(),
+            fault: fault.subscribe(),
+            tasks: Mutex::default(),
+        }));
+        // It has timers of its own, as it may outlast the caller's runtime.
+        let timers = tokio::runtime::Builder::new_current_thread().enable_time().build();
+        let running = Clerk::new(engine, self.role == Role::Daemon).run(queue, heard);
+        fault.send_replace(timers.expect("timers need no resources").block_on(running).err());
+    }
+
+    fn engine(&self) -> Result<(Engine, mpsc::Receiver<(Stream, trading::Event)>), Error> {
+        let Self { vault, connection, runtime, events, .. } = self;
+        let rollup = connection.rollup();
+        let seed = vault.phrase().parse::<Phrase>()?.seed();
+        let (records, loaded) =
+            Records::open(vault, rollup, self.is_saved.then(|| events.clone()))?;
+        let kept = Kept::load(vault, rollup);
+        let routes = Routes {
+            kept_version: kept.as_ref().map(Kept::version).unwrap_or_default(),
+            listing: kept.and_then(|kept| kept.listing),
+            ..Routes::default()
+        };
+        let keys = [trader_key(&seed, rollup.chain())].into();
+        let traders = Traders { chain: *rollup.chain(), keys, watch_prices: true };
+        let (exchanges, heard) = Exchanges::new(traders, runtime.clone());
+        let setup = Setup {
+            seed,
+            chain: chain_of(rollup, Duration::ZERO, routes.listing.as_deref()),
+            folder: self.folder()?,
+            entropy: rand::random(),
+            history: Box::new(Facts(records.archive.clone())),
+        };
+        let mut engine = Engine {
+            desk: Desk::start(setup, &loaded, Engine::START),
+            epoch: Instant::now(),
+            exchanges,
+            gateways: Gateways::new(connection.clone(), runtime.clone(), events.clone()),
+            records,
+            routes,
+            disk: Disk::default(),
+            callers: Default::default(),
+            news: broadcast::Sender::new(if self.role == Role::Daemon { NEWS_QUEUED } else { 1 }),
+            reach: watch::Sender::new(Reach { exchange: false, silent: Vec::new(), ledger: true }),
+        };
+        engine.reroute();
+        Ok((engine, heard))
+    }
+
+    /// A start cancels the quotes that have its number. So a command has none of the daemon's, and
+    /// nor has a copy of the folder.
+    fn folder(&self) -> Result<u64, VaultError> {
+        let place = self.vault.dir().metadata()?.ino();
+        let named = (self.vault.phrase(), self.vault.identity(), place, self.role == Role::Daemon);
+        Ok(u64::from_le_bytes(hash_of("veil/folder", &named).as_chunks().0[0]))
+    }
+}
+
+/// `None` if the desk has stopped.
+async fn ask(
+    events: &mpsc::UnboundedSender<Event>,
+    question: Question,
+    arrival: Arrival,
+) -> Option<Replied> {
+    let (reply, replied) = oneshot::channel();
+    events.send(Event::Asked(question, arrival, reply)).ok()?;
+    replied.await.ok()
+}
+
+/// Finds out which exchange is at `urls`.
+async fn pin(urls: Vec<veil_rpc::NodeUrl>, events: mpsc::UnboundedSender<Event>) {
+    while let Some(replied) =
+        ask(&events, Question::Present(Present::Listing), Arrival::now()).await
+    {
+        if let Ok(Reply::Listing(listing)) = replied
+            && let Some(exchange) = listing::exchange_at(&urls, &listing.directory).await
+        {
+            return drop(events.send(Event::Pinned(exchange)));
+        }
+        sleep(RETRY_PAUSE).await;
+    }
+}

@@ -1,0 +1,49 @@
+//! What the rest of the wallet asks of the desk, which owns all notes.
+
+use std::time::Duration;
+
+use veil_desk::{Briefing, Holdings, Outcome, Spend, Wish};
+
+use super::handle::Trader;
+use super::messages::{Past, Question, ask};
+use super::ordering::{error_of, millis};
+use crate::{Cost, Error, RequestId};
+
+impl Trader {
+    /// Tells the desk what the wallet knows, and returns what the desk then holds. It searches for
+    /// other devices' orders and actions for at most `patience`.
+    pub(crate) async fn confer(
+        &self,
+        briefing: Briefing,
+        patience: Duration,
+    ) -> Result<Holdings, Error> {
+        let question =
+            Question::Confer { briefing: briefing.into(), patience_ms: millis(patience) };
+        ask!(self, question => Holdings)
+    }
+
+    /// Also returns the moves that the call has paid for.
+    pub(crate) async fn call_desk(
+        &self,
+        request_id: &str,
+        wish: Wish,
+    ) -> Result<(Outcome, Cost), Error> {
+        let called = self.call(Some(request_id), wish).await?;
+        let cost = self.cost_of(&called);
+        Ok((called.outcome, cost))
+    }
+
+    /// Keeps `id` for a command that is not the desk's. It fails with [`Error::OtherTerms`] if an
+    /// order, a cancel or quotes have used the id, and they do so afterwards.
+    pub(crate) async fn reserve(&self, id: &RequestId) -> Result<(), Error> {
+        match self.call(Some(id.as_str()), Wish::Reserve).await?.outcome {
+            Outcome::Done(_) => Ok(()),
+            other => Err(error_of(&other)),
+        }
+    }
+
+    /// A page of the actions that have spent the desk's notes, after number `after`.
+    pub(crate) async fn spends(&self, after: u64) -> Result<Vec<Spend>, Error> {
+        ask!(self, Question::Past(Past::Spends { after }) => Spends)
+    }
+}

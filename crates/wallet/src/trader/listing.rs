@@ -1,0 +1,117 @@
+//! Learning where the exchanges are, and keeping that for when the gateways or the ledger are away.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::FutureExt;
+use futures::future::select_ok;
+use tokio::time::timeout;
+use veil_api::gateway::GatewayClient;
+use veil_api::ledger::LedgerClient;
+use veil_api::trading::member_name;
+use veil_market::{Directory, ExchangeId, Listing};
+use veil_protocol::{Charter, Genesis, Height, RollupState, hash_of};
+use veil_rpc::NodeUrl;
+
+use crate::wallet::intent::claim;
+use crate::{Connection, Error, Notice, Rollup, Vault, VaultError};
+
+const PREFIX: &str = "terms-";
+const PATIENCE: Duration = Duration::from_secs(2);
+/// The file is written again after this many blocks, even if nothing else has changed.
+const BLOCKS_KEPT: Height = 64;
+
+/// What a cancel needs to know of the chain.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Kept {
+    genesis: Genesis,
+    charter: Arc<Charter>,
+    height: Height,
+    settled: RollupState,
+    /// That of the cluster's certificates, which tells a folder's chains apart.
+    authority: Option<[u8; 32]>,
+    pub listing: Option<Arc<Listing>>,
+}
+
+impl Connection {
+    /// Like [`Self::open`], with the terms that the folder last saw. It asks the ledger nothing, so
+    /// orders can be cancelled while that is down. `None` if the folder has never seen the cluster.
+    pub fn recall(
+        vault: &Vault,
+        ledger: LedgerClient,
+        gateway: Option<GatewayClient>,
+        listener: impl Fn(Notice) + Send + Sync + 'static,
+    ) -> Result<Option<Self>, Error> {
+        let wanted = gateway.as_ref().map(|gateway| gateway.authority().to_bytes());
+        let mut names = claim::names(vault.dir(), PREFIX).map_err(VaultError::from)?;
+        names.sort_by_key(|name| {
+            vault.dir().join(name).metadata().and_then(|file| file.modified()).ok()
+        });
+        for name in names.iter().rev() {
+            let Kept { genesis, charter, height, settled, authority, .. } = vault.require(name)?;
+            if authority.zip(wanted).is_none_or(|(kept, wanted)| kept == wanted) {
+                let rollup = Rollup::new(genesis).with_charter(charter, height, &settled);
+                return Ok(Some(Self::to_chain(rollup, ledger, gateway, listener)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl Kept {
+    pub fn new(connection: &Connection, listing: Option<Arc<Listing>>) -> Self {
+        let rollup = connection.rollup();
+        Self {
+            genesis: rollup.genesis().clone(),
+            charter: rollup.charter(),
+            height: rollup.final_height(),
+            settled: rollup.settled(),
+            authority: connection.authority().map(|authority| authority.to_bytes()),
+            listing,
+        }
+    }
+
+    /// A file that cannot be read is simply replaced.
+    pub fn load(vault: &Vault, rollup: &Rollup) -> Option<Self> {
+        vault.load(&name_of(&rollup.charter())).ok().flatten()
+    }
+
+    pub fn save(&self, vault: &Vault) -> Result<(), VaultError> {
+        vault.save_unlocked(&name_of(&self.charter), self)
+    }
+
+    /// It changes when the file is worth writing again.
+    pub fn version(&self) -> [u8; 32] {
+        let listing = self.listing.as_ref();
+        let listed = listing.map(|listing| (&listing.directory, &listing.rules, listing.move_key));
+        hash_of(
+            "veil/kept-terms",
+            &(&self.charter, self.height / BLOCKS_KEPT, &self.authority, listed),
+        )
+    }
+}
+
+/// `None` unless a gateway gives one that a receipt key in force has signed.
+pub(super) async fn fetch(connection: &Connection) -> Option<Arc<Listing>> {
+    let signed = timeout(PATIENCE, connection.gateway().ok()?.listing()).await.ok()?.ok()?;
+    let rollup = connection.rollup();
+    let charter = rollup.charter();
+    let keys = [charter.receipt_key, charter.receipt_key_at(rollup.final_height())];
+    keys.iter().any(|key| signed.is_signed(rollup.chain(), key)).then(|| signed.listing.into())
+}
+
+/// The exchange whose members are at `urls`. They may lead there by another way than the directory's.
+pub(super) async fn exchange_at(urls: &[NodeUrl], directory: &Directory) -> Option<ExchangeId> {
+    let mut members = directory.exchanges.values().flatten();
+    let listed = members.find(|member| urls.iter().any(|url| url.address() == member.address));
+    if listed.is_some() || urls.is_empty() {
+        return directory.exchange_of(&listed?.name);
+    }
+    let names = select_ok(Vec::from_iter(urls.iter().map(|url| member_name(url).boxed())));
+    directory.exchange_of(&timeout(PATIENCE, names).await.ok()?.ok()?.0)
+}
+
+fn name_of(charter: &Charter) -> String {
+    format!("{PREFIX}{}", hex::encode(&charter.chain().0[..8]))
+}

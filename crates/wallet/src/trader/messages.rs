@@ -1,0 +1,156 @@
+//! What a handle asks the desk's host, in this process or in another.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tokio::sync::oneshot;
+use veil_desk::{Balance, Briefing, Fill, Holdings, Input, Legacy, Outcome, Spend, Summary, Wish};
+use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices};
+use veil_protocol::Receipt;
+
+use super::error::TradeError;
+use super::views::OrderFill;
+use crate::Connection;
+
+/// Any of them can be asked twice.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) enum Question {
+    Call {
+        request_id: String,
+        patience_ms: u64,
+        wish: Wish,
+    },
+    Confer {
+        briefing: Box<Briefing>,
+        patience_ms: u64,
+    },
+    Import(Legacy, Vec<(OrderId, Vec<OrderFill>)>),
+    /// Waits for a search that begins after it has arrived.
+    CatchUp,
+    Present(Present),
+    Past(Past),
+}
+
+/// The desk's memory answers these.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) enum Present {
+    IsDaemon,
+    IsUpToDate,
+    Balances,
+    Orders {
+        with_ended: bool,
+    },
+    Order(OrderId),
+    Upgraded,
+    Quotes,
+    /// Waits for the exchange's leader.
+    Prices(ExchangeId, Option<Pair>),
+    /// Waits for a gateway's first.
+    Listing,
+}
+
+/// The archive answers these.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) enum Past {
+    Fills { after: u64, most: u64 },
+    Spends { after: u64 },
+    FillsOf(Box<Summary>),
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) enum Reply {
+    Called(Called),
+    Yes(bool),
+    Holdings(Holdings),
+    Balances(Vec<Balance>),
+    Orders(Vec<Summary>),
+    Quotes(Vec<(String, Summary)>),
+    Prices(Vec<(Pair, Prices)>),
+    Listing(Arc<Listing>),
+    Fills(Vec<Fill>),
+    Spends(Vec<Spend>),
+    OrderFills(Vec<OrderFill>),
+}
+
+/// How a call has ended.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(super) struct Called {
+    pub outcome: Outcome,
+    pub is_repeat: bool,
+    pub moves: Vec<Receipt>,
+    /// The order that it names had ended before it came.
+    pub came_late: bool,
+    /// Why the folder may forget it. Only a cancel is answered then.
+    pub unsaved: Option<String>,
+}
+
+/// When and how a question reached the program.
+#[derive(Clone, Copy)]
+pub(super) struct Arrival {
+    pub at: Instant,
+    /// When its caller connected.
+    pub connected: Instant,
+    /// It comes from another process, so this one's cancel on disconnect does not cover it.
+    pub is_visit: bool,
+}
+
+pub(super) type Replied = Result<Reply, TradeError>;
+
+/// All that reaches the desk's thread, apart from what exchanges say.
+pub(super) enum Event {
+    Asked(Question, Arrival, oneshot::Sender<Replied>),
+    Input(Input),
+    Connection(Box<Connection>),
+    /// A gateway has been asked for the listing.
+    Listed(Option<Arc<Listing>>),
+    /// This exchange is at the connection's URLs.
+    Pinned(ExchangeId),
+    /// The log's entries up to this one are on the disk.
+    Synced(u64),
+    DiskFailed(String),
+    GatewayFailed,
+    Guard(bool),
+    LedgerAnswers(bool),
+    Stop,
+}
+
+impl Question {
+    /// Whether it only takes orders off the books, and so must wait for no disk or other process.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Call { wish, .. } if wish.only_ends())
+    }
+
+    /// Whether a desk that saves nothing must not take it.
+    pub fn needs_disk(&self) -> bool {
+        matches!(self, Self::Call { .. } | Self::Import(..)) && !self.is_urgent()
+    }
+
+    /// How long after its arrival the desk answers at the latest.
+    pub fn patience(&self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Call { patience_ms, .. } | Self::Confer { patience_ms, .. } => *patience_ms,
+            Self::Import(..) | Self::Past(_) => 30_000,
+            Self::CatchUp | Self::Present(_) => 3000,
+        })
+    }
+}
+
+impl Arrival {
+    pub fn now() -> Self {
+        let at = Instant::now();
+        Self { at, connected: at, is_visit: false }
+    }
+}
+
+/// Asks a question, and takes the reply of the kind that answers it.
+macro_rules! ask {
+    ($trader:expr, $question:expr => $kind:ident) => {
+        match $trader.ask($question).await {
+            Ok($crate::trader::messages::Reply::$kind(reply)) => Ok(reply),
+            Ok(_) => Err($crate::Error::from($crate::trader::TradeError::HostSilent)),
+            Err(error) => Err(error),
+        }
+    };
+}
+pub(super) use ask;

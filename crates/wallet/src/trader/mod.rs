@@ -1,0 +1,45 @@
+//! Orders, quotes and fills. [`Trader`] is the handle, and `veil-desk` is the engine behind it.
+//!
+//! One process at a time *hosts* a folder's desk: a daemon for as long as it runs, and otherwise
+//! whichever command needs the desk first. Any other process *visits* that one through a socket.
+//!
+//! | Files | Do |
+//! |---|---|
+//! | `requests`, `views`, `error` | Have what a caller asks and is told |
+//! | `ordering`, `quoting`, `reading`, `lending`, `upgrading` | Have the handle's calls |
+//! | `handle`, `messages`, `visiting` | Find the desk, and carry questions to it |
+//! | `host`, `engine`, `answering` | Run the desk on a thread of its own |
+//! | `exchanges`, `gateways`, `listing` | Carry its messages |
+//! | `records`, `archive`, `claims` | Keep its records, what is past, and marks of interrupted commands |
+
+mod answering;
+mod archive;
+mod claims;
+mod engine;
+mod error;
+mod exchanges;
+mod gateways;
+mod handle;
+mod host;
+mod lending;
+mod listing;
+mod messages;
+mod ordering;
+mod quoting;
+mod reading;
+mod records;
+mod requests;
+mod upgrading;
+mod views;
+mod visiting;
+
+pub use veil_desk::{Balance, Failure, Limit, Quote, Status};
+
+pub(crate) use self::claims::interrupted;
+pub use self::error::TradeError;
+pub use self::handle::Trader;
+pub(crate) use self::host::Host;
+pub use self::quoting::{Quoted, Requote, Requoted};
+pub use self::requests::{Cancel, OrderName, OrderRequest, ReplaceRequest};
+pub use self::upgrading::{Imported, OldOutcome, OldRequest};
+pub use self::views::{News, Order, OrderFill, Orders, Reach, RecordedFill, StandingQuote};

@@ -1,0 +1,264 @@
+//! Placing, replacing and cancelling. Each takes effect once, however it is interrupted and rerun.
+
+use std::time::Duration;
+
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+use veil_desk::{Effect, Failure, Outcome as Ending, Status, Summary, Wish, order_id};
+use veil_market::{Cause, OrderId, Side};
+
+use super::claims::Run;
+use super::error::TradeError;
+use super::handle::Trader;
+use super::messages::{Called, Question, Reply};
+use super::requests::{Cancel, OrderRequest, ReplaceRequest};
+use super::views::Order;
+use crate::{Cost, Error, Notice, Outcome, Phrase, RequestId, Verdict};
+
+/// A cancel waits this long for its claim, and then goes without one.
+const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
+
+impl Trader {
+    /// Places an order, and returns once it has filled, rests or has ended.
+    ///
+    /// With an `id`, the first outcome is kept for ever. Without, it is kept until it is reported.
+    pub async fn place(&self, request: OrderRequest, id: Option<&RequestId>) -> Outcome<Order> {
+        let verb = if request.side == Side::Buy { "buy" } else { "sell" };
+        match self.chosen_exchange(request.exchange).await {
+            Ok(exchange) => self.open(verb, OrderRequest { exchange, ..request }.wish(), id).await,
+            Err(error) => self.unstarted(error, verb, id),
+        }
+    }
+
+    /// Swaps an order for a new one, or else leaves it as it is.
+    pub async fn replace(&self, request: ReplaceRequest, id: Option<&RequestId>) -> Outcome<Order> {
+        let mut outcome = self.open("replace", request.wish(), id).await;
+        if matches!(outcome.result, Ok(_) | Err(Error::Trade(TradeError::NotPlaced(_)))) {
+            outcome.ended_orders.push(request.order);
+        }
+        outcome
+    }
+
+    /// Ends orders, and returns them as they have ended, perhaps in another way first.
+    pub async fn cancel(&self, cancel: &Cancel, id: Option<&RequestId>) -> Outcome<Vec<Order>> {
+        let order = match &cancel.order {
+            None => None,
+            Some(name) => match self.order_named(name).await {
+                Ok(order) => Some(order),
+                Err(error) => return self.unstarted(error, "cancel", id),
+            },
+        };
+        let wish = cancel.wish(order);
+        let begun = timeout(CLAIM_PATIENCE, self.begin("cancel", &wish, id)).await;
+        let run = begun.ok().and_then(Result::ok).unwrap_or_else(|| Run::unclaimed(id));
+        // "All are cancelled" must be true when it is said, whatever was signed since an earlier run.
+        let request_id = run.request_id.as_deref().filter(|_| id.is_some() || order.is_some());
+        let outcome = match self.call(request_id, wish).await {
+            Ok(called) => self.cancelled(called).await,
+            Err(error) => undone(error, run.may_be_rerun),
+        };
+        Outcome { untold: run.end(outcome.verdict), ..outcome }
+    }
+
+    async fn cancelled(&self, called: Called) -> Outcome<Vec<Order>> {
+        let result = match &called.outcome {
+            Ending::Done(Effect::Order(summary)) if summary.terms.is_some() => {
+                self.with_fills(summary).await.map(|order| vec![order])
+            }
+            Ending::Done(Effect::Swept { orders, .. }) => {
+                Ok(orders.iter().filter_map(Order::of).collect())
+            }
+            Ending::Done(Effect::Order(summary)) if !summary.has_opened => {
+                Err(TradeError::NoSuchOrder.into())
+            }
+            Ending::Done(_) => Ok(Vec::new()),
+            other => Err(error_of(other)),
+        };
+        let is_cancelled = |order: &&Order| order.status == Status::Ended(Some(Cause::Cancelled));
+        let ended = result.iter().flatten().filter(is_cancelled).filter(|_| !called.came_late);
+        let ended_orders = ended.map(|order| order.id).collect();
+        let mut outcome = Outcome { ended_orders, ..self.outcome(&called, result) };
+        if let Ending::Done(Effect::Swept { unlisted: unlisted @ 1.., .. }) = called.outcome {
+            let warning = format!("{unlisted} more orders of other devices were cancelled too");
+            outcome.warnings.push(warning);
+        }
+        outcome
+    }
+
+    /// Has the sequencers cancel all of the owner's orders after `silence`, unless this is called
+    /// again before then. `None` stops the timer.
+    pub async fn cancel_after(&self, silence: Option<Duration>) -> Result<(), Error> {
+        let wish = Wish::Timer { after_ms: silence.map(millis) };
+        match self.call(None, wish).await?.outcome {
+            Ending::Done(_) => Ok(()),
+            other => Err(error_of(&other)),
+        }
+    }
+
+    /// The id of the order that a call with this request id places.
+    pub fn order_id(&self, request_id: &str) -> Result<OrderId, Error> {
+        let seed = self.shared.vault.phrase().parse::<Phrase>()?.seed();
+        Ok(order_id(&seed, self.rollup().chain(), request_id))
+    }
+
+    /// After an error, this call has had no effect.
+    pub(super) async fn call(&self, request_id: Option<&str>, wish: Wish) -> Result<Called, Error> {
+        let request_id = request_id.map_or_else(random_name, str::to_owned);
+        let patience_ms = millis(wish.patience(self.patience));
+        match self.deliver(Question::Call { request_id, patience_ms, wish }).await? {
+            Ok(Reply::Called(called)) => Ok(called),
+            Err(error @ (TradeError::Disconnected | TradeError::Unsaved(_))) => Err(error.into()),
+            _ => Ok(Called {
+                outcome: Ending::Unknown,
+                is_repeat: false,
+                moves: Vec::new(),
+                came_late: false,
+                unsaved: None,
+            }),
+        }
+    }
+
+    pub(super) fn cost_of(&self, called: &Called) -> Cost {
+        let rollup = self.rollup();
+        let fees = called.moves.iter().map(|receipt| rollup.fee_of(receipt).units().unsigned_abs());
+        Cost { fee: fees.sum(), moves: called.moves.clone() }
+    }
+
+    async fn open(&self, verb: &'static str, wish: Wish, id: Option<&RequestId>) -> Outcome<Order> {
+        let run = match self.begin(verb, &wish, id).await {
+            Ok(run) => run,
+            Err(error) => return self.unstarted(error, verb, id),
+        };
+        let request_id = run.request_id.clone().unwrap_or_else(random_name);
+        let outcome = match self.call(Some(&request_id), wish).await {
+            Ok(called) => {
+                let placed = self.placed(&called, &request_id, id.is_none()).await;
+                self.outcome(&called, placed)
+            }
+            Err(error) => undone(error, run.may_be_rerun),
+        };
+        Outcome { untold: run.end(outcome.verdict), ..outcome }
+    }
+
+    /// Nobody has seen the first outcome of a call that `is_untold`, so that gets the order as it is now.
+    async fn placed(
+        &self,
+        called: &Called,
+        request_id: &str,
+        is_untold: bool,
+    ) -> Result<Order, Error> {
+        let mut summary = match &called.outcome {
+            Ending::Done(Effect::Order(summary)) => **summary,
+            Ending::Unknown => Err(TradeError::OrderUnknown(self.order_id(request_id)?))?,
+            other => Err(error_of(other))?,
+        };
+        if let Some(cause) = turned_away(&summary) {
+            return Err(TradeError::NotPlaced(cause).into());
+        }
+        if is_untold && called.is_repeat {
+            summary = self.summary(summary.id).await?.unwrap_or(summary);
+        }
+        self.with_fills(&summary).await
+    }
+
+    fn outcome<T>(&self, called: &Called, result: Result<T, Error>) -> Outcome<T> {
+        let verdict = match (&result, &called.outcome) {
+            (Ok(_), _) => Verdict::Done,
+            (Err(_), Ending::Refused(_)) => Verdict::Refused,
+            (Err(error), _) if error.is_refusal() => Verdict::Refused,
+            (Err(_), Ending::Failed(_)) => Verdict::Failed,
+            (Err(_), Ending::Done(_) | Ending::Unknown) => Verdict::Unknown,
+        };
+        let unsaved = called.unsaved.clone().map(Notice::Unsaved);
+        let warnings = unsaved.iter().map(Notice::to_string).collect();
+        unsaved.into_iter().for_each(|notice| self.connection().notify(notice));
+        Outcome {
+            result,
+            repeated: called.is_repeat,
+            cost: self.cost_of(called),
+            warnings,
+            ..Outcome::undone(Error::Unknown, verdict)
+        }
+    }
+
+    fn unstarted<T>(&self, error: Error, verb: &str, id: Option<&RequestId>) -> Outcome<T> {
+        undone(error, crate::may_have_run(self.shared.vault.dir(), verb, id))
+    }
+
+    /// A daemon's callers keep track of their own calls. A command's files are made on a thread that
+    /// nothing waits for, as the disk may hang.
+    async fn begin(
+        &self,
+        verb: &'static str,
+        wish: &Wish,
+        id: Option<&RequestId>,
+    ) -> Result<Run, Error> {
+        if self.is_daemon() {
+            return Ok(Run::unclaimed(id));
+        }
+        let vault = self.shared.vault.share();
+        let chain = *self.rollup().chain();
+        let wish = wish.clone();
+        let id = id.cloned();
+        let (reply, run) = oneshot::channel();
+        std::thread::spawn(move || {
+            if let Err(Ok(late)) = reply.send(Run::begin(&vault, &chain, verb, &wish, id.as_ref()))
+            {
+                let _ = late.end(Verdict::Failed).reported();
+            }
+        });
+        Ok(run.await.map_err(|_| TradeError::HostSilent)??)
+    }
+}
+
+/// Why a call was not done.
+pub(super) fn error_of(outcome: &Ending) -> Error {
+    match outcome {
+        Ending::Refused(failure) | Ending::Failed(failure) => match failure {
+            Failure::OtherTerms => Error::OtherTerms,
+            Failure::NoFunds => Error::NoFunds,
+            Failure::NoFees => Error::NoFeeTokens,
+            other => TradeError::Desk(other.clone()).into(),
+        },
+        Ending::Done(_) | Ending::Unknown => TradeError::Unconfirmed.into(),
+    }
+}
+
+/// The outcome of a run that has done nothing. An earlier one may have, if it `may_be_rerun`.
+fn undone<T>(error: Error, may_be_rerun: bool) -> Outcome<T> {
+    let verdict = match error.is_refusal() {
+        true => Verdict::Refused,
+        false if may_be_rerun => Verdict::Unknown,
+        false => Verdict::Failed,
+    };
+    Outcome::undone(error, verdict)
+}
+
+/// Why the order ended on arrival, unless it traded, rested or ran its course.
+fn turned_away(summary: &Summary) -> Option<Cause> {
+    use Cause::*;
+    let Status::Ended(Some(cause)) = summary.status else { return None };
+    let ran_its_course = matches!(
+        cause,
+        Filled
+            | Unmatched
+            | Frozen
+            | Expired
+            | Cancelled
+            | Replaced
+            | Disconnected
+            | TimerFired
+            | Restored
+            | NoteSpent
+            | Upgraded
+    );
+    (summary.traded.fills == 0 && !ran_its_course).then_some(cause)
+}
+
+fn random_name() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}
+
+pub(super) fn millis(span: Duration) -> u64 {
+    span.as_millis().try_into().unwrap_or(u64::MAX)
+}

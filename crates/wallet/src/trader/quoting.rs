@@ -1,0 +1,97 @@
+//! Setting and cancelling quotes.
+
+use veil_desk::{Effect, Failure, Outcome, Quote, Wish};
+use veil_market::{Market, OrderId};
+
+use super::error::TradeError;
+use super::handle::Trader;
+use super::messages::{Present, Question, ask};
+use super::ordering::error_of;
+use super::views::{Order, StandingQuote};
+use crate::{Error, RequestId};
+
+/// Puts `quote` in the place of whatever stands under `name`. `None` only cancels.
+#[derive(Clone)]
+pub struct Requote {
+    /// The maker's own name for one place on a book.
+    pub name: String,
+    pub quote: Option<Quote>,
+}
+
+/// How one [`Requote`] ended.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Requoted {
+    /// It went on the book as this order.
+    Placed(OrderId),
+    /// Nothing was to stand there, and nothing does.
+    Cancelled,
+    /// It is not on the book and never will be, and what stood under its name is gone.
+    Refused { cause: Box<str>, retry_after_ms: Option<u32> },
+}
+
+/// How a call of [`Trader::requote`] ended.
+pub struct Quoted {
+    /// One for each change, in order.
+    pub results: Vec<Requoted>,
+    /// An earlier call with the same id did the work.
+    pub repeated: bool,
+    /// What the moves that made its notes cost, in base units of the fee token.
+    pub fee: u64,
+}
+
+impl Trader {
+    /// Makes up to 64 `changes`, each under a name of its own, and each done or refused by itself.
+    ///
+    /// A call with the id of an earlier one only reports that one's results. After [`Error::Unknown`],
+    /// call again with the same id. After any other error, this call has done nothing.
+    pub async fn requote(&self, id: &RequestId, changes: Vec<Requote>) -> Result<Quoted, Error> {
+        if changes.is_empty() {
+            return Err(TradeError::Desk(Failure::TooManyQuotes).into());
+        }
+        let usual = self.chosen_exchange(None).await?;
+        let routed = |quote: Quote| Quote { exchange: quote.exchange.or(usual), ..quote };
+        let sets = Vec::from_iter(changes.iter().map(|change| change.quote.is_some()));
+        let changes = changes.into_iter().map(|change| (change.name, change.quote.map(routed)));
+        let called = self.call(Some(id.as_str()), Wish::Quotes(changes.collect())).await?;
+        let parts = match &called.outcome {
+            Outcome::Done(Effect::Quotes(parts)) => parts,
+            Outcome::Unknown => return Err(Error::Unknown),
+            other => return Err(error_of(other)),
+        };
+        let results = parts.iter().zip(sets).map(|(part, is_set)| match part {
+            Outcome::Done(Effect::Order(order)) if is_set => Ok(Requoted::Placed(order.id)),
+            Outcome::Done(_) => Ok(Requoted::Cancelled),
+            Outcome::Unknown => Err(Error::Unknown),
+            other => Ok(Requoted::refused(&error_of(other))),
+        });
+        Ok(Quoted {
+            results: results.collect::<Result<_, _>>()?,
+            repeated: called.is_repeat,
+            fee: self.cost_of(&called).fee,
+        })
+    }
+
+    /// Ends this folder's quotes in one market or in all, and refuses those of calls under way.
+    pub async fn cancel_quotes(&self, market: Option<Market>) -> Result<Vec<OrderId>, Error> {
+        match self.call(None, Wish::CancelQuotes(market.map(Market::pair))).await?.outcome {
+            Outcome::Done(Effect::Swept { orders, .. }) => {
+                Ok(orders.iter().map(|order| order.id).collect())
+            }
+            Outcome::Unknown => Err(Error::Unknown),
+            other => Err(error_of(&other)),
+        }
+    }
+
+    /// The quotes that are, or may be, open.
+    pub async fn quotes(&self) -> Result<Vec<StandingQuote>, Error> {
+        let quotes = ask!(self, Question::Present(Present::Quotes) => Quotes)?;
+        let standing = |(name, summary)| Some(StandingQuote { name, order: Order::of(&summary)? });
+        Ok(quotes.into_iter().filter_map(standing).collect())
+    }
+}
+
+impl Requoted {
+    fn refused(error: &Error) -> Self {
+        Self::Refused { cause: error.to_string().into(), retry_after_ms: error.retry_after_ms() }
+    }
+}

@@ -1,0 +1,171 @@
+//! Reading orders, fills, balances and prices.
+
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use veil_desk::{Balance, Failure, Summary};
+use veil_market::{ExchangeId, Listing, Market, OrderId, Prices, Rules};
+
+use super::error::TradeError;
+use super::handle::Trader;
+use super::listing;
+use super::messages::{Past, Present, Question, ask};
+use super::requests::OrderName;
+use super::views::{Order, Orders, RecordedFill};
+use crate::Error;
+
+impl Trader {
+    /// Has the sequencers list the owner's orders, and follows every note. Returns whether that could
+    /// be done within a few seconds.
+    pub async fn catch_up(&self) -> Result<bool, Error> {
+        ask!(self, Question::CatchUp => Yes)
+    }
+
+    /// Whether every exchange is in reach, and every fill so far is in the record.
+    pub async fn is_up_to_date(&self) -> Result<bool, Error> {
+        ask!(self, Question::Present(Present::IsUpToDate) => Yes)
+    }
+
+    /// The open orders and quotes of all devices, and `with_ended` the last 1,024 that have ended.
+    pub async fn orders(&self, with_ended: bool) -> Result<Orders, Error> {
+        let up_to_date = self.catch_up().await?;
+        let summaries = ask!(self, Question::Present(Present::Orders { with_ended }) => Orders)?;
+        Ok(Orders { orders: summaries.iter().filter_map(Order::of).collect(), up_to_date })
+    }
+
+    /// One order, with its fills.
+    pub async fn order(&self, name: &OrderName) -> Result<Order, Error> {
+        let is_caught_up = self.catch_up().await?;
+        let summary = self.summary(self.order_named(name).await?).await?;
+        match summary.filter(|summary| summary.terms.is_some()) {
+            Some(summary) => self.with_fills(&summary).await,
+            None => Err(not_found(is_caught_up)),
+        }
+    }
+
+    /// The id and the market of the order that `name` means.
+    pub async fn identify(&self, name: &OrderName) -> Result<(OrderId, Market), Error> {
+        let id = self.order_named(name).await?;
+        match self.summary(id).await?.and_then(|summary| summary.terms) {
+            Some((_, terms)) => Ok((id, terms.market)),
+            None => Ok((id, self.order(name).await?.terms.market)),
+        }
+    }
+
+    /// The order that `name` means. A whole id is taken as it is.
+    pub async fn order_named(&self, name: &OrderName) -> Result<OrderId, Error> {
+        if let Some(id) = name.whole() {
+            return Ok(id);
+        }
+        if let Some(id) = self.known_as(name).await? {
+            return Ok(id);
+        }
+        let is_caught_up = self.catch_up().await?;
+        self.known_as(name).await?.ok_or_else(|| not_found(is_caught_up))
+    }
+
+    /// Up to `most` of the fills after number `after`.
+    pub async fn fills(&self, after: u64, most: usize) -> Result<Vec<RecordedFill>, Error> {
+        let fills = ask!(self, Question::Past(Past::Fills { after, most: most as u64 }) => Fills)?;
+        let rollup = self.rollup();
+        Ok(fills.into_iter().map(|fill| RecordedFill::of(fill, &rollup)).collect())
+    }
+
+    /// What the desk has of each asset, and how much of that is available. It asks nobody.
+    pub async fn balances(&self) -> Result<Vec<Balance>, Error> {
+        ask!(self, Question::Present(Present::Balances) => Balances)
+    }
+
+    /// The best prices in `market`, at the [chosen exchange](Self::chosen_exchange) or else at its home.
+    pub async fn prices(
+        &self,
+        market: Market,
+        exchange: Option<ExchangeId>,
+    ) -> Result<Prices, Error> {
+        let pair = market.pair();
+        let home = self.listing().await?.directory.home(pair);
+        let exchange = self.chosen_exchange(exchange).await?.or(home);
+        let exchange = exchange.ok_or(TradeError::Desk(Failure::NoExchange))?;
+        let shown = ask!(self, Question::Present(Present::Prices(exchange, Some(pair))) => Prices)?;
+        let prices = shown.first().map_or_else(Prices::default, |(_, prices)| *prices);
+        Ok(if market == pair.market() { prices } else { prices.inverse() })
+    }
+
+    /// The markets that have resting orders, at the chosen exchange or else each at its home.
+    pub async fn markets(
+        &self,
+        exchange: Option<ExchangeId>,
+    ) -> Result<Vec<(Market, Prices)>, Error> {
+        let chosen = self.chosen_exchange(exchange).await?;
+        let listing = self.listing().await?;
+        let directory = &listing.directory;
+        let all = || directory.exchanges.keys().copied().collect();
+        let exchanges: Vec<_> = chosen.map_or_else(all, |exchange| vec![exchange]);
+        let each = exchanges.into_iter().map(|exchange| async move {
+            let question = Question::Present(Present::Prices(exchange, None));
+            let mut shown = ask!(self, question => Prices)?;
+            shown.retain(|(pair, _)| chosen.or_else(|| directory.home(*pair)) == Some(exchange));
+            Ok::<_, Error>(shown)
+        });
+        let mut markets = try_join_all(each).await?.concat();
+        markets.sort_by_key(|(pair, _)| *pair);
+        Ok(markets.into_iter().map(|(pair, prices)| (pair.market(), prices)).collect())
+    }
+
+    /// What `market` asks of an order. Without a gateway, those are the rules that were last heard of.
+    pub async fn rules(&self, market: Market) -> Result<Rules, Error> {
+        let connection = self.connection();
+        let listing = match listing::fetch(&connection).await {
+            Some(listing) => listing,
+            None => self.listing().await?,
+        };
+        let decimals = [market.base, market.quote].map(|asset| connection.rollup().decimals(asset));
+        let set = listing.rules.iter().find(|rules| rules.market.pair() == market.pair());
+        Ok(set.copied().unwrap_or(Rules::usual(market, decimals)))
+    }
+
+    /// The `named` exchange, or else the one whose URLs the connection has, if it has any.
+    pub async fn chosen_exchange(
+        &self,
+        named: Option<ExchangeId>,
+    ) -> Result<Option<ExchangeId>, Error> {
+        let connection = self.connection();
+        let (None, Some(urls)) = (named, connection.exchange.as_ref()) else { return Ok(named) };
+        let identify = || async {
+            let exchange = listing::exchange_at(urls, &self.listing().await?.directory).await;
+            Ok::<_, Error>(exchange.ok_or(TradeError::StrangeExchange)?)
+        };
+        Ok(Some(*self.shared.pinned.get_or_try_init(identify).await?))
+    }
+
+    /// The exchanges, the markets' homes and their rules, as last heard of.
+    pub async fn listing(&self) -> Result<Arc<Listing>, Error> {
+        ask!(self, Question::Present(Present::Listing) => Listing)
+    }
+
+    pub(super) async fn summary(&self, id: OrderId) -> Result<Option<Summary>, Error> {
+        Ok(ask!(self, Question::Present(Present::Order(id)) => Orders)?.pop())
+    }
+
+    pub(super) async fn with_fills(&self, summary: &Summary) -> Result<Order, Error> {
+        let mut order = Order::of(summary).ok_or(TradeError::PlacedElsewhere(summary.id))?;
+        if summary.traded.fills > 0 {
+            order.fills =
+                ask!(self, Question::Past(Past::FillsOf(Box::new(*summary))) => OrderFills)?;
+        }
+        Ok(order)
+    }
+
+    async fn known_as(&self, name: &OrderName) -> Result<Option<OrderId>, Error> {
+        let all = ask!(self, Question::Present(Present::Orders { with_ended: true }) => Orders)?;
+        let mut fitting = all.iter().map(|order| order.id).filter(|id| name.fits(*id));
+        match (fitting.next(), fitting.next()) {
+            (_, Some(_)) => Err(TradeError::AmbiguousOrder.into()),
+            (only, None) => Ok(only),
+        }
+    }
+}
+
+fn not_found(is_caught_up: bool) -> Error {
+    if is_caught_up { TradeError::NoSuchOrder } else { TradeError::CannotLookUp }.into()
+}

@@ -1,0 +1,259 @@
+//! The desk's records, in one of the vault's logs.
+//!
+//! A checkpoint ends the log's newer file, which then becomes the older one. So a start reads at most
+//! two files, and only what follows the last checkpoint counts.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, mpsc};
+use std::thread::JoinHandle;
+use std::time::Duration;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures::executor::block_on;
+use tokio::sync::mpsc::UnboundedSender;
+use veil_desk::{Fact, Record, Status};
+use veil_market::{Cause, OrderId};
+
+use super::archive::Archive;
+use super::listing::Kept;
+use super::messages::Event;
+use super::views::OrderFill;
+use crate::vault::Log;
+use crate::{Rollup, Vault, VaultError};
+
+const ENDED_LISTED: usize = 1024;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+
+/// Each is stored with its number, which counts from 1.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Entry {
+    Record(Box<Record>),
+    Checkpoint(Box<Record>, Index),
+    OldFills(Vec<(OrderId, Vec<OrderFill>)>),
+    /// It starts each new file, so that the loss of the older one is noticed.
+    Continued,
+}
+
+/// What the archive cannot list by itself.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(super) struct Index {
+    /// The orders that ended last, the oldest first.
+    pub ended: VecDeque<OrderId>,
+    /// Those that the upgrade ended.
+    pub upgraded: BTreeSet<OrderId>,
+    last_fill: u64,
+    last_spend: u64,
+}
+
+/// Nothing here waits for the disk, but dropping it does.
+pub(super) struct Records {
+    pub index: Index,
+    pub archive: Arc<Archive>,
+    last_entry: u64,
+    /// `None` if nothing is saved.
+    writer: Option<(mpsc::Sender<Job>, JoinHandle<()>)>,
+    /// For each sync under way, its last entry and the last fill and spend up to there.
+    syncs: VecDeque<[u64; 3]>,
+}
+
+enum Job {
+    Append(u64, Entry),
+    Sync(u64),
+    Keep(Box<Kept>),
+}
+
+struct Writer {
+    vault: Vault,
+    log: Log,
+    archive: Arc<Archive>,
+    events: UnboundedSender<Event>,
+}
+
+/// The name of one of the desk's files. A folder can serve several chains.
+pub(super) fn file_name(rollup: &Rollup, ending: &str) -> String {
+    format!("desk-{}{ending}", hex::encode(&rollup.chain().0[..8]))
+}
+
+impl Records {
+    /// Also returns what the desk starts from. The syncs are announced in `events`. Without those,
+    /// the files are only read, and another process may be writing them.
+    pub fn open(
+        vault: &Vault,
+        rollup: &Rollup,
+        events: Option<UnboundedSender<Event>>,
+    ) -> Result<(Self, Vec<Record>), VaultError> {
+        let name = file_name(rollup, "");
+        let (log, files) = match events {
+            Some(_) => vault.log(&name).map(|(log, files)| (Some(log), files))?,
+            None => (None, [vault.read_log(&file_name(rollup, "-old"))?, vault.read_log(&name)?]),
+        };
+        let mut entries: Vec<(u64, Entry)> = files.into_iter().flatten().collect();
+        let start = entries.iter().rposition(|(_, entry)| matches!(entry, Entry::Checkpoint(..)));
+        let first = start.map_or(1, |start| entries[start].0);
+        let archive =
+            Archive::open(vault, &file_name(rollup, "-past"), start.is_some(), log.is_some())?;
+        let mut records = Self {
+            index: Index::default(),
+            archive: archive.into(),
+            last_entry: first - 1,
+            writer: None,
+            syncs: VecDeque::new(),
+        };
+        let mut for_desk = Vec::new();
+        for (number, entry) in entries.drain(start.unwrap_or(0)..) {
+            records.note(&entry);
+            if number != records.last_entry {
+                return Err(VaultError::Damaged(vault.dir().join(name)));
+            }
+            if let Entry::Record(record) | Entry::Checkpoint(record, _) = entry {
+                for_desk.push(*record);
+            }
+        }
+        let loaded = records.sync();
+        records.synced(loaded);
+        records.writer = log.zip(events).map(|(log, events)| {
+            let writer =
+                Writer { vault: vault.share(), log, archive: records.archive.clone(), events };
+            let (jobs, queue) = mpsc::channel();
+            (jobs, std::thread::spawn(move || writer.run(queue)))
+        });
+        Ok((records, for_desk))
+    }
+
+    pub fn is_saved(&self) -> bool {
+        self.writer.is_some()
+    }
+
+    pub fn append(&mut self, record: Box<Record>) {
+        self.add(Entry::Record(record));
+    }
+
+    pub fn append_old_fills(&mut self, orders: Vec<(OrderId, Vec<OrderFill>)>) {
+        self.add(Entry::OldFills(orders));
+    }
+
+    pub fn checkpoint(&mut self, record: Box<Record>) {
+        self.archive.close_layer();
+        self.add(Entry::Checkpoint(record, self.index.clone()));
+        self.add(Entry::Continued);
+    }
+
+    pub fn keep(&self, kept: Kept) {
+        self.send(Job::Keep(kept.into()));
+    }
+
+    /// Returns the number that [`Event::Synced`] has once all so far is on the disk.
+    pub fn sync(&mut self) -> u64 {
+        self.syncs.push_back([self.last_entry, self.index.last_fill, self.index.last_spend]);
+        self.send(Job::Sync(self.last_entry));
+        self.last_entry
+    }
+
+    pub fn synced(&mut self, entry: u64) {
+        while let Some([_, fill, spend]) = self.syncs.pop_front_if(|[last, ..]| *last <= entry) {
+            self.archive.last_fill.store(fill, Ordering::Release);
+            self.archive.last_spend.store(spend, Ordering::Release);
+        }
+    }
+
+    fn add(&mut self, entry: Entry) {
+        self.note(&entry);
+        self.send(Job::Append(self.last_entry, entry));
+    }
+
+    fn send(&self, job: Job) {
+        if let Some((jobs, _)) = &self.writer {
+            let _ = jobs.send(job);
+        }
+    }
+
+    fn note(&mut self, entry: &Entry) {
+        self.last_entry += 1;
+        match entry {
+            Entry::Record(record) => {
+                self.archive.add(record);
+                self.index.add(record);
+            }
+            Entry::Checkpoint(_, index) => self.index = index.clone(),
+            Entry::OldFills(orders) => self.archive.add_old_fills(orders),
+            Entry::Continued => {}
+        }
+    }
+}
+
+/// Whoever runs the desk next must find its files at rest.
+impl Drop for Records {
+    fn drop(&mut self) {
+        if let Some((jobs, thread)) = self.writer.take() {
+            drop(jobs);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Index {
+    fn add(&mut self, record: &Record) {
+        self.last_fill = record.fills.last().map_or(self.last_fill, |fill| fill.sequence);
+        self.last_spend = record.spends.last().map_or(self.last_spend, |spend| spend.sequence);
+        for (_, fact) in &record.facts {
+            let Fact::Order(past) = fact else { continue };
+            if past.summary.status == Status::Ended(Some(Cause::Upgraded)) {
+                self.upgraded.insert(past.summary.id);
+            }
+            self.ended.extend(past.summary.has_opened.then_some(past.summary.id));
+        }
+        self.ended.drain(..self.ended.len().saturating_sub(ENDED_LISTED));
+    }
+}
+
+impl Writer {
+    fn run(mut self, jobs: mpsc::Receiver<Job>) {
+        while let Ok(first) = jobs.recv() {
+            if self.take(Vec::from_iter([first].into_iter().chain(jobs.try_iter()))).is_err() {
+                return;
+            }
+        }
+    }
+
+    /// All of the `jobs` share one sync.
+    fn take(&mut self, jobs: Vec<Job>) -> io::Result<()> {
+        let mut wanted = None;
+        for job in jobs {
+            match job {
+                Job::Append(number, entry) => self.append(number, &entry)?,
+                Job::Sync(entry) => wanted = Some(entry),
+                // The next start tries again.
+                Job::Keep(kept) => _ = kept.save(&self.vault),
+            }
+        }
+        if let Some(entry) = wanted {
+            self.insist(|writer| block_on(writer.log.sync()))?;
+            let _ = self.events.send(Event::Synced(entry));
+        }
+        Ok(())
+    }
+
+    fn append(&mut self, number: u64, entry: &Entry) -> io::Result<()> {
+        let is_checkpoint = matches!(entry, Entry::Checkpoint(..));
+        if is_checkpoint {
+            self.insist(|writer| block_on(writer.log.sync()))?;
+            self.insist(|writer| writer.archive.file_layer())?;
+        }
+        self.insist(|writer| writer.log.append(&(number, entry)))?;
+        if is_checkpoint {
+            self.insist(|writer| writer.log.turn_over())?;
+        }
+        Ok(())
+    }
+
+    /// Repeats `step` until it succeeds, or the desk has stopped.
+    fn insist(&mut self, step: impl Fn(&mut Self) -> io::Result<()>) -> io::Result<()> {
+        while let Err(error) = step(self) {
+            self.events.send(Event::DiskFailed(error.to_string())).map_err(|_| error)?;
+            std::thread::sleep(RETRY_PAUSE);
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,169 @@
+//! Taking over the orders, fills and outcomes of a folder from release 0.4.0 or earlier.
+
+use veil_desk::{Effect, Failure, Fill, Legacy, Outcome as Ending, Summary, Traded, Wish};
+use veil_market::Time;
+use veil_protocol::Slot;
+
+use super::error::TradeError;
+use super::handle::Trader;
+use super::messages::{Present, Question, ask};
+use super::requests::{Cancel, OrderName, OrderRequest, ReplaceRequest};
+use super::views::{Order, RecordedFill};
+use crate::{Error, Outcome, RequestId};
+
+#[derive(Default)]
+pub struct Imported {
+    /// They keep their numbers, so they must come in order, and before the folder's notes.
+    pub fills: Vec<RecordedFill>,
+    /// All have ended. Those that were open have the cause `Upgraded`.
+    pub orders: Vec<Order>,
+    pub outcomes: Vec<OldOutcome>,
+}
+
+/// What a request id has been used for.
+pub struct OldOutcome {
+    pub id: RequestId,
+    pub request: OldRequest,
+    /// The orders that it placed or cancelled, or why it was refused.
+    pub result: Result<Vec<Order>, String>,
+}
+
+pub enum OldRequest {
+    Place(OrderRequest),
+    Replace(ReplaceRequest),
+    Cancel(Cancel),
+    /// Its outcome stays with the rest of the wallet.
+    Other,
+}
+
+impl Trader {
+    /// Saves what an earlier release has left. It may come in parts, and a repeat does nothing.
+    pub async fn import(&self, imported: Imported) -> Result<(), Error> {
+        let Imported { fills, orders, outcomes } = imported;
+        let in_outcomes = outcomes.iter().flat_map(|outcome| outcome.result.iter().flatten());
+        let traded = in_outcomes.chain(&orders).filter(|order| !order.fills.is_empty());
+        let order_fills = traded.map(|order| (order.id, order.fills.clone())).collect();
+        let legacy = Legacy {
+            fills: fills.into_iter().map(fill_of).collect(),
+            orders: orders.iter().map(summary_of).collect(),
+            calls: outcomes.into_iter().map(OldOutcome::into_call).collect(),
+        };
+        self.ask(Question::Import(legacy, order_fills)).await.map(drop)
+    }
+
+    /// Signs anew what was left of each order that the upgrade ended, for the time that it had left.
+    /// Returns each old order with the outcome of its new one. None is placed twice, by any folder.
+    pub async fn place_again(&self) -> Result<Vec<(Order, Outcome<Order>)>, Error> {
+        let upgraded = ask!(self, Question::Present(Present::Upgraded) => Orders)?;
+        let mut placed = Vec::new();
+        for old in upgraded.iter().filter_map(Order::of) {
+            let blocks = old.terms.expiry.saturating_sub(self.rollup().final_height());
+            let lifetime = self.rollup().genesis().block_time() * blocks;
+            let left = old.terms.size.saturating_sub(old.filled);
+            if left == 0 || lifetime.is_zero() {
+                continue;
+            }
+            let request = OrderRequest {
+                kind: old.terms.kind,
+                lifetime_ms: lifetime.as_millis() as u64,
+                ..OrderRequest::limit(old.terms.market, old.terms.side, left, old.terms.price)
+            };
+            let outcome = self.place_once(&old, request).await?;
+            placed.push((old, outcome));
+        }
+        Ok(placed)
+    }
+
+    /// A refusal uses its request id up, so each try takes the next of a series.
+    async fn place_once(
+        &self,
+        old: &Order,
+        request: OrderRequest,
+    ) -> Result<Outcome<Order>, Error> {
+        let mut refusals = 0;
+        loop {
+            let id = format!("veil/place-again/{}/{refusals}", old.id);
+            match self.summary(self.order_id(&id)?).await? {
+                None => return Ok(self.place(request, id.parse().ok().as_ref()).await),
+                Some(summary) if summary.has_opened => {
+                    let result = Ok(self.with_fills(&summary).await?);
+                    let done = Outcome::undone(Error::Unknown, crate::Verdict::Done);
+                    return Ok(Outcome { result, repeated: true, ..done });
+                }
+                Some(summary) if matches!(summary.status, veil_desk::Status::Ended(_)) => {
+                    refusals += 1;
+                }
+                Some(summary) => return Err(TradeError::OrderUnknown(summary.id).into()),
+            }
+        }
+    }
+}
+
+impl OldOutcome {
+    fn into_call(self) -> (String, Wish, Ending) {
+        let wish = match &self.request {
+            OldRequest::Place(request) => request.wish(),
+            OldRequest::Replace(request) => request.wish(),
+            OldRequest::Cancel(cancel) => {
+                cancel.wish(cancel.order.as_ref().and_then(OrderName::whole))
+            }
+            OldRequest::Other => Wish::Reserve,
+        };
+        let outcome = match (&wish, self.result) {
+            (Wish::Reserve, _) => Ending::Done(Effect::Nothing),
+            (_, Err(cause)) => Ending::Refused(Failure::Earlier(cause)),
+            (Wish::Sweep { .. }, Ok(orders)) => Ending::Done(Effect::Swept {
+                orders: orders.iter().map(summary_of).collect(),
+                unlisted: 0,
+            }),
+            (_, Ok(orders)) => Ending::Done(
+                orders
+                    .first()
+                    .map_or(Effect::Nothing, |order| Effect::Order(summary_of(order).into())),
+            ),
+        };
+        (self.id.as_str().into(), wish, outcome)
+    }
+}
+
+fn summary_of(order: &Order) -> Summary {
+    let market = order.terms.market;
+    let (gave, got) = order.terms.side.give_and_get(
+        Slot { asset: market.base, amount: order.filled },
+        Slot { asset: market.quote, amount: order.value },
+    );
+    Summary {
+        id: order.id,
+        terms: Some((order.exchange, order.terms)),
+        status: order.status,
+        traded: Traded { fills: order.fills.len() as u32, gave, got, fees: 0 },
+        stop: None,
+        has_opened: true,
+        is_at_market: order.at_market,
+        quote_limit: order.quote_limit,
+    }
+}
+
+fn fill_of(recorded: RecordedFill) -> Fill {
+    let RecordedFill { market, fill, .. } = recorded;
+    let (gave, got) = recorded.side.give_and_get(
+        Slot { asset: market.base, amount: fill.size },
+        Slot { asset: market.quote, amount: fill.value },
+    );
+    Fill {
+        sequence: recorded.sequence,
+        nullifier: fill.spent,
+        order: recorded.order,
+        tag: None,
+        market: Some(market),
+        exchange: recorded.exchange,
+        quote: recorded.quote,
+        gave,
+        got,
+        fee: recorded.fee,
+        time: Time(recorded.unix_ms.saturating_mul(1000)),
+        is_time_exact: recorded.is_time_exact,
+        receipt: fill.receipt,
+        voids: recorded.voids,
+    }
+}

@@ -1,0 +1,162 @@
+//! Orders, quotes and fills, as their owner sees them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_desk::{Fill, Status, Summary};
+use veil_market::{ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side};
+use veil_protocol::{Height, Nullifier, Receipt};
+
+use crate::Rollup;
+
+/// An order or a quote, and how far it has come.
+#[derive(Clone)]
+pub struct Order {
+    pub id: OrderId,
+    pub exchange: ExchangeId,
+    /// A quote has the price at which it stands, and a size that includes what it has traded.
+    pub terms: LimitOrder,
+    /// Its price is a bound that the wallet worked out, and not one that the owner named.
+    pub at_market: bool,
+    /// The worst price that a quote has signed. Other orders have none.
+    pub quote_limit: Option<Rate>,
+    /// The price that it waits for, off the book.
+    pub stop: Option<Rate>,
+    pub status: Status,
+    /// The base units traded.
+    pub filled: u64,
+    /// The quote units that they were traded for.
+    pub value: u64,
+    /// Lists of orders, and the news, leave these out.
+    pub fills: Vec<OrderFill>,
+}
+
+/// One trade of an order.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct OrderFill {
+    /// In base units of the base asset.
+    pub size: u64,
+    /// In base units of the quote asset.
+    pub value: u64,
+    /// `None` if the wallet first saw it on the ledger.
+    pub receipt: Option<Receipt>,
+    /// The owner's note that it spent.
+    pub spent: Nullifier,
+}
+
+pub struct Orders {
+    /// The ended ones come first, in the order in which they ended.
+    pub orders: Vec<Order>,
+    /// Whether the sequencers have just listed them.
+    pub up_to_date: bool,
+}
+
+/// A quote of this program.
+#[derive(Clone)]
+pub struct StandingQuote {
+    pub name: String,
+    pub order: Order,
+}
+
+/// A trade of an order or quote, checked against the owner's own note.
+#[derive(Clone)]
+pub struct RecordedFill {
+    /// One more than that of the fill before it in this folder.
+    pub sequence: u64,
+    pub unix_ms: u64,
+    /// If not, that is when the wallet found it.
+    pub is_time_exact: bool,
+    /// `None` if another device's order had ended before this one heard of it.
+    pub order: Option<OrderId>,
+    pub exchange: Option<ExchangeId>,
+    /// Its order's name, if that is a quote of this folder.
+    pub quote: Option<String>,
+    pub market: Market,
+    pub side: Side,
+    /// The base units of the fee token that the owner paid.
+    pub fee: u64,
+    pub fill: OrderFill,
+    /// The number of an earlier fill that the operator has given up. This entry is then no trade, but
+    /// takes that one back: it has the same amounts, the other side, and no fee or receipt.
+    pub voids: Option<u64>,
+}
+
+/// Something that has happened to the owner's orders, or to a market.
+#[derive(Clone)]
+pub enum News {
+    /// The next fill of the record.
+    Fill(Box<RecordedFill>),
+    /// A quote of this program has been placed, has moved, has traded or has ended.
+    Quote(Box<StandingQuote>),
+    /// Any other order has been placed, has traded or has ended.
+    Order(Box<Order>),
+    /// An exchange's best prices have changed. They are for [`Pair::market`].
+    Prices { exchange: ExchangeId, is_home: bool, pair: Pair, prices: Prices },
+    /// The batches below this number are final, as of the ledger's block `height`.
+    Final { height: Height, batches: u64 },
+    /// An exchange or the ledger has stopped answering, or answers again.
+    Reach(Reach),
+}
+
+/// Which nodes answer.
+#[derive(Clone, PartialEq, Eq)]
+pub struct Reach {
+    /// Whether the leader of every exchange does.
+    pub exchange: bool,
+    /// The exchanges whose leaders do not.
+    pub silent: Vec<ExchangeId>,
+    /// Without it, nothing becomes final.
+    pub ledger: bool,
+}
+
+impl Order {
+    /// Whether it can, or may be able to, trade more.
+    pub fn is_open(&self) -> bool {
+        !matches!(self.status, Status::Ended(_))
+    }
+
+    /// `None` if only its id is known.
+    pub(super) fn of(summary: &Summary) -> Option<Self> {
+        let (exchange, terms) = summary.terms?;
+        let traded = summary.traded;
+        let (filled, value) = terms.side.give_and_get(traded.gave.amount, traded.got.amount);
+        Some(Self {
+            id: summary.id,
+            exchange,
+            terms,
+            at_market: summary.is_at_market,
+            quote_limit: summary.quote_limit,
+            stop: summary.stop,
+            status: summary.status,
+            filled,
+            value,
+            fills: Vec::new(),
+        })
+    }
+}
+
+impl OrderFill {
+    pub(super) fn of(fill: Fill, side: Side) -> Self {
+        let (size, value) = side.give_and_get(fill.gave.amount, fill.got.amount);
+        Self { size, value, receipt: fill.receipt, spent: fill.nullifier }
+    }
+}
+
+impl RecordedFill {
+    pub(super) fn of(mut fill: Fill, rollup: &Rollup) -> Self {
+        let usual = || rollup.usual_market([fill.gave.asset, fill.got.asset]);
+        let market = fill.market.unwrap_or_else(usual);
+        let side = if fill.gave.asset == market.base { Side::Sell } else { Side::Buy };
+        Self {
+            sequence: fill.sequence,
+            unix_ms: fill.time.millis(),
+            is_time_exact: fill.is_time_exact,
+            order: fill.order,
+            exchange: fill.exchange,
+            quote: fill.quote.take(),
+            market,
+            side,
+            fee: fill.fee,
+            voids: fill.voids,
+            fill: OrderFill::of(fill, side),
+        }
+    }
+}

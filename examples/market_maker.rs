@@ -13,12 +13,11 @@ use std::time::Duration;
 use anyhow::Context;
 use clap::Parser;
 use veil::Target;
-use veil_api::exchange::{Kind, Market, Rate, Side};
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
-use veil_wallet::{
-    Amount, Connection, Limit, Order, OrderRequest, ReplaceRequest, Request, Vault, Wallet,
-};
+use veil_market::{ExchangeId, Kind, Market, Rate, Side};
+use veil_wallet::trader::{Cancel, Order, OrderRequest, ReplaceRequest, Status};
+use veil_wallet::{Connection, Vault, Wallet};
 
 const ROUND: Duration = Duration::from_millis(500);
 /// Short, so that the quotes of a bot that has died soon go.
@@ -52,6 +51,8 @@ pub struct Options {
 struct Bot {
     wallet: Wallet,
     market: Market,
+    /// `None` is the market's home.
+    exchange: Option<ExchangeId>,
     middle: Rate,
     size: u64,
     spread: i128,
@@ -78,10 +79,8 @@ pub async fn run(options: Options, stop: impl Future<Output = ()>) -> anyhow::Re
         }
     }
     for order in bot.open_orders().await? {
-        bot.wallet
-            .run(Request::Cancel { order: Some(order.id), hard: false })
-            .await
-            .into_result()?;
+        let cancel = Cancel { order: Some(order.id.into()), ..Cancel::default() };
+        bot.wallet.trader().cancel(&cancel, None).await.into_result()?;
     }
     Ok(())
 }
@@ -90,8 +89,10 @@ impl Bot {
     async fn open(options: Options) -> anyhow::Result<Self> {
         let ledger = LedgerClient::new(&options.target.ledger_urls()?, None)?;
         let gateway = GatewayClient::new(&options.target.gateway_urls()?)?;
-        let connection = Connection::open(ledger, Some(gateway), |it| eprintln!("{it}")).await?;
-        let connection = connection.with_exchange(options.target.exchange_urls()?);
+        let mut connection = Connection::open(ledger, Some(gateway), |notice| eprintln!("{notice}")).await?;
+        if options.target.has_exchange_urls() {
+connection = connection.with_exchange(options.target.exchange_urls()?);
+}
         let vault = Vault::open(&options.wallet, &options.passphrase)?;
         let mut wallet = Wallet::open(vault, connection).await?;
         let market = wallet.rollup().market(&options.market)?;
@@ -101,6 +102,7 @@ impl Bot {
             middle: rollup.price(&options.price, market)?,
             size: rollup.funds(&options.size, rollup.symbol(market.base))?.amount,
             spread: options.spread.into(),
+            exchange: options.target.named_exchange()?,
             market,
             neutral,
             wallet,
@@ -114,16 +116,18 @@ impl Bot {
         let open = self.open_orders().await?;
         for (side, offset) in [(Side::Buy, -self.spread), (Side::Sell, self.spread)] {
             let price = self.price_at(offset - lean).context("the position is too large")?;
-            let request = match open.iter().find(|order| order.terms.side == side) {
-                Some(order) if order.terms.price == price => continue,
-                Some(order) => Request::Replace(ReplaceRequest {
-                    order: order.id,
-                    size: None,
-                    price: Some(price),
-                }),
-                None => Request::Place(self.request(side, price)),
+            let trader = self.wallet.trader();
+            let outcome = match open.iter().find(|order| order.terms.side == side) {
+                Some(order) if order.terms.price == price && order.status != Status::Suspended => {
+                    continue;
+                }
+                Some(order) => {
+                    let moved = ReplaceRequest { order: order.id, size: None, price: Some(price) };
+                    trader.replace(moved, None).await
+                }
+                None => trader.place(self.request(side, price), None).await,
             };
-            self.wallet.run(request).await.into_result()?;
+            outcome.into_result()?;
         }
         Ok(())
     }
@@ -142,14 +146,10 @@ impl Bot {
 
     fn request(&self, side: Side, price: Rate) -> OrderRequest {
         OrderRequest {
-            market: self.market,
-            side,
-            size: Amount::Units(self.size),
-            limit: Limit::Price(price),
             kind: Kind::PostOnly,
             lifetime_ms: LIFETIME_MS,
-            // Quotes are replaced often, and each link costs a signature.
-            fills: Some(16),
+            exchange: self.exchange,
+            ..OrderRequest::limit(self.market, side, self.size, price)
         }
     }
 }

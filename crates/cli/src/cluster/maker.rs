@@ -7,8 +7,12 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
+use veil_market::Side;
 use veil_rpc::{Role, keyfile};
-use veil_wallet::{Command, Connection, Phrase, Request, Rollup, Vault, Wallet};
+use veil_wallet::trader::{OrderRequest, ReplaceRequest, Status};
+use veil_wallet::{
+    Command, Connection, Error, Phrase, Request, Rollup, Vault, Wallet,
+};
 
 use super::dir::{ClusterDir, Node};
 use super::up::POLL;
@@ -71,26 +75,7 @@ impl ClusterDir {
     /// Quotes until the process is stopped. Its orders stay on the book.
     pub(super) async fn run_maker(&self) -> anyhow::Result<()> {
         pid_file::hold(&self.node_dir(&as_node())).await?;
-        loop {
-            let cluster = Self::open(self.path())?;
-            let exchange = cluster.exchanges().next().context("the cluster has no exchange")?;
-            tokio::select! {
-                failure = cluster.quote_on(exchange) => return failure,
-                removed = self.await_removal(exchange) => removed?,
-            }
-            fs::write(self.maker_progress(), "")?;
-        }
-    }
-
-    async fn await_removal(&self, node: &Node) -> anyhow::Result<()> {
-        while Self::open(self.path())?.node(&node.name).is_ok() {
-            tokio::time::sleep(ROUND).await;
-        }
-        Ok(())
-    }
-
-    async fn quote_on(&self, exchange: &Node) -> anyhow::Result<()> {
-        let mut wallet = self.makers_wallet(exchange).await?;
+        let mut wallet = self.makers_wallet().await?;
         let funds = FUNDS.iter().map(|(amount, symbol)| wallet.rollup().funds(amount, symbol));
         let fund = Request::Fund(funds.collect::<Result<_, _>>()?);
         let first = Command { request: fund.clone(), id: Some("start".parse()?), wait: false };
@@ -99,13 +84,23 @@ impl ClusterDir {
             fs::write(self.maker_progress(), DEPOSITED)?;
         }
         wallet.await_usable_deposits().await?;
-        anyhow::bail!("the maker cannot place orders yet")
+        loop {
+            match quote(&mut wallet).await.map_err(anyhow::Error::downcast) {
+                Ok(()) => fs::write(self.maker_progress(), QUOTING)?,
+                Err(Ok(Error::NoFunds | Error::NoFeeTokens | Error::SetAside)) => {
+                    let more = Command { wait: true, ..fund.clone().into() };
+                    wallet.run(more).await.into_result().err().inspect(|error| notice!("{error}"));
+                }
+                Err(Ok(error)) => notice!("{error}"),
+                Err(Err(error)) => return Err(error),
+            }
+            tokio::time::sleep(ROUND).await;
+        }
     }
 
-    /// Each exchange has its own, as a wallet cannot learn what became of orders on a removed one.
-    async fn makers_wallet(&self, exchange: &Node) -> anyhow::Result<Wallet> {
-        let name = exchange.name.replace("exchange-0", "wallet");
-        let (dir, key) = (self.node_dir(&as_node()).join(name), self.keys_dir().join("maker.key"));
+    async fn makers_wallet(&self) -> anyhow::Result<Wallet> {
+        let dir = self.node_dir(&as_node()).join("wallet");
+        let key = self.keys_dir().join("maker.key");
         if !key.exists() {
             keyfile::add_or_create(&key, &keyfile::Secret::new(rand::random()))?;
         }
@@ -117,7 +112,7 @@ impl ClusterDir {
         let ledger = LedgerClient::new(&self.urls(Role::Ledger), None)?;
         let gateway = GatewayClient::new(&self.urls(Role::Gateway))?;
         let connection = Connection::open(ledger, Some(gateway), |it| notice!("{it}")).await?;
-        Ok(Wallet::open(vault, connection.with_exchange(self.member_urls(exchange))).await?)
+        Ok(Wallet::open(vault, connection).await?)
     }
 
     fn maker_progress(&self) -> PathBuf {
@@ -127,4 +122,33 @@ impl ClusterDir {
 
 fn as_node() -> Node {
     Node { name: "maker".into(), role: Role::Admin, url: None, monitor: String::new(), joins: None }
+}
+
+/// Places each order that has ended or never been there, and replaces each that is suspended.
+async fn quote(wallet: &mut Wallet) -> anyhow::Result<()> {
+    wallet.catch_up().await?;
+    let trader = wallet.trader();
+    let rollup = trader.rollup();
+    let open = trader.orders(false).await?.orders;
+    for (market, size, prices) in QUOTES {
+        let market = rollup.market(market)?;
+        let size = rollup.funds(size, rollup.symbol(market.base))?.amount;
+        for (side, price) in [Side::Buy, Side::Sell].into_iter().zip(prices) {
+            let standing =
+                open.iter().find(|order| order.terms.market == market && order.terms.side == side);
+            let outcome = match standing {
+                None => {
+                    let price = rollup.price(price, market)?;
+                    trader.place(OrderRequest::limit(market, side, size, price), None).await
+                }
+                Some(order) if order.status == Status::Suspended => {
+                    let anew = ReplaceRequest { order: order.id, size: Some(size), price: None };
+                    trader.replace(anew, None).await
+                }
+                Some(_) => continue,
+            };
+            outcome.into_result()?;
+        }
+    }
+    Ok(())
 }

@@ -4,9 +4,10 @@ use std::fmt;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::exchange::{Market, Prices, Rate, Rules, Side};
+use veil_market::{ExchangeId, Market, Prices, Rate, Rules, Side};
 use veil_protocol::Token;
-use veil_wallet::{Rollup, least_amount};
+use veil_wallet::trader::Trader;
+use veil_wallet::{Error, Rollup, least_amount};
 
 use super::Session;
 use crate::market_rules::RulesRow;
@@ -42,6 +43,8 @@ pub struct PricesRow {
 
 #[derive(Serialize, ToSchema)]
 pub struct BookReport {
+    /// The one that was named, or else the market's home.
+    exchange: Option<String>,
     #[serde(flatten)]
     prices: PricesRow,
     /// The least amount of the base asset that can be traded at both of those prices.
@@ -50,26 +53,35 @@ pub struct BookReport {
 }
 
 impl BookReport {
-    pub fn new(rollup: &Rollup, market: Market, prices: Prices, rules: &Rules) -> Self {
+    pub async fn read(
+        trader: &Trader,
+        market: Market,
+        exchange: Option<ExchangeId>,
+    ) -> Result<Self, Error> {
+        let (prices, rules) =
+            tokio::try_join!(trader.prices(market, exchange), trader.rules(market))?;
+        let home = trader.listing().await?.directory.home(market.pair());
+        let exchange = trader.chosen_exchange(exchange).await?.or(home);
+        let rollup = &*trader.rollup();
         let prices = PricesRow::new(rollup, market, prices);
         let shown = [&prices.bid, &prices.ask].into_iter().flatten();
         let shown = Vec::from_iter(shown.filter_map(|price| rollup.price(price, market).ok()));
-        let least = least_amount(rules, market, &shown, 1).filter(|_| !shown.is_empty());
-        Self {
+        let least = least_amount(&rules, market, &shown, 1).filter(|_| !shown.is_empty());
+        Ok(Self {
+            exchange: exchange.map(|exchange| exchange.to_string()),
             prices,
             least_amount: least.map(|units| rollup.decimal(market.base, units)),
-            rules: RulesRow::at(rollup, rules, if rules.market == market { &shown } else { &[] }),
-        }
+            rules: RulesRow::at(rollup, &rules, if rules.market == market { &shown } else { &[] }),
+        })
     }
 }
 
 impl Book {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let mut wallet = session.open().await?;
-        wallet.release();
-        let (rollup, market) = (wallet.rollup(), wallet.rollup().market(&self.market)?);
-        let (prices, rules) = tokio::try_join!(wallet.prices(market), wallet.rules(market))?;
-        let report = BookReport::new(rollup, market, prices, &rules);
+        let trader = session.onlooker().await?;
+        let market = trader.rollup().market(&self.market)?;
+        let report = BookReport::read(&trader, market, session.target.named_exchange()?).await?;
+        trader.release();
         if !session.output.json {
             notice!("{}", report.rules);
         }
@@ -78,10 +90,11 @@ impl Book {
 }
 
 pub async fn list(session: &Session) -> anyhow::Result<()> {
-    let mut wallet = session.open().await?;
-    wallet.release();
-    let markets = wallet.markets().await.inspect_err(|it| notice!("the markets are unknown: {it}"));
-    let report = MarketsReport::new(wallet.rollup(), markets.ok());
+    let trader = session.onlooker().await?;
+    let markets = trader.markets(session.target.named_exchange()?).await;
+    trader.release();
+    let markets = markets.inspect_err(|error| notice!("the markets are unknown: {error}"));
+    let report = MarketsReport::new(&trader.rollup(), markets.ok());
     let symbols: Vec<_> = report.tokens.iter().map(|token| token.symbol.as_str()).collect();
     let mut lines = Vec::from_iter(report.markets.iter().flatten().map(ToString::to_string));
     if report.markets.as_ref().is_some_and(Vec::is_empty) {

@@ -7,16 +7,25 @@ mod funding;
 mod history;
 mod history_rows;
 mod keys;
+mod markets;
+mod order_rows;
+mod order_status;
+mod order_terms;
+mod orders;
 mod outcome;
 mod phrase_prompt;
 mod remembered;
+mod serve;
 mod session;
 mod shown;
 mod swaps;
 mod times;
+mod trading;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
+
+use veil_market::Side;
 
 use self::outcome::{Ended, Failure};
 use self::session::Session;
@@ -60,12 +69,29 @@ enum Verb {
     Accept(swaps::Accept),
     /// Take back offers that nobody has accepted, or with --all everything that was ever signed.
     Revoke(swaps::Revoke),
+    /// Buy on an exchange. Returns once the order has filled or rests.
+    Buy(orders::Place),
+    /// Sell on an exchange. Returns once the order has filled or rests.
+    Sell(orders::Place),
+    /// List open orders, or one order's fills.
+    Orders(orders::List),
+    /// Take an order, or all of them, off the book.
+    Cancel(orders::Cancel),
+    /// Change an open order's price or amount.
+    Replace(orders::Replace),
+    /// List the tokens, and the markets that have resting orders.
+    Markets,
+    /// Show the best prices at which a market can be traded.
+    #[command(visible_alias = "prices")]
+    Book(markets::Book),
     /// List every change of funds, with its time and status.
     History(history::Command),
     /// Take all funds out to the ledger: by withdrawals if the operator works, and else by force.
     Exit(funding::Exit),
     /// Challenge broken and overdue receipts, and collect the compensation.
     Challenge(challenge::Command),
+    /// Serve the wallet to programs on this machine, as a JSON API with a WebSocket feed.
+    Serve(serve::Command),
 }
 
 impl Command {
@@ -104,8 +130,16 @@ impl Verb {
             Self::Offer(command) => command.run(session).await?,
             Self::Accept(command) => command.run(session).await?,
             Self::Revoke(command) => command.run(session).await?,
+            Self::Buy(command) => command.run(session, Side::Buy).await?,
+            Self::Sell(command) => command.run(session, Side::Sell).await?,
+            Self::Orders(command) => command.run(session).await?,
+            Self::Cancel(command) => command.run(session).await?,
+            Self::Replace(command) => command.run(session).await?,
+            Self::Markets => markets::list(session).await?,
+            Self::Book(command) => command.run(session).await?,
             Self::History(command) => command.run(session).await?,
             Self::Challenge(command) => command.run(session).await?,
+            Self::Serve(command) => command.run(session).await?,
             Self::Exit(command) => command.run(session).await?,
         }
         Ok(())

@@ -4,9 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use veil_api::exchange::{Market, Rate, Side};
+use veil_market::{Market, Rate, Side};
 use veil_protocol::Height;
-use veil_wallet::{Order, OrderFill, Orders, Rollup};
+use veil_wallet::Rollup;
+use veil_wallet::trader::{Order, OrderFill, Orders};
 
 use super::order_status::Standing;
 use super::session::Funds;
@@ -17,6 +18,7 @@ const FILLS_SHOWN: usize = 10;
 #[derive(Serialize, ToSchema)]
 pub struct OrderRow {
     id: String,
+    exchange: String,
     market: String,
     side: SideName,
     amount: String,
@@ -24,6 +26,8 @@ pub struct OrderRow {
     price: Option<String>,
     /// The worst price that was signed.
     limit: String,
+    /// It enters the book once the best price on the other side has reached this.
+    stop: Option<String>,
     average_price: Option<String>,
     filled: String,
     /// What the filled part was traded for, in the quote asset.
@@ -62,7 +66,7 @@ pub struct OrderDetails {
 #[derive(Serialize, ToSchema)]
 pub struct OrdersReport {
     orders: Vec<OrderRow>,
-    /// Whether every exchange answered.
+    /// Whether the sequencers answered.
     up_to_date: bool,
 }
 
@@ -91,7 +95,7 @@ pub fn found(rollup: &Rollup, found: &Orders) -> Shown<OrdersReport> {
     let Shown { value: orders, mut text } = listed(rollup, &found.orders);
     if !found.up_to_date && orders.is_empty() {
         text =
-            "This directory knows of no open order, but not every exchange could be asked.".into();
+            "This directory knows of no open order, but the sequencers could not be asked.".into();
     }
     Shown { value: OrdersReport { orders, up_to_date: found.up_to_date }, text }
 }
@@ -117,20 +121,22 @@ impl fmt::Display for SideName {
 impl OrderRow {
     pub fn new(rollup: &Rollup, order: &Order) -> Self {
         let (terms, market) = (&order.terms, order.terms.market);
-        let limit = rollup.show_price(terms.price, market);
-        let average = Rate::new(order.value(), order.filled().into());
+        let price = rollup.show_price(terms.price, market);
+        let average = Rate::new(order.value.into(), order.filled.into());
         let average_price = average.map(|price| rollup.show_price(price, market));
         Self {
             id: order.id.to_string(),
+            exchange: order.exchange.to_string(),
             market: rollup.show_market(market),
             side: terms.side.into(),
             amount: rollup.decimal(market.base, terms.size),
-            price: if order.at_market { average_price.clone() } else { Some(limit.clone()) },
-            limit,
+            price: if order.at_market { average_price.clone() } else { Some(price) },
+            limit: rollup.show_price(order.quote_limit.unwrap_or(terms.price), market),
+            stop: order.stop.map(|stop| rollup.show_price(stop, market)),
             average_price,
-            filled: rollup.decimal(market.base, order.filled()),
-            value: rollup.decimal(market.quote, order.value()),
-            standing: Standing::of(&order.state),
+            filled: rollup.decimal(market.base, order.filled),
+            value: rollup.decimal(market.quote, order.value),
+            standing: Standing::of(order.status),
             expires_at_height: terms.expiry,
             expires_at: super::times::expires_at(rollup, terms.expiry),
             at_market: order.at_market,
@@ -154,10 +160,14 @@ impl fmt::Display for OrderRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { id, side, amount, market, limit, filled, .. } = self;
         write!(f, "{id}  {side} {amount} {market} at ")?;
-        if self.at_market {
-            f.write_str("the market, no worse than ")?;
+        match self.price.as_ref().filter(|_| !self.at_market) {
+            Some(price) => f.write_str(price)?,
+            None => write!(f, "the market, no worse than {limit}")?,
         }
-        write!(f, "{limit}, {filled} traded")?;
+        if let Some(stop) = &self.stop {
+            write!(f, ", with a stop at {stop}")?;
+        }
+        write!(f, ", {filled} traded")?;
         if let Some(average) = &self.average_price {
             write!(f, " at {average}")?;
         }

@@ -2,8 +2,8 @@
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::exchange::Ending;
-use veil_wallet::OrderState;
+use veil_market::Cause;
+use veil_wallet::trader::Status;
 
 #[derive(Serialize, ToSchema)]
 pub struct Standing {
@@ -18,6 +18,8 @@ pub struct Standing {
 #[serde(rename_all = "snake_case")]
 enum OrderStatus {
     Open,
+    OffBook,
+    Suspended,
     Filled,
     Cancelled,
     Replaced,
@@ -46,67 +48,68 @@ enum EndCause {
     Restored,
     Frozen,
     Refused,
+    Upgraded,
 }
 
 impl Standing {
-    pub fn of(state: &OrderState) -> Self {
-        let (status, cause, reason) = match state {
-            OrderState::Open => {
-                return Self { status: OrderStatus::Open, cause: None, reason: None };
-            }
-            OrderState::Sent => (
+    pub fn of(status: Status) -> Self {
+        let (status, reason) = match status {
+            Status::Open => return Self { status: OrderStatus::Open, cause: None, reason: None },
+            Status::Ended(Some(cause)) => return Self::ended(cause),
+            Status::Ended(None) => (OrderStatus::Lost, "the sequencers no longer have it"),
+            Status::Unknown => (
                 OrderStatus::Unknown,
-                None,
-                "its exchange has not answered, or its fills are not checked yet".into(),
+                "the sequencers have not answered, or its fills are not checked yet",
             ),
-            OrderState::Lost => (OrderStatus::Lost, None, "its exchange no longer has it".into()),
-            OrderState::Rejected => (
-                OrderStatus::Cancelled,
-                Some(EndCause::Refused),
-                "its exchange never took it".into(),
+            Status::OffBook => (OrderStatus::OffBook, "its exchange has not confirmed its price"),
+            Status::Suspended => (
+                OrderStatus::Suspended,
+                "the sequencers have restarted, so it waits for the operator; cancel or replace it",
             ),
-            OrderState::Ended(ending) => {
-                let cause = EndCause::of(ending);
-                let status = match cause {
-                    EndCause::Filled => OrderStatus::Filled,
-                    EndCause::Expired => OrderStatus::Expired,
-                    EndCause::Replaced => OrderStatus::Replaced,
-                    _ => OrderStatus::Cancelled,
-                };
-                (status, Some(cause), ending.to_string())
-            }
         };
-        Self { status, cause, reason: Some(reason) }
+        Self { status, cause: None, reason: Some(reason.into()) }
     }
 
     /// Of a quote that was open when it was last heard of.
-    pub fn unknown() -> Self {
+    pub fn unconfirmed() -> Self {
         let reason =
             Some("it may have traded or ended since the exchange last confirmed it".into());
         Self { status: OrderStatus::Unknown, cause: None, reason }
     }
+
+    fn ended(ending: Cause) -> Self {
+        let cause = EndCause::of(ending);
+        let status = match cause {
+            EndCause::Filled => OrderStatus::Filled,
+            EndCause::Expired => OrderStatus::Expired,
+            EndCause::Replaced => OrderStatus::Replaced,
+            _ => OrderStatus::Cancelled,
+        };
+        Self { status, cause: Some(cause), reason: Some(ending.to_string()) }
+    }
 }
 
 impl EndCause {
-    fn of(ending: &Ending) -> Self {
+    fn of(ending: Cause) -> Self {
         match ending {
-            Ending::Filled | Ending::Dust => Self::Filled,
-            Ending::Cancelled => Self::Cancelled,
-            Ending::Replaced => Self::Replaced,
-            Ending::Expired => Self::Expired,
-            Ending::Disconnected => Self::Disconnected,
-            Ending::TimerFired => Self::TimerFired,
-            Ending::Unmatched | Ending::UnmatchedAfterRefusal => Self::Unmatched,
-            Ending::WouldTake => Self::WouldTake,
-            Ending::SelfTrade => Self::SelfTrade,
-            Ending::NoteSpent => Self::NoteSpent,
-            Ending::OutOfLinks => Self::OutOfFills,
-            Ending::Indivisible | Ending::BelowLeast => Self::TooSmall,
-            Ending::FeeRaised => Self::FeeRaised,
-            Ending::Halted => Self::Halted,
-            Ending::Restored => Self::Restored,
-            Ending::Frozen => Self::Frozen,
-            Ending::Refused(_) => Self::Refused,
+            Cause::Filled | Cause::Dust => Self::Filled,
+            Cause::Cancelled => Self::Cancelled,
+            Cause::Replaced => Self::Replaced,
+            Cause::Expired => Self::Expired,
+            Cause::Disconnected => Self::Disconnected,
+            Cause::TimerFired => Self::TimerFired,
+            Cause::Unmatched => Self::Unmatched,
+            Cause::WouldTake => Self::WouldTake,
+            Cause::SelfTrade => Self::SelfTrade,
+            Cause::NoteSpent => Self::NoteSpent,
+            Cause::OutOfSteps | Cause::OutOfFees => Self::OutOfFills,
+            Cause::Indivisible | Cause::BelowLeast => Self::TooSmall,
+            Cause::FeeRaised => Self::FeeRaised,
+            Cause::Halted => Self::Halted,
+            Cause::Restored => Self::Restored,
+            Cause::Frozen => Self::Frozen,
+            Cause::Unavailable | Cause::Unfillable => Self::Refused,
+            Cause::Upgraded => Self::Upgraded,
         }
     }
 }

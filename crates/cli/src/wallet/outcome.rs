@@ -5,6 +5,7 @@ use std::process::ExitCode;
 use serde::Serialize;
 use utoipa::ToSchema;
 use veil_protocol::Asset;
+use veil_wallet::trader::{TradeError, Trader};
 use veil_wallet::{
     Command, Effect, Error, Outcome, Request, RequestId, Rollup, Untold, Verdict, Wallet,
 };
@@ -83,6 +84,8 @@ pub struct Failure {
 }
 
 pub type Ended = Result<(), Failure>;
+/// An outcome in words. The wallet keeps it for a rerun until it has been told.
+pub type Judged<T> = Result<(Shown<Done<T>>, Untold), Failure>;
 
 impl Naming {
     /// Opens the wallet for the command `verb`.
@@ -90,15 +93,14 @@ impl Naming {
         session.open().await.map_err(|cause| self.unstarted(session, verb, cause))
     }
 
-    /// A run that could not even look at the wallet knows nothing of an earlier one.
+    /// The same for a command that needs only the desk.
+    pub async fn trader(&self, session: &Session, verb: &str) -> Result<Trader, Failure> {
+        session.trader().await.map_err(|cause| self.unstarted(session, verb, cause))
+    }
+
     pub fn unstarted(&self, session: &Session, verb: &str, cause: anyhow::Error) -> Failure {
-        let mut failure = Failure::from(cause);
-        if failure.verdict == Verdict::Failed
-            && veil_wallet::may_have_run(&session.dir, verb, self.request_id.as_ref())
-        {
-            failure.verdict = Verdict::Unknown;
-        }
-        failure
+        let id = self.request_id.as_ref();
+        Failure::unstarted(cause, || veil_wallet::may_have_run(&session.dir, verb, id))
     }
 
     pub fn command(&self, request: Request, wait: bool) -> Command {
@@ -119,8 +121,13 @@ pub async fn run_and(
     finish: impl FnOnce(&Effect, &mut String) -> anyhow::Result<()>,
 ) -> Ended {
     let outcome = wallet.run(command.clone()).await;
-    let (Shown { value, text }, untold) = judge(wallet.rollup(), &command, outcome, finish)?;
     wallet.release();
+    print(session, judge_command(wallet.rollup(), &command, outcome, finish))
+}
+
+/// Prints an outcome that is done, and only then lets the wallet forget it.
+pub fn print(session: &Session, judged: Judged<impl Serialize>) -> Ended {
+    let (Shown { value, text }, untold) = judged?;
     if value.repeated {
         notice!("an earlier run of this command did this, so it is not done again");
     }
@@ -130,22 +137,31 @@ pub async fn run_and(
     Ok(())
 }
 
-/// Puts `outcome` into words.
-pub fn judge(
+pub fn judge_command(
     rollup: &Rollup,
     command: &Command,
     outcome: Outcome,
     finish: impl FnOnce(&Effect, &mut String) -> anyhow::Result<()>,
-) -> Result<(Shown<Done<EffectRow>>, Untold), Failure> {
+) -> Judged<EffectRow> {
+    let cost = outcome.cost.clone();
+    let usable = outcome.usable;
+    judge(rollup, outcome, |effect| {
+        let mut shown = effects::show(rollup, command, &effect, &cost, usable)?;
+        finish(&effect, &mut shown.text).map(|()| shown)
+    })
+}
+
+/// Puts `outcome` into words, with `show` for its effect.
+pub fn judge<E, T>(
+    rollup: &Rollup,
+    outcome: Outcome<E>,
+    show: impl FnOnce(E) -> anyhow::Result<Shown<T>>,
+) -> Judged<T> {
     let Outcome { result, verdict, repeated, usable, cost, ended_orders, warnings, untold } =
         outcome;
     let (fee, moves) =
         (Funds::new(rollup, Asset::FEE, cost.fee.into()), effects::in_hex(&cost.moves));
     let ended_orders: Vec<_> = ended_orders.iter().map(ToString::to_string).collect();
-    let show = |effect| {
-        let mut shown = effects::show(rollup, command, &effect, &cost, usable)?;
-        finish(&effect, &mut shown.text).map(|()| shown)
-    };
     let (cause, verdict, untold) = match result.map(show) {
         Ok(Ok(Shown { value: effect, mut text })) => {
             let unnamed: Vec<_> = ended_orders.iter().filter(|id| !text.contains(*id)).collect();
@@ -166,6 +182,21 @@ pub fn judge(
 }
 
 impl Failure {
+    /// A run that a fault kept from starting knows nothing of an earlier one, which `may_have_run`.
+    pub fn unstarted(cause: anyhow::Error, may_have_run: impl FnOnce() -> bool) -> Self {
+        let is_fault =
+            !matches!(cause.downcast_ref(), Some(Error::Trade(TradeError::AmbiguousOrder)));
+        let mut failure = Self::from(cause);
+        if is_fault && failure.verdict == Verdict::Failed && may_have_run() {
+            failure.verdict = Verdict::Unknown;
+        }
+        failure
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        self.verdict == Verdict::Unknown
+    }
+
     /// Prints it, and returns the status with which `veil` ends.
     pub fn print(mut self, session: &Session) -> ExitCode {
         let output = session.output;
@@ -175,12 +206,12 @@ impl Failure {
         let _ = output.json.then(|| output.print_with(&self.report(), "", |it| untold.print(it)));
         notice!("error: {}", self.message());
         forget(untold);
-        if self.verdict == Verdict::Unknown { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
+        if self.is_unknown() { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
     }
 
     fn message(&self) -> String {
         let mut lines = vec![describe(&self.cause)];
-        if self.verdict == Verdict::Unknown {
+        if self.is_unknown() {
             lines.push(
                 "The command may have taken effect, or may yet. Run it again to find out; it \
                  takes effect only once."
@@ -213,7 +244,9 @@ impl Failure {
 impl From<anyhow::Error> for Failure {
     fn from(cause: anyhow::Error) -> Self {
         let verdict = match cause.downcast_ref() {
-            Some(Error::Unknown) => Verdict::Unknown,
+            Some(
+ Error::Unknown | Error::Trade(TradeError::Unconfirmed | TradeError::OrderUnknown(_)),
+) => Verdict::Unknown,
             Some(error) if error.is_refusal() => Verdict::Refused,
             _ => Verdict::Failed,
         };

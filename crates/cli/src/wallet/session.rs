@@ -7,12 +7,13 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::Serialize;
+use tokio::time::timeout;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_disk::durable;
 use veil_protocol::{Asset, Slot};
-use veil_rpc::NodeUrl;
-use veil_wallet::{Amount, Connection, Error, Rollup, Totals, Vault, VaultError, Wallet};
+use veil_wallet::trader::Trader;
+use veil_wallet::{Amount, Connection, Error, Notice, Rollup, Totals, Vault, VaultError, Wallet};
 use zeroize::Zeroizing;
 
 use super::remembered;
@@ -22,6 +23,8 @@ use crate::{Output, Target, describe};
 const PASSPHRASE_VARIABLE: &str = "VEIL_PASSPHRASE";
 /// Outlasts a change of leader, without keeping a person long at a ledger that is down.
 pub const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+/// A cancel waits this long for the ledger, and then goes by what the folder last heard of it.
+const CANCEL_PATIENCE: Duration = Duration::from_secs(1);
 /// The actions that the suggested deposit of fee tokens pays for.
 const SUGGESTED_ACTIONS: u64 = 1000;
 
@@ -72,6 +75,37 @@ impl Session {
         Ok(Wallet::open(vault, self.connect().await?).await?)
     }
 
+    /// The desk, once it has heard of all that is on the ledger. A daemon sees to that by itself,
+    /// so beside one this does not wait for the folder.
+    pub async fn trader(&self) -> anyhow::Result<Trader> {
+        let mut vault = self.peek()?;
+        let connection = self.connect().await?;
+        let trader = Trader::new(&vault, &connection);
+        if !trader.is_served().await {
+            vault.take_back().await?;
+            Wallet::open_with(vault, connection, trader.clone()).await?.catch_up().await?;
+        }
+        Ok(trader)
+    }
+
+    /// The desk as it is, for a command that asks nothing about the owner's funds.
+    pub async fn onlooker(&self) -> anyhow::Result<Trader> {
+        Ok(Trader::new(&self.peek()?, &self.connect().await?))
+    }
+
+    /// The desk as it is, even if the ledger is down.
+    pub async fn trader_now(&self) -> anyhow::Result<Trader> {
+        let vault = self.peek()?;
+        let connection = match timeout(CANCEL_PATIENCE, self.connect()).await {
+            Ok(Ok(connection)) => connection,
+            _ => match Connection::recalled(&vault, self.ledger()?, self.gateway()?, tell) {
+                Ok(recalled) => self.with_other_nodes(recalled)?,
+                Err(_) => self.connect().await?,
+            },
+        };
+        Ok(Trader::new(&vault, &connection))
+    }
+
     /// A command that cannot do so loses nothing but that.
     fn remember_target(&self) {
         if let Err(error) = remembered::keep(&self.dir, &self.target, &self.given) {
@@ -105,40 +139,34 @@ impl Session {
         Ok(vault)
     }
 
-    /// Connects to the ledger, and to the operator and the exchanges if they are named.
+    /// Connects to the ledger, and to the operator if that is named.
     pub async fn connect(&self) -> anyhow::Result<Connection> {
         self.require_target()?;
         if let Some(connection) = self.connection.get() {
             return Ok(connection.clone());
         }
-        let ledger = LedgerClient::new(&self.target.ledger_urls()?, None)?;
-        let is_named = self.target.cluster.is_some() || !self.target.gateway.is_empty();
-        let gateways = is_named.then(|| self.target.gateway_urls()).transpose()?;
-        let gateway = gateways.map(|urls| GatewayClient::new(&urls)).transpose()?;
-        let (ledger, exchanges) = (ledger.with_patience(LEDGER_PATIENCE), self.exchanges()?);
-        let connection = Connection::open(ledger, gateway, |notice| notice!("{notice}")).await?;
-        let connection = exchanges.into_iter().fold(connection, Connection::with_exchange);
-        let connection =
-            self.auditor.get().cloned().into_iter().fold(connection, Connection::with_auditor);
+        let connection = Connection::open(self.ledger()?, self.gateway()?, tell).await?;
+        let connection = self.with_other_nodes(connection)?;
         if Vault::exists(&self.dir) {
             self.remember_target();
         }
         Ok(self.connection.get_or_init(|| connection).clone())
     }
 
-    /// The members of the chosen exchange, and then of each other that the cluster has.
-    pub fn exchanges(&self) -> anyhow::Result<Vec<Vec<NodeUrl>>> {
-        let cluster = self.target.cluster.as_deref().map(ClusterDir::open).transpose()?;
-        let groups = |cluster: &ClusterDir| {
-            cluster.exchanges().map(|first| cluster.member_urls(first)).collect()
-        };
-        let mut exchanges: Vec<_> = cluster.as_ref().map_or_else(Vec::new, groups);
-        if self.target.exchange.is_some() {
-            let chosen = self.target.exchange_urls()?;
-            exchanges.retain(|members| *members != chosen);
-            exchanges.insert(0, chosen);
+    pub fn ledger(&self) -> anyhow::Result<LedgerClient> {
+        Ok(LedgerClient::new(&self.target.ledger_urls()?, None)?.with_patience(LEDGER_PATIENCE))
+    }
+
+    pub fn gateway(&self) -> anyhow::Result<Option<GatewayClient>> {
+        let is_named = self.target.cluster.is_some() || !self.target.gateway.is_empty();
+        is_named.then(|| Ok(GatewayClient::new(&self.target.gateway_urls()?)?)).transpose()
+    }
+
+    fn with_other_nodes(&self, mut connection: Connection) -> anyhow::Result<Connection> {
+        if self.target.has_exchange_urls() {
+            connection = connection.with_exchange(self.target.exchange_urls()?);
         }
-        Ok(exchanges)
+        Ok(self.auditor.get().cloned().into_iter().fold(connection, Connection::with_auditor))
     }
 
     /// Adds the exact commands to run, to an error that they would cure.
@@ -180,6 +208,10 @@ impl Session {
         };
         Ok(self.passphrase.get_or_init(|| passphrase))
     }
+}
+
+fn tell(notice: Notice) {
+    notice!("{notice}");
 }
 
 fn prompt_for_passphrase(is_new: bool) -> anyhow::Result<Zeroizing<String>> {

@@ -1,0 +1,68 @@
+//! Placing, replacing and cancelling, with the outcomes that the command line and the API share.
+
+use serde::Serialize;
+use utoipa::ToSchema;
+use veil_wallet::trader::{Cancel, Order, OrderName, OrderRequest, Trader};
+use veil_wallet::{Outcome, RequestId, Rollup};
+
+use super::order_rows::{self, OrderDetails, OrderRow};
+use super::order_terms::Change;
+use super::outcome::{Failure, Judged, judge};
+
+#[derive(Serialize, ToSchema)]
+#[serde(untagged)]
+pub enum Cancelled {
+    One {
+        #[serde(flatten)]
+        order: OrderDetails,
+        /// Whether its note was spent too.
+        hard: bool,
+    },
+    All {
+        orders: Vec<OrderRow>,
+        /// Whether notes were spent too.
+        hard: bool,
+    },
+}
+
+pub async fn place(
+    trader: &Trader,
+    request: OrderRequest,
+    id: Option<&RequestId>,
+) -> Judged<OrderDetails> {
+    let outcome = trader.place(request, id).await;
+    placed(&trader.rollup(), outcome)
+}
+
+/// If it cannot even find the order, an earlier run may have replaced that if it `may_have_run`.
+pub async fn replace(
+    trader: &Trader,
+    name: &OrderName,
+    change: &Change,
+    id: Option<&RequestId>,
+    may_have_run: impl FnOnce() -> bool,
+) -> Judged<OrderDetails> {
+    let found = trader.identify(name).await;
+    let (order, market) =
+        found.map_err(|error| Failure::unstarted(error.into(), may_have_run))?;
+    let outcome = trader.replace(change.request(&trader.rollup(), order, market)?, id).await;
+    placed(&trader.rollup(), outcome)
+}
+
+pub async fn cancel(trader: &Trader, cancel: &Cancel, id: Option<&RequestId>) -> Judged<Cancelled> {
+    let outcome = trader.cancel(cancel, id).await;
+    let rollup = trader.rollup();
+    let hard = cancel.hard;
+    judge(&rollup, outcome, |orders| {
+        Ok(match orders.first().filter(|_| cancel.order.is_some()) {
+            Some(order) => {
+                order_rows::with_fills(&rollup, order).map(|order| Cancelled::One { order, hard })
+            }
+            None => order_rows::listed(&rollup, &orders).map(|orders| Cancelled::All { orders, hard }),
+        })
+    })
+}
+
+pub fn placed(rollup: &Rollup, outcome: Outcome<Order>) -> Judged<OrderDetails> {
+    judge(rollup, outcome, |order| Ok(order_rows::with_fills(rollup, &order)))
+}

@@ -89,10 +89,11 @@ impl Bot {
     async fn open(options: Options) -> anyhow::Result<Self> {
         let ledger = LedgerClient::new(&options.target.ledger_urls()?, None)?;
         let gateway = GatewayClient::new(&options.target.gateway_urls()?)?;
-        let mut connection = Connection::open(ledger, Some(gateway), |notice| eprintln!("{notice}")).await?;
+        let mut connection =
+            Connection::open(ledger, Some(gateway), |notice| eprintln!("{notice}")).await?;
         if options.target.has_exchange_urls() {
-connection = connection.with_exchange(options.target.exchange_urls()?);
-}
+            connection = connection.with_exchange(options.target.exchange_urls()?);
+        }
         let vault = Vault::open(&options.wallet, &options.passphrase)?;
         let mut wallet = Wallet::open(vault, connection).await?;
         let market = wallet.rollup().market(&options.market)?;

@@ -10,9 +10,7 @@ use veil_api::ledger::LedgerClient;
 use veil_market::Side;
 use veil_rpc::{Role, keyfile};
 use veil_wallet::trader::{OrderRequest, ReplaceRequest, Status};
-use veil_wallet::{
-    Command, Connection, Error, Phrase, Request, Rollup, Vault, Wallet,
-};
+use veil_wallet::{Command, Connection, Error, Phrase, Request, Rollup, Vault, Wallet};
 
 use super::dir::{ClusterDir, Node};
 use super::up::POLL;

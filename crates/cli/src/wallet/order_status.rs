@@ -59,7 +59,7 @@ impl Standing {
             Status::Ended(None) => (OrderStatus::Lost, "the sequencers no longer have it"),
             Status::Unknown => (
                 OrderStatus::Unknown,
-                "the sequencers have not answered, or its fills are not checked yet",
+                "its exchange or the sequencers have not answered, or its fills are not checked yet",
             ),
             Status::OffBook => (OrderStatus::OffBook, "its exchange has not confirmed its price"),
             Status::Suspended => (
@@ -68,13 +68,6 @@ impl Standing {
             ),
         };
         Self { status, cause: None, reason: Some(reason.into()) }
-    }
-
-    /// Of a quote that was open when it was last heard of.
-    pub fn unconfirmed() -> Self {
-        let reason =
-            Some("it may have traded or ended since the exchange last confirmed it".into());
-        Self { status: OrderStatus::Unknown, cause: None, reason }
     }
 
     fn ended(ending: Cause) -> Self {

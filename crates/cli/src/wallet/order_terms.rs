@@ -111,7 +111,12 @@ impl Terms {
 }
 
 impl Change {
-    pub fn request(&self, rollup: &Rollup, order: OrderId, market: Market) -> anyhow::Result<ReplaceRequest> {
+    pub fn request(
+        &self,
+        rollup: &Rollup,
+        order: OrderId,
+        market: Market,
+    ) -> anyhow::Result<ReplaceRequest> {
         let (amount, price) = (self.amount.as_deref(), self.price.as_deref());
         ensure!(amount.or(price).is_some(), "give a new price, a new amount or both");
         let funds = amount.map(|amount| rollup.funds(amount, rollup.symbol(market.base)));

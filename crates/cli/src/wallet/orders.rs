@@ -109,8 +109,7 @@ impl Replace {
     pub async fn run(self, session: &Session) -> Ended {
         let trader = self.naming.trader(session, "replace").await?;
         let id = self.naming.request_id.as_ref();
-        let may_have_run = || veil_wallet::may_have_run(&session.dir, "replace", id);
-        let placed = trading::replace(&trader, &self.id, &self.change, id, may_have_run).await;
+        let placed = trading::replace(&trader, &self.id, &self.change, id).await;
         trader.release();
         outcome::print(session, placed)
     }

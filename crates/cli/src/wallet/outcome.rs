@@ -184,10 +184,8 @@ pub fn judge<E, T>(
 impl Failure {
     /// A run that a fault kept from starting knows nothing of an earlier one, which `may_have_run`.
     pub fn unstarted(cause: anyhow::Error, may_have_run: impl FnOnce() -> bool) -> Self {
-        let is_fault =
-            !matches!(cause.downcast_ref(), Some(Error::Trade(TradeError::AmbiguousOrder)));
         let mut failure = Self::from(cause);
-        if is_fault && failure.verdict == Verdict::Failed && may_have_run() {
+        if failure.verdict == Verdict::Failed && may_have_run() {
             failure.verdict = Verdict::Unknown;
         }
         failure
@@ -245,8 +243,9 @@ impl From<anyhow::Error> for Failure {
     fn from(cause: anyhow::Error) -> Self {
         let verdict = match cause.downcast_ref() {
             Some(
- Error::Unknown | Error::Trade(TradeError::Unconfirmed | TradeError::OrderUnknown(_)),
-) => Verdict::Unknown,
+                Error::Unknown
+                | Error::Trade(TradeError::Unconfirmed | TradeError::OrderUnknown(_)),
+            ) => Verdict::Unknown,
             Some(error) if error.is_refusal() => Verdict::Refused,
             _ => Verdict::Failed,
         };

@@ -7,7 +7,7 @@ use veil_wallet::{Outcome, RequestId, Rollup};
 
 use super::order_rows::{self, OrderDetails, OrderRow};
 use super::order_terms::Change;
-use super::outcome::{Failure, Judged, judge};
+use super::outcome::{Judged, judge};
 
 #[derive(Serialize, ToSchema)]
 #[serde(untagged)]
@@ -34,17 +34,13 @@ pub async fn place(
     placed(&trader.rollup(), outcome)
 }
 
-/// If it cannot even find the order, an earlier run may have replaced that if it `may_have_run`.
 pub async fn replace(
     trader: &Trader,
     name: &OrderName,
     change: &Change,
     id: Option<&RequestId>,
-    may_have_run: impl FnOnce() -> bool,
 ) -> Judged<OrderDetails> {
-    let found = trader.identify(name).await;
-    let (order, market) =
-        found.map_err(|error| Failure::unstarted(error.into(), may_have_run))?;
+    let (order, market) = trader.identify(name).await?;
     let outcome = trader.replace(change.request(&trader.rollup(), order, market)?, id).await;
     placed(&trader.rollup(), outcome)
 }
@@ -58,7 +54,9 @@ pub async fn cancel(trader: &Trader, cancel: &Cancel, id: Option<&RequestId>) ->
             Some(order) => {
                 order_rows::with_fills(&rollup, order).map(|order| Cancelled::One { order, hard })
             }
-            None => order_rows::listed(&rollup, &orders).map(|orders| Cancelled::All { orders, hard }),
+            None => {
+                order_rows::listed(&rollup, &orders).map(|orders| Cancelled::All { orders, hard })
+            }
         })
     })
 }

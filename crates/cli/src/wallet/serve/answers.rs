@@ -7,6 +7,8 @@ use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use serde::de::DeserializeOwned;
+use veil_market::RequestFault;
+use veil_wallet::trader::{self, TradeError};
 use veil_wallet::{Error, Verdict};
 
 use crate::wallet::outcome::{Failure, FailureReport};
@@ -62,12 +64,29 @@ impl From<Failure> for Problem {
         let status = match (failure.verdict, failure.cause.downcast_ref()) {
             (Verdict::Unknown, _) => StatusCode::GATEWAY_TIMEOUT,
             (Verdict::Refused, _) => StatusCode::CONFLICT,
-            (_, None | Some(Error::OtherTerms | Error::BadQuotes(_) | Error::AmbiguousOrder)) => {
-                StatusCode::BAD_REQUEST
-            }
+            (_, error) if error.is_none_or(is_mistake) => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
         Self(status, failure.report().into())
+    }
+}
+
+/// Whether the call has to be mended, as a repeat would fail in the same way.
+fn is_mistake(error: &Error) -> bool {
+    use trader::Failure::*;
+    match error {
+        Error::OtherTerms | Error::Trade(TradeError::AmbiguousOrder) => true,
+        Error::Trade(TradeError::Desk(failure)) => matches!(
+            failure,
+            Flawed(_)
+                | Contradictory
+                | NoExchange
+                | TooManyQuotes
+                | BadQuoteName
+                | BadQuoteLifetime
+                | Rejected(RequestFault::TimerTooLong)
+        ),
+        _ => false,
     }
 }
 

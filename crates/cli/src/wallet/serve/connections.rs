@@ -17,7 +17,8 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, sleep_until};
-use veil_wallet::Quoter;
+use veil_wallet::Daemon;
+use veil_wallet::trader::Trader;
 
 /// Well under the usual limit of 1,024 open files. Past it, the oldest is closed.
 const STRANGERS_MAX: usize = 256;
@@ -33,8 +34,8 @@ pub struct Caller {
     has_token: Arc<AtomicBool>,
 }
 
-/// The quoter, for a call that may place something.
-pub struct Placer(pub Quoter);
+/// The desk, for a call whose deadline counts from its arrival.
+pub struct Arrived(pub Trader);
 
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
     let (mut connections, routes) = (JoinSet::new(), TowerToHyperService::new(routes));
@@ -77,14 +78,14 @@ impl Caller {
     }
 }
 
-impl FromRequestParts<Quoter> for Placer {
-    type Rejection = <Extension<Caller> as FromRequestParts<Quoter>>::Rejection;
+impl FromRequestParts<Daemon> for Arrived {
+    type Rejection = <Extension<Caller> as FromRequestParts<Daemon>>::Rejection;
 
     async fn from_request_parts(
         parts: &mut Parts,
-        quoter: &Quoter,
+        daemon: &Daemon,
     ) -> Result<Self, Self::Rejection> {
-        let Extension(caller) = Extension::<Caller>::from_request_parts(parts, quoter).await?;
-        Ok(Self(quoter.for_call(caller.arrived, caller.connected)))
+        let Extension(caller) = Extension::<Caller>::from_request_parts(parts, daemon).await?;
+        Ok(Self(daemon.trader().for_call(caller.arrived, caller.connected)))
     }
 }

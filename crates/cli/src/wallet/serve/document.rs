@@ -10,10 +10,12 @@ macro_rules! decimal {
 }
 const DURATION: &str = "[1-9][0-9]{0,8}(ms|s|m|h|d)";
 /// The forms that are always understood, by the name of a call's field or parameter.
-const PATTERNS: [(&str, &str); 10] = [
+const PATTERNS: [(&str, &str); 12] = [
     ("amount", concat!(decimal!(), "|all")),
     ("price", decimal!()),
     ("limit", decimal!()),
+    ("stop", decimal!()),
+    ("exchange", "exchange-[0-9]{1,9}"),
     ("slippage", r"[0-9]{1,2}(\.[0-9]{1,4})?%"),
     ("expires", DURATION),
     ("after", DURATION),

@@ -13,13 +13,15 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
 use utoipa::{IntoParams, ToSchema};
-use veil_api::exchange::{LEASE, Market};
+use veil_market::{ExchangeId, GUARD_LIFETIME, Market, Pair, Prices};
 use veil_protocol::Height;
-use veil_wallet::{CancelOnDisconnect, News, Notice, Quoter, Reach, Rollup};
+use veil_wallet::trader::{News, Reach};
+use veil_wallet::{CancelOnDisconnect, Daemon, Notice, Rollup};
 
 use super::answers::{Problem, Problems, Query};
 use super::fills::{NumberedFill, check_after};
 use super::quotes::QuoteRow;
+use super::routing::UsualExchange;
 use crate::wallet::markets::PricesRow;
 use crate::wallet::order_rows::OrderRow;
 
@@ -41,6 +43,8 @@ pub struct Subscription {
     /// The markets whose prices to send, with commas between them.
     #[serde(default)]
     markets: String,
+    /// The exchange whose prices those are [default: the daemon's `--exchange`, or else each market's home].
+    exchange: Option<String>,
     /// Leave out the messages that only say where a quote now stands.
     #[serde(default)]
     quiet: bool,
@@ -68,7 +72,13 @@ pub enum Message {
     Final { height: Height, batches: u64 },
     /// Which nodes answer, at the start and at each change. Without the exchange, the last prices and
     /// quotes may be stale. Without the ledger, nothing becomes final.
-    Status { exchange: bool, ledger: bool },
+    Status {
+        /// Whether the exchange that the feed or the daemon names does, or else every one.
+        exchange: bool,
+        /// The names of the exchanges that do not.
+        silent_exchanges: Vec<String>,
+        ledger: bool,
+    },
     /// Something that a person should read, such as that a receipt was broken.
     Notice { message: String },
 }
@@ -78,10 +88,12 @@ pub enum Message {
 pub struct Notices(broadcast::Sender<String>);
 
 struct Feed {
-    quoter: Quoter,
+    daemon: Daemon,
     news: broadcast::Receiver<News>,
     notices: broadcast::Receiver<String>,
     markets: BTreeSet<Market>,
+    /// `None` is each market's home.
+    exchange: Option<ExchangeId>,
     quiet: bool,
     /// The `sequence` of the last fill that the client has.
     last_fill: u64,
@@ -96,29 +108,34 @@ struct Feed {
     responses((status = 101, description = "The feed is open"), Problems)
 )]
 pub async fn open(
-    State(quoter): State<Quoter>,
+    State(daemon): State<Daemon>,
     Extension(notices): Extension<Notices>,
+    Extension(usual): Extension<UsualExchange>,
     Query(wanted): Query<Subscription>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Problem> {
     let upgrade = upgrade.map_err(|it| Problem::new(it.status(), it.body_text()))?;
-    let (rollup, news, notices) = (quoter.rollup(), quoter.news(), notices.0.subscribe());
+    let (rollup, news, notices) = (daemon.rollup(), daemon.news(), notices.0.subscribe());
     let markets = wanted.markets.split(',').filter(|it| !it.trim().is_empty());
     let markets: Result<BTreeSet<_>, _> = markets.map(|it| rollup.market(it)).collect();
-    let (markets, last_past_fill) = (markets.context("markets")?, quoter.last_fill());
+    let (markets, last_past_fill) = (markets.context("markets")?, daemon.last_fill());
     let last_fill = wanted.after.unwrap_or(last_past_fill);
-    check_after(&quoter, last_fill)?;
-    let mut first = status(quoter.reach());
+    check_after(&daemon, last_fill)?;
+    let trader = daemon.trader();
+    let exchange = trader.chosen_exchange(usual.unless(wanted.exchange.as_deref())?).await?;
+    let mut first = status(&daemon.reach(), exchange);
     for &market in &markets {
-        first.push(Message::Prices(PricesRow::new(&rollup, market, quoter.watch(market).await?)));
+        let prices = trader.prices(market, exchange).await?;
+        first.push(Message::Prices(PricesRow::new(&rollup, market, prices)));
     }
     let session =
-        if wanted.cancel_on_disconnect { Some(quoter.cancel_on_disconnect().await?) } else { None };
+        if wanted.cancel_on_disconnect { Some(daemon.cancel_on_disconnect().await?) } else { None };
     let feed = Feed {
-        quoter,
+        daemon,
         news,
         notices,
         markets,
+        exchange,
         quiet: wanted.quiet,
         last_fill,
         last_past_fill,
@@ -148,11 +165,11 @@ impl Feed {
             for message in unsent {
                 tell(socket, &message).await?;
             }
-            let (rollup, is_live) = (self.quoter.rollup(), self.last_fill >= self.last_past_fill);
+            let (rollup, is_live) = (self.daemon.rollup(), self.last_fill >= self.last_past_fill);
             let next = tokio::select! {
                 biased;
                 _ = pings.tick(), if self.session.is_some() => {
-                    if heard.elapsed() >= LEASE {
+                    if heard.elapsed() >= GUARD_LIFETIME {
                         return Ok("no pong came in time, so the session has ended");
                     }
                     send(socket, ws::Message::Ping(Default::default())).await?;
@@ -168,7 +185,7 @@ impl Feed {
                 news = self.news.recv(), if is_live => news.map(|news| self.messages(&rollup, news)),
                 () = async {}, if !is_live => {
                     let most = REPLAYED_AT_ONCE.min((self.last_past_fill - self.last_fill) as usize);
-                    let past = self.quoter.fills(self.last_fill, most).await?.into_iter();
+                    let past = self.daemon.fills(self.last_fill, most).await?.into_iter();
                     Ok(past.flat_map(|fill| self.messages(&rollup, News::Fill(fill.into()))).collect())
                 }
             };
@@ -188,24 +205,38 @@ impl Feed {
                 self.last_fill = fill.sequence;
                 Message::Fill(NumberedFill::new(rollup, *fill))
             }
-            News::Quote(standing) if self.quiet && standing.ending.is_none() => return Vec::new(),
-            News::Quote(standing) => Message::Quote(QuoteRow::new(rollup, &standing)),
+            News::Quote(standing) if self.quiet && standing.order.is_open() => return Vec::new(),
+            News::Quote(standing) => Message::Quote(QuoteRow::new(rollup, *standing)),
             News::Order(order) => Message::Order(OrderRow::new(rollup, &order)),
-            News::Prices(market, _) if !self.markets.contains(&market) => return Vec::new(),
-            News::Prices(market, prices) => Message::Prices(PricesRow::new(rollup, market, prices)),
+            News::Prices { exchange, is_home, pair, prices } => {
+                let is_wanted = self.exchange.map_or(is_home, |chosen| chosen == exchange);
+                return if is_wanted { self.prices(rollup, pair, prices) } else { Vec::new() };
+            }
             News::Final { height, batches } => Message::Final { height, batches },
-            News::Reach(reach) => return status(reach),
+            News::Reach(reach) => return status(&reach, self.exchange),
         }]
+    }
+
+    /// A message for each way round in which the client has named the market.
+    fn prices(&self, rollup: &Rollup, pair: Pair, prices: Prices) -> Vec<Message> {
+        [(pair.market(), prices), (pair.market().inverse(), prices.inverse())]
+            .into_iter()
+            .filter(|(market, _)| self.markets.contains(market))
+            .map(|(market, prices)| Message::Prices(PricesRow::new(rollup, market, prices)))
+            .collect()
     }
 }
 
 /// A message for a program, and one for a person if anything is out of reach.
-fn status(Reach { exchange, ledger }: Reach) -> Vec<Message> {
+fn status(reach: &Reach, chosen: Option<ExchangeId>) -> Vec<Message> {
+    let exchange = chosen.map_or(reach.exchange, |chosen| !reach.silent.contains(&chosen));
+    let ledger = reach.ledger;
+    let silent_exchanges = reach.silent.iter().map(ToString::to_string).collect();
     let lost =
         [(exchange, "exchange"), (ledger, "ledger")].into_iter().filter(|(answers, _)| !answers);
     let notices =
         lost.map(|(_, node)| Message::Notice { message: format!("the {node} is out of reach") });
-    [Message::Status { exchange, ledger }].into_iter().chain(notices).collect()
+    [Message::Status { exchange, silent_exchanges, ledger }].into_iter().chain(notices).collect()
 }
 
 async fn tell(socket: &mut WebSocket, message: &Message) -> anyhow::Result<()> {

@@ -8,7 +8,8 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
 use veil_protocol::Asset;
-use veil_wallet::{Quoter, RecordedFill, Rollup};
+use veil_wallet::trader::RecordedFill;
+use veil_wallet::{Daemon, Rollup};
 
 use super::answers::{Answer, Problems, Query};
 use crate::wallet::order_rows::{FillRow, SideName};
@@ -34,8 +35,11 @@ pub struct NumberedFill {
     sequence: u64,
     #[schema(format = DateTime)]
     time: String,
-    /// It is missing if no exchange remembered the fill when the daemon found it.
+    /// The wallet found the fill late, and cannot know just when it was made.
+    approximate_time: bool,
+    /// It is missing if another device's order had ended before this one heard of it.
     order: Option<String>,
+    exchange: Option<String>,
     /// The quote's name, if the order is one of this daemon's quotes.
     name: Option<String>,
     market: String,
@@ -66,20 +70,21 @@ pub struct FillsReport {
     get, path = "/fills", params(Page),
     responses((status = 200, description = "Done", body = FillsReport), Problems)
 )]
-pub async fn fills(State(quoter): State<Quoter>, Query(page): Query<Page>) -> Answer<FillsReport> {
-    check_after(&quoter, page.after)?;
-    let up_to_date = quoter.catch_up().await && quoter.has_every_fill();
-    let last = quoter.last_fill();
+pub async fn fills(State(daemon): State<Daemon>, Query(page): Query<Page>) -> Answer<FillsReport> {
+    check_after(&daemon, page.after)?;
+    let trader = daemon.trader();
+    let up_to_date = trader.catch_up().await? && trader.is_up_to_date().await?;
+    let last = daemon.last_fill();
     let fills =
-        quoter.fills(page.after, page.limit.unwrap_or(PAGE_MAX).min(PAGE_MAX) as usize).await?;
-    let (more, rollup) = (page.after + (fills.len() as u64) < last, quoter.rollup());
+        trader.fills(page.after, page.limit.unwrap_or(PAGE_MAX).min(PAGE_MAX) as usize).await?;
+    let (more, rollup) = (page.after + (fills.len() as u64) < last, daemon.rollup());
     let fills = fills.into_iter().map(|fill| NumberedFill::new(&rollup, fill)).collect();
     Ok(Json(FillsReport { fills, last, more, up_to_date }))
 }
 
 /// A program that is ahead of the record has another directory's numbers, and would miss fills.
-pub fn check_after(quoter: &Quoter, after: u64) -> anyhow::Result<()> {
-    let last = quoter.last_fill();
+pub fn check_after(daemon: &Daemon, after: u64) -> anyhow::Result<()> {
+    let last = daemon.last_fill();
     ensure!(
         after <= last,
         "after: this directory's last fill is {last}; if it is new, start again from 0"
@@ -90,17 +95,30 @@ pub fn check_after(quoter: &Quoter, after: u64) -> anyhow::Result<()> {
 impl NumberedFill {
     pub fn new(rollup: &Rollup, recorded: RecordedFill) -> Self {
         let RecordedFill {
-            sequence, unix_ms, order, quote, market, side, fee, fill, voids, ..
+            sequence,
+            unix_ms,
+            is_time_exact,
+            order,
+            exchange,
+            quote,
+            market,
+            side,
+            fee,
+            fill,
+            voids,
+            ..
         } = recorded;
         let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
         Self {
             sequence,
             time: humantime::format_rfc3339_millis(time).to_string(),
+            approximate_time: !is_time_exact,
             order: order.map(|order| order.to_string()),
+            exchange: exchange.map(|exchange| exchange.to_string()),
             name: quote,
             market: rollup.show_market(market),
             side: side.into(),
-            fee: Funds::new(rollup, Asset::FEE, fee.unsigned_abs().into()),
+            fee: Funds::new(rollup, Asset::FEE, fee.into()),
             batch: fill.receipt.as_ref().map(|receipt| receipt.promise.batch),
             voids,
             fill: FillRow::new(rollup, market, &fill),

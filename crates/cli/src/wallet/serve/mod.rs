@@ -11,6 +11,7 @@ mod inputs;
 mod orders;
 mod quotes;
 mod reading;
+mod routing;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;
@@ -26,12 +27,13 @@ use utoipa::OpenApi;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
-use veil_api::ledger::LedgerClient;
 use veil_rpc::NodeUrl;
-use veil_wallet::Quoter;
+use veil_wallet::Daemon;
 
 use self::access::Token;
+use self::routing::UsualExchange;
 use super::Session;
+use crate::Target;
 
 /// Far more than 64 quotes, or an offer, take.
 const BODY_BYTES_MAX: usize = 256 << 10;
@@ -62,6 +64,12 @@ pub struct Command {
 )]
 struct Api;
 
+/// Where the cluster's nodes were when its directory was last read.
+struct Nodes {
+    ledgers: Option<Vec<NodeUrl>>,
+    gateways: Option<Vec<NodeUrl>>,
+}
+
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let token = Token::from_environment()?;
@@ -70,33 +78,35 @@ impl Command {
         let vault = session.unlock()?;
         let notices = feed::Notices::default();
         // Before connecting, so that no move falls between the two.
-        let (ledgers, exchanges) = (session.target.ledger_urls().ok(), session.exchanges().ok());
+        let nodes = Nodes::named_by(&session.target);
+        let exchange = UsualExchange(session.target.named_exchange()?);
         let connection = session.connect().await?.with_listener(notices.listener());
-        let quoter = Quoter::open(vault, connection).await?;
+        let daemon = Daemon::open(vault, connection).await?;
 
         let (url, stopped) =
             (format!("http://{}", listener.local_addr()?), crate::signal::on_interrupt()?);
         let hung_up = crate::signal::on_hangup()?;
         let text = format!("Serving {url}\nToken: {}", token.as_str());
         session.output.print(&json!({ "url": url, "token": token.as_str() }), text)?;
-        let routes = self.routes(quoter.clone(), notices, token)?;
+        let routes = self.routes(daemon.clone(), exchange, notices, token)?;
         tokio::select! {
             () = stopped.cancelled() => {}
             () = hung_up => {}
             never = connections::serve(listener, routes) => match never {},
-            never = follow_cluster(session, &quoter, ledgers, exchanges) => match never {},
+            never = follow_cluster(session, &daemon, nodes) => match never {},
         }
-        let cancelled = quoter.close().await;
+        let cancelled = daemon.close().await;
         ensure!(
             cancelled.is_ok(),
-            "the exchange did not answer, so the quotes stay until they expire"
+            "the sequencers did not answer, so the quotes may stay until they expire"
         );
         Ok(())
     }
 
     fn routes(
         &self,
-        quoter: Quoter,
+        daemon: Daemon,
+        exchange: UsualExchange,
         notices: feed::Notices,
         token: Token,
     ) -> anyhow::Result<Router> {
@@ -116,8 +126,8 @@ impl Command {
             .routes(routes!(reading::book))
             .routes(routes!(reading::order))
             .routes(routes!(reading::orders, orders::place))
-            .routes(routes!(commands::replace))
-            .routes(routes!(commands::cancel))
+            .routes(routes!(orders::replace))
+            .routes(routes!(orders::cancel))
             .routes(routes!(commands::revoke))
             .routes(routes!(quotes::list, quotes::set, quotes::cancel_all))
             .routes(routes!(quotes::cancel_after))
@@ -137,33 +147,37 @@ impl Command {
             .fallback(answers::no_such_path)
             .method_not_allowed_fallback(answers::no_such_method)
             .layer(axum::Extension(notices))
+            .layer(axum::Extension(exchange))
             .layer(middleware::from_fn_with_state(token, access::require_token))
             .route("/openapi.json", get(async move || document))
             .layer(middleware::from_fn(access::refuse_other_origins))
             .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))
-            .with_state(quoter))
+            .with_state(daemon))
+    }
+}
+
+impl Nodes {
+    fn named_by(target: &Target) -> Self {
+        Self { ledgers: target.ledger_urls().ok(), gateways: target.gateway_urls().ok() }
     }
 }
 
 /// Nodes tell a client of their moves. One that has missed them all finds them in the cluster's directory.
-async fn follow_cluster(
-    session: &Session,
-    quoter: &Quoter,
-    mut ledgers: Option<Vec<NodeUrl>>,
-    mut exchanges: Option<Vec<Vec<NodeUrl>>>,
-) -> Infallible {
+async fn follow_cluster(session: &Session, daemon: &Daemon, mut known: Nodes) -> Infallible {
     loop {
         tokio::time::sleep(CLUSTER_POLL).await;
-        if let Some(now) = session.exchanges().ok().filter(|now| Some(now) != exchanges.as_ref()) {
-            quoter.find_exchanges_at(now.clone());
-            exchanges = Some(now);
-        }
-        if let Some(now) =
-            session.target.ledger_urls().ok().filter(|now| Some(now) != ledgers.as_ref())
-            && let Ok(ledger) = LedgerClient::new(&now, None)
+        let now = Nodes::named_by(&session.target);
+        if now.ledgers != known.ledgers
+            && let Ok(ledger) = session.ledger()
         {
-            quoter.find_ledger_at(ledger.with_patience(super::session::LEDGER_PATIENCE));
-            ledgers = Some(now);
+            daemon.find_ledger_at(ledger);
+            known.ledgers = now.ledgers;
+        }
+        if now.gateways != known.gateways
+            && let Ok(Some(gateway)) = session.gateway()
+        {
+            daemon.find_gateways_at(gateway);
+            known.gateways = now.gateways;
         }
     }
 }

@@ -1,18 +1,20 @@
-//! The call that places an order, which may take.
+//! The calls that place, replace and cancel orders. None of them waits for another call.
 
-use anyhow::Context;
+use anyhow::{Context, anyhow};
+use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::ToSchema;
-use veil_wallet::{OrderRequest, Request, Rollup};
+use veil_wallet::RequestId;
+use veil_wallet::trader::{Cancel, OrderRequest};
 
 use super::answers::{Answer, Body, Problems};
-use super::commands::run;
-use super::connections::Placer;
-use crate::wallet::effects::EffectRow;
+use super::connections::Arrived;
+use super::routing::UsualExchange;
 use crate::wallet::order_rows::{OrderDetails, SideName};
-use crate::wallet::orders::{Terms, parts_per_million};
-use crate::wallet::outcome::Done;
+use crate::wallet::order_terms::{Change, Terms, parts_per_million};
+use crate::wallet::outcome::{Done, Judged};
 use crate::wallet::session::lifetime_ms;
+use crate::wallet::trading::{self, Cancelled};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +32,11 @@ pub struct OrderCall {
     /// Trade what can be traded now, and leave nothing on the book.
     #[serde(default)]
     ioc: bool,
+    /// Trade the whole amount now, or nothing.
+    #[serde(default)]
+    fok: bool,
+    /// Stay off the book until the best price on the other side has reached this. It needs a `price`.
+    stop: Option<String>,
     /// Only rest, and be refused if it would trade at once.
     #[serde(default)]
     post_only: bool,
@@ -38,6 +45,33 @@ pub struct OrderCall {
     /// The most times that it may fill.
     #[schema(minimum = 1, maximum = 2048)]
     fills: Option<u16>,
+    /// As in "exchange-0" [default: the daemon's `--exchange`, or else the market's home].
+    exchange: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReplaceCall {
+    request_id: String,
+    id: String,
+    price: Option<String>,
+    amount: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CancelCall {
+    request_id: String,
+    /// Give this or `all`.
+    id: Option<String>,
+    /// Every order and quote.
+    #[serde(default)]
+    all: bool,
+    /// With `all`, only those in this market.
+    market: Option<String>,
+    /// Also spend the orders' notes, for a fee.
+    #[serde(default)]
+    hard: bool,
 }
 
 /// Place an order, which may take. The answer comes once it has filled or rests.
@@ -45,23 +79,72 @@ pub struct OrderCall {
     post, path = "/orders", request_body = OrderCall,
     responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
 )]
-pub async fn place(Placer(quoter): Placer, Body(call): Body<OrderCall>) -> Answer<Done<EffectRow>> {
-    quoter.outwait_the_dead().await;
-    let request = Request::Place(call.request(&quoter.rollup())?);
-    run(&quoter, &call.request_id, false, async |_, _| Ok(request)).await
+pub async fn place(
+    Arrived(trader): Arrived,
+    Extension(usual): Extension<UsualExchange>,
+    Body(call): Body<OrderCall>,
+) -> Answer<Done<OrderDetails>> {
+    let id = request_id(&call.request_id)?;
+    let exchange = usual.unless(call.exchange.as_deref())?;
+    let side = call.side.into();
+    let request = call.into_terms()?.request(&trader.rollup(), side, exchange)?;
+    answer(trading::place(&trader, request, Some(&id)).await)
+}
+
+/// Change an open order's price or amount. The new order has a new id.
+#[utoipa::path(
+    post, path = "/replace", request_body = ReplaceCall,
+    responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
+)]
+pub async fn replace(
+    Arrived(trader): Arrived,
+    Body(call): Body<ReplaceCall>,
+) -> Answer<Done<OrderDetails>> {
+    let id = request_id(&call.request_id)?;
+    let name = call.id.parse().map_err(anyhow::Error::msg)?;
+    let change = Change { price: call.price, amount: call.amount };
+    answer(trading::replace(&trader, &name, &change, Some(&id)).await)
+}
+
+/// Take one order off the book, or every order and quote.
+#[utoipa::path(
+    post, path = "/cancel", request_body = CancelCall,
+    responses((status = 200, description = "Done", body = Done<Cancelled>), Problems)
+)]
+pub async fn cancel(
+    Arrived(trader): Arrived,
+    Body(call): Body<CancelCall>,
+) -> Answer<Done<Cancelled>> {
+    if call.id.is_some() == call.all {
+        return Err(anyhow!("give either `id` or `all`").into());
+    }
+    if call.market.is_some() && (call.hard || !call.all) {
+        return Err(anyhow!("`market` goes with `all`, and not with `hard`").into());
+    }
+    let id = request_id(&call.request_id)?;
+    let order = call.id.map(|id| id.parse()).transpose().map_err(anyhow::Error::msg)?;
+    let market = call.market.map(|market| trader.rollup().market(&market));
+    let cancel = Cancel { order, market: market.transpose().context("market")?, hard: call.hard };
+    answer(trading::cancel(&trader, &cancel, Some(&id)).await)
+}
+
+fn request_id(text: &str) -> anyhow::Result<RequestId> {
+    text.parse().context("request_id")
+}
+
+fn answer<T>(judged: Judged<T>) -> Answer<Done<T>> {
+    let (shown, _) = judged?;
+    Ok(Json(shown.value))
 }
 
 impl OrderCall {
-    fn request(&self, rollup: &Rollup) -> anyhow::Result<OrderRequest> {
-        let Self { side, ioc, post_only, fills, .. } = *self;
-        let (amount, market, price) =
-            (self.amount.clone(), self.market.clone(), self.price.clone());
+    fn into_terms(self) -> anyhow::Result<Terms> {
+        let Self { amount, market, price, ioc, fok, stop, post_only, fills, .. } = self;
         let slippage =
             self.slippage.as_deref().map(parts_per_million).transpose().context("slippage")?;
         let expires =
             self.expires.as_deref().map_or(Ok(OrderRequest::USUAL_LIFETIME_MS), lifetime_ms);
         let expires = expires.context("expires")?;
-        let terms = Terms { amount, market, price, slippage, ioc, post_only, expires, fills };
-        terms.request(rollup, side.into())
+        Ok(Terms { amount, market, price, slippage, ioc, fok, stop, post_only, expires, fills })
     }
 }

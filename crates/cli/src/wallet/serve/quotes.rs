@@ -3,21 +3,26 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use axum::Json;
 use axum::extract::State;
+use axum::{Extension, Json};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use serde_json::value::RawValue;
 use utoipa::{IntoParams, ToSchema};
-use veil_api::exchange::Market;
+use veil_market::{LimitOrder, Market};
 use veil_protocol::Asset;
-use veil_wallet::{OrderState, Quote, Quoter, Requote, Requoted, Rollup, StandingQuote, Verdict};
+use veil_wallet::trader::{Quote, Requote, Requoted, StandingQuote, Status};
+use veil_wallet::{Daemon, Rollup, Verdict};
 
 use super::answers::{Answer, Body, Problems, Query};
-use super::connections::Placer;
+use super::connections::Arrived;
+use super::routing::UsualExchange;
 use crate::wallet::order_rows::SideName;
 use crate::wallet::order_status::Standing;
+use crate::wallet::order_terms::check_fills;
 use crate::wallet::session::{Funds, lifetime_ms};
+
+const USUAL_LIFETIME: &str = "60s";
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -52,6 +57,8 @@ pub struct NewQuote {
     /// The most times that it may fill before it is set again [default: no limit].
     #[schema(minimum = 1, maximum = 2048)]
     fills: Option<u16>,
+    /// As in "exchange-0" [default: the daemon's `--exchange`, or else the market's home].
+    exchange: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -84,6 +91,7 @@ pub struct QuoteResult {
 pub struct QuoteRow {
     name: String,
     id: String,
+    exchange: String,
     market: String,
     side: SideName,
     amount: String,
@@ -98,7 +106,7 @@ pub struct QuoteRow {
 #[derive(Serialize, ToSchema)]
 pub struct QuotesReport {
     quotes: Vec<QuoteRow>,
-    /// Whether the exchange is in reach, and no quote's status is `unknown`.
+    /// Whether the exchanges and the sequencers are in reach, and no quote's status is `unknown`.
     up_to_date: bool,
 }
 
@@ -129,8 +137,13 @@ pub struct Timer {
     post, path = "/quotes", request_body = QuotesCall,
     responses((status = 200, description = "Done", body = QuotesDone), Problems)
 )]
-pub async fn set(Placer(quoter): Placer, Body(call): Body<QuotesCall>) -> Answer<QuotesDone> {
-    let (rollup, id) = (quoter.rollup(), call.request_id.parse().context("request_id")?);
+pub async fn set(
+    Arrived(trader): Arrived,
+    Extension(usual): Extension<UsualExchange>,
+    Body(call): Body<QuotesCall>,
+) -> Answer<QuotesDone> {
+    let id = call.request_id.parse().context("request_id")?;
+    let rollup = trader.rollup();
     let mut changes: Vec<_> =
         call.cancel.into_iter().map(|name| Requote { name, quote: None }).collect();
     // One that cannot be read still takes the old quote of its name off the book.
@@ -140,14 +153,13 @@ pub async fn set(Placer(quoter): Placer, Body(call): Body<QuotesCall>) -> Answer
         let name = fields["name"].as_str().map_or_else(|| fields["name"].to_string(), String::from);
         // It is read from the text, because a `Value` keeps only the last of a field that is given twice.
         let quote = serde_json::from_str::<NewQuote>(new.get());
-        let quote = quote.map_err(Into::into).and_then(|quote| quote.read(&rollup));
+        let quote = quote.map_err(Into::into).and_then(|quote| quote.read(&rollup, usual));
         let quote =
             quote.map_err(|cause| unreadable.push((changes.len(), crate::describe(&cause))));
         changes.push(Requote { name, quote: quote.ok() });
     }
     let names: Vec<_> = changes.iter().map(|change| change.name.clone()).collect();
-    quoter.outwait_the_dead().await;
-    let mut quoted = quoter.requote(id, changes).await?;
+    let mut quoted = trader.requote(id, changes).await?;
     for (index, cause) in unreadable {
         quoted.results[index] = Requoted::Refused { cause: cause.into(), retry_after_ms: None };
     }
@@ -165,17 +177,26 @@ pub async fn set(Placer(quoter): Placer, Body(call): Body<QuotesCall>) -> Answer
     responses((status = 200, description = "Done", body = QuotesReport), Problems)
 )]
 pub async fn list(
-    State(quoter): State<Quoter>,
+    State(daemon): State<Daemon>,
     Query(which): Query<Which>,
 ) -> Answer<QuotesReport> {
-    let has_caught_up = quoter.catch_up().await;
-    let (rollup, mut quotes) = (quoter.rollup(), quoter.quotes());
-    quotes.iter_mut().for_each(|quote| quote.is_certain &= has_caught_up);
-    if let Some(market) = which.market(&rollup)? {
-        quotes.retain(|it| [market, market.inverse()].contains(&it.quote.market));
+    let rollup = daemon.rollup();
+    let market = which.market(&rollup)?;
+    let has_caught_up = daemon.trader().catch_up().await?;
+    let mut quotes = daemon.trader().quotes().await?;
+    if let Some(market) = market {
+        quotes.retain(|quote| quote.order.terms.market.pair() == market.pair());
     }
-    let up_to_date = has_caught_up && quotes.iter().all(|quote| quote.is_certain);
-    let quotes = quotes.iter().map(|it| QuoteRow::new(&rollup, it)).collect();
+    let reach = daemon.reach();
+    for quote in &mut quotes {
+        if !has_caught_up || reach.silent.contains(&quote.order.exchange) {
+            quote.order.status = Status::Unknown;
+        }
+    }
+    let up_to_date = has_caught_up
+        && reach.exchange
+        && quotes.iter().all(|quote| quote.order.status != Status::Unknown);
+    let quotes = quotes.into_iter().map(|quote| QuoteRow::new(&rollup, quote)).collect();
     Ok(Json(QuotesReport { quotes, up_to_date }))
 }
 
@@ -185,21 +206,21 @@ pub async fn list(
     responses((status = 200, description = "Done", body = QuotesCancelled), Problems)
 )]
 pub async fn cancel_all(
-    State(quoter): State<Quoter>,
+    Arrived(trader): Arrived,
     Query(which): Query<Which>,
 ) -> Answer<QuotesCancelled> {
-    let ended = quoter.cancel_quotes(which.market(&quoter.rollup())?).await?;
+    let ended = trader.cancel_quotes(which.market(&trader.rollup())?).await?;
     Ok(Json(QuotesCancelled { ended_orders: ended.iter().map(ToString::to_string).collect() }))
 }
 
-/// A dead man's timer: the exchange cancels every order and quote unless this is called again in time.
+/// A dead man's timer: the sequencers cancel every order and quote unless this is called again in time.
 #[utoipa::path(
     post, path = "/cancel-after", request_body = Timer,
     responses((status = 200, description = "Done", body = Timer), Problems)
 )]
-pub async fn cancel_after(State(quoter): State<Quoter>, Body(timer): Body<Timer>) -> Answer<Timer> {
+pub async fn cancel_after(Arrived(trader): Arrived, Body(timer): Body<Timer>) -> Answer<Timer> {
     let after = timer.after.as_deref().map(lifetime_ms).transpose().context("after")?;
-    quoter.cancel_after(after.map(Duration::from_millis)).await?;
+    trader.cancel_after(after.map(Duration::from_millis)).await?;
     Ok(Json(timer))
 }
 
@@ -210,11 +231,12 @@ impl Which {
 }
 
 impl NewQuote {
-    fn read(&self, rollup: &Rollup) -> anyhow::Result<Quote> {
+    fn read(&self, rollup: &Rollup, usual: UsualExchange) -> anyhow::Result<Quote> {
+        check_fills(self.fills)?;
         let market = rollup.market(&self.market).context("market")?;
         let price = rollup.price(&self.price, market).context("price")?;
         let limit = self.limit.as_deref().map_or(Ok(price), |it| rollup.price(it, market));
-        let lifetime_ms = self.expires.as_deref().map_or(Ok(Quote::USUAL_LIFETIME_MS), lifetime_ms);
+        let lifetime_ms = lifetime_ms(self.expires.as_deref().unwrap_or(USUAL_LIFETIME));
         Ok(Quote {
             market,
             side: self.side.into(),
@@ -222,8 +244,8 @@ impl NewQuote {
             price,
             limit: limit.context("limit")?,
             lifetime_ms: lifetime_ms.context("expires")?,
-            fills: self.fills.unwrap_or(Quote::USUAL_FILLS),
-            refills: self.fills.is_none(),
+            fills: self.fills,
+            exchange: usual.unless(self.exchange.as_deref())?,
         })
     }
 }
@@ -246,19 +268,19 @@ impl QuoteResult {
 }
 
 impl QuoteRow {
-    pub fn new(rollup: &Rollup, standing: &StandingQuote) -> Self {
-        let Quote { market, side, size, price, limit, .. } = standing.quote;
-        let state = standing.ending.clone().map_or(OrderState::Open, OrderState::Ended);
+    pub fn new(rollup: &Rollup, StandingQuote { name, order }: StandingQuote) -> Self {
+        let LimitOrder { market, side, size, price, .. } = order.terms;
         Self {
-            name: standing.name.clone(),
-            id: standing.id.to_string(),
+            name,
+            id: order.id.to_string(),
+            exchange: order.exchange.to_string(),
             market: rollup.show_market(market),
             side: side.into(),
             amount: rollup.decimal(market.base, size),
             price: rollup.show_price(price, market),
-            limit: rollup.show_price(limit, market),
-            filled: rollup.decimal(market.base, standing.filled),
-            standing: if standing.is_certain { Standing::of(&state) } else { Standing::unknown() },
+            limit: rollup.show_price(order.quote_limit.unwrap_or(price), market),
+            filled: rollup.decimal(market.base, order.filled),
+            standing: Standing::of(order.status),
         }
     }
 }

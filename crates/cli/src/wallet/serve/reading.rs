@@ -1,12 +1,14 @@
 //! The calls that change nothing.
 
-use axum::Json;
 use axum::extract::{Path, State};
+use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use veil_wallet::{OrderName, Quoter, Selection};
+use veil_wallet::trader::OrderName;
+use veil_wallet::{Daemon, Selection};
 
 use super::answers::{Answer, Problems, Query};
+use super::routing::UsualExchange;
 use crate::wallet::balance::BalanceReport;
 use crate::wallet::history_rows::HistoryReport;
 use crate::wallet::markets::{BookReport, MarketsReport};
@@ -37,15 +39,25 @@ pub struct Which {
 pub struct InMarket {
     /// As in ETH/USDC.
     market: String,
+    /// As in "exchange-0" [default: the daemon's `--exchange`, or else the market's home].
+    exchange: Option<String>,
 }
 
-/// What the wallet holds. The notes of quotes count under `in_orders`.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AtExchange {
+    /// As in "exchange-0" [default: the daemon's `--exchange`, or else each market's home].
+    exchange: Option<String>,
+}
+
+/// What the wallet holds, and how much of that is available.
 #[utoipa::path(
     get, path = "/balance",
     responses((status = 200, description = "Done", body = BalanceReport), Problems)
 )]
-pub async fn balance(State(quoter): State<Quoter>) -> Answer<BalanceReport> {
-    let read = quoter.with_wallet(async |wallet| {
+pub async fn balance(State(daemon): State<Daemon>) -> Answer<BalanceReport> {
+    let read = daemon.with_wallet(async |wallet| {
         wallet.balance().await.map(|balance| BalanceReport::new(wallet, &balance))
     });
     Ok(Json(read.await??))
@@ -57,12 +69,12 @@ pub async fn balance(State(quoter): State<Quoter>) -> Answer<BalanceReport> {
     responses((status = 200, description = "Done", body = HistoryReport), Problems)
 )]
 pub async fn history(
-    State(quoter): State<Quoter>,
+    State(daemon): State<Daemon>,
     Query(latest): Query<Latest>,
 ) -> Answer<HistoryReport> {
     let count = latest.last.map_or(USUAL_ENTRIES, |last| last as usize);
     let selection = Selection { moves: true, last: Some(count), ..Selection::default() };
-    let read = quoter.with_wallet(async move |wallet| {
+    let read = daemon.with_wallet(async move |wallet| {
         let mut lines = Vec::new();
         let keep = |part| {
             lines = part;
@@ -70,7 +82,7 @@ pub async fn history(
         };
         wallet.statement(selection, keep).await.map(|()| lines)
     });
-    Ok(Json(HistoryReport::new(&quoter.rollup(), &read.await??)))
+    Ok(Json(HistoryReport::new(&daemon.rollup(), &read.await??)))
 }
 
 /// The tokens, and the markets that have resting orders.
@@ -78,8 +90,13 @@ pub async fn history(
     get, path = "/markets",
     responses((status = 200, description = "Done", body = MarketsReport), Problems)
 )]
-pub async fn markets(State(quoter): State<Quoter>) -> Answer<MarketsReport> {
-    Ok(Json(MarketsReport::new(&quoter.rollup(), quoter.markets().await.ok())))
+pub async fn markets(
+    State(daemon): State<Daemon>,
+    Extension(usual): Extension<UsualExchange>,
+    Query(asked): Query<AtExchange>,
+) -> Answer<MarketsReport> {
+    let markets = daemon.trader().markets(usual.unless(asked.exchange.as_deref())?).await;
+    Ok(Json(MarketsReport::new(&daemon.rollup(), markets.ok())))
 }
 
 /// The best prices at which a market can be traded, and its rules.
@@ -88,13 +105,13 @@ pub async fn markets(State(quoter): State<Quoter>) -> Answer<MarketsReport> {
     responses((status = 200, description = "Done", body = BookReport), Problems)
 )]
 pub async fn book(
-    State(quoter): State<Quoter>,
+    State(daemon): State<Daemon>,
+    Extension(usual): Extension<UsualExchange>,
     Query(asked): Query<InMarket>,
 ) -> Answer<BookReport> {
-    let rollup = quoter.rollup();
-    let market = rollup.market(&asked.market).map_err(anyhow::Error::from)?;
-    let (prices, rules) = tokio::try_join!(quoter.prices(market), quoter.rules(market))?;
-    Ok(Json(BookReport::new(&rollup, market, prices, &rules)))
+    let market = daemon.rollup().market(&asked.market).map_err(anyhow::Error::from)?;
+    let exchange = usual.unless(asked.exchange.as_deref())?;
+    Ok(Json(BookReport::read(daemon.trader(), market, exchange).await?))
 }
 
 /// The open orders. Quotes are among them only with `all`.
@@ -103,11 +120,12 @@ pub async fn book(
     responses((status = 200, description = "Done", body = OrdersReport), Problems)
 )]
 pub async fn orders(
-    State(quoter): State<Quoter>,
+    State(daemon): State<Daemon>,
     Query(which): Query<Which>,
 ) -> Answer<OrdersReport> {
-    let found = quoter.with_wallet(async move |wallet| wallet.orders(which.all).await).await??;
-    Ok(Json(order_rows::found(&quoter.rollup(), &found).value))
+    let mut found = daemon.trader().orders(which.all).await?;
+    found.orders.retain(|order| which.all || order.quote_limit.is_none());
+    Ok(Json(order_rows::found(&daemon.rollup(), &found).value))
 }
 
 /// One order or quote, with its fills and their receipts.
@@ -115,8 +133,8 @@ pub async fn orders(
     get, path = "/orders/{id}", params(("id" = String, Path)),
     responses((status = 200, description = "Done", body = OrderDetails), Problems)
 )]
-pub async fn order(State(quoter): State<Quoter>, Path(id): Path<String>) -> Answer<OrderDetails> {
+pub async fn order(State(daemon): State<Daemon>, Path(id): Path<String>) -> Answer<OrderDetails> {
     let name: OrderName = id.parse().map_err(anyhow::Error::msg)?;
-    let order = quoter.with_wallet(async move |wallet| wallet.order(&name).await).await??;
-    Ok(Json(order_rows::with_fills(&quoter.rollup(), &order).value))
+    let order = daemon.trader().order(&name).await?;
+    Ok(Json(order_rows::with_fills(&daemon.rollup(), &order).value))
 }

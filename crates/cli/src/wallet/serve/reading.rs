@@ -87,7 +87,7 @@ pub async fn history(
 
 /// The tokens, and the markets that have resting orders.
 #[utoipa::path(
-    get, path = "/markets",
+    get, path = "/markets", params(AtExchange),
     responses((status = 200, description = "Done", body = MarketsReport), Problems)
 )]
 pub async fn markets(

@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tungstenite::{ClientRequestBuilder, WebSocket};
+use veil_wallet::trader::{Failure, TradeError};
 
 use super::schema::Document;
 use crate::harness::{Trader, eventually, stderr};
@@ -93,9 +94,8 @@ impl Daemon {
     /// Tries again while a node asks for that, as the operator may on a busy machine. A refusal binds
     /// its request id, so `body` is left with the one that had the last answer.
     pub fn decided(&self, call: &str, body: &mut Value) -> (u16, Value) {
-        use veil_wallet::Error::{NoLease, OutOfAttempts, TooManyCommands, Withdrawing};
         // The daemon's own would hide calls that get in each other's way.
-        let own = [NoLease, OutOfAttempts, TooManyCommands, Withdrawing].map(|it| it.to_string());
+        let own = [TradeError::TooManyCommands.to_string(), Failure::Overloaded.to_string()];
         eventually(call, || {
             let (status, answer) = self.call(call, body);
             let results = answer["results"].as_array().into_iter().flatten();

@@ -1,10 +1,12 @@
 //! `veil wallet serve`: who may call it, and the wallet's commands through it.
 
 mod answers;
+mod conditions;
 mod daemon;
 mod immediate;
 mod quotes;
 mod record;
+mod routing;
 mod schema;
 mod switches;
 
@@ -63,6 +65,9 @@ fn only_a_program_with_the_token_is_served_and_a_trade_only_token_moves_nothing_
         ("prize", json!("5"), "unknown field"),
         ("slippage", json!("1%"), "either a price or a slippage"),
         ("fills", json!(0), "1 to 2048 times"),
+        ("stop", json!("0"), "the stop"),
+        ("exchange", json!("gateway-0"), "exchange"),
+        ("exchange", json!("exchange-7"), "no such exchange"),
     ] {
         let mut call = order.clone();
         call[field] = value;

@@ -90,7 +90,7 @@ pub struct RevokeCall {
     responses((status = 200, description = "Done", body = Done<Funded>), Problems)
 )]
 pub async fn faucet(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -> Ended {
-    let request = funding::faucet(&daemon.rollup(), &call.words()?)?;
+    let request = funding::faucet(&daemon.trader().rollup(), &call.words()?)?;
     run(&daemon, &call.request_id, call.wait, |_| Ok(request)).await
 }
 
@@ -100,7 +100,7 @@ pub async fn faucet(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -
     responses((status = 200, description = "Done", body = Done<Funded>), Problems)
 )]
 pub async fn deposit(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -> Ended {
-    let request = funding::deposit(&daemon.rollup(), &call.words()?)?;
+    let request = funding::deposit(&daemon.trader().rollup(), &call.words()?)?;
     run(&daemon, &call.request_id, call.wait, |_| Ok(request)).await
 }
 
@@ -122,7 +122,7 @@ pub async fn withdraw(State(daemon): State<Daemon>, Body(call): Body<WithdrawCal
     responses((status = 200, description = "Done", body = Done<Offered>), Problems)
 )]
 pub async fn offer(State(daemon): State<Daemon>, Body(call): Body<OfferCall>) -> Ended {
-    let rollup = daemon.rollup();
+    let rollup = daemon.trader().rollup();
     let funds = |it: &AmountOf| rollup.funds(&it.amount, &it.asset);
     let swap =
         Swap { give: funds(&call.give).context("give")?, get: funds(&call.get).context("get")? };
@@ -138,7 +138,7 @@ pub async fn offer(State(daemon): State<Daemon>, Body(call): Body<OfferCall>) ->
     responses((status = 200, description = "Done", body = Done<Accepted>), Problems)
 )]
 pub async fn accept(State(daemon): State<Daemon>, Body(call): Body<AcceptCall>) -> Ended {
-    let request = Request::Accept(read_offer(&daemon.rollup(), &call.file)?);
+    let request = Request::Accept(read_offer(&daemon.trader().rollup(), &call.file)?);
     run(&daemon, &call.request_id, false, |_| Ok(request)).await
 }
 
@@ -150,7 +150,7 @@ pub async fn accept(State(daemon): State<Daemon>, Body(call): Body<AcceptCall>) 
 pub async fn revoke(State(daemon): State<Daemon>, Body(call): Body<RevokeCall>) -> Ended {
     let request = Request::Revoke(match (&call.file, call.all) {
         (Some(_), true) => return Err(anyhow::anyhow!("give `file` or `all`, and not both").into()),
-        (Some(file), _) => RevokeRequest::Offer(read_offer(&daemon.rollup(), file)?),
+        (Some(file), _) => RevokeRequest::Offer(read_offer(&daemon.trader().rollup(), file)?),
         (None, true) => RevokeRequest::Everything,
         (None, false) => RevokeRequest::Offers,
     });
@@ -171,7 +171,7 @@ async fn run(
     };
     let unstarted = |error: Error| Failure::unstarted(error.into(), || daemon.may_have_run(&rerun));
     let (command, outcome) = daemon.with_wallet(command).await.map_err(unstarted)??;
-    let (shown, _) = judge_command(&daemon.rollup(), &command, outcome, |_, _| Ok(()))?;
+    let (shown, _) = judge_command(&daemon.trader().rollup(), &command, outcome, |_, _| Ok(()))?;
     Ok(Json(shown.value))
 }
 

@@ -115,7 +115,7 @@ pub async fn open(
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Problem> {
     let upgrade = upgrade.map_err(|it| Problem::new(it.status(), it.body_text()))?;
-    let (rollup, news, notices) = (daemon.rollup(), daemon.news(), notices.0.subscribe());
+    let (rollup, news, notices) = (daemon.trader().rollup(), daemon.news(), notices.0.subscribe());
     let markets = wanted.markets.split(',').filter(|it| !it.trim().is_empty());
     let markets: Result<BTreeSet<_>, _> = markets.map(|it| rollup.market(it)).collect();
     let (markets, last_past_fill) = (markets.context("markets")?, daemon.last_fill());
@@ -128,8 +128,7 @@ pub async fn open(
         let prices = trader.prices(market, exchange).await?;
         first.push(Message::Prices(PricesRow::new(&rollup, market, prices)));
     }
-    let session =
-        if wanted.cancel_on_disconnect { Some(daemon.cancel_on_disconnect().await?) } else { None };
+    let session = wanted.cancel_on_disconnect.then(|| daemon.cancel_on_disconnect());
     let feed = Feed {
         daemon,
         news,
@@ -165,7 +164,7 @@ impl Feed {
             for message in unsent {
                 tell(socket, &message).await?;
             }
-            let (rollup, is_live) = (self.daemon.rollup(), self.last_fill >= self.last_past_fill);
+            let (rollup, is_live) = (self.daemon.trader().rollup(), self.last_fill >= self.last_past_fill);
             let next = tokio::select! {
                 biased;
                 _ = pings.tick(), if self.session.is_some() => {
@@ -185,7 +184,7 @@ impl Feed {
                 news = self.news.recv(), if is_live => news.map(|news| self.messages(&rollup, news)),
                 () = async {}, if !is_live => {
                     let most = REPLAYED_AT_ONCE.min((self.last_past_fill - self.last_fill) as usize);
-                    let past = self.daemon.fills(self.last_fill, most).await?.into_iter();
+                    let past = self.daemon.trader().fills(self.last_fill, most).await?.into_iter();
                     Ok(past.flat_map(|fill| self.messages(&rollup, News::Fill(fill.into()))).collect())
                 }
             };

@@ -92,6 +92,7 @@ impl Command {
         tokio::select! {
             () = stopped.cancelled() => {}
             () = hung_up => {}
+            fault = daemon.failed() => return Err(fault.into()),
             never = connections::serve(listener, routes) => match never {},
             never = follow_cluster(session, &daemon, nodes) => match never {},
         }

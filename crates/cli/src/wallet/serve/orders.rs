@@ -1,10 +1,11 @@
 //! The calls that place, replace and cancel orders. None of them waits for another call.
 
 use anyhow::{Context, anyhow};
+use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::ToSchema;
-use veil_wallet::RequestId;
+use veil_wallet::{Daemon, RequestId};
 use veil_wallet::trader::{Cancel, OrderRequest};
 
 use super::answers::{Answer, Body, Problems};
@@ -80,6 +81,7 @@ pub struct CancelCall {
     responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
 )]
 pub async fn place(
+    State(daemon): State<Daemon>,
     Arrived(trader): Arrived,
     Extension(usual): Extension<UsualExchange>,
     Body(call): Body<OrderCall>,
@@ -88,6 +90,7 @@ pub async fn place(
     let exchange = usual.unless(call.exchange.as_deref())?;
     let side = call.side.into();
     let request = call.into_terms()?.request(&trader.rollup(), side, exchange)?;
+    daemon.outwait_the_dead().await;
     answer(trading::place(&trader, request, Some(&id)).await)
 }
 
@@ -97,12 +100,14 @@ pub async fn place(
     responses((status = 200, description = "Done", body = Done<OrderDetails>), Problems)
 )]
 pub async fn replace(
+    State(daemon): State<Daemon>,
     Arrived(trader): Arrived,
     Body(call): Body<ReplaceCall>,
 ) -> Answer<Done<OrderDetails>> {
     let id = request_id(&call.request_id)?;
     let name = call.id.parse().map_err(anyhow::Error::msg)?;
     let change = Change { price: call.price, amount: call.amount };
+    daemon.outwait_the_dead().await;
     answer(trading::replace(&trader, &name, &change, Some(&id)).await)
 }
 

@@ -138,6 +138,7 @@ pub struct Timer {
     responses((status = 200, description = "Done", body = QuotesDone), Problems)
 )]
 pub async fn set(
+    State(daemon): State<Daemon>,
     Arrived(trader): Arrived,
     Extension(usual): Extension<UsualExchange>,
     Body(call): Body<QuotesCall>,
@@ -159,7 +160,8 @@ pub async fn set(
         changes.push(Requote { name, quote: quote.ok() });
     }
     let names: Vec<_> = changes.iter().map(|change| change.name.clone()).collect();
-    let mut quoted = trader.requote(id, changes).await?;
+    daemon.outwait_the_dead().await;
+    let mut quoted = trader.requote(&id, changes).await?;
     for (index, cause) in unreadable {
         quoted.results[index] = Requoted::Refused { cause: cause.into(), retry_after_ms: None };
     }
@@ -180,7 +182,7 @@ pub async fn list(
     State(daemon): State<Daemon>,
     Query(which): Query<Which>,
 ) -> Answer<QuotesReport> {
-    let rollup = daemon.rollup();
+    let rollup = daemon.trader().rollup();
     let market = which.market(&rollup)?;
     let has_caught_up = daemon.trader().catch_up().await?;
     let mut quotes = daemon.trader().quotes().await?;

@@ -82,7 +82,7 @@ pub async fn history(
         };
         wallet.statement(selection, keep).await.map(|()| lines)
     });
-    Ok(Json(HistoryReport::new(&daemon.rollup(), &read.await??)))
+    Ok(Json(HistoryReport::new(&daemon.trader().rollup(), &read.await??)))
 }
 
 /// The tokens, and the markets that have resting orders.
@@ -96,7 +96,7 @@ pub async fn markets(
     Query(asked): Query<AtExchange>,
 ) -> Answer<MarketsReport> {
     let markets = daemon.trader().markets(usual.unless(asked.exchange.as_deref())?).await;
-    Ok(Json(MarketsReport::new(&daemon.rollup(), markets.ok())))
+    Ok(Json(MarketsReport::new(&daemon.trader().rollup(), markets.ok())))
 }
 
 /// The best prices at which a market can be traded, and its rules.
@@ -109,7 +109,7 @@ pub async fn book(
     Extension(usual): Extension<UsualExchange>,
     Query(asked): Query<InMarket>,
 ) -> Answer<BookReport> {
-    let market = daemon.rollup().market(&asked.market).map_err(anyhow::Error::from)?;
+    let market = daemon.trader().rollup().market(&asked.market).map_err(anyhow::Error::from)?;
     let exchange = usual.unless(asked.exchange.as_deref())?;
     Ok(Json(BookReport::read(daemon.trader(), market, exchange).await?))
 }
@@ -125,7 +125,7 @@ pub async fn orders(
 ) -> Answer<OrdersReport> {
     let mut found = daemon.trader().orders(which.all).await?;
     found.orders.retain(|order| which.all || order.quote_limit.is_none());
-    Ok(Json(order_rows::found(&daemon.rollup(), &found).value))
+    Ok(Json(order_rows::found(&daemon.trader().rollup(), &found).value))
 }
 
 /// One order or quote, with its fills and their receipts.
@@ -136,5 +136,5 @@ pub async fn orders(
 pub async fn order(State(daemon): State<Daemon>, Path(id): Path<String>) -> Answer<OrderDetails> {
     let name: OrderName = id.parse().map_err(anyhow::Error::msg)?;
     let order = daemon.trader().order(&name).await?;
-    Ok(Json(order_rows::with_fills(&daemon.rollup(), &order).value))
+    Ok(Json(order_rows::with_fills(&daemon.trader().rollup(), &order).value))
 }

@@ -10,9 +10,6 @@ use veil_protocol::{Asset, Breach, HEIGHT_LIMIT, Height};
 /// An order's total may be rounded to a whole unit only if that is at most one part in this many.
 const ROUNDING_PARTS: u128 = 10_000;
 
-/// The most links in a chain.
-pub const LINKS_MAX: usize = 2048;
-
 /// One book. Sizes are in `base`, and prices in `quote`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,

@@ -1,11 +1,14 @@
 //! Reading an order's terms, as the command line and the API both give them.
 
 use anyhow::{Context, ensure};
-use veil_market::{ExchangeId, Kind, LINKS_MAX, Market, OrderId, Side};
+use veil_market::{ExchangeId, Kind, Market, OrderId, Side};
 use veil_wallet::trader::{Limit, OrderRequest, ReplaceRequest};
 use veil_wallet::{Amount, Rollup, parse_amount};
 
 use super::session::{amount, lifetime_ms};
+
+/// The greatest limit that an owner can set on the fills of an order.
+const FILLS_MAX: u16 = 2048;
 
 #[derive(clap::Args)]
 #[command(group = clap::ArgGroup::new("limit").required(true).args(["price", "slippage"]))]
@@ -38,7 +41,7 @@ pub struct Terms {
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = lifetime_ms)]
     pub expires: u64,
     /// The most times that it may fill [default: no limit].
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=LINKS_MAX as i64))]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(FILLS_MAX)))]
     pub fills: Option<u16>,
 }
 
@@ -127,8 +130,8 @@ impl Change {
 }
 
 pub fn check_fills(fills: Option<u16>) -> anyhow::Result<()> {
-    let is_allowed = |fills| (1..=LINKS_MAX).contains(&usize::from(fills));
-    ensure!(fills.is_none_or(is_allowed), "an order can fill 1 to {LINKS_MAX} times");
+    let is_allowed = |fills| (1..=FILLS_MAX).contains(&fills);
+    ensure!(fills.is_none_or(is_allowed), "an order can fill 1 to {FILLS_MAX} times");
     Ok(())
 }
 

@@ -98,9 +98,9 @@ impl Session {
         let vault = self.peek()?;
         let connection = match timeout(CANCEL_PATIENCE, self.connect()).await {
             Ok(Ok(connection)) => connection,
-            _ => match Connection::recalled(&vault, self.ledger()?, self.gateway()?, tell) {
-                Ok(recalled) => self.with_other_nodes(recalled)?,
-                Err(_) => self.connect().await?,
+            _ => match Connection::recall(&vault, self.ledger()?, self.gateway()?, tell)? {
+                Some(recalled) => self.with_other_nodes(recalled)?,
+                None => self.connect().await?,
             },
         };
         Ok(Trader::new(&vault, &connection))

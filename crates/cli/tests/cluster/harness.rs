@@ -237,9 +237,7 @@ impl Trader<'_> {
         let (target, ledger) = (self.cluster.target(), self.cluster.ledger());
         let gateway = GatewayClient::new(&target.gateway_urls().unwrap()).unwrap();
         let connection = Connection::open(ledger, Some(gateway), drop).await.unwrap();
-        Wallet::open(vault, connection)
-            .await
-            .unwrap()
+        Wallet::open(vault, connection).await.unwrap()
     }
 }
 

@@ -164,7 +164,8 @@ impl Feed {
             for message in unsent {
                 tell(socket, &message).await?;
             }
-            let (rollup, is_live) = (self.daemon.trader().rollup(), self.last_fill >= self.last_past_fill);
+            let (rollup, is_live) =
+                (self.daemon.trader().rollup(), self.last_fill >= self.last_past_fill);
             let next = tokio::select! {
                 biased;
                 _ = pings.tick(), if self.session.is_some() => {

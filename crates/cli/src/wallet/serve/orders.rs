@@ -5,8 +5,8 @@ use axum::extract::State;
 use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::ToSchema;
-use veil_wallet::{Daemon, RequestId};
 use veil_wallet::trader::{Cancel, OrderRequest};
+use veil_wallet::{Daemon, RequestId};
 
 use super::answers::{Answer, Body, Problems};
 use super::connections::Arrived;

@@ -4,7 +4,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
+use anyhow::ensure;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_market::Side;

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_market::{ExchangeId, Market, Prices, Rate, Rules, Side};
+use veil_market::{ExchangeId, Market, Prices, Rate, Side};
 use veil_protocol::Token;
 use veil_wallet::trader::Trader;
 use veil_wallet::{Error, Rollup, least_amount};

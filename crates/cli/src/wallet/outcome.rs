@@ -157,8 +157,7 @@ pub fn judge<E, T>(
     outcome: Outcome<E>,
     show: impl FnOnce(E) -> anyhow::Result<Shown<T>>,
 ) -> Judged<T> {
-    let Outcome { result, verdict, repeated, usable, cost, ended_orders, warnings, untold } =
-        outcome;
+    let Outcome { result, verdict, repeated, cost, ended_orders, warnings, untold, .. } = outcome;
     let (fee, moves) =
         (Funds::new(rollup, Asset::FEE, cost.fee.into()), effects::in_hex(&cost.moves));
     let ended_orders: Vec<_> = ended_orders.iter().map(ToString::to_string).collect();

@@ -17,7 +17,6 @@ use veil_wallet::{Amount, Connection, Error, Notice, Rollup, Totals, Vault, Vaul
 use zeroize::Zeroizing;
 
 use super::remembered;
-use crate::cluster::ClusterDir;
 use crate::{Output, Target, describe};
 
 const PASSPHRASE_VARIABLE: &str = "VEIL_PASSPHRASE";

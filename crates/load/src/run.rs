@@ -198,8 +198,7 @@ impl<'a> Run<'a> {
 }
 
 fn deposits_of(purse: &Purse) -> (Seed, Vec<HeldNote>) {
-    let held = |owned: &OwnedNote| HeldNote::plain(owned.keys.clone(), owned.note());
-    (purse.seed().clone(), purse.notes().iter().map(held).collect())
+    (purse.seed().clone(), purse.notes().iter().map(OwnedNote::held_note).collect())
 }
 
 async fn off_runtime<T: Send + 'static>(

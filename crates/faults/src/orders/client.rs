@@ -11,11 +11,12 @@ use tokio_util::task::AbortOnDropHandle;
 use veil_api::gateway::{GatewayClient, Spend};
 use veil_api::trading::{Event, Link, Member, Traders};
 use veil_market::{
-    Answer, Ask, Decline, Ended, FromExchange, Kind, LimitOrder, Listing, Open, OrderFill, OrderId,
-    Request, Ticket, ToExchange,
+    Answer, Ask, Decline, Ended, Era, FromExchange, GatewayRequest, Kind, LimitOrder, Listing,
+    Open, OrderFill, OrderId, Request, Ticket, Time, ToExchange,
 };
-use veil_protocol::{Fee, Followed, HeldNote, OrderTag, Receipt, Seed, SigningKey, SlotIndex};
+use veil_protocol::{Change, Fee, Note, OrderTag, Receipt, Seed, SigningKey, SlotIndex};
 use veil_rpc::Role;
+use veil_wallet::OwnedNote;
 
 use crate::cluster::{Cluster, POLL};
 use crate::probes::{Holder, Probes};
@@ -32,7 +33,7 @@ const GATEWAY_PATIENCE: Duration = Duration::from_secs(3);
 pub(super) struct Client<'a> {
     pub owner: Owner,
     pub seed: Seed,
-    pub note: HeldNote,
+    pub note: OwnedNote,
     /// The fills that the exchange has pushed.
     pub announced: Vec<(OrderFill, Receipt)>,
     cluster: &'a Cluster,
@@ -55,7 +56,7 @@ impl<'a> Client<'a> {
         Ok(Self {
             owner,
             seed,
-            note: HeldNote::plain(note.keys.clone(), note.note()),
+            note,
             announced: Vec::new(),
             cluster,
             key: SigningKey::from_bytes(&rand::random()),
@@ -137,7 +138,7 @@ impl<'a> Client<'a> {
     }
 
     /// Follows its note through the action that has spent it, if any has.
-    pub async fn follow(&mut self) -> Result<Option<(Followed, Receipt)>> {
+    pub async fn follow(&mut self) -> Result<Option<(Change, Receipt)>> {
         let nullifier = self.note.nullifier();
         let spend = insist(async || self.gateway.lookup(&[nullifier]).await.ok()?.pop()).await;
         let (receipt, posted) = match spend {
@@ -147,16 +148,17 @@ impl<'a> Client<'a> {
         };
         let chain = self.cluster.genesis.rules().chain;
         let mut legs = posted.legs().iter().filter(|leg| leg.nullifier() == nullifier);
-        let followed = legs.find_map(|leg| self.seed.follow(&chain, &self.note, leg));
-        let followed = followed.context("a fill does not follow from the one before")?;
-        self.note = followed.successor.clone();
-        Ok(Some((followed, receipt)))
+        let followed = legs.find_map(|leg| self.note.successor(&self.seed, &chain, &leg.into()));
+        let (successor, change, _) =
+            followed.context("a fill does not follow from the one before")?;
+        self.note = successor;
+        Ok(Some((change, receipt)))
     }
 
     fn sign(&self, listing: &Listing, id: OrderId, order: LimitOrder) -> Result<Open> {
         let genesis = &self.cluster.genesis;
         let chain = &genesis.rules().chain;
-        let veil_protocol::Note { head, balances } = self.note.note;
+        let Note { head, balances } = self.note.note();
         let max_fee = if order.kind == Kind::PostOnly { Fee::ZERO } else { genesis.fee };
         let ticket = Ticket {
             trader: self.key.public(),
@@ -194,8 +196,13 @@ impl<'a> Client<'a> {
     }
 
     fn request(&self, ask: Ask) -> Request {
-        let (era, as_of) = (veil_market::Era(0), veil_market::Time(0));
-        Request { trader: self.key.public(), era, as_of, nonce: rand::random(), ask }
+        Request {
+            trader: self.key.public(),
+            era: Era(0),
+            as_of: Time(0),
+            nonce: rand::random(),
+            ask,
+        }
     }
 
     /// Tells every member, since only the leader acts on it.
@@ -221,7 +228,7 @@ impl<'a> Client<'a> {
     async fn ask_gateway(&self, ask: Ask) -> Option<Answer> {
         let chain = &self.cluster.genesis.rules().chain;
         let signed = Arc::new(self.request(ask).sign(chain, &self.key));
-        let request = veil_market::GatewayRequest::new(signed, chain, &self.key);
+        let request = GatewayRequest::new(signed, chain, &self.key);
         let asking = async { self.gateway.ask_log(&request).await?.try_concat().await };
         let answers = timeout(GATEWAY_PATIENCE, asking).await.ok()?.ok()?;
         answers.into_iter().next().map(|signed| signed.answer)

@@ -69,7 +69,8 @@ impl Flow<'_> {
                 break;
             }
         }
-        anyhow::bail!("this build cannot withdraw from a note of a line")
+        let holder = Holder { owner: client.owner, seed: client.seed, note: client.note };
+        self.probes.cash_out(&holder, MARKET.base).await
     }
 }
 
@@ -86,8 +87,7 @@ async fn see_through(
     let row = client.cancel(id).await.row.context("the log has lost its row")?;
     order.filled = row.progress.filled;
     let mut spent = client.note.nullifier();
-    while let Some((followed, receipt)) = client.follow().await? {
-        let change = followed.change;
+    while let Some((change, receipt)) = client.follow().await? {
         let (size, value) = limit.side.give_and_get(change.give, change.get);
         order.fills.push(Fill {
             index: order.fills.len() as u32,
@@ -102,7 +102,10 @@ async fn see_through(
     let announced = client.announced.drain(..).filter(|(fill, _)| fill.id == id);
     order.announced =
         announced.map(|(fill, receipt)| plain(&fill, &receipt, &order.fills)).collect();
-    ensure!(client.note.note.commitment() == row.progress.note, "its note moved on after its end");
+    ensure!(
+        client.note.note().commitment() == row.progress.note,
+        "its note moved on after its end"
+    );
     Ok(())
 }
 

@@ -210,11 +210,8 @@ impl Probes {
         let position = round % veil_store::aged::OPENABLE;
         let (note, keys) = veil_store::aged::spent_note(&self.rollup.genesis().aged, position)
             .context("the chain is not aged")?;
-        let note = OwnedNote {
-            keys,
-            origin: note.head.plain_origin().expect("an aged note is plain"),
-            balances: note.balances,
-        };
+        let origin = note.head.plain_origin().expect("an aged note is plain");
+        let note = OwnedNote::plain(keys, origin, note.balances);
         let phrase = Phrase::generate();
         let (mut purse, funds) =
             (Purse::new(phrase.seed(), [note]), Slot { asset: Asset::FEE, amount: 1 });

@@ -104,7 +104,8 @@ fn an_honest_chain_is_valid_and_its_figures_add_up() {
 
 #[test]
 fn a_chain_that_starts_the_fifth_rules_fills_a_line_and_closes_it_is_valid() {
-    let (dir, genesis) = (tempfile::tempdir().unwrap(), genesis());
+    let dir = tempfile::tempdir().unwrap();
+    let genesis = Genesis { starts_under: veil_protocol::RulesVersion::Fourth, ..genesis() };
     let (chain, payee) = (genesis.rules().chain, testing::key("payee").public());
     let (mut ledger, mut rollup) =
         (TestChain::new(&genesis), TestRollup::new(dir.path(), &genesis));

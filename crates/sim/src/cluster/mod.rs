@@ -11,7 +11,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use veil_api::building::proto::BuilderStatus;
 use veil_api::ledger::LedgerClient;
-use veil_protocol::{Aged, Encoded, Genesis, SigningKey};
+use veil_protocol::{Aged, Encoded, Genesis, RulesVersion, SigningKey};
 use veil_replication::{Leadership, Tuning};
 use veil_rpc::{Authority, Identity, NodeUrl, Role, keyfile};
 
@@ -48,6 +48,7 @@ impl Cluster {
     /// No node is running yet. Each has a folder in `dir`, which is its disk.
     pub fn create(schedule: &Schedule, proofs: Proofs, dir: &Path) -> Result<Self> {
         let mut genesis = veil_sample::genesis(AGED, dir)?;
+        genesis.starts_under = RulesVersion::Fifth;
         genesis.tokens.truncate(TOKENS);
         genesis.ledger.block_time_ms = BLOCK_TIME.as_millis() as u32;
         let authority = Authority::from_seed(&rand::random())?;

@@ -1,7 +1,6 @@
 //! A taker that kept an offer, and an exchange that kept an order, look for the owner's account.
 
 use futures::TryStreamExt;
-use veil_api::exchange::ExchangeClient;
 use veil_api::ledger::{ScanAction, ScanBatch};
 use veil_protocol::Nullifier;
 use veil_wallet::{Offer, Phrase, Rollup};

@@ -73,7 +73,10 @@ impl Desk {
 
     pub(super) fn take_note(&mut self, kept: Kept) {
         let subject = Subject::Note(kept.name);
-        if self.journal.get(subject).is_none() && self.notes.get(&kept.key()).is_none() {
+        let is_new = self.journal.get(subject).is_none() && self.notes.get(&kept.key()).is_none();
+        // A replica of the ledger may have shown the wallet a deposit with false amounts.
+        let known = self.notes.named(&kept.name).map(|known| known.held.note.balances);
+        if is_new || known.is_some_and(|balances| balances != kept.held.note.balances) {
             self.journal.put(subject, Fact::Note);
             // Another device may have spent it already.
             self.check_note(kept.key());

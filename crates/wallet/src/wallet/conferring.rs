@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use std::time::Duration;
 
 use veil_api::ledger::{Excerpt, Item, ScanLeg};
-use veil_desk::{Briefing, Exposure, Holdings, Sighting, Spend};
+use veil_desk::{Briefing, Exposure, Holding, Holdings, Sighting, Spend};
 use veil_market::Time;
 use veil_protocol::{Nullifier, Receipt};
 
@@ -51,11 +51,18 @@ impl Wallet {
             view.knows_orders |= holdings.has_searched;
             self.loans.has_searched |= holdings.has_searched;
         }
+        let before = HashSet::<_>::from_iter(view.ahead.nullifiers());
         view.knows_orders &= self.take_spends(view).await.is_ok();
         for note in holdings.notes.iter().filter(|note| note.exposure == Exposure::Shown) {
             self.state.exposures.order_on(note.nullifier);
         }
         view.at_desk = holdings.notes.iter().map(|note| (note.nullifier, *note)).collect();
+        // The desk is trading on any note that it has made since it answered.
+        for nullifier in view.ahead.nullifiers().filter(|note| !before.contains(note)) {
+            let busy =
+                Holding { nullifier, exposure: Exposure::Shown, loan: None, is_in_use: true };
+            view.at_desk.entry(nullifier).or_insert(busy);
+        }
         view.desk_balances = holdings.balances;
     }
 
@@ -101,6 +108,13 @@ impl Wallet {
             .iter()
             .filter(|event| matches!(event.activity, Activity::Exit(_) | Activity::Foreign(_)));
         self.state.sightings.extend(exits.map(|exit| Sighting::Exited(exit.id)));
+    }
+
+    /// Notes for the desk that the action with these legs is undone, unless it has another receipt that stands.
+    pub(super) fn sight_broken(&mut self, legs: &[ScanLeg]) {
+        if !self.state.receipted.iter().any(|held| !held.disowned && held.legs == legs) {
+            self.state.sightings.push(Sighting::Broken(legs.iter().map(posted).collect()));
+        }
     }
 
     /// Notes for the desk the deposits that the operator has taken in, and no final batch has.
@@ -153,9 +167,9 @@ impl Wallet {
 
     /// Adds to `view` and to the history what the desk has followed since the last time.
     async fn take_spends(&mut self, view: &mut View) -> Result<(), Error> {
-        let held = HashSet::<_>::from_iter(
-            self.state.receipted.iter().map(|held| held.receipt.promise.legs[0].commitment),
-        );
+        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let held =
+            HashSet::<_>::from_iter(standing.map(|held| held.receipt.promise.legs[0].commitment));
         let mut longest = 0;
         loop {
             let mut spends = self.trader.spends(self.state.spends_taken).await?;

@@ -114,6 +114,7 @@ impl Wallet {
                 .clone()
                 .action(&legs, withdrawal.as_ref(), None, &mut |_, it| seen = Some(it));
             if let Some(event) = seen.filter(|_| !self.state.history.is_broken(&receipt)) {
+                self.sight_broken(&legs);
                 self.note_broken(Receipted {
                     receipt,
                     event,
@@ -188,9 +189,15 @@ impl Wallet {
             return Ok(());
         }
         let verdicts = self.are_disowned(0).await?;
+        let mut denied = Vec::new();
         for (held, disowned) in self.state.receipted.iter_mut().zip(verdicts) {
-            held.disowned = disowned;
+            match (std::mem::replace(&mut held.disowned, disowned), disowned) {
+                (false, true) => denied.push(held.legs.clone()),
+                (true, false) => self.state.sightings.push(spent(&held.legs, Some(&held.receipt))),
+                _ => {}
+            }
         }
+        denied.iter().for_each(|legs| self.sight_broken(legs));
         if self.state.receipted.iter().any(|held| held.disowned) {
             self.warn(Notice::Disowned);
         }
@@ -235,6 +242,10 @@ impl Wallet {
             if keeps(batch, &held.receipt) {
                 self.state.history.attach(&held.receipt, held.order, held.unix_ms);
             } else {
+                let mut settled = batch.items.iter().flat_map(|(_, item)| item.legs());
+                if !settled.any(|leg| held.legs.contains(leg)) {
+                    self.sight_broken(&held.legs);
+                }
                 self.note_broken(held);
                 self.warn(Notice::Broken);
             }
@@ -246,6 +257,7 @@ impl Wallet {
         let is_broken =
             |held: &mut Receipted| scanned.frozen || is_due(&held.receipt, &scanned.rollup);
         for held in Vec::from_iter(self.state.receipted.extract_if(.., is_broken)) {
+            self.sight_broken(&held.legs);
             self.note_broken(held);
             self.warn(Notice::Broken);
         }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::{Header, encode};
+use veil_desk::Sighting;
 use veil_disk::durable;
 
 use super::loading::{first_checkpoint, saved, scanner};
@@ -87,6 +88,9 @@ impl Wallet {
     fn adopt_scan(&mut self, truth: Self, from: u64) -> Result<(), Error> {
         let (name, settled) = (state_file(self.rollup()), truth.state.history.recent);
         let claimed = self.state.history.resettle(&self.vault, &name, from, settled)?;
+        let invented = self.settled.nullifiers().filter(|note| !truth.settled.holds(note));
+        self.state.sightings.extend(truth.state.sightings);
+        self.state.sightings.extend(invented.chain(claimed.clone()).map(Sighting::Exited));
         self.settled = truth.settled;
         for note in &claimed {
             self.settled.forget(note);

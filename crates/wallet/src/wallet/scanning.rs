@@ -251,7 +251,6 @@ impl Wallet {
         if events.is_empty() {
             return;
         }
-        self.sight_settled(excerpt, &events);
         let trail = self.settled.take_trail();
         let steps = trail.iter().map(|step| (Nullifier::of_key(&step.leg.key), step));
         let steps = HashMap::<_, _>::from_iter(steps);
@@ -279,6 +278,7 @@ impl Wallet {
         }
         // First, so that an action which settles in another place than promised still counts.
         self.close_receipts(excerpt, &events);
+        self.sight_settled(excerpt, &events);
         self.state.history.mend(&trail);
         self.note_landed(&trail);
         let (rollup, signatures) = (&self.connection.rollup, &mut self.state.signatures);

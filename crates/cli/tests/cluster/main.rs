@@ -26,6 +26,7 @@ mod lateness;
 mod ledger;
 mod liar;
 mod light;
+mod lines;
 mod load;
 mod operating;
 mod order_table;

@@ -103,27 +103,25 @@ fn one_round_is_enough_for_a_maker_whose_quotes_were_filled_unseen() {
 }
 
 #[test]
-fn the_phrase_alone_gets_ahead_of_the_order_in_its_second_round() {
+fn one_round_is_enough_for_the_phrase_alone() {
     let cluster = Cluster::up("--block-time 2s");
     let (_, phrase, mallory) = resting_order(&cluster);
     let (copy, _) = cluster.restore("copy", &phrase);
     outrun(&copy, &mallory);
-    outrun(&copy, &mallory);
-    assert_eq!(void_exits(&cluster), 2);
-    assert_eq!(tokens(&leave_with_the_operator_gone(&copy)), "60 USDC, 0.4 ETH");
+    assert_eq!(void_exits(&cluster), 1);
+    assert_eq!(tokens(&leave_with_the_operator_gone(&copy)), "80 USDC, 0.2 ETH");
 }
 
 #[test]
-fn no_long_order_is_signed_on_the_unsettled_first_fill_of_another() {
-    let cluster = Cluster::up("--block-time 4s");
-    let (alice, _, mallory) = resting_order(&cluster);
-    let order = alice.json("orders")["orders"][0]["id"].as_str().unwrap().to_owned();
-    let moves = alice.history("move").len();
-    mallory.json("sell 0.1 ETH/USDC --price 100");
-    let order =
-        alice.json(&format!("replace {order} --price 99"))["id"].as_str().unwrap().to_owned();
-    // The old note has only the fees of its fills, so a merge comes before the split.
-    assert_eq!(alice.history("move").len(), moves + 2);
-    alice.json(&format!("replace {order} --price 98"));
-    assert_eq!(alice.history("move").len(), moves + 2);
+fn one_round_is_enough_however_many_orders_stand_on_each_others_unsettled_fills() {
+    let cluster = Cluster::up("--block-time 2s");
+    let (alice, phrase, mallory) = resting_order(&cluster);
+    let (copy, _) = cluster.restore("copy", &phrase);
+    let mut order = alice.json("orders")["orders"][0].take();
+    for amount in ["0.8", "0.6"] {
+        mallory.json("sell 0.1 ETH/USDC --price 100");
+        order = alice.json(&format!("replace {} --amount {amount}", order["id"].as_str().unwrap()));
+    }
+    outrun(&copy, &mallory);
+    assert_eq!(tokens(&leave_with_the_operator_gone(&copy)), "60 USDC, 0.4 ETH");
 }

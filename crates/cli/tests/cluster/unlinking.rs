@@ -2,8 +2,8 @@
 
 use futures::TryStreamExt;
 use veil_api::ledger::{ScanAction, ScanBatch};
-use veil_protocol::Nullifier;
-use veil_wallet::{Offer, Phrase, Rollup};
+use veil_protocol::{Asset, Nullifier};
+use veil_wallet::{Checkpoint, Offer, Phrase, Rollup, Scanner};
 
 use crate::harness::{Cluster, Trader, await_deposits, block_on, eventually, success};
 
@@ -18,22 +18,25 @@ fn offered_note(maker: &Trader, file: &str, flags: &str) -> Nullifier {
     Offer::from_text(&text, &rollup(maker.cluster)).unwrap().nullifier
 }
 
-/// The notes of the owner's open orders, as the exchange knows them.
-fn ordered_notes(cluster: &Cluster, phrase: &str) -> Vec<Nullifier> {
-    let (members, charter) = (cluster.target().exchange_urls().unwrap(), rollup(cluster).charter());
+/// The notes of the owner's resting orders, which alone hold no FEE. Their exchange knows them.
+fn ordered_notes(owner: &Trader, phrase: &str) -> Vec<Nullifier> {
+    owner.await_final();
+    let rollup = rollup(owner.cluster);
     let seed = phrase.parse::<Phrase>().unwrap().seed();
-    let orders = block_on(async {
-        let (exchange, _) = ExchangeClient::connect(&members, &charter, &seed, &[]).await.unwrap();
-        exchange.orders(false).await.unwrap()
-    });
-    orders.iter().flat_map(|order| order.note).collect()
+    let mut scanner = Scanner::new(&rollup, vec![seed], Checkpoint::at(&rollup.genesis().state));
+    batches(owner.cluster).iter().for_each(|batch| scanner.scan(batch, |_, _| ()));
+    let bare = scanner.notes().filter(|found| found.note.held(Asset::FEE) == 0);
+    bare.map(|found| found.note.nullifier()).collect()
+}
+
+fn batches(cluster: &Cluster) -> Vec<ScanBatch> {
+    block_on(async { cluster.ledger().scan(0).try_collect().await.unwrap() })
 }
 
 /// Reads the whole ledger. The note was spent, and no batch has both that and a withdrawal after it.
 #[track_caller]
 fn assert_leads_to_no_account(cluster: &Cluster, note: Nullifier) {
-    let batches: Vec<ScanBatch> =
-        block_on(async { cluster.ledger().scan(0).try_collect().await.unwrap() });
+    let batches = batches(cluster);
     let spends = |batch: &&ScanBatch| batch.legs().any(|leg| Nullifier::of_key(&leg.key) == note);
     let batch = batches.iter().find(spends).expect("the note was spent");
     let from_the_spend = batch
@@ -81,7 +84,7 @@ fn a_cancelled_order_does_not_name_its_owners_account() {
         if filled {
             bob.json("buy 0.5 ETH/USDC --price 100");
         }
-        let [note] = ordered_notes(&cluster, &phrase)[..] else { panic!("one order") };
+        let [note] = ordered_notes(&laptop, &phrase)[..] else { panic!("one order") };
         laptop.json("cancel --all");
         device.json(if filled { "withdraw 50 USDC --wait" } else { "withdraw all ETH --wait" });
         assert_leads_to_no_account(&cluster, note);

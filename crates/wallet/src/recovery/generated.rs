@@ -97,11 +97,8 @@ impl World {
             let (leg, made) = self.leg(&first, [asset, Asset(38)], fill, Some(&withdrawal))?;
             (Action::Withdrawal { leg, withdrawal }, vec![made])
         } else {
-            let empty = OwnedNote {
-                keys: NoteKeys::new(self.kind(), self.random.random()),
-                origin: Nullifier::MIN,
-                balances: Balances::EMPTY,
-            };
+            let keys = NoteKeys::new(self.kind(), self.random.random());
+            let empty = OwnedNote::plain(keys, Nullifier::MIN, Balances::EMPTY);
             let other = self.notes[self.random.random_range(0..self.notes.len())].clone();
             let [first, second] = match shape {
                 1 => [first, other],

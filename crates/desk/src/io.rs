@@ -133,6 +133,8 @@ pub enum Report {
         is_repeat: bool,
         /// Those of the moves that were made for it.
         moves: Vec<Receipt>,
+        /// It has needed a note that was lent as [`LoanId::LAST_RESORT`].
+        took_offered_note: bool,
     },
     Fill(Box<Fill>),
     /// An order has changed. A quote comes with its name.

@@ -27,6 +27,7 @@ impl Desk {
                 outcome,
                 is_repeat: false,
                 moves: Vec::new(),
+                took_offered_note: false,
             });
         }
         let deadline = call.arrived + patience_of(&call);
@@ -204,7 +205,13 @@ impl Desk {
         for twin in pending.twins {
             self.finish(twin, outcome.clone());
         }
-        self.journal.report(Report::Outcome { call, outcome, is_repeat: pending.is_repeat, moves });
+        self.journal.report(Report::Outcome {
+            call,
+            outcome,
+            is_repeat: pending.is_repeat,
+            moves,
+            took_offered_note: pending.took_offered_note,
+        });
     }
 
     /// Counts a move for the call that it was made for.

@@ -89,6 +89,7 @@ pub(super) struct Pending {
     /// The id that its request id gives.
     pub request: OrderId,
     pub moves: Vec<Receipt>,
+    pub took_offered_note: bool,
     pub deadline: Duration,
     pub places: bool,
     pub is_decided: bool,
@@ -215,6 +216,7 @@ impl Pending {
         Self {
             request,
             moves: Vec::new(),
+            took_offered_note: false,
             deadline,
             places: false,
             is_decided: false,

@@ -79,6 +79,11 @@ impl Desk {
                 let spared = self.notes.pool.fullest(Use::LastResort, lacking).next().copied();
                 if let Some(note) = spared {
                     self.notes.set_holder(&note.key, None);
+                    if let Some(call) =
+                        self.calls.served.and_then(|call| self.calls.pending.get_mut(&call))
+                    {
+                        call.took_offered_note = true;
+                    }
                     return true;
                 }
                 self.turn_away(waiter, lacking);

@@ -79,6 +79,7 @@ pub(super) struct Called {
     pub outcome: Outcome,
     pub is_repeat: bool,
     pub moves: Vec<Receipt>,
+    pub took_offered_note: bool,
     /// The order that it names had ended before it came.
     pub came_late: bool,
     /// Why the folder may forget it. Only a cancel is answered then.

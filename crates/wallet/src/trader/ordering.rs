@@ -112,6 +112,7 @@ impl Trader {
                 outcome: Ending::Unknown,
                 is_repeat: false,
                 moves: Vec::new(),
+                took_offered_note: false,
                 came_late: false,
                 unsaved: None,
             }),
@@ -170,8 +171,10 @@ impl Trader {
             (Err(_), Ending::Done(_) | Ending::Unknown) => Verdict::Unknown,
         };
         let unsaved = called.unsaved.clone().map(Notice::Unsaved);
-        let warnings = unsaved.iter().map(Notice::to_string).collect();
-        unsaved.into_iter().for_each(|notice| self.connection().notify(notice));
+        let offered = called.took_offered_note.then_some(Notice::SpendsOfferedNote);
+        let notices = Vec::from_iter(unsaved.into_iter().chain(offered));
+        let warnings = notices.iter().map(Notice::to_string).collect();
+        notices.into_iter().for_each(|notice| self.connection().notify(notice));
         Outcome {
             result,
             repeated: called.is_repeat,

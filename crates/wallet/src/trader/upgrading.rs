@@ -1,9 +1,10 @@
 //! Taking over the orders, fills and outcomes of a folder from release 0.4.0 or earlier.
 
 use veil_desk::{Effect, Failure, Fill, Legacy, Outcome as Ending, Summary, Traded, Wish};
-use veil_market::Time;
+use veil_market::{Side, Time};
 use veil_protocol::Slot;
 
+use super::claims::Run;
 use super::error::TradeError;
 use super::handle::Trader;
 use super::messages::{Present, Question, ask};
@@ -20,9 +21,10 @@ pub struct Imported {
     pub outcomes: Vec<OldOutcome>,
 }
 
-/// What a request id has been used for.
+/// What a command has come to.
 pub struct OldOutcome {
-    pub id: RequestId,
+    /// `None` if it had no request id, and was interrupted before it said so.
+    pub id: Option<RequestId>,
     pub request: OldRequest,
     /// The orders that it placed or cancelled, or why it was refused.
     pub result: Result<Vec<Order>, String>,
@@ -46,9 +48,29 @@ impl Trader {
         let legacy = Legacy {
             fills: fills.into_iter().map(fill_of).collect(),
             orders: orders.iter().map(summary_of).collect(),
-            calls: outcomes.into_iter().map(OldOutcome::into_call).collect(),
+            calls: outcomes
+                .into_iter()
+                .map(|outcome| self.call_of(outcome))
+                .collect::<Result<_, Error>>()?,
         };
         self.ask(Question::Import(legacy, order_fills)).await.map(drop)
+    }
+
+    /// Gives a command without a request id the claim by which its rerun finds the outcome.
+    fn call_of(&self, outcome: OldOutcome) -> Result<(String, Wish, Ending), Error> {
+        let id = outcome.id.clone();
+        let (wish, ending) = outcome.into_call();
+        let verb = match &wish {
+            Wish::Place(place) if place.side == Side::Buy => "buy",
+            Wish::Place(_) => "sell",
+            Wish::Replace { .. } => "replace",
+            _ => "cancel",
+        };
+        let run = match id {
+            Some(id) => Run::unclaimed(Some(&id)),
+            None => Run::begin(&self.shared.vault, self.rollup().chain(), verb, &wish, None)?,
+        };
+        Ok((run.request_id.expect("it has an id or a claim"), wish, ending))
     }
 
     /// Signs anew what was left of each order that the upgrade ended, for the time that it had left.
@@ -100,7 +122,7 @@ impl Trader {
 }
 
 impl OldOutcome {
-    fn into_call(self) -> (String, Wish, Ending) {
+    fn into_call(self) -> (Wish, Ending) {
         let wish = match &self.request {
             OldRequest::Place(request) => request.wish(),
             OldRequest::Replace(request) => request.wish(),
@@ -122,7 +144,7 @@ impl OldOutcome {
                     .map_or(Effect::Nothing, |order| Effect::Order(summary_of(order).into())),
             ),
         };
-        (self.id.as_str().into(), wish, outcome)
+        (wish, outcome)
     }
 }
 

@@ -92,9 +92,12 @@ impl Wallet {
             }
             self.trader.import(Imported { outcomes, ..Imported::default() }).await?;
         }
-        // These are newer than their own files.
-        let outcomes =
-            intents.into_iter().filter_map(|intent| outcome_of(intent, &orders)).collect();
+        // These are newer than their own files. One with no file left has been reported.
+        let intents = intents.into_iter().filter(|intent| {
+            self.vault.dir().join(&intent.name).exists()
+                && (intent.id.is_some() || intent.migrated().is_none())
+        });
+        let outcomes = intents.filter_map(|intent| outcome_of(intent, &orders)).collect();
         let orders = orders.into_values().map(Into::into).collect();
         self.trader.import(Imported { orders, outcomes, ..Imported::default() }).await?;
         if is_last {
@@ -193,7 +196,7 @@ fn links_of(order: &Tracked) -> Vec<Nullifier> {
     order.chains.iter().flat_map(|chain| &chain[..chain.len() - 1]).copied().collect()
 }
 
-/// `None` if the intent has no request id, or has had no effect that a rerun must not repeat.
+/// `None` if the intent has had no effect that a rerun must not repeat.
 fn outcome_of(
     Intent { id, request, progress, .. }: Intent,
     orders: &BTreeMap<OrderId, Order>,
@@ -209,7 +212,7 @@ fn outcome_of(
         _ => Ok(vec![progress.attempts.iter().rev().find_map(|id| orders.get(id))?.clone()]),
     };
     let result = result.map(|orders| orders.into_iter().map(Into::into).collect());
-    Some(OldOutcome { id: id?, request, result })
+    Some(OldOutcome { id, request, result })
 }
 
 impl From<Request> for OldRequest {

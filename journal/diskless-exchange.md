@@ -45,6 +45,9 @@ and another `Set`. Both depend on the order sent. So a `Set` waits behind its ow
 The old node slowed a flood of cancels by not reading, and h2 closed the connection at about 4,500 unread ones. The new one always reads. Past a limit it
 rejects a cancel unless that ends an open order, which each order allows once.
 
+One gap is left. A sweep, a new guard and a timer that is about to fire each make the book visit all of that trader's orders, and the client is charged a flat rate.
+So a trader with very many orders can take more than its share of the book's thread.
+
 ## A leader that traders cannot reach
 
 Its stream to the sequencers is fine, so it would lead for ever. Raft's heartbeats used to carry the evidence.

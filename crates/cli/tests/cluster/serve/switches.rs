@@ -86,7 +86,7 @@ fn quotes_go_when_the_bot_hangs_the_daemon_hangs_or_the_exchange_is_lost() {
         (&listed["up_to_date"], &listed["quotes"][0]["status"]),
         (&false.into(), &"unknown".into())
     );
-    std::thread::sleep(veil_api::exchange::LEASE);
+    std::thread::sleep(veil_market::GUARD_LIFETIME);
     cluster.json("cluster start exchange-0");
     feed.find("status", |news| news["exchange"] == true);
     await_lapse();

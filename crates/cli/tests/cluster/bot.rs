@@ -52,8 +52,7 @@ impl Venue {
         block_on(async {
             let rollup = Rollup::new(cluster.ledger().genesis().await.unwrap());
             let gateways = cluster.target().gateway_urls().unwrap();
-            let listing =
-                GatewayClient::connect(&gateways).unwrap().listing().await.unwrap().listing;
+            let listing = GatewayClient::new(&gateways).unwrap().listing().await.unwrap().listing;
             Self {
                 chain: *rollup.chain(),
                 members: Member::all(&listing.directory, EXCHANGE, gateways[0].authority()),

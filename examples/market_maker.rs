@@ -134,7 +134,7 @@ impl Bot {
     }
 
     async fn open_orders(&mut self) -> anyhow::Result<Vec<Order>> {
-        let mut orders = self.wallet.orders(false).await?.orders;
+        let mut orders = self.wallet.trader().orders(false).await?.orders;
         orders.retain(|order| order.terms.market == self.market);
         Ok(orders)
     }

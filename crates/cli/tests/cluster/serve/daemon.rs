@@ -8,7 +8,8 @@ use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tungstenite::{ClientRequestBuilder, WebSocket};
-use veil_wallet::trader::{Failure, TradeError};
+use veil_wallet::Error;
+use veil_wallet::trader::Failure;
 
 use super::schema::Document;
 use crate::harness::{Trader, eventually, stderr};
@@ -95,7 +96,11 @@ impl Daemon {
     /// its request id, so `body` is left with the one that had the last answer.
     pub fn decided(&self, call: &str, body: &mut Value) -> (u16, Value) {
         // The daemon's own would hide calls that get in each other's way.
-        let own = [TradeError::TooManyCommands.to_string(), Failure::Overloaded.to_string()];
+        let own = [
+            Error::TooManyCommands.to_string(),
+            Error::Withdrawing.to_string(),
+            Failure::Overloaded.to_string(),
+        ];
         eventually(call, || {
             let (status, answer) = self.call(call, body);
             let results = answer["results"].as_array().into_iter().flatten();

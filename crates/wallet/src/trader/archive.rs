@@ -11,13 +11,15 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use redb::{
-    ConcurrencyMode, Database, ReadOnlyDatabase, ReadableDatabase, ReadableTable, TableDefinition,
+    ConcurrencyMode, Database, ReadOnlyDatabase, ReadableDatabase, ReadableTable,
+    ReadableTableMetadata, TableDefinition,
 };
-use veil_desk::{Fact, Fill, History, Record, Spend, Subject, Summary, Tag};
+use veil_desk::{Effect, Fact, Fill, History, Outcome, Record, Spend, Subject, Summary, Tag};
 use veil_disk::durable;
 use veil_market::OrderId;
 use veil_protocol::hash_of;
@@ -26,13 +28,28 @@ use super::views::OrderFill;
 use crate::{Vault, VaultError};
 
 const TABLE: TableDefinition<Key, &[u8]> = TableDefinition::new("past");
+const FLEETING_KEPT: u64 = 100_000;
 const CACHE_BYTES: usize = 32 << 20;
 /// The most fills or spends in one reply.
 const PAGE: u64 = 4096;
 
 /// A keyed hash of a [`Shelf`], and a number on that shelf.
 type Key = (u128, u64);
-type Layer = BTreeMap<Key, Vec<u8>>;
+
+/// Facts of a kind that is forgotten, the oldest first, once there are more than [`FLEETING_KEPT`].
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Fleeting {
+    /// The outcome of a call that sets quotes.
+    Quotes,
+    /// What takes a receipted action back. It is also kept for a day, by when that has settled.
+    Undo,
+}
+
+#[derive(Default)]
+struct Layer {
+    values: BTreeMap<Key, Vec<u8>>,
+    fleeting: BTreeMap<Fleeting, Vec<Key>>,
+}
 
 #[derive(BorshSerialize)]
 enum Shelf {
@@ -103,7 +120,10 @@ impl Archive {
 
     pub fn add(&self, record: &Record) {
         for (subject, fact) in &record.facts {
-            self.put(&Shelf::Fact(*subject), 0, fact);
+            let key = self.put(&Shelf::Fact(*subject), 0, fact);
+            if let Some(kind) = Fleeting::of(fact) {
+                self.recent.lock().open.fleeting.entry(kind).or_default().push(key);
+            }
         }
         for fill in &record.fills {
             self.put(&Shelf::Fills, fill.sequence, fill);
@@ -117,7 +137,7 @@ impl Archive {
     }
 
     pub fn add_old_fills(&self, orders: &[(OrderId, Vec<OrderFill>)]) {
-        orders.iter().for_each(|(id, fills)| self.put(&Shelf::OldFills(*id), 0, fills));
+        orders.iter().for_each(|(id, fills)| _ = self.put(&Shelf::OldFills(*id), 0, fills));
     }
 
     pub fn fills(&self, after: u64, most: u64) -> Result<Vec<Fill>, VaultError> {
@@ -183,16 +203,36 @@ impl Archive {
         // A start after a crash would otherwise read the whole tree.
         transaction.set_quick_repair(true);
         let mut table = transaction.open_table(TABLE)?;
-        for (key, value) in layer {
+        for (key, value) in &layer.values {
             table.insert(key, &self.vault.seal(key, value)[..])?;
+        }
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+        for (kind, keys) in &layer.fleeting {
+            let (queue, least_seconds) = kind.queue();
+            let mut queue = transaction.open_table(queue)?;
+            let next = queue.last()?.map_or(0, |(number, _)| number.value() + 1);
+            for (number, key) in (next..).zip(keys) {
+                queue.insert(number, (now, *key))?;
+            }
+            while queue.len()? > FLEETING_KEPT {
+                let oldest = queue.first()?.map(|(_, entry)| entry.value());
+                let Some((_, key)) = oldest.filter(|(filed, _)| filed + least_seconds <= now)
+                else {
+                    break;
+                };
+                queue.pop_first()?;
+                table.remove(key)?;
+            }
         }
         drop(table);
         Ok(transaction.commit()?)
     }
 
-    fn put(&self, shelf: &Shelf, number: u64, value: &impl BorshSerialize) {
+    fn put(&self, shelf: &Shelf, number: u64, value: &impl BorshSerialize) -> Key {
+        let key = (self.place_of(shelf), number);
         let bytes = borsh::to_vec(value).expect("writing to memory cannot fail");
-        self.recent.lock().open.insert((self.place_of(shelf), number), bytes);
+        self.recent.lock().open.values.insert(key, bytes);
+        key
     }
 
     fn page<T: BorshDeserialize>(
@@ -218,10 +258,11 @@ impl Archive {
         let place = self.place_of(shelf);
         let keys = (place, *numbers.start())..=(place, *numbers.end());
         // Memory comes first, as a layer leaves it only once the tree has it.
-        let mut found = Layer::new();
+        let mut found = BTreeMap::new();
         let recent = self.recent.lock();
         for layer in recent.closed.iter().map(Arc::as_ref).chain([&recent.open]) {
-            found.extend(layer.range(keys.clone()).map(|(key, value)| (*key, value.clone())));
+            found
+                .extend(layer.values.range(keys.clone()).map(|(key, value)| (*key, value.clone())));
         }
         drop(recent);
         if found.len() as u64 <= numbers.end() - numbers.start() {
@@ -256,6 +297,25 @@ impl Archive {
 
     fn damaged(&self) -> VaultError {
         VaultError::Damaged(self.path.clone())
+    }
+}
+
+impl Fleeting {
+    fn of(fact: &Fact) -> Option<Self> {
+        match fact {
+            Fact::Call { outcome: Outcome::Done(Effect::Quotes(_)), .. } => Some(Self::Quotes),
+            Fact::Spend(..) => Some(Self::Undo),
+            _ => None,
+        }
+    }
+
+    /// The table that numbers such facts with the Unix second of their filing, and the seconds for
+    /// which each is kept at least.
+    fn queue(self) -> (TableDefinition<'static, u64, (u64, Key)>, u64) {
+        match self {
+            Self::Quotes => (TableDefinition::new("quotes"), 0),
+            Self::Undo => (TableDefinition::new("undo"), 24 * 60 * 60),
+        }
     }
 }
 

@@ -257,3 +257,119 @@ impl Writer {
         Ok(())
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
+    use veil_desk::{Effect, History, Outcome, Spend, Subject};
+
+    use super::super::archive::Facts;
+    use super::*;
+
+    const PLANTED: u32 = 0xfeed_beef;
+
+    struct Folder {
+        dir: tempfile::TempDir,
+        vault: Vault,
+        rollup: Rollup,
+    }
+
+    impl Folder {
+        fn new() -> Self {
+            let dir = tempfile::tempdir().unwrap();
+            let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
+            Self { dir, vault, rollup: Rollup::new(veil_testkit::chain::genesis()) }
+        }
+
+        fn open(&self) -> Result<(Records, Vec<Record>, UnboundedReceiver<Event>), VaultError> {
+            let (events, heard) = unbounded_channel();
+            let (records, loaded) = Records::open(&self.vault, &self.rollup, Some(events))?;
+            Ok((records, loaded, heard))
+        }
+
+        /// Each of 35 starts adds a record, and every tenth a checkpoint.
+        fn with_a_past() -> Self {
+            let folder = Self::new();
+            for number in 1..=35 {
+                let (mut records, _, _heard) = folder.open().unwrap();
+                records.append(record(number, Effect::Nothing));
+                if number % 10 == 0 {
+                    records.checkpoint(Box::default());
+                }
+                records.sync();
+            }
+            folder
+        }
+    }
+
+    fn record(number: u64, effect: Effect) -> Box<Record> {
+        let mut record = Box::<Record>::default();
+        let fact = Fact::Call { request_tag: PLANTED, outcome: Outcome::Done(effect) };
+        record.facts.push((Subject::Call(OrderId(number)), fact));
+        let (legs, withdrawal, receipt, order, time) = Default::default();
+        record.spends.push(Spend { sequence: number, legs, withdrawal, receipt, order, time });
+        record
+    }
+
+    fn remembers(records: &Records, call: u64) -> bool {
+        Facts(records.archive.clone()).get(&Subject::Call(OrderId(call))).is_some()
+    }
+
+    #[test]
+    fn a_start_reads_from_the_last_checkpoint_and_any_process_finds_the_whole_past() {
+        let folder = Folder::with_a_past();
+        let (own, loaded, _heard) = folder.open().unwrap();
+        assert_eq!(loaded.len(), 1 + 5);
+        let (copy, _) = Records::open(&folder.vault, &folder.rollup, None).unwrap();
+        for records in [&own, &copy] {
+            assert!((1..=36).all(|call| remembers(records, call) == (call <= 35)));
+            let spends = records.archive.spends(7).unwrap();
+            assert!(spends.iter().map(|spend| spend.sequence).eq(8..=35));
+        }
+        let planted = [&[2][..], &PLANTED.to_le_bytes(), &[0]].concat();
+        for file in fs::read_dir(folder.dir.path()).unwrap() {
+            let bytes = fs::read(file.unwrap().path()).unwrap();
+            assert!(!bytes.windows(planted.len()).any(|window| window == planted));
+        }
+    }
+
+    #[test]
+    fn nothing_is_served_before_it_is_synced() {
+        let folder = Folder::new();
+        let (mut records, _, mut heard) = folder.open().unwrap();
+        records.append(record(1, Effect::Nothing));
+        records.sync();
+        assert!(records.archive.spends(0).unwrap().is_empty());
+        let Some(Event::Synced(entry)) = heard.blocking_recv() else { panic!("no sync was told") };
+        records.synced(entry);
+        assert_eq!(records.archive.spends(0).unwrap().len(), 1);
+    }
+
+    #[test]
+    fn a_start_refuses_a_folder_that_has_lost_a_file() {
+        for ending in ["", "-old", "-past"] {
+            let folder = Folder::with_a_past();
+            fs::remove_file(folder.dir.path().join(file_name(&folder.rollup, ending))).unwrap();
+            assert!(matches!(folder.open(), Err(VaultError::Damaged(_))), "desk{ending}");
+        }
+    }
+
+    #[test]
+    fn only_calls_that_set_quotes_are_forgotten_and_not_the_last_100_000() {
+        let folder = Folder::new();
+        let (mut records, _, _heard) = folder.open().unwrap();
+        let mut all = record(1, Effect::Nothing);
+        all.facts
+            .extend((2..=100_002).flat_map(|call| record(call, Effect::Quotes(Vec::new())).facts));
+        records.append(all);
+        records.checkpoint(Box::default());
+        drop(records);
+        let (records, ..) = folder.open().unwrap();
+        assert_eq!(
+            [1, 2, 3, 100_002].map(|call| remembers(&records, call)),
+            [true, false, true, true]
+        );
+    }
+}

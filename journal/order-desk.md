@@ -11,8 +11,8 @@ holds, so each fix added a list to scan. A model that tried the product found th
 - 81 small orders locked a whole wallet, and a grid on 95% of the funds always had refusals.
 - A restart read the whole log of calls first, and 4,096 quotes took minutes to set or to hard-cancel.
 
-The sequencers' log now owns every order ([order-table](order-table.md)). The *desk*, in `crates/desk`, is the wallet's side of that. **It is
-not wired in yet.** Its states and invariants are at the top of its `lib.rs`.
+The sequencers' log now owns every order ([order-table](order-table.md)). The *desk*, in `crates/desk`, is the wallet's side of that. [order-host](order-host.md)
+says how the wallet runs it, and what that changed here. Its states and invariants are at the top of its `lib.rs`.
 
 ## Decisions
 
@@ -73,6 +73,8 @@ its funds then ran over its budget of 1.25 moves an order in merges. Halves are 
 A call that cannot be placed from here first asks the log about its id, since a second folder would otherwise say "too little is
 available" of an order that the first has filled. A start that has not finished its first search says `Unknown` at the deadline.
 
+At first, too few funds or no price made a call `Failed`. The manual promises `refused` for those, so the desk now bars the id once the log has said that it is free.
+
 ## What the simulation found
 
 `crates/order-sim` runs real desks, books and the table. A seed has 150 calls by three traders on six or more devices. The first 40 seeds
@@ -112,7 +114,9 @@ orders a second or more, before the host's own work. Each receipt is checked sin
 A start reads at most about three times what is live. The desk has 5,850 lines, against 7,700 in `wallet/orders` and `wallet/quoter`, and it also
 covers what the wallet's chains, `purse/orders.rs` and `trading` did. That is less of a saving than was hoped for.
 
-## What must be mended before it is wired in
+## What had to be mended before it was wired in
+
+This section is as it was written then. Both leaks have since been closed: a move is sealed to the sequencers, and an exchange is told only of its own rows.
 
 A model's [review for privacy](fifth-rules-privacy-review.md) found two serious leaks, and reproduced both.
 
@@ -125,7 +129,14 @@ A model's [review for privacy](fifth-rules-privacy-review.md) found two serious 
 
 That review's smaller findings bear on the desk too. For one, its requests' nonces count up, so an exchange can guess the next.
 
-## What the wiring must do
+## What the wiring had to do
+
+This was the plan. The wiring differs from it in four ways.
+
+- A command without a request id takes the name of its claim, and has no intent.
+- Facts are filed at checkpoints, and are in memory until then. Only the calls that set quotes are forgotten.
+- `Setup::folder` is worked out and not kept, so that a copy of the folder has another.
+- The rest of the wallet hands over, borrows and gives back in one `Briefing`, and reads each receipt from the records as a numbered `Spend`.
 
 1. **Run one desk for a folder and chain,** on one task. Drain all waiting inputs, poll once, and do the outputs in order. Stamp each call's
    `arrived` where it enters the program. Give a command without a request id the random one of its saved intent.
@@ -144,7 +155,9 @@ That review's smaller findings bear on the desk too. For one, its requests' nonc
 8. **Share the salts' code.** `names.rs` writes the marks and the moment of the wallet's `mark.rs` and `moment.rs`, and `moves.rs` signs as
    its `purse/exact.rs` does. Move those down, so that each is written once.
 
-## Not built
+## Not built before the wiring
+
+Since then, fills are taken back, folders of 0.4.0 are converted, another device's offer is a last resort, and an outcome has its moves.
 
 - **Taking fills back.** After a rebuild or a broken receipt, nothing returns the desk to an earlier note, and no fill has `voids`. The
   simulated restore keeps every fill.

@@ -43,9 +43,18 @@ pub struct Call {
     /// How long after that it is answered at the latest, and never over a minute. By default that
     /// is 2 s for an immediate order, and otherwise 10 s.
     pub patience: Option<Duration>,
-    /// It comes from another program, so this one's cancel on disconnect does not cover its order.
-    pub is_visit: bool,
+    pub origin: Origin,
     pub wish: Wish,
+}
+
+/// Who has made a call, as far as cancel on disconnect is concerned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Here,
+    /// It comes from another program, so this one's guard does not cover its order.
+    Elsewhere,
+    /// Its session has ended, so it places nothing. A repeat still gets the first outcome.
+    EndedSession,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -195,6 +204,10 @@ pub enum Failure {
     OffBook(#[from] OffBook),
     #[error(transparent)]
     Declined(#[from] Decline),
+    #[error(
+        "its session had cancel on disconnect, and has ended; open a new feed or a new connection"
+    )]
+    Disconnected,
     #[error("an order or a quote can be limited to 1 to 2,048 fills")]
     BadFills,
     #[error(

@@ -65,9 +65,9 @@ mod pool;
 mod record;
 
 pub use call::{
-    Balance, CALLS_MAX, Call, CallId, Effect, Failure, Fill, Limit, LoanId, Outcome, Placement,
-    QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX, Quote, Status, Summary, Traded,
-    Wish,
+    Balance, CALLS_MAX, Call, CallId, Effect, Failure, Fill, Limit, LoanId, Origin, Outcome,
+    Placement, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX, Quote, Status, Summary,
+    Traded, Wish,
 };
 pub use conference::{Briefing, Holding, Holdings, Sighting, Spend};
 pub use desk::{Desk, PRICES_MAX};

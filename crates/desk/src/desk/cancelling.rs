@@ -6,7 +6,7 @@ use std::time::Duration;
 use veil_market::{Ask, Cause, Market, OrderId, Pair, Time};
 
 use super::state::{Desk, Pending, Shape, Stopped};
-use crate::call::{Call, CallId, Effect, Failure, Outcome, Status, Wish};
+use crate::call::{Call, CallId, Effect, Failure, Origin, Outcome, Status};
 use crate::names::{Exposure, quote_id};
 use crate::notes::Kept;
 use crate::order::{Awaits, Caller, Order};
@@ -81,34 +81,31 @@ impl Desk {
         }
     }
 
-    /// Fails the undecided calls that had arrived when a switch `fired`, and any that are still to
-    /// reach the desk.
+    /// Stops the calls that had arrived when a switch `fired`, however late they reach the desk.
     pub(super) fn stop(&mut self, kind: Stopped, market: Option<Pair>, fired: Duration) {
         let latest = self.calls.stops.entry((kind, market)).or_default();
         *latest = fired.max(*latest);
-        let stopped =
-            self.calls.undecided.iter().filter(|call| self.last_stop(call) >= Some(call.arrived));
-        for call in Vec::from_iter(stopped.map(|call| call.id)) {
-            self.finish(call, Outcome::Failed(Failure::Cancelled));
-        }
     }
 
-    /// When a switch last fired for anything that `call` would place.
-    pub(super) fn last_stop(&self, call: &Call) -> Option<Duration> {
-        let last = |kind, market: Market| {
-            let markets = [None, Some(market.pair())].into_iter();
-            markets.filter_map(|market| self.calls.stops.get(&(kind, market)).copied()).max()
-        };
-        match &call.wish {
-            Wish::Place(place) => last(Stopped::All, place.market),
-            Wish::Quotes(changes) => changes
+    /// Fails if a switch has stopped `call` from placing this `kind` in `market`.
+    pub(super) fn check_switches(
+        &self,
+        call: &Call,
+        kind: Stopped,
+        market: Market,
+    ) -> Result<(), Failure> {
+        let has_fired = |kind| {
+            let markets = [None, Some(market.pair())];
+            markets
                 .iter()
-                .flat_map(|(_, quote)| quote)
-                .filter_map(|quote| {
-                    last(Stopped::All, quote.market).max(last(Stopped::Quotes, quote.market))
-                })
-                .max(),
-            _ => None,
+                .any(|market| self.calls.stops.get(&(kind, *market)) > Some(&call.arrived))
+        };
+        if call.origin == Origin::EndedSession {
+            Err(Failure::Disconnected)
+        } else if has_fired(kind) || has_fired(Stopped::All) {
+            Err(Failure::Cancelled)
+        } else {
+            Ok(())
         }
     }
 

@@ -10,8 +10,8 @@ use veil_protocol::{Asset, RulesVersion};
 
 use super::calls::patience_of;
 use super::signing::FILLS_USUAL;
-use super::state::Desk;
-use crate::call::{Call, Effect, FILLS_MAX, Failure, Limit, Outcome, Placement, Wish};
+use super::state::{Desk, Stopped};
+use crate::call::{Call, Effect, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Wish};
 use crate::names::{Tag, order_id, request_tag};
 use crate::order::{Awaits, Caller, Order, Replacing, give_and_get, plain_ticket};
 use crate::planner::Need;
@@ -68,8 +68,6 @@ impl Desk {
                 call.id,
                 if is_same { outcome } else { Outcome::Failed(Failure::OtherTerms) },
             );
-        } else if self.last_stop(call) > Some(call.arrived) {
-            self.finish(call.id, Outcome::Failed(Failure::Cancelled));
         } else if !self.takes_orders() {
             self.finish(call.id, Outcome::Failed(Failure::OldRules));
         } else {
@@ -102,6 +100,8 @@ impl Desk {
             _ => unreachable!("only these calls place an order"),
         };
         self.take_on(&mut order, call, moment);
+        let stopped = self.check_switches(call, Stopped::All, order.wanted.order.market).err();
+        order.work.failure = stopped.or(order.work.failure);
         if order.is_immediate() {
             order.wanted.deadline = self.clock.at(call.arrived + patience_of(call));
         }
@@ -153,9 +153,9 @@ impl Desk {
         wanted.era = moment.era;
         wanted.as_of = as_of;
         wanted.open_by = self.clock.at(gives_up).min(as_of + TICKET_LIFETIME);
-        wanted.guard = self.guard.filter(|_| !call.is_visit).map(|(guard, _)| guard);
+        wanted.guard = self.guard.filter(|_| call.origin == Origin::Here).map(|(guard, _)| guard);
         let work = &mut order.work;
-        work.is_visit = call.is_visit;
+        work.is_visit = call.origin == Origin::Elsewhere;
         work.is_own = true;
         work.arrived = call.arrived;
         work.gives_up = gives_up;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rand::RngExt;
 use veil_market::{Kind, LimitOrder, Moment, OffBook, OrderId, Set, Side, Term, ToExchange};
 
-use super::state::{Desk, Shape};
+use super::state::{Desk, Shape, Stopped};
 use crate::call::{
     Call, Effect, FILLS_MAX, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX,
     QUOTE_NAME_BYTES_MAX, Quote,
@@ -86,13 +86,12 @@ impl Desk {
         caller: Caller,
     ) -> Result<(), Failure> {
         let Quote { market, side, size, price, limit, .. } = *quote;
+        self.check_switches(call, Stopped::Quotes, market)?;
         let lifetime = Duration::from_millis(quote.lifetime_ms);
         if lifetime.is_zero() || lifetime > QUOTE_LIFETIME_MAX {
             return Err(Failure::BadQuoteLifetime);
         } else if quote.fills.is_some_and(|fills| !(1..=FILLS_MAX).contains(&fills)) {
             return Err(Failure::BadFills);
-        } else if self.last_stop(call) > Some(call.arrived) {
-            return Err(Failure::Cancelled);
         } else if !self.takes_orders() {
             return Err(Failure::OldRules);
         }

@@ -154,7 +154,7 @@ impl Session {
             request_id,
             arrived: self.now,
             patience: None,
-            is_visit: false,
+            origin: veil_desk::Origin::Here,
             wish,
         }));
         promised(outcome)

@@ -147,7 +147,7 @@ impl World {
                 request_id: request_id.into(),
                 arrived: self.now,
                 patience: None,
-                is_visit: false,
+                origin: veil_desk::Origin::Here,
                 wish,
             }),
         );

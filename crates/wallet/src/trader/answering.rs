@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use veil_api::trading;
-use veil_desk::{Briefing, Call, CallId, Failure, Input, Status, Stream, Wish};
+use veil_desk::{Briefing, Call, CallId, Failure, Input, Origin, Status, Stream, Wish};
 use veil_market::{ExchangeId, OrderId, Pair};
 
 use super::engine::{Caller, DISK_PATIENCE, Engine};
@@ -140,8 +140,10 @@ impl Clerk {
         let mut deadline = since + question.patience();
         let awaited = match question {
             Question::Call { request_id, patience_ms, wish } => {
-                if let Some(error) = self.objection(&wish, arrival) {
-                    return drop(reply.send(Err(error)));
+                if let Some(trouble) = self.engine.disk_trouble(DISK_PATIENCE)
+                    && !wish.only_ends()
+                {
+                    return drop(reply.send(Err(TradeError::Unsaved(trouble))));
                 }
                 self.calls += 1;
                 let id = CallId(self.calls);
@@ -154,7 +156,7 @@ impl Clerk {
                     request_id,
                     arrived: self.engine.time_at(arrival.at),
                     patience: Some(Duration::from_millis(patience_ms)),
-                    is_visit: arrival.is_visit,
+                    origin: self.origin_of(arrival),
                     wish,
                 }));
             }
@@ -177,18 +179,16 @@ impl Clerk {
         self.waiting.push(Waiting { awaited, since, deadline, reply });
     }
 
-    /// Why the desk must not hear of a call.
-    fn objection(&self, wish: &Wish, arrival: Arrival) -> Option<TradeError> {
-        if wish.only_ends() {
-            return None;
-        }
-        let places = matches!(wish, Wish::Place(_) | Wish::Replace { .. } | Wish::Quotes(_));
+    fn origin_of(&self, arrival: Arrival) -> Origin {
         // A caller that was there at the lapse may not have noticed it yet.
         let known_since = if self.is_guarded { arrival.at } else { arrival.connected };
-        if places && !arrival.is_visit && self.last_lapse >= Some(known_since) {
-            return Some(TradeError::Disconnected);
+        if arrival.is_visit {
+            Origin::Elsewhere
+        } else if self.last_lapse >= Some(known_since) {
+            Origin::EndedSession
+        } else {
+            Origin::Here
         }
-        self.engine.disk_trouble(DISK_PATIENCE).map(TradeError::Unsaved)
     }
 
     fn has_ended(&self, order: OrderId) -> bool {

@@ -33,10 +33,7 @@ pub enum TradeError {
     NoListing,
     #[error("no exchange of this cluster answers at the URLs given; check --exchange")]
     StrangeExchange,
-    #[error(
-        "its session had cancel on disconnect, and has ended; open a new feed or a new connection"
-    )]
-    Disconnected,
+
     #[error("the wallet cannot save its orders: {0}")]
     Unsaved(String),
     #[error("{0}")]
@@ -50,7 +47,7 @@ impl TradeError {
     pub fn is_refusal(&self) -> bool {
         match self {
             Self::Desk(failure) => failure.is_refusal(),
-            Self::NotPlaced(_) | Self::NoSuchOrder | Self::Disconnected => true,
+            Self::NotPlaced(_) | Self::NoSuchOrder => true,
             _ => false,
         }
     }

@@ -107,7 +107,7 @@ impl Trader {
         let patience_ms = millis(wish.patience(self.patience));
         match self.deliver(Question::Call { request_id, patience_ms, wish }).await? {
             Ok(Reply::Called(called)) => Ok(called),
-            Err(error @ (TradeError::Disconnected | TradeError::Unsaved(_))) => Err(error.into()),
+            Err(error @ TradeError::Unsaved(_)) => Err(error.into()),
             _ => Ok(Called {
                 outcome: Ending::Unknown,
                 is_repeat: false,

@@ -92,28 +92,32 @@ fn an_order_that_sweeps_more_than_it_was_signed_for_is_renewed() {
         ask
     };
     let quoting = Daemon::start(&maker, "");
-    quoting.set(&Vec::from_iter((0..12).map(named)));
-    let (_, order) = settled(&Daemon::start(&taker, ""), buy("deep", 12));
+    // One signature pays for 64 fills.
+    quoting.set(&Vec::from_iter((0..35).map(named)));
+    quoting.set(&Vec::from_iter((35..70).map(named)));
+    let (_, order) = settled(&Daemon::start(&taker, ""), buy("deep", 70));
     assert_eq!(
         (&order["status"], order["fills"].as_array().unwrap().len()),
-        (&"filled".into(), 12)
+        (&"filled".into(), 70)
     );
 }
 
 #[test]
-fn funds_in_a_quotes_note_stay_there_until_it_ends() {
+fn a_quotes_proceeds_can_be_withdrawn_while_it_stands() {
     let cluster = Cluster::up("--block-time 1s");
     let [maker, taker] = traders(&cluster);
     let daemon = Daemon::start(&maker, "");
     daemon.set(&[quote("sell", 10, 100)]);
+    let mut feed = daemon.feed("");
     taker.json("buy 5 T0/T1 --price 100 --ioc");
+    feed.find("fill", |_| true);
     let standing = || daemon.get("/quotes")["quotes"][0]["id"].clone();
-    let withdraw = |id| {
-        let mut all_and_proceeds = json!({ "request_id": id, "amount": "1000500", "asset": "T1" });
-        daemon.decided("POST /withdraw", &mut all_and_proceeds).0
+    let withdraw = |amount, asset| {
+        let mut call = json!({ "request_id": asset, "amount": amount, "asset": asset });
+        daemon.decided("POST /withdraw", &mut call).0
     };
     let before = standing();
-    assert_eq!((withdraw("early"), standing()), (409, before));
-    daemon.done("POST /cancel", json!({ "request_id": "end", "all": true }));
-    assert_eq!(withdraw("late"), 200);
+    assert_eq!(withdraw("9991", "T0"), 409);
+    assert_eq!((withdraw("1000500", "T1"), standing()), (200, before));
+    assert_eq!(taker.json("buy 6 T0/T1 --price 100 --ioc")["filled"], "5");
 }

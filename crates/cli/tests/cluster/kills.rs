@@ -3,19 +3,25 @@
 //! A wallet saves before it sends anything and after it has the answer, so these are also the moments
 //! before and after each send. The ledger reorganizes throughout, and between a kill and its rerun
 //! come other commands, from the same directory or from a second device.
+//!
+//! The desk saves on a thread of its own. So a command about orders runs as a process, which is killed
+//! just after each of its changes to the folder.
 
+use std::fs::File;
+use std::mem::MaybeUninit;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
+use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use serde_json::Value;
-use veil_api::exchange::{Kind, OrderId, Side};
 use veil_protocol::Slot;
 use veil_wallet::{
-    Amount, Command, Effect, Limit, Offer, OfferRequest, OrderRequest, ReplaceRequest, Request,
-    RevokeRequest, Rollup, Swap, Verdict, WithdrawRequest,
+    Amount, Command, Effect, Offer, OfferRequest, Request, RevokeRequest, Rollup, Swap, Verdict,
+    WithdrawRequest,
 };
 
-use crate::harness::{Cluster, Trader, block_on, eventually, sentence};
+use crate::harness::{Cluster, Trader, block_on, eventually, sentence, success};
 
 /// The second device spends the last of these, and the fee tokens beside it.
 const FUNDS: &str = "100 FEE 100000 T1 100000 T2 1000 T3";
@@ -43,23 +49,46 @@ impl<'a> Owner<'a> {
         Self { laptop, phone: cluster.restore(phone, &phrase).0, rollup }
     }
 
-    /// For each moment, with a request id and without: kills a new request there, and sees it through.
-    /// Returns the number of requests.
+    /// Kills a new request at each moment, and sees it through. Returns the number of requests.
     fn kill_everywhere(
         &self,
         mut request: impl FnMut(u64) -> Request,
         mut check: impl FnMut(u64, Effect),
     ) -> u64 {
+        self.at_each_moment(|moment, given, id| {
+            let command = Command { id: id.map(|id| id.parse().unwrap()), ..request(given).into() };
+            let was_cut_short = self.kill_at(moment, &command);
+            self.do_something_else(given);
+            check(given + 1, self.see_through(command));
+            was_cut_short
+        })
+    }
+
+    /// [`Self::kill_everywhere`] for a command line.
+    fn kill_line_everywhere(
+        &self,
+        mut line: impl FnMut(u64) -> String,
+        mut check: impl FnMut(u64, Value),
+    ) -> u64 {
+        self.at_each_moment(|moment, given, id| {
+            let line =
+                line(given) + &id.map(|id| format!(" --request-id {id}")).unwrap_or_default();
+            let was_cut_short = self.kill_line_at(moment, &line);
+            self.do_something_else(given);
+            check(given + 1, self.see_line_through(line));
+            was_cut_short
+        })
+    }
+
+    /// Calls `kill` for each moment, with a request id and without, until it cuts nothing short. It
+    /// also gets the number of calls so far, which is what this returns in the end.
+    fn at_each_moment(&self, mut kill: impl FnMut(u64, u64, Option<String>) -> bool) -> u64 {
         let mut given = 0;
         for moment in 0.. {
             let mut was_cut_short = false;
-            for is_named in [false, true] {
-                let id = is_named.then(|| format!("{:x}", rand::random::<u64>()).parse().unwrap());
-                let command = Command { id, ..request(given).into() };
-                was_cut_short |= self.kill_at(moment, &command);
-                self.do_something_else(given);
+            for id in [None, Some(format!("{:x}", rand::random::<u64>()))] {
+                was_cut_short |= kill(moment, given, id);
                 given += 1;
-                check(given, self.see_through(command));
             }
             if !was_cut_short {
                 assert!(moment >= 4, "the command saves nothing");
@@ -84,6 +113,30 @@ impl<'a> Owner<'a> {
             Err(cause) if !cause.is::<Killed>() => resume_unwind(cause),
             ended => ended.is_err(),
         }
+    }
+
+    /// A command that outruns the kill cannot print, and so has not told its outcome either.
+    fn kill_line_at(&self, moment: u64, line: &str) -> bool {
+        let Trader { cluster, name } = self.laptop;
+        let watch = inotify::init(CreateFlags::NONBLOCK | CreateFlags::CLOEXEC).unwrap();
+        let kinds = WatchFlags::CREATE | WatchFlags::MODIFY | WatchFlags::MOVED_TO;
+        inotify::add_watch(&watch, cluster.path(name), kinds).unwrap();
+        let mut command = cluster.command(&format!("wallet {line} --wallet {name} --json"));
+        let mut process = command.stdout(File::create("/dev/full").unwrap()).spawn().unwrap();
+        let mut buffer = [MaybeUninit::uninit(); 1024];
+        let mut changes = inotify::Reader::new(&watch, &mut buffer);
+        let mut passed = 0;
+        while passed <= moment {
+            let has_ended = process.try_wait().unwrap().is_some();
+            match changes.next() {
+                Ok(_) => passed += 1,
+                Err(_) if has_ended => break,
+                Err(_) => std::thread::sleep(Duration::from_micros(200)),
+            }
+        }
+        process.kill().unwrap();
+        process.wait().unwrap();
+        passed > moment
     }
 
     /// Five kinds, so that each meets odd and even moments, with and without an id.
@@ -114,26 +167,25 @@ impl<'a> Owner<'a> {
         })
     }
 
+    fn see_line_through(&self, mut line: String) -> Value {
+        eventually("an outcome", || {
+            let output = self.laptop.run(&format!("{line} --json"));
+            let printed: Value = serde_json::from_slice(&output.stdout).unwrap();
+            if printed["outcome"] == "refused" {
+                assert!(printed["error"]["retry_after_ms"].is_number(), "{printed}");
+                line += if line.contains("--request-id") { "+" } else { "" };
+            }
+            success(&output)
+        })
+    }
+
     fn funds(&self, amount: u64, symbol: &str) -> Slot {
         Slot { asset: self.rollup.asset(symbol).unwrap(), amount }
     }
 
-    fn order(&self, side: Side, size: u64, market: &str) -> Request {
-        let market = self.rollup.market(market).unwrap();
-        Request::Place(OrderRequest {
-            market,
-            side,
-            size: Amount::Units(size),
-            limit: Limit::Price(self.rollup.price("2", market).unwrap()),
-            kind: Kind::GoodTillTime,
-            lifetime_ms: OrderRequest::USUAL_LIFETIME_MS,
-            fills: None,
-        })
-    }
-
-    fn rest(&self, size: u64) -> OrderId {
+    fn rest(&self, size: u64) -> String {
         let order = self.laptop.json(&format!("sell {size} T1/T2 --price 2"));
-        order["id"].as_str().unwrap().parse().unwrap()
+        order["id"].as_str().unwrap().into()
     }
 
     fn offer(&self, file: &str) -> Box<Offer> {
@@ -142,7 +194,7 @@ impl<'a> Owner<'a> {
         Offer::from_text(&text, &self.rollup).unwrap().into()
     }
 
-    /// The sizes of the open orders, as the other device finds them on the exchange.
+    /// The sizes of the open orders, as the other device finds them.
     fn open_orders(&self) -> Vec<u64> {
         let orders = self.phone.json("orders")["orders"].as_array().unwrap().clone();
         orders.iter().map(|order| order["amount"].as_str().unwrap().parse().unwrap()).collect()
@@ -234,10 +286,10 @@ fn a_revoked_offer_is_dead_for_one_fee() {
 fn an_order_rests_once_and_fills_once() {
     let cluster = reorganizing_cluster();
     let [maker, taker] = [["a", "b"], ["c", "d"]].map(|names| Owner::new(&cluster, names));
-    let rested = maker.kill_everywhere(|_| maker.order(Side::Sell, 700, "T1/T2"), |_, _| ());
+    let rested = maker.kill_line_everywhere(|_| "sell 700 T1/T2 --price 2".into(), |_, _| ());
     assert_eq!(maker.open_orders(), vec![700; rested as usize]);
 
-    let bought = taker.kill_everywhere(|_| taker.order(Side::Buy, 7, "T1/T2"), |_, _| ());
+    let bought = taker.kill_line_everywhere(|_| "buy 7 T1/T2 --price 2".into(), |_, _| ());
     eventually("the last fill", || taker.open_orders().is_empty().then_some(()));
     assert_eq!(taker.settled("T1")[0], 100_000 + 7 * bought);
     assert_eq!(maker.settled("T2")[0], 100_000 + 14 * bought);
@@ -251,12 +303,11 @@ fn a_replacement_leaves_one_order() {
     let sizes = |n: u64| [(70, 60), (70, 700), (60_000, 70_000)][n as usize % 3];
     let replace = |n| {
         let (old, new) = sizes(n);
-        Request::Replace(ReplaceRequest { order: owner.rest(old), size: Some(new), price: None })
+        format!("replace {} --amount {new}", owner.rest(old))
     };
-    owner.kill_everywhere(replace, |n, effect| {
-        let Effect::Placed(order) = effect else { panic!("another effect") };
+    owner.kill_line_everywhere(replace, |n, order| {
         assert_eq!(owner.open_orders(), [sizes(n - 1).1]);
-        owner.laptop.json(&format!("cancel {}", order.id));
+        owner.laptop.json(&format!("cancel {}", order["id"].as_str().unwrap()));
     });
 }
 
@@ -265,11 +316,17 @@ fn a_cancelled_order_is_off_the_book() {
     let cluster = reorganizing_cluster();
     let owner = Owner::new(&cluster, ["laptop", "phone"]);
     let cancel = |n: u64| {
-        let order = Some(owner.rest(7)).filter(|_| n % 3 != 2);
-        Request::Cancel { order, hard: n % 3 == 1 }
+        let order = owner.rest(7);
+        match n % 3 {
+            0 => format!("cancel {order}"),
+            1 => format!("cancel {order} --hard"),
+            _ => "cancel --all".into(),
+        }
     };
-    owner.kill_everywhere(cancel, |_, effect| {
-        assert!(matches!(effect, Effect::Cancelled { orders, .. } if orders.len() == 1));
+    owner.kill_line_everywhere(cancel, |_, printed| {
+        let orders =
+            printed["orders"].as_array().map_or(std::slice::from_ref(&printed), Vec::as_slice);
+        assert!(matches!(orders, [order] if order["status"] == "cancelled"), "{printed}");
         assert_eq!(owner.open_orders(), [0; 0]);
     });
     assert_eq!(sentence(&owner.laptop.json("balance")["in_orders"]), "");

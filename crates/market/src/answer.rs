@@ -113,6 +113,8 @@ pub enum Cause {
     /// Only a wallet gives this, to an order of release 0.4.0 or earlier.
     #[error("the upgrade ended it; `veil wallet orders --place-again` signs it anew")]
     Upgraded,
+    #[error("the operator has removed its exchange")]
+    ExchangeRemoved,
 }
 
 /// Why a ticket never opens.
@@ -187,6 +189,7 @@ impl Cause {
                 | Self::Frozen
                 | Self::OutOfSteps
                 | Self::Upgraded
+                | Self::ExchangeRemoved
         )
     }
 }

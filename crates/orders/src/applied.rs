@@ -67,6 +67,10 @@ impl Applied {
         }
     }
 
+    pub fn event_count(&self) -> usize {
+        self.news.len()
+    }
+
     /// In the order in which they happened. The answers among them are the leaves of the entry's
     /// [`AnswerTree`](veil_market::AnswerTree).
     pub fn into_events(self) -> Vec<(Audience, Event)> {

@@ -9,7 +9,7 @@ use veil_market::{
     OperatorCommand, PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX,
     SignedRequest, Term,
 };
-use veil_protocol::{ChainId, PublicKey, Refusal, Rules};
+use veil_protocol::{ChainId, Nullifier, Refusal, Rules};
 
 /// The log keeps an exchange's reason for declining a ticket, so that must be short.
 const REASON_BYTES_MAX: usize = 256;
@@ -29,8 +29,9 @@ pub enum Input {
     },
     /// The rollup is frozen.
     Freeze,
-    /// An exit or a closure may have spent the note under this key.
-    Exited(PublicKey),
+    /// An exit or a closure may have spent the note under this key, which is given by
+    /// [`Nullifier::of_key`].
+    Exited(Nullifier),
 }
 
 /// A parcel within its limits, whose signatures are good. Decode one only from the log.
@@ -79,6 +80,24 @@ impl VerifiedParcel {
         Ok(Self { exchange, term, first, commands, rules, refusal: None })
     }
 
+    /// The most actions that it can add to the open batch.
+    pub fn actions_max(&self) -> usize {
+        let actions = |command: &Command| match command {
+            Command::Match { fills, .. } => fills.len(),
+            Command::Open(open) => usize::from(open.funding_move.is_some()),
+            _ => 0,
+        };
+        self.commands.iter().flatten().map(actions).sum()
+    }
+
+    /// The traders' requests that it carries.
+    pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.commands.iter().filter_map(|command| match command {
+            Some(Command::Request(request)) => Some(&**request),
+            _ => None,
+        })
+    }
+
     /// Has its orders and fills refused, because no trade can be promised just now. Cancels still work.
     pub fn refusing_trades(self, refusal: Refusal) -> Self {
         Self { refusal: Some(refusal), ..self }
@@ -91,6 +110,10 @@ impl VerifiedRequest {
             return Err(Fault::Oversized);
         }
         request.is_signed(chain).then_some(Self(request.signed)).ok_or(Fault::Forged)
+    }
+
+    pub fn signed(&self) -> &Arc<SignedRequest> {
+        &self.0
     }
 }
 

@@ -34,8 +34,8 @@ pub(crate) struct PreparedParcel {
     pub term: Term,
     pub first: u64,
     pub commands: Vec<PreparedCommand>,
-    /// How many fills its commands have.
-    pub fills: usize,
+    /// How many fills and moves its commands have.
+    pub actions_max: usize,
     /// Those that its moves were executed under.
     pub rules: Rules,
     pub refusal: Option<Refusal>,
@@ -85,6 +85,13 @@ pub(crate) struct PreparedRequest {
     pub rows: Vec<RowId>,
 }
 
+impl Prepared {
+    /// The most actions that it can add to the open batch.
+    pub fn actions_max(&self) -> usize {
+        if let PreparedInput::Parcel(parcel) = &self.0 { parcel.actions_max } else { 0 }
+    }
+}
+
 impl From<Input> for Prepared {
     fn from(input: Input) -> Self {
         Self(match input {
@@ -94,19 +101,17 @@ impl From<Input> for Prepared {
             Input::Operator(command) => PreparedInput::Operator(command),
             Input::Break { era, has_lost } => PreparedInput::Break { era, has_lost },
             Input::Freeze => PreparedInput::Freeze,
-            Input::Exited(key) => PreparedInput::Exited(Nullifier::of_key(&key)),
+            Input::Exited(key) => PreparedInput::Exited(key),
         })
     }
 }
 
 impl From<VerifiedParcel> for PreparedParcel {
     fn from(parcel: VerifiedParcel) -> Self {
+        let actions_max = parcel.actions_max();
         let VerifiedParcel { exchange, term, first, commands, rules, refusal } = parcel;
-        let matches =
-            commands.iter().flatten().filter(|command| matches!(command, Command::Match { .. }));
-        let fills = matches.map(Command::weight).sum();
         let commands = commands.into_iter().map(|command| prepare(command, &rules)).collect();
-        Self { exchange, term, first, commands, fills, rules, refusal }
+        Self { exchange, term, first, commands, actions_max, rules, refusal }
     }
 }
 

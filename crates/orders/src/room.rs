@@ -73,6 +73,13 @@ impl Room {
             .retain(|sender, usage| *sender == Sender::Gateway || *usage != Usage::default());
     }
 
+    pub fn exchanges_with_rows(&self) -> impl Iterator<Item = ExchangeId> {
+        self.by_sender.iter().filter_map(|(sender, usage)| match sender {
+            Sender::Exchange(exchange) if usage.rows > 0 => Some(*exchange),
+            _ => None,
+        })
+    }
+
     /// A replacement takes the old order's row.
     pub fn fits_order(&self, sender: Sender, is_immediate: bool, is_replacement: bool) -> bool {
         let fits = |limit: u64, taken: u64| {

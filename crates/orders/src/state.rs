@@ -1,13 +1,13 @@
 //! All that the table holds, and what can be read of it between entries.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
-    Cause, ChainTerms, Decline, Directory, Era, ExchangeId, Image, Moment, Pair, RowId, Rules,
-    Term, Time,
+    Ask, Cause, ChainTerms, Decline, Directory, Era, ExchangeId, Image, Moment, OrderId, Pair,
+    REQUEST_IDS_MAX, Request, RowId, Rules, Term, Time,
 };
-use veil_protocol::{Fee, NoteHead};
+use veil_protocol::{Fee, NoteHead, Nullifier};
 
 use crate::ends::Ends;
 use crate::room::Room;
@@ -32,6 +32,8 @@ pub struct Table {
     pub(crate) serial: u64,
     /// The rows below this serial are suspended.
     pub(crate) suspended_below: u64,
+    /// How many of those there are.
+    pub(crate) suspended: u64,
     /// The rows below this serial have lapsed, for this cause.
     pub(crate) void_below: (u64, Cause),
     /// By when each ticket lapses, and then by its hash.
@@ -60,6 +62,7 @@ impl Table {
             room: Room::new(limits),
             serial: 0,
             suspended_below: 0,
+            suspended: 0,
             void_below: (0, Cause::Restored),
             declined: BTreeMap::new(),
             sweeps: Sweeps::default(),
@@ -91,7 +94,41 @@ impl Table {
 
     /// Rule M13: a sequencer must refuse every plain action that spends such a note.
     pub fn holds(&self, note: &NoteHead) -> bool {
-        self.rows.holder_of(&key_of(note)).is_some()
+        self.holds_key(&key_of(note))
+    }
+
+    /// The same for a note whose signing key has this [`Nullifier::of_key`].
+    pub fn holds_key(&self, key: &Nullifier) -> bool {
+        self.rows.holder_of(key).is_some()
+    }
+
+    /// The rows that wait for the operator to decide a break.
+    pub fn suspended_rows(&self) -> u64 {
+        if self.suspended_below > self.void_below.0 { self.suspended } else { 0 }
+    }
+
+    /// The rules that the operator has set.
+    pub fn markets(&self) -> Vec<Rules> {
+        self.markets.values().copied().collect()
+    }
+
+    /// The exchanges at which `request` may end rows. Past a page of the trader's rows, it gives all.
+    pub fn exchanges_reached_by(&self, request: &Request) -> BTreeSet<ExchangeId> {
+        let trader = &request.trader;
+        let slots = match &request.ask {
+            Ask::Cancel(ids) => {
+                ids.iter().filter_map(|id| self.rows.find(&RowId::of(trader, *id))).collect()
+            }
+            Ask::Sweep(_) => {
+                let own = self.rows.of_trader(trader, OrderId(0));
+                own.map(|(_, slot)| slot).take(REQUEST_IDS_MAX + 1).collect()
+            }
+            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } => Vec::new(),
+        };
+        if slots.len() > REQUEST_IDS_MAX {
+            return self.leads.keys().copied().collect();
+        }
+        slots.into_iter().map(|slot| self.rows[slot].ticket().exchange).collect()
     }
 
     /// The time from which an entry with no inputs would end a row or fire a timer. One is also due
@@ -110,7 +147,7 @@ impl Table {
         Image {
             moment: self.moment,
             chain: self.chain.clone(),
-            rules: self.markets.values().copied().collect(),
+            rules: self.markets(),
             timers: self.timers.all_running().collect(),
             rows: rows.map(|row| self.show(row)).collect(),
         }
@@ -118,6 +155,11 @@ impl Table {
 
     pub(crate) fn is_suspended(&self, row: &Row) -> bool {
         row.serial < self.suspended_below
+    }
+
+    /// A table that has never had a directory serves any exchange.
+    pub(crate) fn is_removed(&self, exchange: ExchangeId) -> bool {
+        self.directory.revision > 0 && !self.directory.exchanges.contains_key(&exchange)
     }
 
     pub(crate) fn is_halted(&self, pair: Pair) -> bool {
@@ -134,6 +176,8 @@ impl Table {
             Some(Cause::Expired)
         } else if self.timers.has_run_out(&ticket.trader, time) {
             Some(Cause::TimerFired)
+        } else if self.is_removed(ticket.exchange) {
+            Some(Cause::ExchangeRemoved)
         } else {
             self.sweeps.cause_for(row)
         }

@@ -83,7 +83,9 @@ impl Archive {
     pub async fn find(&self, spender: Spender) -> Result<Found, Status> {
         let (place, nullifier) = match spender {
             Spender::Other => return Ok(None),
-            Spender::Recent(placement, action) => return Ok(Some((placement, *action.posted()))),
+            Spender::Recent(placement, action) => {
+                return Ok(Some((placement, *action.checked().posted())));
+            }
             Spender::Stored(place, nullifier) => (place, nullifier),
         };
         if self.batches.files.stored().contains(&place.batch) {

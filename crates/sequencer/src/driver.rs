@@ -5,13 +5,16 @@ use std::collections::HashMap;
 use std::io;
 use std::time::Instant;
 
+use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot, watch};
+use veil_market::{ExchangeId, Image};
 use veil_monitor::Stage;
 
+use crate::clerk::{self, Filed};
 use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
 use crate::keeper::{Job, Kept};
-use crate::log::Executing;
-use crate::ordering::{Command, OrderingState, State};
+use crate::ordering::{Command, OrderingState, State, TableEntry, TableRecord};
+use crate::subscription::{Post, Posts};
 
 /// Each holds up to a few hundred actions.
 const INBOX_MESSAGES: usize = 256;
@@ -21,22 +24,37 @@ const STEP_MESSAGES_MAX: usize = 16;
 /// What the core wants of the log or the ledger.
 pub enum IoRequest {
     Propose { epoch: u64, command: Command },
+    ProposeForTable(TableEntry),
+    LookForBreak { epoch: u64, since: Option<u64> },
     ReadInbox { from: u64 },
+}
+
+/// An entry of the log that is still on a worker.
+pub type Reading = BoxFuture<'static, io::Result<Input>>;
+
+/// The core's state now, and what the keeper and the clerk hold once they have come as far.
+pub struct Saving {
+    pub state: State,
+    pub record: TableRecord,
+    pub kept: oneshot::Receiver<Kept>,
+    pub filed: oneshot::Receiver<Filed>,
 }
 
 #[expect(clippy::large_enum_variant, reason = "nearly every message is an input")]
 enum Message {
     Input(Input, Instant),
-    Committed(Executing),
+    Committed(Reading),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
     Read(Box<dyn FnOnce(&OrderingState) + Send>),
-    Save(oneshot::Sender<State>, oneshot::Sender<Kept>),
+    Image(ExchangeId, oneshot::Sender<Image>),
+    Save(oneshot::Sender<Saving>),
     Load(Option<Box<Loaded>>),
 }
 
 struct Loaded {
     core: Core,
     keeper: mpsc::UnboundedSender<Job>,
+    clerk: mpsc::UnboundedSender<clerk::Job>,
 }
 
 /// The way to the core. Messages reach it in the order sent, from whichever clones.
@@ -47,6 +65,7 @@ pub struct CoreHandle {
     pub summary: watch::Receiver<Option<Summary>>,
     /// The epoch in which the core takes gateways' streams.
     pub leading: watch::Receiver<Option<u64>>,
+    pub posts: Posts,
 }
 
 pub struct Driver {
@@ -58,6 +77,7 @@ pub struct Driver {
     io_requests: mpsc::UnboundedSender<IoRequest>,
     summary: watch::Sender<Option<Summary>>,
     leading: watch::Sender<Option<u64>>,
+    posts: Posts,
 }
 
 impl CoreHandle {
@@ -66,9 +86,9 @@ impl CoreHandle {
         self.post(Message::Input(input, Instant::now())).await;
     }
 
-    /// Like [`Self::send`], for committed actions that are still on a worker.
-    pub async fn commit(&self, actions: Executing) {
-        self.post(Message::Committed(actions)).await;
+    /// Like [`Self::send`], for a committed entry that is still on a worker.
+    pub async fn commit(&self, entry: Reading) {
+        self.post(Message::Committed(entry)).await;
     }
 
     /// The replies for a new stream. They end when `epoch` does.
@@ -88,15 +108,26 @@ impl CoreHandle {
         seen.await.ok()
     }
 
-    /// The ordering state's state now, and what the keeper holds once it has come as far.
-    pub async fn save(&self) -> Option<(State, oneshot::Receiver<Kept>)> {
-        let ((state, saved_state), (kept, saved_kept)) = (oneshot::channel(), oneshot::channel());
-        self.post(Message::Save(state, kept)).await;
-        Some((saved_state.await.ok()?, saved_kept))
+    /// It covers every entry that the core has applied.
+    pub async fn image(&self, exchange: ExchangeId) -> Option<Image> {
+        let (to, image) = oneshot::channel();
+        self.post(Message::Image(exchange, to)).await;
+        image.await.ok()
     }
 
-    pub async fn load(&self, core: Core, keeper: mpsc::UnboundedSender<Job>) {
-        self.post(Message::Load(Some(Box::new(Loaded { core, keeper })))).await;
+    pub async fn save(&self) -> Option<Saving> {
+        let (to, saving) = oneshot::channel();
+        self.post(Message::Save(to)).await;
+        saving.await.ok()
+    }
+
+    pub async fn load(
+        &self,
+        core: Core,
+        keeper: mpsc::UnboundedSender<Job>,
+        clerk: mpsc::UnboundedSender<clerk::Job>,
+    ) {
+        self.post(Message::Load(Some(Box::new(Loaded { core, keeper, clerk })))).await;
         self.read(|_| ()).await;
     }
 
@@ -112,8 +143,24 @@ impl CoreHandle {
     }
 }
 
+impl Loaded {
+    fn save(&self) -> Saving {
+        let (to, kept) = oneshot::channel();
+        let _ = self.keeper.send(Job::Save(to));
+        let (to, filed) = oneshot::channel();
+        let _ = self.clerk.send(clerk::Job::Save(to));
+        let ordering = self.core.ordering();
+        Saving {
+            state: ordering.state().clone(),
+            record: ordering.orders().record.clone(),
+            kept,
+            filed,
+        }
+    }
+}
+
 impl Driver {
-    pub fn new() -> (Self, CoreHandle, mpsc::UnboundedReceiver<IoRequest>) {
+    pub fn new(posts: Posts) -> (Self, CoreHandle, mpsc::UnboundedReceiver<IoRequest>) {
         let (to_inbox, inbox) = mpsc::channel(INBOX_MESSAGES);
         let (io_requests, to_run) = mpsc::unbounded_channel();
         let (summary, leading) = (watch::Sender::new(None), watch::Sender::new(None));
@@ -121,9 +168,14 @@ impl Driver {
             inbox: to_inbox,
             summary: summary.subscribe(),
             leading: leading.subscribe(),
+            posts: posts.clone(),
         };
         let streams = HashMap::new();
-        (Self { inbox, loaded: None, streams, io_requests, summary, leading }, handle, to_run)
+        (
+            Self { inbox, loaded: None, streams, io_requests, summary, leading, posts },
+            handle,
+            to_run,
+        )
     }
 
     /// Returns when the last handle is gone, or the core fails.
@@ -147,6 +199,7 @@ impl Driver {
             (Message::Load(loaded), _) => {
                 self.loaded = loaded;
                 self.streams.clear();
+                self.posts.send(Post::Reset);
                 self.publish(Instant::now());
             }
             (_, None) => {}
@@ -156,17 +209,17 @@ impl Driver {
                 }
                 inputs.push(input);
             }
-            (Message::Committed(actions), _) => inputs.push(Input::Committed(actions.await?)),
+            (Message::Committed(entry), _) => inputs.push(entry.await?),
             (Message::Join { stream, epoch, replies }, _) => {
                 self.streams.retain(|_, replies| !replies.is_closed());
                 self.streams.insert(stream, replies);
                 inputs.push(Input::Joined { stream, epoch });
             }
             (Message::Read(look), Some(loaded)) => look(loaded.core.ordering()),
-            (Message::Save(state, kept), Some(loaded)) => {
-                let _ = state.send(loaded.core.ordering().state().clone());
-                let _ = loaded.keeper.send(Job::Save(kept));
+            (Message::Image(exchange, to), Some(loaded)) => {
+                let _ = loaded.clerk.send(clerk::Job::Image(exchange, to));
             }
+            (Message::Save(to), Some(loaded)) => drop(to.send(loaded.save())),
         }
         Ok(())
     }
@@ -196,6 +249,17 @@ impl Driver {
         match output {
             Output::Propose { epoch, command } => {
                 let _ = self.io_requests.send(IoRequest::Propose { epoch, command });
+            }
+            Output::ProposeForTable(entry) => {
+                let _ = self.io_requests.send(IoRequest::ProposeForTable(entry));
+            }
+            Output::LookForBreak { epoch, since } => {
+                let _ = self.io_requests.send(IoRequest::LookForBreak { epoch, since });
+            }
+            Output::Publish(bulletin) => self.posts.send(Post::Bulletin(bulletin)),
+            Output::Copy(entry, transcript) => {
+                let job = clerk::Job::Follow(entry, transcript);
+                let _ = self.loaded.as_ref().map(|loaded| loaded.clerk.send(job));
             }
             Output::ReadInbox { from } => {
                 drop(self.io_requests.send(IoRequest::ReadInbox { from }))

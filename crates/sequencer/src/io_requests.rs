@@ -5,10 +5,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
+use veil_market::{Directory, Era};
 use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
@@ -19,6 +21,7 @@ use crate::log::Codec;
 
 const TICK: Duration = Duration::from_millis(20);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
+const BREAK_SURVEYS: usize = 3;
 const PURGE_BLOCKS: u32 = 10;
 
 /// Where each part of the core's [`Surroundings`] comes from.
@@ -29,6 +32,7 @@ pub struct Senses {
     pub builders: Arc<Builders>,
     pub testimony: watch::Receiver<Testimony>,
     pub short_of_room: watch::Receiver<bool>,
+    pub directory: Arc<Directory>,
 }
 
 impl Senses {
@@ -51,6 +55,7 @@ impl Senses {
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
                 unix_time: unix_time(),
+                directory: self.directory.clone(),
             };
             let may_mark = !surroundings.is_unbroken && self.leadership.borrow().ready;
             core.send(Input::Tick(surroundings)).await;
@@ -84,22 +89,48 @@ pub async fn run(
 ) -> Infallible {
     let mut reads = JoinSet::new();
     while let Some(io_request) = io_requests.recv().await {
+        while reads.try_join_next().is_some() {}
         match io_request {
             IoRequest::Propose { epoch, command } => {
-                let entry = codec.encode(&command);
-                // Any other failure ends the epoch, which the core hears of.
-                let propose = || replica.propose_in(epoch, entry.clone()).now_or_never();
-                while matches!(propose(), Some(Err(ProposeError::Busy))) {
-                    tokio::time::sleep(BUSY_PAUSE).await;
-                }
+                propose(&replica, epoch, codec.encode(&command)).await;
+            }
+            IoRequest::ProposeForTable(entry) => {
+                propose(&replica, entry.epoch, codec.encode_for_table(&entry)).await;
+            }
+            IoRequest::LookForBreak { epoch, since } => {
+                reads.spawn(look_for_break(replica.clone(), epoch, since, core.clone()));
             }
             IoRequest::ReadInbox { from } => {
-                while reads.try_join_next().is_some() {}
                 reads.spawn(read_inbox(ledger.clone(), from, core.clone()));
             }
         }
     }
     std::future::pending().await
+}
+
+/// Any other failure than a full queue ends the epoch, which the core hears of.
+async fn propose(replica: &Replica<()>, epoch: u64, entry: Bytes) {
+    let propose = || replica.propose_in(epoch, entry.clone()).now_or_never();
+    while matches!(propose(), Some(Err(ProposeError::Busy))) {
+        tokio::time::sleep(BUSY_PAUSE).await;
+    }
+}
+
+async fn look_for_break(replica: Replica<()>, epoch: u64, since: Option<u64>, core: CoreHandle) {
+    let mut is_unbroken = false;
+    if let Some(index) = since {
+        // A false break suspends every order, and a member that is slow to answer counts against the
+        // majority. So it is asked again.
+        for _ in 0..BREAK_SURVEYS {
+            is_unbroken = is_unbroken || replica.is_unbroken_since(index).await;
+        }
+        if !is_unbroken {
+            tracing::warn!(
+                "no majority of sequencers kept running, so any open orders are suspended"
+            );
+        }
+    }
+    core.send(Input::LookedForBreak { epoch, is_unbroken, next_era: Era(rand::random()) }).await;
 }
 
 async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {

@@ -4,11 +4,11 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{mpsc, oneshot};
-use tokio_util::sync::CancellationToken;
+use tokio::sync::oneshot;
 use veil_host::{Workers, background};
 use veil_protocol::Rules;
 use veil_replication::GrowingFile;
@@ -16,6 +16,7 @@ use veil_store::{Checkpoint, Seal, SpentSet};
 
 use crate::batch_files::BatchFiles;
 use crate::history::History;
+use crate::job_thread::JobThread;
 use crate::ordering::{Draft, Frontiers, LiveNote};
 
 /// A final batch's file stays for this many blocks more, so that a builder that starts from the
@@ -36,11 +37,16 @@ pub enum Job {
 
 /// What a snapshot holds of the sealed batches' effects.
 pub struct Kept {
+    pub book: KeptBook,
+    pub nullifiers: GrowingFile,
+    pub checkpoint: Checkpoint,
+}
+
+/// The part of that which goes into the snapshot's own files.
+pub struct KeptBook {
     pub live: Vec<LiveNote>,
     pub frontiers: Frontiers,
     pub seal: Seal,
-    pub nullifiers: GrowingFile,
-    pub checkpoint: Checkpoint,
 }
 
 /// All that the keeper's thread owns. It must start as it was after exactly the sealed batches.
@@ -55,16 +61,6 @@ pub struct Keeper {
     /// The final batches at each of the last few blocks.
     finals: VecDeque<u64>,
     buffer: Vec<u8>,
-}
-
-/// The handle of the keeper's thread. Dropping it stops that.
-pub struct RunningKeeper {
-    /// Admission bounds it on the leader, and the state machine on a replica that is catching up.
-    pub jobs: mpsc::UnboundedSender<Job>,
-    /// Set by a failure, too.
-    pub stopping: CancellationToken,
-    _stop_on_drop: tokio_util::sync::DropGuard,
-    thread: veil_host::Thread<io::Result<()>>,
 }
 
 impl Keeper {
@@ -92,13 +88,12 @@ impl Keeper {
         mut self,
         workers: Workers,
         stored: impl Fn(Frontiers) -> F + Send + 'static,
-    ) -> io::Result<RunningKeeper>
+    ) -> io::Result<JobThread<Job>>
     where
         F: Future<Output = ()> + Send,
     {
-        let ((jobs, mut queue), stopping) = (mpsc::unbounded_channel(), CancellationToken::new());
         let pool = background::pool("keeper", 1)?;
-        let working = async move {
+        JobThread::start("keeper", |mut queue| async move {
             while let Some(job) = queue.recv().await {
                 match job {
                     Job::Store(draft, rules, sealed_at) => {
@@ -113,13 +108,7 @@ impl Keeper {
                 tokio::task::yield_now().await;
             }
             Ok(())
-        };
-        let stop = stopping.clone();
-        let thread = veil_host::thread("keeper", async move {
-            let _tell_of_a_failure = stop.drop_guard_ref();
-            stop.run_until_cancelled(working).await.unwrap_or(Ok(()))
-        })?;
-        Ok(RunningKeeper { jobs, _stop_on_drop: stopping.clone().drop_guard(), stopping, thread })
+        })
     }
 
     fn store(&mut self, draft: &Draft, rules: Rules) -> io::Result<()> {
@@ -149,25 +138,18 @@ impl Keeper {
             gone.next_if_eq(position).is_none()
         });
         Kept {
-            live: self.live.clone(),
-            frontiers: self.frontiers.clone(),
-            seal: self.spent.seal(),
-            nullifiers: key_file(&self.spent),
+            book: KeptBook {
+                live: self.live.clone(),
+                frontiers: self.frontiers.clone(),
+                seal: self.spent.seal(),
+            },
+            nullifiers: growing_file(self.spent.key_file()),
             checkpoint: self.spent.checkpoint(),
         }
     }
 }
 
-pub fn key_file(set: &SpentSet) -> GrowingFile {
-    let (path, length) = set.key_file();
-    let name = path.file_name().expect("the key file has a name").to_string_lossy().into();
+pub fn growing_file((path, length): (PathBuf, u64)) -> GrowingFile {
+    let name = path.file_name().expect("a stored file has a name").to_string_lossy().into();
     GrowingFile { name, length }
-}
-
-impl RunningKeeper {
-    /// Drops the queued jobs, which the log will bring back. Returns the failure if there was one.
-    pub async fn stop(self) -> io::Result<()> {
-        self.stopping.cancel();
-        self.thread.await?
-    }
 }

@@ -11,6 +11,8 @@
 //! Every decision is made in `core`, which has no lock, thread, clock or I/O. The other modules are
 //! shells that feed it, and that do whatever can be done on many cores at once. Every replica runs
 //! the core and the keeper, so any of them can take over or feed a builder.
+//!
+//! The core also runs the order table. `orders` serves that to exchanges, and `clerk` stores it.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -18,6 +20,7 @@ mod archive;
 mod batch_files;
 mod batch_reader;
 mod builders;
+mod clerk;
 mod config;
 mod core;
 mod driver;
@@ -27,6 +30,7 @@ mod guide;
 mod history;
 mod holders;
 mod io_requests;
+mod job_thread;
 mod keeper;
 mod links;
 mod log;
@@ -34,6 +38,7 @@ mod machine;
 mod metrics;
 mod node;
 mod ordering;
+mod orders;
 mod parcel;
 mod parcel_cache;
 mod parcels_ahead;
@@ -48,6 +53,7 @@ mod session;
 mod shortener;
 mod shown_receipt;
 mod start;
+mod subscription;
 #[cfg(test)]
 mod testing;
 mod witnesses;
@@ -93,6 +99,7 @@ pub async fn run_with(
     monitor.watch_disks(config.cache.dir.clone());
 
     let routes = custody.add_routes(Service::routes(node.clone()));
+    let routes = orders::add_routes(routes, node.clone());
     let mut routes = builders::add_routes(
         node.replica.add_routes(routes),
         node.builders.clone(),

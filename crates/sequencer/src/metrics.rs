@@ -34,6 +34,13 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
             let help = "Of unsettled batches, in block times";
             samples.seconds("oldest_batch_age_seconds", help, node.block_time * blocks);
         }
+        if let Some(table) = node.core.summary.borrow().as_ref().map(|summary| summary.table) {
+            samples.gauge("orders_open", "Orders in the log's table", table.usage.rows);
+            let help = "Orders that wait for the operator to decide a break";
+            samples.gauge("orders_suspended", help, table.status.suspended);
+            let help = "Declined tickets, barred ids, sweeps and timers in the log's table";
+            samples.gauge("order_marks", help, table.usage.marks);
+        }
         let deadline = node.block_time * DEADLINE_BLOCKS;
         samples.seconds("deadline_seconds", "The time allowed from receipt to inclusion", deadline);
     });

@@ -4,6 +4,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use tokio::sync::watch;
+use tonic::Status;
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_builder::{Builder, RecoveryRoom};
 use veil_host::Workers;
@@ -57,6 +58,33 @@ pub struct Node {
 }
 
 impl Node {
+    pub fn loading() -> Status {
+        Status::unavailable("this sequencer is loading its state")
+    }
+
+    pub fn not_leading() -> Status {
+        Status::unavailable("this sequencer does not lead")
+    }
+
+    /// Waits until this replica has applied all that any replica has answered for.
+    pub async fn catch_up(&self) -> Result<(), Status> {
+        let caught_up = self.replica.read_barrier().await;
+        caught_up.map_err(|error| Status::unavailable(error.to_string()))
+    }
+
+    pub fn check_has_no_doubt(&self) -> Result<(), Status> {
+        match self.core.summary.borrow().as_ref().ok_or_else(Self::loading)?.doubt {
+            Some(cause) => Err(Status::unavailable(format!("the sequencers cannot tell: {cause}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Waits until this replica no longer leads in `epoch`.
+    pub async fn end_of_epoch(&self, epoch: u64) -> Status {
+        drop(self.core.leading.clone().wait_for(|leading| *leading != Some(epoch)).await);
+        Self::not_leading()
+    }
+
     /// The receipt of an action that was placed earlier. It may be the first that anyone gets, as the
     /// leader may have died before it answered.
     pub fn past_receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {

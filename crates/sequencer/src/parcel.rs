@@ -53,6 +53,8 @@ pub struct Prepared {
 pub struct LegHeader {
     pub nullifier: Nullifier,
     pub probe: Probe,
+    /// Names the key that signs for its note, which an order may hold.
+    pub key: Nullifier,
     /// `None` for an empty note.
     pub input: Option<Commitment>,
     pub successor: Commitment,
@@ -132,11 +134,14 @@ impl Parcel {
 }
 
 impl Prepared {
-    fn new(checked: CheckedAction, probes: &mut impl Iterator<Item = Probe>) -> Self {
-        let mut legs = checked.spends().iter().zip(checked.posted().legs()).map(|(spend, leg)| {
+    pub fn new(checked: CheckedAction, probes: &mut impl Iterator<Item = Probe>) -> Self {
+        let heads = checked.action().legs().iter().map(|leg| &leg.signed.order.head);
+        let legs = checked.spends().iter().zip(checked.posted().legs()).zip(heads);
+        let mut legs = legs.map(|((spend, leg), head)| {
             let (nullifier, input) = (spend.nullifier, spend.input);
             let probe = probes.next().unwrap_or_default();
-            LegHeader { nullifier, probe, input, successor: leg.commitment }
+            let key = if head.place().is_some() { Nullifier::of_key(&head.key) } else { nullifier };
+            LegHeader { nullifier, probe, key, input, successor: leg.commitment }
         });
         let first = legs.next().expect("an action has a leg");
         Self {

@@ -13,7 +13,7 @@ impl Node {
     pub async fn rebuild(&self, is_confirmed: bool) -> Result<RebuildStep, Status> {
         let summary = self.core.summary.borrow().clone();
         let Some((epoch, summary)) = summary.and_then(|it| Some((it.leading?, it))) else {
-            return Err(Status::unavailable("this sequencer does not lead"));
+            return Err(Self::not_leading());
         };
         let Some(ledger) = self.ledger.borrow().as_ref().map(|tip| tip.status.clone()) else {
             return Ok(RebuildStep::Waiting("the ledger to answer".into()));

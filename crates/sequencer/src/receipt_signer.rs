@@ -2,9 +2,13 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tokio::sync::watch;
 use veil_api::building::{Endorsed, SealedBatch};
 use veil_api::guide::Leaves;
+use veil_market::{
+    Answer, AnswerTree, Directory, Listing, Moment, MoveKey, Rules, SignedListing, SignedMoment,
+};
 use veil_node::{LedgerTip, SigningKeys};
 use veil_protocol::{Charter, PostedAction, Promise, PublicKey, Receipt, SigningKey};
 
@@ -20,6 +24,13 @@ pub struct ReceiptSigner {
     pub first_charter: Arc<Charter>,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub summary: watch::Receiver<Option<Summary>>,
+    pub move_key: Arc<Mutex<Option<DerivedKey>>>,
+}
+
+/// A move key, which is slow to derive.
+pub struct DerivedKey {
+    receipt_key: PublicKey,
+    move_key: Arc<MoveKey>,
 }
 
 impl ReceiptSigner {
@@ -50,6 +61,45 @@ impl ReceiptSigner {
     pub fn attest(&self, leaves: Leaves) -> Leaves {
         let charter = self.charter();
         leaves.signed(charter.chain(), &self.key(&charter.receipt_key))
+    }
+
+    /// Signs one entry's `answers`.
+    pub fn stamp<'a>(
+        &self,
+        answers: impl Iterator<Item = &'a Answer>,
+        moment: Moment,
+    ) -> (AnswerTree, SignedMoment) {
+        let charter = self.charter();
+        let key = self.key(&charter.receipt_key_at(moment.height));
+        let tree = AnswerTree::new(answers, moment, &key);
+        let stamp = tree.sign(moment, charter.chain(), &key);
+        (tree, stamp)
+    }
+
+    pub fn listing(
+        &self,
+        moment: Moment,
+        directory: Directory,
+        rules: Vec<Rules>,
+    ) -> SignedListing {
+        let charter = self.charter();
+        let listing = Listing { moment, directory, rules, move_key: self.move_key().public() };
+        listing.sign(charter.chain(), &self.key(&charter.receipt_key_at(moment.height)))
+    }
+
+    /// It also opens what is sealed to the key before.
+    pub fn move_key(&self) -> Arc<MoveKey> {
+        let charter = self.charter();
+        let latest = self.key(&charter.receipt_key);
+        let derive = || {
+            let earlier =
+                charter.retired_receipt_keys.last().map(|(key, _)| MoveKey::of(&self.key(key)));
+            let move_key = earlier.into_iter().fold(MoveKey::of(&latest), MoveKey::or).into();
+            DerivedKey { receipt_key: latest.public(), move_key }
+        };
+        let mut derived = self.move_key.lock();
+        derived.take_if(|derived| derived.receipt_key != latest.public());
+        derived.get_or_insert_with(derive).move_key.clone()
     }
 
     fn key(&self, named: &PublicKey) -> Arc<SigningKey> {

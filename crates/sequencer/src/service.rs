@@ -45,17 +45,11 @@ impl Service {
         Routes::new(SequencerServer::new(Self { node, streams_opened: AtomicU64::new(0) }))
     }
 
-    /// Waits until this replica has applied all that any replica has answered for.
-    async fn catch_up(&self) -> Result<(), Status> {
-        let caught_up = self.node.replica.read_barrier().await;
-        caught_up.map_err(|error| Status::unavailable(error.to_string()))
-    }
-
-    /// [`Self::catch_up`], before a question about notes. The leader may have heard of a loss from a
+    /// [`Node::catch_up`], before a question about notes. The leader may have heard of a loss from a
     /// gateway or a builder that cannot reach this replica.
     async fn follow_leader<T>(&self, request: &Request<T>) -> Result<(), Status> {
         require_role(request, CALLERS)?;
-        self.catch_up().await?;
+        self.node.catch_up().await?;
         let leader = self.node.replica.leadership().borrow().leader;
         let leader = leader.ok_or_else(|| Status::unavailable("the sequencers have no leader"))?;
         self.node.peers.confirm_log(leader).await
@@ -66,15 +60,8 @@ impl Service {
         &self,
         look: impl FnOnce(&OrderingState) -> std::io::Result<T> + Send + 'static,
     ) -> Result<T, Status> {
-        let seen = self.node.core.read(look).await.ok_or_else(loading)??;
-        self.check_has_no_doubt().map(|()| seen)
-    }
-
-    fn check_has_no_doubt(&self) -> Result<(), Status> {
-        match self.node.core.summary.borrow().as_ref().ok_or_else(loading)?.doubt {
-            Some(cause) => Err(Status::unavailable(format!("the sequencers cannot tell: {cause}"))),
-            None => Ok(()),
-        }
+        let seen = self.node.core.read(look).await.ok_or_else(Node::loading)??;
+        self.node.check_has_no_doubt().map(|()| seen)
     }
 }
 
@@ -172,7 +159,7 @@ impl Sequencer for Service {
 
     async fn confirm_log(&self, request: Request<Nothing>) -> Result<Response<Nothing>, Status> {
         require_role(&request, &[Role::Sequencer])?;
-        self.check_has_no_doubt().map(|()| Response::new(Nothing {}))
+        self.node.check_has_no_doubt().map(|()| Response::new(Nothing {}))
     }
 
     async fn get_batch(
@@ -181,7 +168,7 @@ impl Sequencer for Service {
     ) -> Result<Response<BatchReply>, Status> {
         require_role(&request, &[Role::Sequencer])?;
         // A replica that has not caught up may hold batches that its group has given up.
-        self.catch_up().await?;
+        self.node.catch_up().await?;
         let batch = self.node.batches.read_for_peer(request.into_inner()).await?;
         Ok(Response::new(BatchReply { batch: batch.into() }))
     }
@@ -192,7 +179,7 @@ impl Sequencer for Service {
     ) -> Result<Response<LookupReply>, Status> {
         self.follow_leader(&request).await?;
         let (node, nullifiers) = (self.node.clone(), request.get_ref().parse()?);
-        let history = node.history.borrow().clone().ok_or_else(loading)?;
+        let history = node.history.borrow().clone().ok_or_else(Node::loading)?;
         let probed = node.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
         let spenders = self.read(|ordering| spenders(ordering, probed)).await?;
         let mut found = Vec::with_capacity(spenders.len());
@@ -216,7 +203,7 @@ impl Sequencer for Service {
     ) -> Result<Response<AreLiveReply>, Status> {
         self.follow_leader(&request).await?;
         let (notes, nullifiers): (Vec<_>, Vec<_>) = request.get_ref().parse()?.into_iter().unzip();
-        let history = self.node.history.borrow().clone().ok_or_else(loading)?;
+        let history = self.node.history.borrow().clone().ok_or_else(Node::loading)?;
         let probe = move || history.probe_all(&nullifiers).into_iter().zip(nullifiers).zip(notes);
         let probed = self.node.workers.run(probe).await;
         // A revocation names no note, so the ordering state still lists the one that it has parked.
@@ -297,8 +284,4 @@ fn spenders(
         })
     };
     nullifiers.iter().zip(probes).map(spender).collect()
-}
-
-fn loading() -> Status {
-    Status::unavailable("this sequencer is loading its state")
 }

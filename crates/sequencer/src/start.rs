@@ -27,11 +27,13 @@ use crate::links::{self, Gateways};
 use crate::log::Codec;
 use crate::machine::Machine;
 use crate::node::Node;
+use crate::orders::Publisher;
 use crate::parcel_cache::ParcelCache;
 use crate::peers::Peers;
 use crate::receipt_signer::ReceiptSigner;
 use crate::resources::{Resources, unstored_batches_max};
 use crate::second_check::SecondCheck;
+use crate::subscription::Posts;
 use crate::witnesses::Witnesses;
 use crate::{Config, Error, final_blocks, self_check};
 
@@ -84,13 +86,16 @@ pub async fn start(
     // Up to release 0.3.0, this folder had copies of a snapshot's witnesses.
     let _ = std::fs::remove_dir_all(config.data_dir.join("witnesses"));
 
-    let (driver, core, to_run) = Driver::new();
+    let directory = Arc::new(veil_api::orders::read_directory(&config.genesis)?);
+    let (posts, posted) = Posts::new();
+    let (driver, core, to_run) = Driver::new(posts);
     let driver = veil_host::thread("core", driver.run())?;
     let (workers, (loaded, history)) = (Workers::new(), watch::channel(None));
     let parcel_cache = Arc::new(ParcelCache::new(workers.clone(), history.clone()));
     let receipt_signer = ReceiptSigner {
         keys: receipt_keys,
         first_key,
+        move_key: Arc::default(),
         first_charter: Charter::at_genesis(&genesis).into(),
         ledger: tip.clone(),
         summary: core.summary.clone(),
@@ -105,6 +110,7 @@ pub async fn start(
         unstored_batches_max: unstored_batches_max(),
         history: loaded,
         keeper: None,
+        table_feed: Default::default(),
         ledger: ledger.clone(),
         old_notes: None,
         snapshot_rebuilt_at: 0,
@@ -141,6 +147,7 @@ pub async fn start(
         ledger: ledger_tip,
         builders: builders.clone(),
         short_of_room,
+        directory,
     };
     shells.spawn(senses.tick(core.clone()));
     shells.spawn(io_requests::run(
@@ -196,6 +203,7 @@ pub async fn start(
         batches,
         recovery_room,
     });
+    shells.spawn(Publisher::new(node.clone()).run(posted));
     shells.spawn(node.clone().pursue_disputes());
     tracing::info!(listen = %config.listen, "sequencer started");
     Ok(Started { node, driver, shells })

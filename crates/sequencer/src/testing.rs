@@ -6,12 +6,21 @@ use std::time::{Duration, Instant};
 use tempfile::TempDir;
 use veil_api::building::SealedBatch;
 use veil_api::sequencer::proto;
-use veil_protocol::{Action, Aged, Genesis, Height, InboxEntry, Refusal, Rules, Statement};
+use veil_market::{Claim, Event, MemberId, Moment, MoveKey, Time};
+use veil_orders::testing::Dealers;
+use veil_orders::{Input, Lead, VerifiedParcel};
+use veil_protocol::{
+    Action, Aged, Genesis, Height, HeldNote, InboxEntry, Refusal, Rules, RulesVersion, SigningKey,
+    Statement,
+};
 use veil_sample::{Held, Owner, genesis};
-use veil_store::{Location, Trees};
+use veil_store::{GENERATION_IDS, Ids, Location, Trees};
 
 use crate::history::History;
-use crate::ordering::{Chore, Command, Entry, Frontiers, OrderingState, State, Verdict};
+use crate::ordering::{
+    Chore, Command, EndedIds, Entry, Frontiers, OrderingState, Orders, State, TableEntry, Verdict,
+    empty_table,
+};
 use crate::parcel::{ActionRef, Contents, Parcel};
 
 pub const AGED: Aged = Aged { seed: [7; 32], count: 100 };
@@ -45,7 +54,55 @@ pub fn contents(rules: &Rules, actions: &[Action]) -> Contents {
         .unwrap()
 }
 
+/// The next parcel of the dealers' exchange.
+pub fn parcel(ordering: &OrderingState, commands: Vec<veil_market::Command>) -> VerifiedParcel {
+    let Lead { term, next } = ordering.orders().table().lead(Dealers::EXCHANGE).unwrap();
+    let parcel = veil_market::Parcel { exchange: Dealers::EXCHANGE, term, first: next, commands };
+    let move_key = MoveKey::of(&SigningKey::from_bytes(&veil_sample::SECRET));
+    VerifiedParcel::new(parcel, *ordering.rules(), &move_key).unwrap()
+}
+
+/// No clerk stores its ids, so they all stay in memory.
+pub fn no_orders(genesis: &Genesis) -> Orders {
+    let dir = tempfile::tempdir().unwrap();
+    let ids = Ids::create(&Location::new(dir.path()), GENERATION_IDS).unwrap();
+    Orders::new(empty_table(), Default::default(), EndedIds::new(&ids), genesis)
+}
+
 impl Bench {
+    /// A chain under the fifth rules. The seller has the first two notes, and the buyer the third.
+    pub fn with_dealers() -> (Self, Dealers, [HeldNote; 3]) {
+        let mut bench = Self::amended(|genesis| genesis.starts_under = RulesVersion::Fifth);
+        let mut dealers = Dealers::new(bench.genesis.rules().chain);
+        let Dealers { seller, buyer } = &mut dealers;
+        let deposits =
+            [Dealers::deposit(seller), Dealers::deposit(seller), Dealers::deposit(buyer)];
+        bench.observe(
+            0,
+            deposits.iter().map(|(deposit, _)| InboxEntry::Deposit(*deposit)).collect(),
+        );
+        (bench, dealers, deposits.map(|(_, held)| held))
+    }
+
+    pub fn apply_to_table(&mut self, inputs: Vec<Input>) -> Vec<Event> {
+        let entry = TableEntry { epoch: 0, time: Time(0), is_beat: false, inputs };
+        let (applied, _) = self.ordering.apply_to_table(&mut entry.committed(0, ())).unwrap();
+        applied.into_events().into_iter().map(|(_, event)| event).collect()
+    }
+
+    /// Gives the dealers' exchange a term.
+    pub fn claim(&mut self) -> Moment {
+        self.apply_to_table(vec![Input::Claim(Claim {
+            exchange: Dealers::EXCHANGE,
+            member: MemberId(0),
+        })]);
+        self.ordering.orders().table().moment()
+    }
+
+    pub fn send_orders(&mut self, commands: Vec<veil_market::Command>) -> Vec<Event> {
+        self.apply_to_table(vec![Input::Parcel(parcel(&self.ordering, commands))])
+    }
+
     pub fn new() -> Self {
         Self::amended(|_| ())
     }
@@ -75,6 +132,7 @@ impl Bench {
             history.clone(),
             &[],
             Frontiers::starting_at(&genesis.state),
+            no_orders(genesis),
         )
         .unwrap()
     }

@@ -14,7 +14,7 @@ use veil_api::overview::Overview;
 use veil_api::proving::JobId;
 use veil_api::proving::proto::proving_server::ProvingServer;
 use veil_host::background::pool;
-use veil_protocol::{Encoded, Signature, Witness};
+use veil_protocol::{Encoded, InboxEntry, Signature, Witness};
 
 use crate::batches::Built;
 use crate::outlook::Outlook;
@@ -85,7 +85,10 @@ impl Pipeline {
                     statement.batch.actions.len(),
                     statement.batch.long_legs(),
                 ),
-                work: Work::of(statement.batch.actions.len(), statement.inbox.len()),
+                work: Work::of(
+                    statement.batch.actions.len(),
+                    statement.inbox.iter().map(InboxEntry::weight).sum(),
+                ),
                 rows: (self.shared.setup.verifier.rows)(statement),
             };
             // A copy, as the allocator would not take back what the buffer has to spare.

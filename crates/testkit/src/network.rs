@@ -20,8 +20,13 @@ impl TestAuthority {
 
     /// A new identity with `role`.
     pub fn identity(&self, role: Role) -> Identity {
-        let name = format!("{role}-{:016x}", rand::random::<u64>());
-        self.authority.issue(role, &name, &self.dir.join(&name)).expect("the folder is writable")
+        self.named(role, &format!("{role}-{:016x}", rand::random::<u64>()))
+    }
+
+    /// [`Self::identity`] for the node with this `name`.
+    pub fn named(&self, role: Role, name: &str) -> Identity {
+        let dir = self.dir.join(format!("{name}-{:016x}", rand::random::<u64>()));
+        self.authority.issue(role, name, &dir).expect("the folder is writable")
     }
 
     /// The URL of a `role` node at `address`.

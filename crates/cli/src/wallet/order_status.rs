@@ -101,7 +101,7 @@ impl EndCause {
             Cause::Halted => Self::Halted,
             Cause::Restored => Self::Restored,
             Cause::Frozen => Self::Frozen,
-            Cause::Unavailable | Cause::Unfillable => Self::Refused,
+            Cause::Unavailable | Cause::Unfillable | Cause::ExchangeRemoved => Self::Refused,
             Cause::Upgraded => Self::Upgraded,
         }
     }

@@ -76,7 +76,7 @@ impl World {
     /// An exit pays the note, and every running device of its owner reads that on the ledger.
     pub fn exit(&mut self, device: Device, note: &Note) {
         self.log.memory.rollup.revoke(note.head.nullifier());
-        self.propose(veil_orders::Input::Exited(note.head.key));
+        self.propose(veil_orders::Input::Exited(veil_protocol::Nullifier::of_key(&note.head.key)));
         let funds = &mut self.traders[self.devices[device.0].trader].funds;
         note.balances
             .held()

@@ -71,6 +71,7 @@ impl<R: Rollup> Entry<'_, R> {
             row: Some(row.shown),
             sender,
         };
+        self.table.suspended -= u64::from(end.was_suspended);
         self.applied.released.push(row.signed);
         // A maker may sign hundreds of quotes a second, which would shorten all other ids' memory.
         if !ticket.is_quote {

@@ -144,8 +144,8 @@ impl<R: Rollup> Entry<'_, R> {
         }
         lead.next += parcel.commands.len() as u64;
         let next = lead.next;
-        self.trades.reserve(parcel.fills);
-        self.spending.reserve(2 * parcel.fills);
+        self.trades.reserve(parcel.actions_max);
+        self.spending.reserve(2 * parcel.actions_max);
         self.applied.news.reserve(2 * parcel.commands.len());
         for (position, command) in parcel.commands.iter().enumerate() {
             self.prefetch_ahead(&parcel.commands, position);
@@ -171,6 +171,7 @@ impl<R: Rollup> Entry<'_, R> {
             self.table.leads.clear();
             self.table.room.dismiss_idle();
             self.table.suspended_below = self.table.serial;
+            self.table.suspended = self.table.room.total.rows;
             self.tell(Audience::Exchanges, Event::Break);
         }
         if has_lost {
@@ -185,7 +186,17 @@ impl<R: Rollup> Entry<'_, R> {
                 self.table.markets.insert(rules.market.pair(), *rules);
                 self.tell(Audience::Exchanges, Event::Rules(*rules));
             }
-            OperatorCommand::Directory(directory) => self.table.directory = directory.clone(),
+            OperatorCommand::Directory(directory) => {
+                self.table.directory = directory.clone();
+                if self
+                    .table
+                    .room
+                    .exchanges_with_rows()
+                    .any(|exchange| self.table.is_removed(exchange))
+                {
+                    self.table.sweeps.walk_all();
+                }
+            }
             OperatorCommand::Resume(era) | OperatorCommand::End(era)
                 if *era != self.table.moment.era =>
             {
@@ -195,6 +206,7 @@ impl<R: Rollup> Entry<'_, R> {
                 let (void_below, _) = self.table.void_below;
                 if self.table.suspended_below > void_below {
                     self.table.suspended_below = 0;
+                    self.table.suspended = 0;
                     self.tell(Audience::Exchanges, Event::Resumed);
                 }
             }

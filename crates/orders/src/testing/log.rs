@@ -148,7 +148,7 @@ impl MemoryLog {
     /// Spends the note by an exit, and tells the table.
     pub fn exit(&mut self, note: &NoteHead) -> Committed {
         self.rollup.revoke(note.nullifier());
-        self.commit([Input::Exited(note.key)])
+        self.commit([Input::Exited(Nullifier::of_key(&note.key))])
     }
 
     pub fn back_up(&self) -> Backup {

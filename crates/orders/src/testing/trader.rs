@@ -7,9 +7,9 @@ use veil_market::{
     SignedRequest, TICKET_LIFETIME, Ticket, Time,
 };
 use veil_protocol::{
-    Action, Asset, Balances, ChainId, Fee, Fill, HEIGHT_LIMIT, HeldNote, KeyKind, Leg, Note,
-    NoteKeys, Nullifier, Price, PublicKey, Rules, STEP_LIMIT, Salt, Seed, SigningKey, SlotIndex,
-    Terms, hash_of,
+    Action, Asset, Balances, ChainId, Deposit, Fee, Fill, HEIGHT_LIMIT, HeldNote, KeyKind, Leg,
+    Note, NoteKeys, Nullifier, Price, PublicKey, Rules, STEP_LIMIT, Salt, Seed, SigningKey,
+    SlotIndex, Terms, hash_of,
 };
 
 pub struct Trader {
@@ -33,11 +33,17 @@ impl Trader {
 
     /// A new plain note, which the caller must deposit.
     pub fn note(&mut self, balances: Balances) -> HeldNote {
+        self.deposit(balances).1
+    }
+
+    /// [`Self::note`], after the deposit that makes it.
+    pub fn deposit(&mut self, balances: Balances) -> (Deposit, HeldNote) {
         let nonce = self.next();
         let origin = Nullifier::of_deposit(&self.key, nonce, 0);
         let keys = self.seed.deposit_keys(&self.chain, KeyKind::Schnorr, &origin);
         let note = Note { head: keys.head(origin), balances };
-        HeldNote::plain(keys, note)
+        let deposit = Deposit { account: self.key, origin, lock: note.head.lock(), balances };
+        (deposit, HeldNote::plain(keys, note))
     }
 
     /// A ticket with a new id, no options and no deadline. One that may take allows 64 fees of 800.

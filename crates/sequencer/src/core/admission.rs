@@ -1,6 +1,6 @@
 //! Whether one more action can be promised.
 
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use veil_node::LedgerTip;
 use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
@@ -48,6 +48,28 @@ impl Admission {
 
     pub(super) fn ledger(&self) -> Option<&LedgerTip> {
         self.surroundings.as_ref()?.ledger.as_ref()
+    }
+
+    pub(super) fn unix_time(&self) -> Duration {
+        self.surroundings().map_or(Duration::ZERO, |surroundings| surroundings.unix_time)
+    }
+
+    /// When the ledger's replicas made their latest block, by their own clocks.
+    pub(super) fn ledger_time(&self) -> Duration {
+        let made = |tip: &LedgerTip| {
+            let made = tip.status.pace?.time_of(tip.status.head.height, self.block_time);
+            made.duration_since(SystemTime::UNIX_EPOCH).ok()
+        };
+        self.ledger().and_then(made).unwrap_or_default()
+    }
+
+    pub(super) fn is_frozen(&self) -> bool {
+        self.ledger().is_some_and(|tip| tip.status.finalized.frozen)
+    }
+
+    /// See [`Fencing::has_noticed_loss`].
+    pub(super) fn has_noticed_loss(&self) -> bool {
+        self.fencing.has_noticed_loss
     }
 
     /// Why nothing may be said from this log, if that is so.
@@ -104,7 +126,9 @@ impl Admission {
         let is_covered = self.ledger().is_some_and(|tip| tip.status.charter.covers(height));
         match self.surroundings.as_ref().filter(|_| is_fresh && self.is_anchored(ordering)) {
             None => Err(Unavailable::LedgerStalled.retry_after(self.block_time)),
-            Some(_) if !is_covered => Err(Unavailable::WindingDown.retry_after(LONG_WAIT)),
+            Some(_) if !is_covered || self.is_frozen() => {
+                Err(Unavailable::WindingDown.retry_after(LONG_WAIT))
+            }
             Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),
             Some(it) if it.short_of_room => Err(Unavailable::NoRoom.retry_after(LONG_WAIT)),
             Some(Surroundings { outlook: None, .. }) => {

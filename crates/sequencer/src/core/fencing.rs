@@ -32,6 +32,8 @@ pub struct Fencing {
     answered: BTreeSet<BuilderName>,
     /// The log is old, or another batch has shown itself, if only by a piece in the ledger's pool.
     is_contested: bool,
+    /// It is contested by more than its age, which a long power cut gives it too.
+    pub has_noticed_loss: bool,
 }
 
 impl Fencing {
@@ -52,14 +54,15 @@ impl Fencing {
         self.answered.extend(present);
         if ordering.state().height > first_height {
             self.is_contested = false;
+            self.has_noticed_loss = false;
         } else if surroundings.leading.is_some() {
             // Only a leader is sure to have applied the whole log.
             let doubt = agreement.doubt(surroundings, ordering, false);
             let age = block_time * (first_height - ordering.state().height);
             let is_old = ordering.state().height > 0 && age >= BACKUP_AGE && can_fence(status);
             let has_other_pieces = status.offered_batches > ordering.state().open.number;
-            self.is_contested |=
-                is_old || has_other_pieces || doubt == Some(Unavailable::BehindLedger);
+            self.has_noticed_loss |= has_other_pieces || doubt == Some(Unavailable::BehindLedger);
+            self.is_contested |= is_old || self.has_noticed_loss;
         }
     }
 

@@ -14,6 +14,7 @@ use veil_protocol::{Rules, Unavailable};
 use super::admission::Admission;
 use super::chores::Chores;
 use super::messages::{Decision, Output, Reply, Request, StreamId, StreamStanding};
+use super::table::{LogClock, Step, TableLeader};
 use super::traffic::Traffic;
 use super::triage::{Logged, Ticket, Triage};
 use crate::ordering::{Command, OrderingState, Verdict};
@@ -21,6 +22,7 @@ use crate::ordering::{Command, OrderingState, Verdict};
 pub struct Leader {
     pub epoch: u64,
     pub chores: Chores,
+    pub table: TableLeader,
     triage: Triage,
     traffic: Traffic,
     /// The groups of actions that are proposed and not yet applied, in order, each with its time.
@@ -38,10 +40,11 @@ struct Stream {
 }
 
 impl Leader {
-    pub fn new(epoch: u64, ordering: &OrderingState, now: Instant) -> Self {
+    pub fn new(epoch: u64, ordering: &OrderingState, clock: LogClock, now: Instant) -> Self {
         Self {
             epoch,
             chores: Chores::new(ordering, now),
+            table: TableLeader::new(epoch, clock, now),
             triage: Triage::new(now),
             traffic: Traffic::new(now),
             in_log: VecDeque::new(),
@@ -102,7 +105,7 @@ impl Leader {
         outputs: &mut Vec<Output>,
     ) -> io::Result<()> {
         self.do_chores(ordering, admission, now, outputs);
-        let unix_seconds = admission.surroundings().map_or(0, |it| it.unix_time.as_secs());
+        let unix_seconds = admission.unix_time().as_secs();
         let doubt = admission.doubt(ordering, now);
         self.triage.doubt = doubt.map(|cause| cause.retry_after(admission.block_time()));
         let mut limit = 0;
@@ -112,12 +115,15 @@ impl Leader {
                 return Err(Unavailable::Overloaded.retry_after(OVERLOAD_MEMORY));
             }
             if in_flight >= limit {
-                limit = in_flight + admission.room(ordering, in_flight, now)?;
+                limit = in_flight
+                    + admission.room(ordering, in_flight + self.table.actions_in_log, now)?;
             }
             Ok(())
         };
         self.triage.sort(ordering, &mut admit, now, unix_seconds)?;
         self.propose(now, outputs);
+        let admitted = self.triage.admitted();
+        self.table.work(Step { ordering, admission, admitted, now, outputs });
         self.reply(ordering, admission, now, outputs);
         Ok(())
     }

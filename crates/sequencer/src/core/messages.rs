@@ -4,15 +4,21 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use veil_api::orders::TableStatus;
 use veil_api::sequencer::LeaderTerms;
 use veil_chain::Hash;
+use veil_market::{Directory, Era};
 use veil_node::LedgerTip;
 use veil_protocol::{
     Charter, CheckedAction, Height, InboxEntry, Refusal, RollupState, Rules, Unavailable,
 };
 use veil_settlement::Outlook;
 
-use crate::ordering::{BuilderName, Command, Draft, Frontiers, Placement, Spender};
+use super::calls::{Bulletin, Call, CallId};
+use crate::ordering::{
+    BuilderName, Command, CommittedEntry, Draft, Frontiers, Placement, Spender, TableEntry,
+    Transcript,
+};
 use crate::parcel::ActionRef;
 
 /// The hashes of a tip's final block and of some of its ancestors.
@@ -27,6 +33,20 @@ pub enum Input {
     Tick(Surroundings),
     /// The next command of the log.
     Committed(Command),
+    /// The same for the order table.
+    Table(CommittedEntry),
+    /// A message about orders, for the leader of `epoch`.
+    Call {
+        call: CallId,
+        epoch: u64,
+        message: Call,
+    },
+    /// The reply to [`Output::LookForBreak`], with a random name for the next era.
+    LookedForBreak {
+        epoch: u64,
+        is_unbroken: bool,
+        next_era: Era,
+    },
     /// The keeper has stored the next batch.
     Stored(Frontiers),
     /// The reply to [`Output::ReadInbox`]. It is empty after a failure.
@@ -72,6 +92,8 @@ pub struct Surroundings {
     pub outlook: Option<Outlook>,
     pub short_of_room: bool,
     pub unix_time: Duration,
+    /// The one in this replica's folder.
+    pub directory: Arc<Directory>,
 }
 
 /// What the receipts that gateways have shown say of the log.
@@ -119,6 +141,16 @@ pub enum Output {
         epoch: u64,
         command: Command,
     },
+    /// Like [`Self::Propose`].
+    ProposeForTable(TableEntry),
+    /// Asks whether a majority has kept running since the entry that began the era, if there is one.
+    LookForBreak {
+        epoch: u64,
+        since: Option<u64>,
+    },
+    Publish(Bulletin),
+    /// For the clerk's copy of the table.
+    Copy(Arc<CommittedEntry>, Box<Transcript>),
     Reply {
         stream: StreamId,
         reply: Reply,
@@ -179,6 +211,9 @@ pub struct Summary {
     pub anchor: Option<Height>,
     pub height: Height,
     pub charter: Arc<Charter>,
+    /// Those of the open batch.
+    pub rules: Rules,
+    pub table: TableSummary,
     pub sealed_batches: u64,
     pub final_batches: u64,
     /// The blocks that the oldest sealed receipt that is in no block has used of its deadline.
@@ -186,4 +221,12 @@ pub struct Summary {
     pub unstored_batches: usize,
     /// Of the sealed batches. A live count would tell anyone when each trade was made.
     pub nullifiers: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct TableSummary {
+    pub status: TableStatus,
+    /// Whether this replica leads, and has logged any break that was due.
+    pub is_settled: bool,
+    pub usage: veil_orders::Usage,
 }

@@ -2,31 +2,40 @@
 //!
 //! [`Core::step`] takes the time and the inputs that have come, and returns what to do. It has no lock, thread,
 //! clock or socket, so the same inputs always give the same outputs. Its only view of anything else
-//! is the read-only [`History`](crate::history::History), for exits and for probes that have aged.
+//! is the read-only [`History`](crate::history::History), for exits, orders and probes that have aged,
+//! and the ids of ended orders.
 
 mod admission;
 mod agreement;
+mod calls;
 mod chores;
 mod fencing;
 mod leader;
 mod messages;
+mod table;
 #[cfg(test)]
 mod tests;
 mod traffic;
 mod triage;
 
 use std::io;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use veil_api::orders::TableStatus;
 use veil_protocol::Unavailable;
 
 pub use self::admission::Admission;
+pub use self::calls::{AppliedEntry, Bulletin, Call, CallId, CallVerdict, Callers, DueListing};
 use self::leader::Leader;
+use self::messages::TableSummary;
 pub use self::messages::{
     Decision, FinalBlocks, Holding, Input, Output, Reply, Request, ShownReceipt, StreamId,
     StreamStanding, Summary, Surroundings, Testimony,
 };
-use crate::ordering::{Command, OrderingState};
+pub use self::table::CREDIT_MAX;
+use self::table::LogClock;
+use crate::ordering::{Command, CommittedEntry, OrderingState};
 
 const ELECTION_WAIT: Duration = Duration::from_secs(1);
 
@@ -34,11 +43,13 @@ pub struct Core {
     ordering: OrderingState,
     admission: Admission,
     leader: Option<Leader>,
+    /// When the table's latest entry was applied, or else when the first tick came.
+    table_applied_at: Option<Instant>,
 }
 
 impl Core {
     pub fn new(ordering: OrderingState, admission: Admission) -> Self {
-        Self { ordering, admission, leader: None }
+        Self { ordering, admission, leader: None, table_applied_at: None }
     }
 
     /// All of it is committed, so any answer from it may be given out.
@@ -64,6 +75,16 @@ impl Core {
         match (input, &mut self.leader) {
             (Input::Tick(surroundings), _) => self.tick(now, surroundings, outputs),
             (Input::Committed(command), _) => self.apply(command, now, outputs)?,
+            (Input::Table(entry), _) => self.apply_to_table(entry, now, outputs)?,
+            (Input::Call { call, epoch, message }, Some(leader)) if epoch == leader.epoch => {
+                leader.table.take(call, message, &self.ordering, now, outputs);
+            }
+            (Input::Call { call, .. }, _) => outputs.push(Output::Publish(Bulletin::Close(call))),
+            (Input::LookedForBreak { epoch, is_unbroken, next_era }, Some(leader)) => {
+                if epoch == leader.epoch {
+                    leader.table.breaks.learn(is_unbroken, next_era);
+                }
+            }
             (Input::Stored(frontiers), _) => self.ordering.mark_stored(frontiers, now),
             (Input::Joined { stream, epoch }, Some(leader)) if epoch == leader.epoch => {
                 leader.join(stream, now);
@@ -83,6 +104,7 @@ impl Core {
     pub fn summary(&mut self, now: Instant) -> Summary {
         let (ordering, state) = (&self.ordering, self.ordering.state());
         let ledger_height = self.admission.ledger().map_or(0, |tip| tip.status.finalized.height);
+        let table = ordering.orders().table();
         Summary {
             leading: self.leader.as_ref().map(|leader| leader.epoch),
             refusing: match self.leader {
@@ -102,6 +124,15 @@ impl Core {
             anchor: state.anchor.map(|(height, _)| height),
             height: state.height.max(ledger_height),
             charter: state.charter.clone(),
+            rules: *ordering.rules(),
+            table: TableSummary {
+                status: TableStatus { era: table.moment().era, suspended: table.suspended_rows() },
+                is_settled: self
+                    .leader
+                    .iter()
+                    .any(|leader| leader.table.breaks.is_settled(ordering)),
+                usage: table.usage(),
+            },
             sealed_batches: state.open.number,
             final_batches: state.final_batches,
             deadline_used: self.admission.ledger().map(|tip| {
@@ -115,8 +146,11 @@ impl Core {
     }
 
     fn tick(&mut self, now: Instant, surroundings: Surroundings, outputs: &mut Vec<Output>) {
+        let at = *self.table_applied_at.get_or_insert(now);
         if surroundings.leading != self.leader.as_ref().map(|leader| leader.epoch) {
-            let next = surroundings.leading.map(|epoch| Leader::new(epoch, &self.ordering, now));
+            let clock = LogClock { time: self.ordering.orders().table().moment().time, at };
+            let next =
+                surroundings.leading.map(|epoch| Leader::new(epoch, &self.ordering, clock, now));
             if let Some(ended) = std::mem::replace(&mut self.leader, next) {
                 outputs.extend(ended.streams().map(|stream| Output::Close { stream }));
             }
@@ -137,10 +171,33 @@ impl Core {
         if let (Some(leader), Some(tickets)) = (&mut self.leader, own) {
             leader.decided(tickets, verdicts);
         }
-        let sealed = self.ordering.take_sealed().into_iter();
-        outputs.extend(sealed.map(|(draft, rules)| Output::Store(draft, rules)));
+        self.store_sealed(outputs);
         let state = self.ordering.state();
         outputs.extend((state.height > height).then_some(Output::Final(state.final_batches)));
         Ok(())
+    }
+
+    fn apply_to_table(
+        &mut self,
+        mut entry: CommittedEntry,
+        now: Instant,
+        outputs: &mut Vec<Output>,
+    ) -> io::Result<()> {
+        let (applied, transcript) = self.ordering.apply_to_table(&mut entry)?;
+        self.table_applied_at = Some(now);
+        let leader = self.leader.as_mut();
+        let callers =
+            leader.and_then(|leader| leader.table.callers_of(&entry, &applied, &self.ordering));
+        let entry = Arc::new(entry);
+        let news = AppliedEntry { entry: entry.clone(), applied, callers };
+        outputs.push(Output::Publish(Bulletin::Applied(Box::new(news))));
+        outputs.push(Output::Copy(entry, Box::new(transcript)));
+        self.store_sealed(outputs);
+        Ok(())
+    }
+
+    fn store_sealed(&mut self, outputs: &mut Vec<Output>) {
+        let sealed = self.ordering.take_sealed().into_iter();
+        outputs.extend(sealed.map(|(draft, rules)| Output::Store(draft, rules)));
     }
 }

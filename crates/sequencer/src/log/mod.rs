@@ -1,7 +1,8 @@
 //! The bytes of a log entry. docs/spec/formats.md describes them.
 //!
 //! A chore is encrypted whole. A group of actions is an [`ActionRefs`], which holds nothing private,
-//! followed by the encrypted actions that it names.
+//! followed by the encrypted actions that it names. An entry for the order table is an empty outline,
+//! followed by its encrypted contents.
 
 mod action_refs;
 mod legacy;
@@ -19,10 +20,16 @@ use veil_protocol::{Action, Encoded, Format, Rules};
 
 pub use self::action_refs::ActionRefs;
 use crate::history::History;
-use crate::ordering::{Chore, Command};
+use crate::ordering::{Chore, Command, TableEntry};
 use crate::parcel::{Contents, Parcel};
 
 const CHORE_CONTEXT: &[u8] = b"sequencer command";
+/// Starts an entry for the order table, and is the context of its encryption.
+const TABLE_HEAD: &[u8] = &[0; 5];
+
+impl Encoded for TableEntry {
+    const FORMAT: Format = Format { name: "order table's entry", version: 1, ..Chore::FORMAT };
+}
 
 impl Encoded for Chore {
     const FORMAT: Format =
@@ -62,6 +69,21 @@ impl Codec {
                 self.fill_in(&action_refs, &parcels).expect("an outline fits the parcels it is of")
             }
         }
+    }
+
+    pub fn encode_for_table(&self, entry: &TableEntry) -> Bytes {
+        let mut bytes = TABLE_HEAD.to_vec();
+        self.key.seal_onto(&mut bytes, TABLE_HEAD, |plain| entry.encode_onto(plain));
+        bytes.into()
+    }
+
+    pub fn is_for_table(entry: &[u8]) -> bool {
+        entry.starts_with(TABLE_HEAD)
+    }
+
+    pub fn decode_for_table(&self, entry: &[u8]) -> io::Result<TableEntry> {
+        let plain = self.decrypt(TABLE_HEAD, &entry[TABLE_HEAD.len()..])?;
+        TableEntry::decode(&plain).map_err(io::Error::other)
     }
 
     /// The whole entry for `action_refs`, given its parcels. `None` if it does not fit them.

@@ -3,6 +3,7 @@
 mod legacy;
 mod rebuilt;
 mod snapshot;
+mod table;
 #[cfg(test)]
 mod tests;
 
@@ -11,6 +12,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{FutureExt, TryFutureExt};
 use tokio::sync::watch;
 use veil_api::ledger::LedgerClient;
 use veil_host::background;
@@ -19,12 +21,15 @@ use veil_replication::{EntryShortener, Inspector, Saved, SnapshotJob, StateMachi
 use veil_store::{Location, SpentSet};
 
 use self::rebuilt::{Rebuilt, Sets};
-use self::snapshot::{Loaded, Seals};
+use self::snapshot::{Loaded, SavedOrders, Seals};
+use self::table::TableFeed;
 use crate::batch_files::{self, BatchFiles};
+use crate::clerk::Filed;
 use crate::core::{Admission, Core, Input, Summary};
-use crate::driver::CoreHandle;
+use crate::driver::{CoreHandle, Saving};
 use crate::history::History;
-use crate::keeper::{Keeper, RunningKeeper, key_file};
+use crate::job_thread::JobThread;
+use crate::keeper::{self, Keeper, Kept, growing_file};
 use crate::log::{ActionRefs, Codec, Decoded};
 use crate::ordering::{Chore, Command, FinalBlock, Frontiers, OrderingState, State};
 use crate::parcel_cache::ParcelCache;
@@ -44,7 +49,8 @@ pub struct Machine {
     pub unstored_batches_max: usize,
     /// These two are `None` while no state is loaded.
     pub history: watch::Sender<Option<History>>,
-    pub keeper: Option<RunningKeeper>,
+    pub keeper: Option<JobThread<keeper::Job>>,
+    pub table_feed: TableFeed,
     /// These five are for rebuilds. See [`Sets::old_notes`] and [`BatchFiles::rebuilt_at`].
     pub ledger: LedgerClient,
     pub old_notes: Option<(u64, SpentSet)>,
@@ -96,7 +102,14 @@ impl Machine {
         files.clear(0)?;
         let sets = SpentSet::at_genesis(nullifiers, &genesis.aged)?.into();
         let (live, frontiers) = (Vec::new(), Frontiers::starting_at(&genesis.state));
-        Ok(Loaded { state: State::at_genesis(genesis), sets, live, frontiers, era: 0 })
+        Ok(Loaded {
+            state: State::at_genesis(genesis),
+            sets,
+            live,
+            frontiers,
+            era: 0,
+            orders: None,
+        })
     }
 
     /// Begins the era of a rebuild, unless the order is void.
@@ -122,9 +135,13 @@ impl Machine {
     }
 
     async fn rebuild(&mut self, Order { height, rollup, block }: Order) -> io::Result<()> {
-        let (old, kept) = self.core.save().await.ok_or_else(not_restored)?;
+        let Saving { state: old, record, kept, filed } =
+            self.core.save().await.ok_or_else(not_restored)?;
         // A snapshot may be waiting for the keeper, which is about to be stopped.
         drop(kept.await);
+        // The table stays, so that ids keep their outcomes. The leader then ends its rows.
+        let Filed { table, seal, .. } = filed.await.map_err(|_| table::clerk_failed())?;
+        let orders = Some(SavedOrders { table, record, ids: seal });
         tracing::warn!(batches = rollup.batches, "rebuilding the state from the ledger");
         self.close().await;
         self.files.clear(rollup.batches)?;
@@ -141,11 +158,11 @@ impl Machine {
             (state.tombstones, state.first_tombstones) = (old.tombstones, old.first_tombstones);
         }
         let (live, frontiers) = (Vec::new(), Frontiers::starting_at(&rollup));
-        self.start(Loaded { state, sets, live, frontiers, era: self.era }).await
+        self.start(Loaded { state, sets, live, frontiers, era: self.era, orders }).await
     }
 
     async fn start(&mut self, loaded: Loaded) -> io::Result<()> {
-        let Loaded { state, sets, live, frontiers, era } = loaded;
+        let Loaded { state, sets, live, frontiers, era, orders } = loaded;
         let (batches, nullifiers) = (state.open.number, state.nullifiers);
         tracing::info!(batches, nullifiers, "loaded the state");
 
@@ -157,7 +174,9 @@ impl Machine {
         self.files.set_rebuilt_at(old_notes.as_ref().map_or(0, |(batches, _)| *batches));
         (self.old_notes, self.era) = (old_notes, era);
         self.parcel_cache.clear();
-        let ordering = OrderingState::new(state, history.clone(), &live, frontiers.clone())?;
+        let (orders, clerk) = self.table_feed.open(orders, &self.genesis, &self.nullifiers)?;
+        let ordering =
+            OrderingState::new(state, history.clone(), &live, frontiers.clone(), orders)?;
         let admission = Admission::new(self.genesis.block_time(), self.unstored_batches_max);
         self.history.send_replace(Some(history.clone()));
 
@@ -169,7 +188,7 @@ impl Machine {
                 async move { core.send(Input::Stored(frontiers)).await }
             },
         )?;
-        self.core.load(Core::new(ordering, admission), keeper.jobs.clone()).await;
+        self.core.load(Core::new(ordering, admission), keeper.jobs.clone(), clerk).await;
         self.keeper = Some(keeper);
         Ok(())
     }
@@ -180,12 +199,18 @@ impl StateMachine for Machine {
     type Output = ();
 
     /// The core takes its messages in order, so whatever asks it later finds this applied.
-    async fn apply(&mut self, _index: u64, entry: Bytes) -> io::Result<()> {
+    async fn apply(&mut self, index: u64, entry: Bytes) -> io::Result<()> {
         self.wait_for_keeper().await?;
+        if Codec::is_for_table(&entry) {
+            let workers = &self.parcel_cache.workers;
+            let reading = self.table_feed.read(index, entry, &self.codec, workers).await?;
+            self.core.commit(reading).await;
+            return Ok(());
+        }
         let commands = match self.commands_in(&entry).await? {
             Decoded::Ready(commands) => commands,
             Decoded::Executing(actions) => {
-                self.core.commit(actions).await;
+                self.core.commit(actions.map_ok(Input::Committed).boxed()).await;
                 return Ok(());
             }
         };
@@ -205,33 +230,28 @@ impl StateMachine for Machine {
 
     /// The rest is saved when the keeper reaches this point of the log, so receipts do not wait.
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
-        let (state, kept) = self.core.save().await.ok_or_else(not_restored)?;
+        let Saving { state, record, kept, filed } =
+            self.core.save().await.ok_or_else(not_restored)?;
         let (key, files) = (self.codec.key.clone(), self.files.clone());
         let (old_notes, era) = (self.old_notes.as_ref(), self.era);
         let rebuilt =
             old_notes.map(|(batches, set)| Rebuilt { batches: *batches, old_notes: set.seal() });
-        let old_notes = old_notes.map(|(_, set)| key_file(set));
+        let old_notes = old_notes.map(|(_, set)| growing_file(set.key_file()));
         // The last snapshot is whole by now, so the files of the ones before it can go.
         let last = std::mem::replace(&mut self.snapshot_rebuilt_at, files.rebuilt_at());
         rebuilt::keep_only(&self.nullifiers, &[last, files.rebuilt_at()])?;
         Ok(snapshot_job(move |dir| async move {
-            let kept = kept.await.map_err(|_| keeper_failed())?;
-            kept.checkpoint.save()?;
+            let Kept { book, nullifiers, checkpoint } = kept.await.map_err(|_| keeper_failed())?;
+            checkpoint.save()?;
             let sealed = state.open.number;
             let hashed = files.save(state.final_batches.min(sealed)..sealed, &dir)?;
-            let write = || {
-                snapshot::write(
-                    &dir,
-                    &key,
-                    state,
-                    kept.seal,
-                    (rebuilt, era),
-                    kept.frontiers,
-                    kept.live,
-                )
-            };
+            let filed = filed.await.map_err(|_| table::clerk_failed())?;
+            filed.checkpoints.into_iter().try_for_each(|checkpoint| checkpoint.save())?;
+            let growing = [nullifiers].into_iter().chain(old_notes).chain(filed.files);
+            let orders = SavedOrders { table: filed.table, record, ids: filed.seal };
+            let write = || snapshot::write(&dir, &key, state, book, (rebuilt, era), orders);
             background::pool("snapshot", 1)?.install(write)?;
-            Ok(Saved { growing: [kept.nullifiers].into_iter().chain(old_notes).collect(), hashed })
+            Ok(Saved { growing: growing.collect(), hashed })
         }))
     }
 
@@ -281,6 +301,7 @@ impl StateMachine for Machine {
         {
             tracing::warn!("a sealed batch could not be stored: {error}");
         }
+        self.table_feed.close().await;
         self.old_notes = None;
         self.history.send_replace(None);
         self.core.unload().await;

@@ -1,4 +1,5 @@
-//! A snapshot's two files beside the batches. Both are encrypted: they show which notes are spent.
+//! A snapshot's three files beside the batches. All are encrypted: they show which notes are spent,
+//! and every open order.
 
 use std::io;
 use std::ops::Range;
@@ -10,15 +11,17 @@ use veil_chain::Hash;
 use veil_disk::{DataKey, uncached};
 use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
 use veil_replication::{Finding, GrowingFiles, Inspector};
-use veil_store::{KeyFileCopy, Location, Seal, SpentSet};
+use veil_store::{IdsSeal, KeyFileCopy, Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
 use super::rebuilt::{OLD_NOTES, Rebuilt, Sets};
 use crate::batch_files::BatchFiles;
-use crate::ordering::{Backlog, Frontiers, Lineage, LiveNote, State};
+use crate::keeper::KeptBook;
+use crate::ordering::{Backlog, Frontiers, Lineage, LiveNote, State, TableRecord};
 
 const BOOK_FILE: &str = "book";
 const LIVE_FILE: &str = "live";
+const TABLE_FILE: &str = "table";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SavedBook {
@@ -33,14 +36,20 @@ struct SavedBook {
     notes_before_rebuild: u64,
     era: Height,
     lineage: Lineage,
+    /// `None` from a release that had no order table. The snapshot then has no file for it.
+    orders: Option<(TableRecord, IdsSeal)>,
 }
 
 impl Encoded for SavedBook {
-    const FORMAT: Format = Format { name: "snapshot", version: 4, bytes_max: usize::MAX };
+    const FORMAT: Format = Format { name: "snapshot", version: 5, bytes_max: usize::MAX };
 
-    /// Version 4 adds what follows `state`.
+    /// Version 4 adds the four fields after `state`, and version 5 the last.
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 3).then(|| [body, &[0; 37]].concat())
+        match version {
+            3 => Some([body, &[0; 38]].concat()),
+            4 => Some([body, &[0]].concat()),
+            _ => None,
+        }
     }
 }
 
@@ -60,16 +69,24 @@ pub struct Loaded {
     pub frontiers: Frontiers,
     /// The ledger's height at the last rebuild, or zero.
     pub era: Height,
+    /// `None` stands for an empty table.
+    pub orders: Option<SavedOrders>,
+}
+
+pub struct SavedOrders {
+    /// In Borsh. The book's version is its version too.
+    pub table: Vec<u8>,
+    pub record: TableRecord,
+    pub ids: IdsSeal,
 }
 
 pub fn write(
     dir: &Path,
     key: &DataKey,
     mut state: State,
-    seal: Seal,
+    KeptBook { live, frontiers, seal }: KeptBook,
     (rebuilt, era): (Option<Rebuilt>, Height),
-    frontiers: Frontiers,
-    live: Vec<LiveNote>,
+    SavedOrders { table, record, ids }: SavedOrders,
 ) -> io::Result<()> {
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
     let State { anchor, notes_before_rebuild, .. } = state;
@@ -89,8 +106,10 @@ pub fn write(
             notes_before_rebuild,
             era,
             lineage,
+            orders: Some((record, ids)),
         },
     )?;
+    uncached::write(&dir.join(TABLE_FILE), &key.seal(TABLE_FILE.as_bytes(), &table))?;
     write_file(dir, key, LIVE_FILE, LiveNotes(live))
 }
 
@@ -117,7 +136,8 @@ pub fn read(
         let backlog = legacy::restore_batches(dir, key, state.open.number, files)?;
         let sets = SpentSet::upgrade(nullifiers, &genesis.aged, &sealed)?.into();
         let (live, frontiers) = (legacy::live_notes(dir, key)?, Frontiers::starting_at(&sealed));
-        return Ok(Loaded { state: State { backlog, ..state }, sets, live, frontiers, era: 0 });
+        let state = State { backlog, ..state };
+        return Ok(Loaded { state, sets, live, frontiers, era: 0, orders: None });
     }
     let SavedBook {
         chain,
@@ -130,13 +150,18 @@ pub fn read(
         notes_before_rebuild,
         era,
         lineage,
+        orders,
     } = SavedBook::decode(&plain).map_err(io::Error::other)?;
     check_chain(chain, genesis)?;
     files.restore(dir, state.open.number)?;
     let LiveNotes(live) =
         LiveNotes::decode(&read_file(dir, key, LIVE_FILE)?).map_err(io::Error::other)?;
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
+    let with_table = |(record, ids)| {
+        read_file(dir, key, TABLE_FILE).map(|table| SavedOrders { table, record, ids })
+    };
     Ok(Loaded {
+        orders: orders.map(with_table).transpose()?,
         state: State { backlog, anchor, notes_before_rebuild, lineage, ..state },
         sets,
         live,
@@ -171,7 +196,11 @@ impl Inspector for Seals {
             None => {
                 let book = SavedBook::decode(&plain).map_err(io::Error::other)?;
                 let rebuilt = book.rebuilt.filter(|_| name.starts_with(OLD_NOTES));
-                rebuilt.map_or(book.seal, |it| it.old_notes).fits(&copy)?
+                let read = |name: &str, offset, into: &mut [u8]| files.read(name, offset, into);
+                match book.orders.map_or(Ok(None), |(_, ids)| ids.fits(name, &read))? {
+                    Some(is_sound) => is_sound,
+                    None => rebuilt.map_or(book.seal, |rebuilt| rebuilt.old_notes).fits(&copy)?,
+                }
             }
         };
         let suspects = Vec::from_iter((!is_sound).then(|| (name.to_owned(), 0..bytes.end)));

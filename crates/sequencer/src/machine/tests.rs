@@ -1,3 +1,5 @@
+mod table;
+
 use std::fs;
 
 use rand::rngs::StdRng;
@@ -11,6 +13,7 @@ use veil_sample::Held;
 use super::*;
 use crate::driver::Driver;
 use crate::ordering::{Chore, Entry};
+use crate::subscription::Posts;
 use crate::testing::{Bench, contents, observe};
 
 /// A replica with no log and no network.
@@ -21,8 +24,13 @@ struct Replica {
 
 impl Replica {
     async fn new() -> Self {
-        let (bench, key) = (Bench::new(), DataKey::new([1; 32]));
-        let ((driver, core, _), (history, loaded)) = (Driver::new(), watch::channel(None));
+        Self::on(Bench::new()).await
+    }
+
+    async fn on(bench: Bench) -> Self {
+        let key = DataKey::new([1; 32]);
+        let (driver, core, _) = Driver::new(Posts::new().0);
+        let (history, loaded) = watch::channel(None);
         tokio::spawn(driver.run());
         // Nothing here asks the ledger.
         let nowhere = format!("veil://ledger@127.0.0.1:1/{}", "0".repeat(64)).parse().unwrap();
@@ -34,6 +42,7 @@ impl Replica {
             parcel_cache: Arc::new(ParcelCache::new(Workers::new(), loaded)),
             unstored_batches_max: 64,
             keeper: None,
+            table_feed: TableFeed::default(),
             ledger: LedgerClient::new(&[nowhere], None).unwrap(),
             old_notes: None,
             snapshot_rebuilt_at: 0,
@@ -209,7 +218,7 @@ async fn the_log_and_a_batch_are_encrypted_and_a_batch_is_deleted_three_blocks_a
     let commitment = borsh::to_vec(&action.legs()[0].successor).unwrap();
     let files: Vec<_> =
         fs::read_dir(snapshot.path()).unwrap().map(|file| file.unwrap().path()).collect();
-    assert_eq!((files.len(), hashed.len()), (4, 2));
+    assert_eq!((files.len(), hashed.len()), (5, 2));
     for file in files {
         assert!(!fs::read(file).unwrap().windows(32).any(|bytes| bytes == commitment));
     }

@@ -4,25 +4,36 @@ use std::io;
 use std::sync::Arc;
 
 use veil_protocol::{
-    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Commitment, Height, InboxEntry, Line, Nullifier, QueuedExit,
+    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Commitment, Height, InboxEntry, Line, Nullifier, PublicKey,
+    QueuedExit,
 };
 
-use super::{Chore, Draft, OrderingState, Placement, State};
+use super::{Batched, Chore, Draft, OrderingState, Placement, State};
 use crate::history::Probe;
 use crate::parcel::Prepared;
 
 impl OrderingState {
     pub(super) fn accept(&mut self, action: &Prepared) -> io::Result<Placement> {
+        let legs = action.legs().iter().map(|leg| (leg.nullifier, leg.input, leg.successor));
+        self.place(Batched::Action(action.checked.clone()), legs)
+    }
+
+    /// Each of its `legs` is a nullifier, the input unless that is empty, and the successor.
+    pub(super) fn place(
+        &mut self,
+        action: Batched,
+        legs: impl Iterator<Item = (Nullifier, Option<Commitment>, Commitment)>,
+    ) -> io::Result<Placement> {
         let State { open, height, notes, .. } = &mut self.state;
         if open.actions.is_empty() {
             (open.height, open.first_leg_position) = (*height, *notes);
         }
         open.positions.push(*notes);
-        open.actions.push(action.checked.clone());
+        open.actions.push(action);
         let placement = open.placement(open.actions.len() - 1);
-        for leg in action.legs() {
-            self.spend(leg.nullifier, leg.input)?;
-            self.create(leg.successor);
+        for (nullifier, input, successor) in legs {
+            self.spend(nullifier, input)?;
+            self.create(successor);
         }
         if self.state.open.actions.len() == BATCH_ACTIONS_MAX {
             self.next_batch()?;
@@ -68,7 +79,8 @@ impl OrderingState {
     pub(super) fn reopen_batch(&mut self) -> io::Result<()> {
         let (mut open, saved_notes) = (std::mem::take(&mut self.state.open), self.state.notes);
         let deposits = open.inbox.iter().filter_map(InboxEntry::deposit).count();
-        let legs: usize = open.actions.iter().map(|action| action.spends().len()).sum();
+        let actions = Batched::all_checked(&open.actions, &self.rules);
+        let legs: usize = actions.iter().map(|action| action.spends().len()).sum();
         self.state.notes = saved_notes - (deposits + legs) as u64;
         self.state.nullifiers = self.state.sealed_nullifiers();
         for entry in &open.inbox {
@@ -79,7 +91,7 @@ impl OrderingState {
             }
         }
         open.positions.clear();
-        for action in &open.actions {
+        for action in &actions {
             open.positions.push(self.state.notes);
             for (spend, leg) in action.spends().iter().zip(action.posted().legs()) {
                 self.spend(spend.nullifier, spend.input)?;
@@ -172,7 +184,7 @@ impl OrderingState {
         self.take_inbox()
     }
 
-    fn next_batch(&mut self) -> io::Result<()> {
+    pub(super) fn next_batch(&mut self) -> io::Result<()> {
         self.seal();
         self.take_inbox()
     }
@@ -204,14 +216,21 @@ impl OrderingState {
             match &entry {
                 InboxEntry::Deposit(deposit) => self.create(deposit.commitment()),
                 InboxEntry::Exit(exit) => match self.pay(exit)? {
-                    None => self.state.open.paid_exits += 1,
+                    None => {
+                        self.state.open.paid_exits += 1;
+                        self.orders.note_exit(exit.nullifier);
+                    }
                     // A void exit is proven against the parent state, which must hold its nullifier.
                     Some(index) if index >= self.state.sealed_nullifiers() => self.seal(),
                     Some(_) => {}
                 },
                 InboxEntry::Closure(line) => loop {
                     match self.close(line)? {
-                        Some(parked) => break self.state.open.paid_exits += parked,
+                        Some(parked) => {
+                            self.state.open.paid_exits += parked;
+                            let key = PublicKey::of_name(&line.owner);
+                            break self.orders.note_exit(Nullifier::of_key(&key));
+                        }
                         None => self.seal(),
                     }
                 },

@@ -1,13 +1,12 @@
 //! The contents of a batch, before its trees are built.
 
-use std::sync::Arc;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::building::SealedBatch;
 use veil_protocol::{
-    BatchOutline, CheckedAction, Commitment, Height, InboxEntry, Nullifier, PostedAction, Promise,
-    Rules,
+    BatchOutline, Commitment, Height, InboxEntry, Nullifier, PostedAction, Promise, Rules,
 };
+
+use super::batched::Batched;
 
 /// A note that is not spent, after its position in the note tree.
 pub type LiveNote = (u64, Commitment);
@@ -21,7 +20,7 @@ pub struct Draft {
     pub inbox: Vec<InboxEntry>,
     /// The nullifiers that its inbox entries insert, those of closed lines included.
     pub paid_exits: u64,
-    pub actions: Vec<Arc<CheckedAction>>,
+    pub actions: Vec<Batched>,
     /// The note-tree position of each action's first successor. The ordering state fills it in after loading.
     #[borsh(skip)]
     pub positions: Vec<u64>,
@@ -79,7 +78,8 @@ impl Draft {
 
     /// All that a builder needs of it.
     pub fn sealed(&self, rules: Rules) -> SealedBatch {
-        let posted = self.actions.iter().map(|it| it.posted());
+        let actions = Batched::all_checked(&self.actions, &rules);
+        let posted = actions.iter().map(|action| action.posted());
         SealedBatch {
             outline: BatchOutline::new(self.number, self.height, self.inbox.len() as u32, posted),
             rules,
@@ -87,7 +87,7 @@ impl Draft {
             paid_exits: self.paid_exits,
             inbox: self.inbox.clone(),
             inputs: self.effects.inputs.clone(),
-            actions: self.actions.iter().map(|it| it.action().clone()).collect(),
+            actions: actions.iter().map(|checked| checked.action().clone()).collect(),
         }
     }
 
@@ -97,7 +97,7 @@ impl Draft {
     }
 
     /// The action that spent the batch's `nullifier`th nullifier, unless an exit did.
-    pub fn spender(&self, nullifier: u64) -> Option<(Placement, &Arc<CheckedAction>)> {
+    pub fn spender(&self, nullifier: u64) -> Option<(Placement, &Batched)> {
         let position = self.first_leg_position + nullifier.checked_sub(self.paid_exits)?;
         let index = self.positions.partition_point(|first| *first <= position) - 1;
         Some((self.placement(index), &self.actions[index]))

@@ -1,17 +1,23 @@
 //! The state that every replica agrees on: which notes are live, and where each action goes.
 //!
-//! Its verdicts follow from the log alone. This file judges actions, and `batching` fills batches.
+//! Its verdicts follow from the log alone. This file judges plain actions, `orders` runs the order
+//! table, and `batching` fills batches.
 
 mod backlog;
+mod batched;
 mod batching;
 mod command;
 mod draft;
+mod ended_ids;
 mod frontiers;
 mod lineage;
+mod orders;
 mod spent;
 mod state;
+mod table_entry;
 #[cfg(test)]
 mod tests;
+mod transcript;
 
 use std::collections::VecDeque;
 use std::io;
@@ -20,18 +26,21 @@ use std::time::{Duration, Instant};
 
 use veil_api::guide::SpendPlace;
 use veil_index::HashIndex;
-use veil_protocol::{
-    CheckedAction, Commitment, Height, Nullifier, Refusal, RollupState, Rules, RulesVersion,
-};
+use veil_protocol::{Commitment, Height, Nullifier, Refusal, RollupState, Rules, RulesVersion};
 
 pub use self::backlog::Backlog;
+pub use self::batched::Batched;
 pub use self::command::{Chore, Command, Entry, FinalBlock};
 pub use self::draft::{Draft, LiveNote, Load, Placement};
+pub use self::ended_ids::{EndedIds, id_key};
 pub use self::frontiers::Frontiers;
 pub use self::lineage::{BuilderName, Lineage};
+pub use self::orders::{Orders, TableRecord, empty_table};
 use self::spent::Spent;
 pub use self::spent::{NullifierStatus, PostedBatch};
 pub use self::state::{State, Tombstone};
+pub use self::table_entry::{CommittedEntry, TableEntry};
+pub use self::transcript::Transcript;
 use crate::history::{History, Probe};
 use crate::parcel::{LegHeader, Prepared};
 
@@ -62,7 +71,7 @@ pub enum Verdict {
 pub enum Spender {
     /// An exit, or the history that an aged chain starts with.
     Other,
-    Recent(Placement, Arc<CheckedAction>),
+    Recent(Placement, Batched),
     /// Its batch is in a file, or on the ledger.
     Stored(SpendPlace, Nullifier),
 }
@@ -75,6 +84,7 @@ pub struct OrderingState {
     /// The notes that exist and are not spent, with their positions in the note tree.
     live: HashIndex<Commitment>,
     spent: Spent,
+    orders: Orders,
     /// The latest sealed batches, and when the keeper stored each of the oldest among them.
     recent: VecDeque<Arc<Draft>>,
     stored_at: VecDeque<Instant>,
@@ -86,12 +96,13 @@ pub struct OrderingState {
 }
 
 impl OrderingState {
-    /// All the rest must be those after exactly the sealed batches of `state`.
+    /// The `orders` go with `state`. All the rest must be those after exactly the sealed batches of `state`.
     pub fn new(
         state: State,
         history: History,
         live: &[LiveNote],
         frontiers: Frontiers,
+        orders: Orders,
     ) -> io::Result<Self> {
         let mut ordering = Self {
             rules: state.charter.rules_at(state.height),
@@ -100,6 +111,7 @@ impl OrderingState {
             recent: VecDeque::new(),
             stored_at: VecDeque::new(),
             frontiers,
+            orders,
             newly_sealed: Vec::new(),
             tombstones_max: TOMBSTONES_MAX,
             state,
@@ -113,6 +125,10 @@ impl OrderingState {
 
     pub fn state(&self) -> &State {
         &self.state
+    }
+
+    pub fn orders(&self) -> &Orders {
+        &self.orders
     }
 
     pub fn rules(&self) -> &Rules {
@@ -246,6 +262,12 @@ impl OrderingState {
         Ok(None)
     }
 
+    /// Rule M13: the refusal of `action`, if an open order holds one of its notes.
+    pub fn hold_on(&self, action: &Prepared) -> Option<Refusal> {
+        let leg = action.legs().iter().position(|leg| self.orders.table().holds_key(&leg.key))?;
+        Some(Refusal::Held { leg: leg as u8 })
+    }
+
     /// Whether `action` may have been refused for good by a log that a rebuild has given up.
     pub fn may_predate_rebuild(&self, action: &Prepared) -> io::Result<bool> {
         let mut may = self.state.notes_before_rebuild > 0;
@@ -313,7 +335,8 @@ impl OrderingState {
         }
         let missing = self.missing_input(action, |_| false)?;
         let unknown_note = missing.map(|(leg, _)| Refusal::UnknownNote { leg });
-        let Some(refusal) = decline.clone().or(unknown_note) else {
+        let Some(refusal) = decline.clone().or(unknown_note).or_else(|| self.hold_on(action))
+        else {
             return self.accept(action).map(Verdict::Placed);
         };
         if *resend {

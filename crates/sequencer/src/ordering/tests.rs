@@ -1,5 +1,7 @@
 //! The ordering state's rules. Real trees are built behind it, and fail on a batch that cannot be proven.
 
+mod orders;
+
 use veil_protocol::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Charter, Element, Elements, Encoded, Fee, InboxEntry, Line,
     Promise, Trail, Unavailable,
@@ -26,7 +28,7 @@ fn found_again(bench: &mut Bench, action: &ActionRef) -> Found {
     let Verdict::SpentTogether(place) = bench.submit(action) else { panic!("not a retry") };
     match bench.ordering.spender(place, action.legs()[0].nullifier) {
         Spender::Other => None,
-        Spender::Recent(placement, action) => Some((placement, *action.posted())),
+        Spender::Recent(placement, action) => Some((placement, *action.checked().posted())),
         Spender::Stored(place, _) => {
             posted(&bench.sealed[place.batch as usize].encode()).unwrap().spender(place)
         }
@@ -233,7 +235,9 @@ fn r5_closes_each_line_where_the_builder_does_and_in_a_batch_that_can_prove_it()
     // A replica that starts again must find the open batch's step as it was.
     let frontiers = Frontiers::starting_at(&built.last().unwrap().next);
     let state = bench.ordering.state().clone();
-    bench.ordering = OrderingState::new(state, bench.history.clone(), &[], frontiers).unwrap();
+    let orders = crate::testing::no_orders(&bench.genesis);
+    bench.ordering =
+        OrderingState::new(state, bench.history.clone(), &[], frontiers, orders).unwrap();
     bench.seal();
     built.extend(bench.built());
 

@@ -10,7 +10,10 @@ use veil_api::gateway::GatewayClient;
 use veil_api::ledger::Until;
 use veil_api::sequencer::{SequencerClient, SequencerStatus};
 use veil_chain::{Call, NewNote, Transaction};
-use veil_protocol::{Aged, Encoded, Genesis, Promise, Receipt, Refusal, Submission};
+use veil_protocol::{
+    Aged, Deposit, Encoded, Genesis, Note, Promise, Receipt, Refusal, RulesVersion, SigningKey,
+    Submission,
+};
 use veil_rpc::{NodeUrl, Role, keyfile};
 use veil_sample::{self as sample, Held, Owner};
 use veil_testkit::TestLedger;
@@ -79,9 +82,17 @@ impl Cluster {
 
     /// A chain that starts with this many nullifiers.
     pub fn aged(count: u64, block_time: Duration) -> Self {
+        Self::amended(count, |genesis| genesis.ledger.block_time_ms = block_time.as_millis() as u32)
+    }
+
+    pub fn with_standing_orders() -> Self {
+        Self::amended(1000, |genesis| genesis.starts_under = RulesVersion::Fifth)
+    }
+
+    fn amended(count: u64, amend: impl FnOnce(&mut Genesis)) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut genesis = sample::genesis(Aged { seed: [3; 32], count }, dir.path()).unwrap();
-        genesis.ledger.block_time_ms = block_time.as_millis() as u32;
+        amend(&mut genesis);
         std::fs::write(dir.path().join("genesis"), genesis.encode()).unwrap();
         keyfile::write(&dir.path().join("key"), &sample::SECRET).unwrap();
         let authority = TestAuthority::new(dir.path());
@@ -154,6 +165,14 @@ impl Cluster {
             }));
     }
 
+    /// A replica that has been dropped answers for a moment longer.
+    pub async fn until_sequencers_are_gone(&self) {
+        for config in &self.sequencer_configs {
+            let is_closed = async || tokio::net::TcpStream::connect(config.listen).await.err();
+            eventually("a closed port", is_closed).await;
+        }
+    }
+
     pub fn sequencer_urls(&self) -> &[NodeUrl] {
         &self.sequencer_configs[0].replication.members
     }
@@ -190,24 +209,30 @@ impl Cluster {
     /// Makes the owner's only deposits, and waits until they can be spent.
     pub async fn deposit<const N: usize>(&mut self) -> [Held; N] {
         let deposits: [_; N] = std::array::from_fn(|_| self.owner.deposit());
+        let paid = deposits.each_ref().map(|(deposit, held)| (*deposit, held.note));
+        self.pay_in(&self.owner.account_key(), &paid).await;
+        deposits.map(|(_, held)| held)
+    }
+
+    /// Makes an account's only deposits, and waits until their notes can be spent.
+    pub async fn pay_in(&self, key: &SigningKey, deposits: &[(Deposit, Note)]) {
         let funds = deposits.iter().flat_map(|(deposit, _)| deposit.balances.held());
         let faucet = Call::Faucet(funds.map(|slot| (slot.asset, slot.amount)).collect());
         let pay = deposits.iter().map(|(deposit, _)| {
             Call::Deposit(vec![NewNote { lock: deposit.lock, balances: deposit.balances }])
         });
-        let key = self.owner.account_key();
         let chain = self.genesis.rules().chain;
-        let sign = |(call, nonce)| Transaction::sign(&key, &chain, nonce, call);
+        let sign = |(call, nonce)| Transaction::sign(key, &chain, nonce, call);
         let transactions: Vec<_> = [faucet].into_iter().chain(pay).zip(0..).map(sign).collect();
         for outcome in self.ledger.client().commit(&transactions, Until::Final).await.unwrap() {
             outcome.unwrap();
         }
-        let (client, notes) = (self.client(0), deposits.each_ref().map(|(_, held)| held.note));
+        let client = self.client(0);
+        let notes = Vec::from_iter(deposits.iter().map(|(_, note)| *note));
         eventually("live deposits", async || {
-            client.are_live(&notes).await.ok().filter(|live| *live == [true; N])
+            client.are_live(&notes).await.ok().filter(|live| !live.contains(&false))
         })
         .await;
-        deposits.map(|(_, held)| held)
     }
 
     /// Swaps that each spend both successors of the one before, with those successors.

@@ -3,6 +3,7 @@
 mod bad_gateway;
 mod cluster;
 mod faults;
+mod orders;
 mod refusals;
 mod witnesses;
 

@@ -13,12 +13,17 @@ use veil_disk::durable;
 use veil_protocol::{Aged, Nullifier};
 
 use crate::file::{DataFile, Place};
-use crate::key::Key;
-use crate::{Checkpoint, Error, Location, NullifierReader, Seal, SpentSet};
+use crate::key::{Key, KeySource};
+use crate::spent::open::CHECKED_AT_START;
+use crate::{Checkpoint, Error, KeyFileCopy, Location, NullifierReader, Seal, SpentSet};
 
 const PREFIX: &str = "ids-";
 const HEADER: &[u8; 16] = b"veilends\x01\0\0\0\0\0\0\0";
 const RECORD_BYTES: u64 = 20;
+const CHECKED_AT_ONCE: usize = 1 << 16;
+
+/// Fills a buffer from an offset of the file with this name.
+pub type ReadFile<'a> = &'a (dyn Fn(&str, u64, &mut [u8]) -> io::Result<()> + Sync);
 
 type Outcome = [u8; 16];
 type Checksum = [u8; 4];
@@ -73,6 +78,13 @@ impl Generation {
         }
         outcomes.truncate(end)?;
         let keys = SpentSet::open(&keys_location(location, number), &Aged::default(), &seal.keys)?;
+        if seal.keys.count <= CHECKED_AT_START {
+            let key_file = DataFile::open(keys.key_file().0)?;
+            let copy = KeyFileCopy(&|offset, into| key_file.read(offset, into));
+            if !seal.fits_outcomes(&copy, |offset, into| outcomes.read(offset, into))? {
+                return Err(damaged());
+            }
+        }
         Ok(Self { number, keys, outcomes: outcomes.into(), last_checksum })
     }
 
@@ -124,9 +136,49 @@ impl GenerationReader {
         self.outcomes.read(offset_of(index) - size_of::<Checksum>() as u64, &mut bytes)?;
         let (before, outcome, checksum): (Checksum, Outcome, Checksum) = borsh::from_slice(&bytes)?;
         if checksum_of(&before, key, &outcome) != checksum {
+            // A start checks little more than the header, and must find that the file needs mending.
+            self.outcomes.write(0, &[0; HEADER.len()])?;
             return Err(Error::DamagedOutcomes { path: self.outcomes.path().to_owned() }.into());
         }
         Ok(outcome)
+    }
+}
+
+impl GenerationSeal {
+    /// See [`IdsSeal::fits`](super::IdsSeal::fits). The file is one of this generation's two.
+    pub fn fits(&self, name: &str, read: ReadFile) -> io::Result<bool> {
+        let keys_name = keys_name(self.number);
+        let keys = KeyFileCopy(&|offset, into| read(&keys_name, offset, into));
+        if name == keys_name {
+            return self.keys.fits(&keys);
+        }
+        self.fits_outcomes(&keys, |offset, into| read(name, offset, into))
+    }
+
+    fn fits_outcomes(
+        &self,
+        key_file: &KeyFileCopy,
+        read: impl Fn(u64, &mut [u8]) -> io::Result<()>,
+    ) -> io::Result<bool> {
+        let mut header = [0; HEADER.len()];
+        read(0, &mut header)?;
+        let mut checksum = Checksum::default();
+        for start in (0..self.keys.count).step_by(CHECKED_AT_ONCE) {
+            let count = (self.keys.count - start).min(CHECKED_AT_ONCE as u64) as usize;
+            let mut keys = vec![Key::default(); count];
+            let mut records = vec![[0; RECORD_BYTES as usize]; count];
+            // A key file starts with a sentinel.
+            key_file.read_keys(start + 1, &mut keys)?;
+            read(offset_of(start), records.as_flattened_mut())?;
+            for (key, record) in keys.iter().zip(&records) {
+                let (outcome, stored): (Outcome, Checksum) = borsh::from_slice(record)?;
+                checksum = checksum_of(&checksum, key, &outcome);
+                if checksum != stored {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(header == *HEADER && checksum == self.last_checksum)
     }
 }
 
@@ -139,10 +191,14 @@ pub fn number_of(path: &Path) -> Option<u64> {
 fn keys_location(location: &Location, number: u64) -> Location {
     Location {
         dir: location.dir.clone(),
-        name: format!("{PREFIX}{number}.keys"),
+        name: keys_name(number),
         cache_dir: location.cache_dir.join(format!("{PREFIX}{number}.cache")),
         memory_bytes: location.memory_bytes / 2,
     }
+}
+
+fn keys_name(number: u64) -> String {
+    format!("{PREFIX}{number}.keys")
 }
 
 fn outcomes_name(number: u64) -> String {

@@ -10,7 +10,7 @@ mod tests;
 
 use std::collections::VecDeque;
 use std::num::NonZeroU64;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
@@ -18,7 +18,7 @@ use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::durable::{self, at};
 
-use self::generation::{Generation, GenerationReader, GenerationSeal};
+use self::generation::{Generation, GenerationReader, GenerationSeal, ReadFile};
 use crate::key::Key;
 use crate::{Checkpoint, Error, Location};
 
@@ -174,6 +174,13 @@ impl IdReader {
 }
 
 impl IdsSeal {
+    /// Whether a copy of the file `name` is sound. `None` if that is no file of these ids.
+    pub fn fits(&self, name: &str, read: ReadFile) -> io::Result<Option<bool>> {
+        let number = generation::number_of(Path::new(name));
+        let seal = self.generations().find(|seal| Some(seal.number) == number);
+        seal.map(|seal| seal.fits(name, read)).transpose()
+    }
+
     fn generations(&self) -> impl Iterator<Item = &GenerationSeal> {
         self.older.iter().chain([&self.newer])
     }

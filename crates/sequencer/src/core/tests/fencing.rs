@@ -36,11 +36,6 @@ impl World {
         self.commit();
     }
 
-    /// Forgets all that is not in the log.
-    fn restart(&mut self) {
-        self.core.admission = Admission::new(self.core.admission.block_time(), 512);
-    }
-
     /// Checks that nothing is decided until an empty batch, sealed at `height`, is final.
     #[track_caller]
     fn assert_fenced_at(&mut self, height: Height, action: &[ActionRef]) {

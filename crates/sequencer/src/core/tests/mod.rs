@@ -1,7 +1,7 @@
 mod fencing;
+mod table;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::sync::Arc;
 
 use veil_api::ledger::{LedgerStatus, Settings};
 use veil_chain::ChainState;
@@ -10,7 +10,7 @@ use veil_protocol::{Charter, Height, PublicKey, Refusal, RollupState};
 use veil_settlement::Outlook;
 
 use super::*;
-use crate::ordering::Chore;
+use crate::ordering::{Chore, TableEntry};
 use crate::parcel::ActionRef;
 use crate::testing::Bench;
 
@@ -29,6 +29,12 @@ struct World {
     closed: Vec<StreamId>,
     /// The latest that a stream has been told.
     terms: Option<veil_api::sequencer::LeaderTerms>,
+    table_log: VecDeque<TableEntry>,
+    /// These four are all that has been published, in order.
+    events: Vec<veil_market::Event>,
+    verdicts: Vec<(CallId, Option<veil_market::Fault>)>,
+    news: Vec<(CallId, veil_api::orders::FromLog)>,
+    closed_calls: Vec<CallId>,
 }
 
 impl World {
@@ -75,10 +81,25 @@ impl World {
             outlook: Some(Outlook::at_rest(block_time, 4)),
             short_of_room: false,
             unix_time: Duration::ZERO,
+            directory: Arc::default(),
         };
         let core = Core::new(bench.ordering, Admission::new(block_time, 512));
         let (log, decisions, told, closed) = Default::default();
-        let mut world = Self { core, now, surroundings, log, decisions, told, closed, terms: None };
+        let mut world = Self {
+            core,
+            now,
+            surroundings,
+            log,
+            decisions,
+            told,
+            closed,
+            terms: None,
+            table_log: VecDeque::new(),
+            events: Vec::new(),
+            verdicts: Vec::new(),
+            news: Vec::new(),
+            closed_calls: Vec::new(),
+        };
         world.wait(TICK);
         (0..2).for_each(|stream| world.step(Input::Joined { stream, epoch: EPOCH }));
         (world, chain)
@@ -94,9 +115,28 @@ impl World {
                     self.told[stream as usize].push(reply.standing);
                 }
                 Output::Close { stream } => self.closed.push(stream),
+                Output::ProposeForTable(entry) => self.table_log.push_back(entry),
+                Output::Publish(bulletin) => self.publish(bulletin),
                 _ => {}
             }
         }
+    }
+
+    fn publish(&mut self, bulletin: Bulletin) {
+        match bulletin {
+            Bulletin::Applied(entry) => {
+                let verdicts = entry.callers.into_iter().flat_map(|callers| callers.verdicts);
+                self.verdicts.extend(verdicts.map(|verdict| (verdict.call, verdict.fault)));
+                self.events.extend(entry.applied.into_events().into_iter().map(|(_, event)| event));
+            }
+            Bulletin::Tell(call, news) => self.news.push((call, news)),
+            Bulletin::Close(call) => self.closed_calls.push(call),
+        }
+    }
+
+    /// Forgets all that is not in the log.
+    fn restart(&mut self) {
+        self.core.admission = Admission::new(self.core.admission.block_time(), 512);
     }
 
     fn wait(&mut self, time: Duration) {
@@ -129,6 +169,9 @@ impl World {
     fn commit(&mut self) {
         while let Some(command) = self.log.pop_front() {
             self.step(Input::Committed(command));
+        }
+        while let Some(entry) = self.table_log.pop_front() {
+            self.step(Input::Table(entry.committed(0, ())));
         }
     }
 

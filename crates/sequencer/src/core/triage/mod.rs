@@ -109,6 +109,11 @@ impl Triage {
         self.to_sort.push_back(Unsorted { ticket, resend, until, decline, place, parked_at });
     }
 
+    /// The actions that are admitted and not yet applied.
+    pub fn admitted(&self) -> usize {
+        self.admitted
+    }
+
     pub fn parked_of(&self, stream: StreamId) -> usize {
         self.parked_by_stream.get(&stream).copied().unwrap_or(0)
     }
@@ -122,7 +127,9 @@ impl Triage {
 
     fn take_back(&mut self, logged: Logged, mut verdict: Verdict) {
         let Logged { ticket, entry: (_, _, decline), lacks_tombstone } = logged;
-        if lacks_tombstone && matches!(verdict, Verdict::Refused(Refusal::UnknownNote { .. })) {
+        let may_pass =
+            matches!(verdict, Verdict::Refused(Refusal::UnknownNote { .. } | Refusal::Held { .. }));
+        if lacks_tombstone && may_pass {
             verdict = Verdict::Undecided;
         }
         self.declined -= usize::from(decline.is_some());
@@ -192,7 +199,8 @@ impl Triage {
         if request.resend && ordering.may_predate_rebuild(action)? {
             request.decline.get_or_insert(Refusal::RefusedBefore);
         }
-        let admitted = request.decline.take().map_or_else(|| admit(self.admitted), Err);
+        let refusal = request.decline.take().or_else(|| ordering.hold_on(action));
+        let admitted = refusal.map_or_else(|| admit(self.admitted), Err);
         // Nearly every action goes straight to the log, which looks its nullifiers up anyway.
         let is_plain = admitted.is_ok() && missing.is_none() && ordering.looks_fresh(action);
         // A retry gets its receipt even while all else is refused.

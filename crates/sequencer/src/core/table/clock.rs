@@ -1,0 +1,48 @@
+//! The time that a leader puts into the table's entries.
+//!
+//! Deadlines and timers go by it. So a new leader goes on from the log's time, and only steers towards
+//! its own wall clock, which may be wrong.
+
+use std::time::{Duration, Instant};
+
+use veil_market::Time;
+
+/// It runs fast or slow by at most one part in this many.
+const SLEW_PARTS: u32 = 100;
+
+#[derive(Clone, Copy)]
+pub struct LogClock {
+    pub time: Time,
+    pub at: Instant,
+}
+
+impl LogClock {
+    /// `ledger` is when the ledger's replicas say that they made their latest block. The clock steps
+    /// forward to a time that both they and `wall` have passed, as after a machine was suspended.
+    pub fn read(&self, now: Instant, wall: Duration, ledger: Duration) -> Time {
+        let elapsed = now - self.at;
+        let steady = self.time + elapsed;
+        let slew = elapsed / SLEW_PARTS;
+        let steered = (Time(0) + wall).clamp(steady - slew, steady + slew);
+        steered.max(Time(0) + wall.min(ledger))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wrong_wall_clock_moves_it_only_slowly_unless_the_ledger_agrees() {
+        let seconds = Duration::from_secs;
+        let clock = LogClock { time: Time(0) + seconds(5000), at: Instant::now() };
+        let after_100_s = |wall, ledger| {
+            clock.read(clock.at + seconds(100), seconds(wall), seconds(ledger)).millis() / 1000
+        };
+        assert_eq!(after_100_s(5100, 5090), 5100);
+        assert_eq!(after_100_s(9000, 5090), 5101);
+        assert_eq!(after_100_s(1000, 5090), 5099);
+        assert_eq!(after_100_s(5100, 9000), 5100);
+        assert_eq!(after_100_s(9000, 8990), 8990);
+    }
+}

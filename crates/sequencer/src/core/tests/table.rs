@@ -1,0 +1,265 @@
+//! A leader's part in the order table: eras, claims, credit, and cancels that came another way.
+
+use veil_api::orders::FromLog;
+use veil_market::{
+    Answer, Ask, Cause, Claim, Command as Order, Era, Event, Fault, FillFault, MemberId, Moment,
+    Open, OperatorCommand, Time,
+};
+use veil_orders::VerifiedRequest;
+use veil_orders::testing::Dealers;
+use veil_protocol::HeldNote;
+
+use super::*;
+use crate::testing::parcel;
+
+/// Member 0 leads the exchange, which has a seller's and a buyer's open order.
+struct Floor {
+    world: World,
+    dealers: Dealers,
+    sell: Arc<Open>,
+    buy: Arc<Open>,
+    /// The seller's other note.
+    spare: HeldNote,
+}
+
+impl World {
+    fn call(&mut self, call: CallId, message: Call) {
+        self.step(Input::Call { call, epoch: self.surroundings.leading.unwrap(), message });
+    }
+
+    fn claim(&mut self, member: CallId) {
+        self.call(
+            member,
+            Call::Claim(Claim { exchange: Dealers::EXCHANGE, member: MemberId(member) }),
+        );
+    }
+
+    fn learn_of_break(&mut self, is_unbroken: bool, era: u64) {
+        let epoch = self.surroundings.leading.unwrap();
+        self.step(Input::LookedForBreak { epoch, is_unbroken, next_era: Era(era) });
+        self.commit();
+    }
+
+    fn begin_epoch(&mut self) {
+        self.surroundings.leading = self.surroundings.leading.map(|epoch| epoch + 1);
+        self.wait(TICK);
+    }
+
+    fn moment(&self) -> Moment {
+        self.core.ordering().orders().table().moment()
+    }
+
+    fn send_orders(&mut self, member: CallId, commands: Vec<Order>) {
+        let parcel = Box::new(parcel(self.core.ordering(), commands));
+        self.call(member, Call::Parcel { parcel, weight: 1 });
+    }
+
+    /// The members whose claims the log has taken.
+    fn claimants(&self) -> Vec<u64> {
+        let member = |event: &Event| match event {
+            Event::Claimed { member, .. } => Some(member.0),
+            _ => None,
+        };
+        self.events.iter().filter_map(member).collect()
+    }
+
+    fn causes(&self) -> Vec<Cause> {
+        let cause = |event: &Event| match event {
+            Event::Answer(Answer::Ended(ended)) => Some(ended.cause),
+            _ => None,
+        };
+        self.events.iter().filter_map(cause).collect()
+    }
+
+    fn fills(&self) -> Vec<Result<(), FillFault>> {
+        let verdict = |event: &Event| match event {
+            Event::Traded(_) => Some(Ok(())),
+            Event::FillRefused { fault, .. } => Some(Err(*fault)),
+            _ => None,
+        };
+        self.events.iter().filter_map(verdict).collect()
+    }
+}
+
+impl Floor {
+    fn new() -> Self {
+        let (bench, mut dealers, [first, spare, buyers]) = Bench::with_dealers();
+        let (mut world, _) = World::on(bench, 0);
+        world.learn_of_break(false, 7);
+        world.claim(0);
+        world.commit();
+        let sell = dealers.sell(100, &first, world.moment());
+        let buy = dealers.buy(100, &buyers, world.moment());
+        world.send_orders(0, vec![Order::Open(sell.clone()), Order::Open(buy.clone())]);
+        world.commit();
+        Self { world, dealers, sell, buy, spare }
+    }
+
+    fn fill(&mut self, member: CallId) {
+        self.world.send_orders(member, vec![Dealers::fill(&self.buy, &self.sell, 1)]);
+        self.world.commit();
+    }
+
+    /// The seller asks through a gateway.
+    fn ask(&mut self, ask: Ask) {
+        let seller = &mut self.dealers.seller;
+        let signed = seller.request(ask, self.world.moment());
+        let chain = self.world.core.ordering().rules().chain;
+        let request = VerifiedRequest::new(seller.for_gateway(signed), &chain).unwrap();
+        self.world.call(50, Call::Request { request, weight: 1 });
+        self.world.commit();
+    }
+
+    fn pass(&mut self, time: Duration) {
+        for _ in 0..time.div_duration_f64(TICK) as u32 {
+            self.world.wait(TICK);
+            self.world.commit();
+        }
+    }
+
+    fn suspended(&mut self) -> u64 {
+        self.world.core.summary(self.world.now).table.status.suspended
+    }
+}
+
+#[test]
+fn a_standby_leads_once_the_leader_has_left_or_been_silent_for_300_ms() {
+    let mut floor = Floor::new();
+    floor.world.claim(1);
+    floor.world.claim(2);
+    for _ in 0..5 {
+        floor.pass(Duration::from_millis(260));
+        floor.world.call(0, Call::Pulse);
+    }
+    // The sequencer's own pause is no member's silence.
+    floor.world.now += Duration::from_secs(1);
+    floor.pass(TICK);
+    assert_eq!(floor.world.claimants(), [0]);
+
+    floor.pass(Duration::from_millis(300));
+    assert_eq!((floor.world.claimants(), &floor.world.closed_calls[..]), (vec![0, 1], &[0][..]));
+    floor.fill(0);
+    floor.fill(2);
+    assert_eq!(floor.world.fills(), []);
+    floor.world.call(1, Call::Left);
+    floor.world.commit();
+    assert_eq!(floor.world.claimants(), [0, 1, 2]);
+}
+
+#[test]
+fn a_cancel_from_a_gateway_is_logged_behind_the_fills_that_were_made_before_it_was_seen() {
+    let mut floor = Floor::new();
+    floor.ask(Ask::Cancel(vec![floor.sell.ticket.id]));
+    let Some((0, FromLog::Shown(cancel))) = floor.world.news.pop() else {
+        panic!("it was not shown")
+    };
+    assert_eq!(floor.world.causes(), []);
+    floor
+        .world
+        .send_orders(0, vec![Dealers::fill(&floor.buy, &floor.sell, 1), Order::Request(cancel)]);
+    floor.world.commit();
+    assert_eq!((floor.world.fills(), floor.world.causes()), (vec![Ok(())], vec![Cause::Cancelled]));
+    assert_eq!(floor.world.verdicts.last(), Some(&(50, None)));
+}
+
+#[test]
+fn an_exchange_can_hold_a_sweep_up_for_no_more_than_50_ms() {
+    let mut floor = Floor::new();
+    floor.ask(Ask::Sweep(None));
+    assert_eq!(floor.world.causes(), []);
+    floor.pass(Duration::from_millis(50));
+    assert_eq!(floor.world.causes(), [Cause::Cancelled]);
+}
+
+#[test]
+fn nothing_fills_while_trades_are_refused_but_orders_rest_and_are_cancelled() {
+    let mut floor = Floor::new();
+    floor.world.surroundings.outlook = None;
+    floor.world.wait(TICK);
+    let Some((0, FromLog::Credit(credit))) = floor.world.news.pop() else {
+        panic!("it has no credit")
+    };
+    assert_eq!((credit.fills, credit.refusal.unwrap().kind()), (0, "no_builder"));
+
+    floor.fill(0);
+    assert_eq!(floor.world.fills(), [Err(FillFault::Unavailable)]);
+    let resting = floor.dealers.sell(5, &floor.spare, floor.world.moment());
+    floor.world.send_orders(0, vec![Order::Open(resting)]);
+    floor.world.commit();
+    floor.ask(Ask::Sweep(None));
+    floor.pass(2 * TICK);
+    assert_eq!(floor.world.causes(), [Cause::Cancelled; 2]);
+}
+
+#[test]
+fn a_new_leader_takes_nothing_until_it_knows_of_a_break_and_a_break_suspends_every_row() {
+    let mut floor = Floor::new();
+    for (member, is_unbroken, era, suspended) in [(1, true, 7, 0), (2, false, 20, 2)] {
+        floor.world.begin_epoch();
+        floor.world.claim(member);
+        floor.pass(Duration::from_millis(500));
+        assert!(!floor.world.claimants().contains(&member));
+        floor.world.learn_of_break(is_unbroken, 20);
+        assert_eq!((floor.world.moment().era, floor.suspended()), (Era(era), suspended));
+        floor.fill(member);
+    }
+    for (era, fault, suspended) in [(7, Some(Fault::OtherEra), 2), (20, None, 0)] {
+        floor.world.call(60, Call::Operator(OperatorCommand::Resume(Era(era))));
+        floor.world.commit();
+        assert_eq!((floor.world.verdicts.pop(), floor.suspended()), (Some((60, fault)), suspended));
+    }
+    floor.fill(2);
+    assert_eq!(floor.world.fills(), [Ok(()), Err(FillFault::NotOpen), Ok(())]);
+}
+
+#[test]
+fn a_known_loss_ends_every_row_and_a_long_outage_ends_none() {
+    let after = |change: fn(&mut World)| {
+        let mut floor = Floor::new();
+        floor.world.reach(5, |_| ());
+        floor.world.restart();
+        change(&mut floor.world);
+        floor.world.begin_epoch();
+        floor.world.learn_of_break(false, 20);
+        floor.pass(5 * TICK);
+
+        assert_eq!(floor.world.core.summary(floor.world.now).doubt, Some(Unavailable::Fencing));
+        floor.world.claim(1);
+        floor.ask(Ask::Read(vec![floor.sell.ticket.id]));
+        assert_eq!(
+            (floor.world.claimants(), &floor.world.closed_calls[..]),
+            (vec![0], &[1, 50][..])
+        );
+        (floor.world.causes(), floor.suspended())
+    };
+    let restored = (vec![Cause::Restored; 2], 0);
+    assert_eq!(after(|world| world.surroundings.reign = 9), restored);
+    assert_eq!(after(|world| world.status().offered_batches = 9), restored);
+    assert_eq!(after(|world| world.status().finalized.height = 5000), (Vec::new(), 2));
+}
+
+#[test]
+fn a_freeze_ends_every_row_and_no_order_opens_after_it() {
+    let mut floor = Floor::new();
+    floor.world.status().finalized.frozen = true;
+    floor.pass(TICK);
+    let late = floor.dealers.sell(5, &floor.spare, floor.world.moment());
+    floor.world.send_orders(0, vec![Order::Open(late)]);
+    floor.world.commit();
+    assert_eq!(floor.world.causes(), [Cause::Frozen; 2]);
+    assert_eq!(floor.world.core.summary(floor.world.now).table.usage.rows, 0);
+}
+
+#[test]
+fn a_timer_fires_on_time_with_no_exchange_and_under_a_leader_whose_clock_is_wrong() {
+    let mut floor = Floor::new();
+    let deadline: Time = floor.world.moment().time + Duration::from_secs(1);
+    floor.ask(Ask::Timer { name: 0, deadline: Some(deadline) });
+    floor.world.surroundings.unix_time = Duration::from_hours(1);
+    floor.world.begin_epoch();
+    floor.world.learn_of_break(true, 20);
+    floor.pass(Duration::from_millis(940));
+    assert_eq!(floor.world.causes(), []);
+    floor.pass(Duration::from_millis(60));
+    assert_eq!(floor.world.causes(), [Cause::TimerFired]);
+}

@@ -1,0 +1,62 @@
+//! The outcomes of ended orders: those on disk, and the latest in memory. The two overlap, so no
+//! verdict depends on how far the clerk has come.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use foldhash::HashMap;
+use veil_market::RowId;
+use veil_orders::Outcome;
+use veil_store::{IdKey, IdReader, Ids};
+
+pub struct EndedIds {
+    reader: IdReader,
+    /// How many ids the reader has. The clerk raises it.
+    pub stored: Arc<AtomicU64>,
+    /// How many the log has ended.
+    count: u64,
+    latest: HashMap<RowId, Outcome>,
+    /// The keys of those, the oldest first.
+    order: VecDeque<RowId>,
+}
+
+/// A row's id is a hash already.
+pub fn id_key(id: &RowId) -> IdKey {
+    std::array::from_fn(|at| id.0[at % id.0.len()])
+}
+
+impl EndedIds {
+    /// `ids` holds exactly those that the log has ended.
+    pub fn new(ids: &Ids) -> Self {
+        Self {
+            reader: ids.reader(),
+            stored: Arc::new(ids.count().into()),
+            count: ids.count(),
+            latest: HashMap::default(),
+            order: VecDeque::new(),
+        }
+    }
+
+    pub fn insert(&mut self, id: RowId, outcome: Outcome) {
+        self.latest.insert(id, outcome);
+        self.order.push_back(id);
+        self.count += 1;
+    }
+
+    pub fn get(&self, id: &RowId) -> io::Result<Option<Outcome>> {
+        match self.latest.get(id) {
+            Some(outcome) => Ok(Some(*outcome)),
+            None => Ok(self.reader.outcomes_of(&[id_key(id)], self.count)?[0].map(Outcome)),
+        }
+    }
+
+    /// Drops from memory those that are on disk.
+    pub fn trim(&mut self) {
+        let unstored = (self.count - self.stored.load(Ordering::Acquire)) as usize;
+        for id in self.order.drain(..self.order.len() - unstored) {
+            self.latest.remove(&id);
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What the ordering state told the table during one entry. With it, a copy of the table follows the
+//! log and needs no notes of its own.
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use veil_market::RowId;
+use veil_orders::{Outcome, Rollup, Trade};
+use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Promise, Refusal, Rules};
+
+pub struct Transcript {
+    pub(super) rules: Rules,
+    pub(super) height: Height,
+    pub(super) decimals: Arc<[u8]>,
+    pub(super) flags: Answers<bool>,
+    pub(super) refusals: Answers<Option<Refusal>>,
+    pub(super) outcomes: Answers<Option<Outcome>>,
+    /// The copy of the table adds each id that it ends.
+    pub ended: Vec<(RowId, Outcome)>,
+}
+
+/// The answers of one type, in order.
+pub(super) struct Answers<T>(RefCell<VecDeque<T>>);
+
+impl<T: Clone> Answers<T> {
+    pub fn record(&self, answer: T) -> T {
+        self.0.borrow_mut().push_back(answer.clone());
+        answer
+    }
+
+    fn repeat(&self) -> io::Result<T> {
+        let answer = self.0.borrow_mut().pop_front();
+        answer.ok_or_else(|| io::Error::other("the two copies of the order table differ"))
+    }
+}
+
+impl Transcript {
+    pub(super) fn new(rules: Rules, height: Height, decimals: Arc<[u8]>) -> Self {
+        Self {
+            rules,
+            height,
+            decimals,
+            flags: Answers(RefCell::default()),
+            refusals: Answers(RefCell::default()),
+            outcomes: Answers(RefCell::default()),
+            ended: Vec::new(),
+        }
+    }
+}
+
+impl Rollup for Transcript {
+    fn rules(&self) -> &Rules {
+        &self.rules
+    }
+
+    fn height(&self) -> Height {
+        self.height
+    }
+
+    fn decimals(&self) -> &[u8] {
+        &self.decimals
+    }
+
+    fn is_live(&self, _: &Commitment) -> io::Result<bool> {
+        self.flags.repeat()
+    }
+
+    fn is_spent(&self, _: &Nullifier) -> io::Result<bool> {
+        self.flags.repeat()
+    }
+
+    fn refusal_of(&self, _: &CheckedAction) -> io::Result<Option<Refusal>> {
+        self.refusals.repeat()
+    }
+
+    fn place_move(&mut self, _: &Arc<CheckedAction>) -> io::Result<Promise> {
+        Ok(unread_promise())
+    }
+
+    fn place_trade(&mut self, _: &Arc<Trade>) -> io::Result<Promise> {
+        Ok(unread_promise())
+    }
+
+    fn remember(&mut self, id: RowId, outcome: Outcome) {
+        self.ended.push((id, outcome));
+    }
+
+    fn recall(&self, _: &RowId) -> io::Result<Option<Outcome>> {
+        self.outcomes.repeat()
+    }
+}
+
+/// The table puts promises only into its events, and nobody reads the copy's.
+fn unread_promise() -> Promise {
+    Promise::of_legs(0, 0, 0, 0, std::iter::empty())
+}

@@ -1,0 +1,141 @@
+//! Writes out and signs what one entry did, for each who may hear of it. It runs on any core.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use veil_api::orders::{Followed, FromLog, Packed, SignedEntry};
+use veil_market::{Answer, AnswerTree, Entry, Event, ExchangeId, Reply, SignedMoment, Time};
+use veil_orders::{Audience, Sender};
+use veil_protocol::Receipt;
+
+use crate::core::{AppliedEntry, CallId, CallVerdict, Callers, DueListing};
+use crate::receipt_signer::ReceiptSigner;
+
+/// The exchanges that have a member on each kind of stream.
+#[derive(Clone, Default)]
+pub struct Readers {
+    pub following: BTreeSet<ExchangeId>,
+    pub leading: BTreeSet<ExchangeId>,
+}
+
+pub struct Edition {
+    pub time: Time,
+    pub for_followers: BTreeMap<ExchangeId, Packed>,
+    /// Only on the leader that logged the entry.
+    pub signed: Option<Signed>,
+}
+
+pub struct Signed {
+    pub verdicts: Vec<CallVerdict>,
+    pub listing: Option<(Vec<CallId>, Packed)>,
+    pub for_leaders: BTreeMap<ExchangeId, Packed>,
+    /// The answers that a gateway's caller may be waiting for.
+    pub answers: Vec<Leaf>,
+    pub tree: AnswerTree,
+    pub stamp: SignedMoment,
+    pub last_receipt: Option<Receipt>,
+}
+
+/// An answer, with its index in the entry's tree.
+pub struct Leaf {
+    pub index: u32,
+    pub answer: Answer,
+    pub is_for_gateway: bool,
+}
+
+impl Edition {
+    pub fn write(applied: AppliedEntry, readers: &Readers, signer: &ReceiptSigner) -> Self {
+        let AppliedEntry { entry, applied, callers } = applied;
+        let moment = applied.moment;
+        let is_read = callers.is_some() || !readers.following.is_empty();
+        let events = if is_read { applied.into_events() } else { Vec::new() };
+        let entry_for = |exchange: &ExchangeId| {
+            let events =
+                Vec::from_iter(heard_by(*exchange, &events).map(|(_, event)| event.clone()));
+            (entry.is_beat || !events.is_empty()).then_some((*exchange, Entry { moment, events }))
+        };
+        let followed = readers.following.iter().filter_map(entry_for);
+        let pack = |(exchange, entry)| (exchange, Packed::new(&Followed::Entry(entry)));
+        let sign = |Callers { verdicts, listing }| {
+            let (tree, stamp) = signer.stamp(answers_in(&events).map(|(_, answer)| answer), moment);
+            let list = |DueListing { calls, directory, rules }| {
+                (calls, Packed::new(&signer.listing(moment, directory, rules)))
+            };
+            let mut signed = Signed {
+                verdicts,
+                listing: Option::map(listing, list),
+                for_leaders: BTreeMap::new(),
+                answers: awaited_answers(&events),
+                tree,
+                stamp,
+                last_receipt: None,
+            };
+            for (exchange, entry) in readers.leading.iter().filter_map(entry_for) {
+                signed.add_entry(exchange, entry, &events, signer);
+            }
+            signed
+        };
+        Self {
+            time: moment.time,
+            for_followers: followed.map(pack).collect(),
+            signed: callers.map(sign),
+        }
+    }
+}
+
+impl Signed {
+    fn add_entry(
+        &mut self,
+        exchange: ExchangeId,
+        entry: Entry,
+        events: &[(Audience, Event)],
+        signer: &ReceiptSigner,
+    ) {
+        let mut sign = signer.signing();
+        let mut signed =
+            SignedEntry { entry, stamp: self.stamp, paths: Vec::new(), receipts: Vec::new() };
+        for (index, event) in heard_by(exchange, events) {
+            match event {
+                Event::Answer(answer) => {
+                    signed.paths.push(self.tree.attach(index, answer.clone(), self.stamp).into());
+                }
+                Event::Moved { promise, .. } => signed.receipts.push(sign(promise.clone())),
+                Event::Traded(trade) => signed.receipts.push(sign(trade.promise.clone())),
+                _ => {}
+            }
+        }
+        let receipts = self.last_receipt.iter().chain(signed.receipts.last());
+        self.last_receipt =
+            receipts.max_by_key(|receipt| veil_api::sequencer::recency(receipt)).cloned();
+        self.for_leaders.insert(exchange, Packed::new(&FromLog::Entry(Box::new(signed))));
+    }
+}
+
+/// Each comes after the number of answers that are before it in the entry.
+fn heard_by(
+    exchange: ExchangeId,
+    events: &[(Audience, Event)],
+) -> impl Iterator<Item = (u32, &Event)> {
+    let mut answers = 0;
+    events.iter().filter_map(move |(audience, event)| {
+        let before = answers;
+        answers += u32::from(matches!(event, Event::Answer(_)));
+        audience.includes(Sender::Exchange(exchange)).then_some((before, event))
+    })
+}
+
+fn answers_in(events: &[(Audience, Event)]) -> impl Iterator<Item = (Audience, &Answer)> {
+    events.iter().filter_map(|(audience, event)| match event {
+        Event::Answer(answer) => Some((*audience, answer)),
+        _ => None,
+    })
+}
+
+/// An exchange that is shown a sweep logs it first, so a gateway's caller needs that copy's reply too.
+fn awaited_answers(events: &[(Audience, Event)]) -> Vec<Leaf> {
+    let leaf = |((audience, answer), index): ((Audience, &Answer), u32)| {
+        let is_for_gateway = audience.includes(Sender::Gateway);
+        let is_swept = matches!(answer, Answer::Replied { reply: Reply::Swept { .. }, .. });
+        (is_for_gateway || is_swept).then(|| Leaf { index, answer: answer.clone(), is_for_gateway })
+    };
+    answers_in(events).zip(0..).filter_map(leaf).collect()
+}

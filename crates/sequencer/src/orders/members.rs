@@ -1,0 +1,240 @@
+//! The streams of an exchange's members. An exchange is not trusted, so all that it can cost is bounded.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+use tonic::{Status, Streaming};
+use veil_api::orders::{Followed, Packed, ToLog};
+use veil_market::{Command, ExchangeId, PARCEL_WEIGHT_MAX, Parcel};
+use veil_orders::VerifiedParcel;
+
+use crate::core::{CREDIT_MAX, Call, CallId, Input};
+use crate::node::Node;
+use crate::subscription::{Interest, Subscription};
+
+/// The largest message from a member. A full parcel of orders with moves is about half of it.
+pub const MESSAGE_BYTES_MAX: usize = 4 << 20;
+/// A parcel weighs at least one unit for this many of its bytes.
+const BYTES_PER_WEIGHT: usize = 512;
+/// A member that has this weight unjudged is not read. One that keeps to its credit stays below.
+const WINDOW: usize = 8 * CREDIT_MAX;
+const _: () =
+    assert!(WINDOW >= PARCEL_WEIGHT_MAX && WINDOW * BYTES_PER_WEIGHT >= MESSAGE_BYTES_MAX);
+/// A member needs two. The rest are for streams that it has left, and whose end has not been noticed.
+const STREAMS_MAX: usize = 8;
+/// A member is dropped if it takes no message for this long, or does not send its claim.
+const PATIENCE: Duration = Duration::from_secs(10);
+const MEMBERSHIP_CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// The core is told this often that a member is heard, ahead of the parcels that are being checked.
+const PULSE_INTERVAL: Duration = Duration::from_millis(25);
+
+pub type Outbound = mpsc::Sender<Result<Packed, Status>>;
+
+/// What each member has in use, by the name in its certificate.
+#[derive(Default)]
+pub struct Allowances(Mutex<HashMap<String, Allowance>>);
+
+#[derive(Clone)]
+struct Allowance {
+    streams: Arc<Semaphore>,
+    /// A member gets one image at a time.
+    imaging: Arc<tokio::sync::Mutex<()>>,
+}
+
+/// One stream of a member.
+pub struct MemberStream {
+    node: Arc<Node>,
+    name: String,
+    pub exchange: ExchangeId,
+    imaging: Arc<tokio::sync::Mutex<()>>,
+    _counted: OwnedSemaphorePermit,
+}
+
+impl Allowances {
+    /// Fails unless the log's directory lists a member with this `name`.
+    pub async fn admit(&self, node: Arc<Node>, name: &str) -> Result<MemberStream, Status> {
+        let exchange = exchange_of(&node, name).await?;
+        let fresh =
+            || Allowance { streams: Semaphore::new(STREAMS_MAX).into(), imaging: Arc::default() };
+        let Allowance { streams, imaging } =
+            self.0.lock().entry(name.into()).or_insert_with(fresh).clone();
+        let too_many =
+            |_| Status::resource_exhausted(format!("{name} has {STREAMS_MAX} streams open"));
+        let _counted = streams.try_acquire_owned().map_err(too_many)?;
+        Ok(MemberStream { node, name: name.into(), exchange, imaging, _counted })
+    }
+}
+
+impl MemberStream {
+    /// Sends the exchange's image, and then its entries. Returns why that has ended.
+    pub async fn follow(self, outbound: &Outbound) -> Status {
+        let following = async {
+            let turn = self.imaging.lock().await;
+            let mut subscription = self.node.core.posts.subscribe(Interest::Follow(self.exchange));
+            let image = self.node.core.image(self.exchange).await.ok_or_else(Node::loading)?;
+            let imaged = image.moment.time;
+            for piece in Followed::pieces(image) {
+                send(outbound, Packed::new(&piece)).await?;
+            }
+            drop(turn);
+            loop {
+                let letter = subscription.receive().await?;
+                if letter.time > imaged {
+                    send(outbound, letter.message).await?;
+                }
+            }
+        };
+        self.while_listed(following, outbound).await
+    }
+
+    /// Takes a claim and then parcels, and sends back what the log says. Returns why that has ended.
+    pub async fn lead(self, epoch: u64, inbound: Streaming<Packed>, outbound: &Outbound) -> Status {
+        let window = Arc::new(Semaphore::new(WINDOW));
+        let interest = Interest::Lead { exchange: self.exchange, window: window.clone() };
+        let subscription = self.node.core.posts.subscribe(interest);
+        let call = subscription.call;
+        let leading = async {
+            tokio::select! {
+                ended = self.read(call, epoch, inbound, &window) => ended,
+                ended = forward(subscription, outbound) => ended,
+                ended = self.node.end_of_epoch(epoch) => Err(ended),
+            }
+        };
+        let ended = self.while_listed(leading, outbound).await;
+        self.node.core.send(Input::Call { call, epoch, message: Call::Left }).await;
+        ended
+    }
+
+    /// Does `work` until the member leaves, or the operator takes it out of the directory.
+    async fn while_listed(
+        &self,
+        work: impl Future<Output = Result<Infallible, Status>>,
+        outbound: &Outbound,
+    ) -> Status {
+        let listed = async {
+            loop {
+                sleep(MEMBERSHIP_CHECK_INTERVAL).await;
+                if exchange_of(&self.node, &self.name).await? != self.exchange {
+                    return Err::<Infallible, _>(self.other_exchange());
+                }
+            }
+        };
+        tokio::select! {
+            Err(ended) = work => ended,
+            Err(ended) = listed => ended,
+            () = outbound.closed() => left(),
+        }
+    }
+
+    async fn read(
+        &self,
+        call: CallId,
+        epoch: u64,
+        mut inbound: Streaming<Packed>,
+        window: &Semaphore,
+    ) -> Result<Infallible, Status> {
+        let to_core = |message| self.node.core.send(Input::Call { call, epoch, message });
+        let first = timeout(PATIENCE, inbound.message()).await.map_err(|_| out_of_turn())??;
+        match first.ok_or_else(left)?.parse()? {
+            ToLog::Claim(claim) if claim.exchange == self.exchange => {
+                to_core(Call::Claim(claim)).await
+            }
+            ToLog::Claim(_) => return Err(self.other_exchange()),
+            _ => return Err(out_of_turn()),
+        }
+        let mut heard_at = Instant::now();
+        let admit = move |message: Packed| {
+            let is_due = heard_at.elapsed() >= PULSE_INTERVAL;
+            if is_due {
+                heard_at = Instant::now();
+            }
+            async move {
+                if is_due {
+                    to_core(Call::Pulse).await;
+                }
+                self.admit(message, window).await
+            }
+        };
+        let admitted = inbound.try_filter_map(admit).boxed();
+        // One exchange may not keep the others' parcels from the workers.
+        let verifying = admitted.map_ok(|(parcel, weight)| self.verify(parcel, weight));
+        let mut verified = verifying.try_buffered(self.node.workers.cores()).boxed();
+        while let Some(parcel) = verified.try_next().await? {
+            to_core(parcel).await;
+        }
+        Err(left())
+    }
+
+    /// Waits until the window has room for the parcel in `message`, and gives that with its weight.
+    async fn admit(
+        &self,
+        message: Packed,
+        window: &Semaphore,
+    ) -> Result<Option<(Parcel, usize)>, Status> {
+        let parcel = match message.parse()? {
+            ToLog::Parcel(parcel) if parcel.exchange == self.exchange => parcel,
+            ToLog::Parcel(_) => return Err(self.other_exchange()),
+            ToLog::Claim(_) => return Err(out_of_turn()),
+            ToLog::Pulse => return Ok(None),
+        };
+        let work: usize = parcel.commands.iter().map(Command::weight).sum();
+        let weight = work.max(message.object.len().div_ceil(BYTES_PER_WEIGHT)).min(WINDOW);
+        window.acquire_many(weight as u32).await.expect("nothing closes a window").forget();
+        Ok(Some((parcel, weight)))
+    }
+
+    async fn verify(&self, parcel: Parcel, weight: usize) -> Result<Call, Status> {
+        let rules = self.node.core.summary.borrow().as_ref().ok_or_else(Node::loading)?.rules;
+        let move_key = self.node.receipt_signer.move_key();
+        let verified =
+            self.node.workers.run(move || VerifiedParcel::new(parcel, rules, &move_key)).await;
+        let parcel = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
+        Ok(Call::Parcel { parcel: Box::new(parcel), weight })
+    }
+
+    pub fn other_exchange(&self) -> Status {
+        Status::permission_denied(format!("{} is not a member of that exchange", self.name))
+    }
+}
+
+async fn exchange_of(node: &Node, name: &str) -> Result<ExchangeId, Status> {
+    let name = name.to_owned();
+    let found = node.core.read(move |ordering| {
+        let directory = ordering.orders().table().directory();
+        directory.exchange_of(&name).ok_or_else(|| match directory.revision {
+            0 => Status::unavailable("the sequencers have no directory of exchanges yet"),
+            _ => {
+                Status::permission_denied(format!("the sequencers' directory does not list {name}"))
+            }
+        })
+    });
+    found.await.ok_or_else(Node::loading)?
+}
+
+async fn forward(
+    mut subscription: Subscription,
+    outbound: &Outbound,
+) -> Result<Infallible, Status> {
+    loop {
+        send(outbound, subscription.receive().await?.message).await?;
+    }
+}
+
+async fn send(outbound: &Outbound, message: Packed) -> Result<(), Status> {
+    let sent = outbound.send_timeout(Ok(message), PATIENCE).await;
+    sent.map_err(|_| Status::unavailable("the member does not read its stream"))
+}
+
+fn left() -> Status {
+    Status::cancelled("the member closed its stream")
+}
+
+fn out_of_turn() -> Status {
+    Status::invalid_argument("a stream must start with its only claim")
+}

@@ -1,0 +1,15 @@
+//! The order table's service, for exchanges, gateways and the operator.
+//!
+//! ```text
+//! callers ──► service ──► core ──► log ──► core ──► publisher ──► subscriptions ──► callers
+//!                                           │
+//!                                           └─► clerk ──► images
+//! ```
+
+mod edition;
+mod members;
+mod publisher;
+mod service;
+
+pub use self::publisher::Publisher;
+pub use self::service::add_routes;

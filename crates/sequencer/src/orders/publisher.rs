@@ -1,0 +1,230 @@
+//! Gives each call what the table's entries say to it, in order. It never waits for a caller.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::convert::Infallible;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use tokio::sync::mpsc;
+use veil_api::orders::{FromLog, Packed};
+use veil_market::{Answer, Ask, ExchangeId, Request, SignedAnswer, Time};
+
+use super::edition::{Edition, Leaf, Readers, Signed};
+use crate::core::{AppliedEntry, Bulletin, CallId, CallVerdict};
+use crate::node::Node;
+use crate::subscription::{Interest, Post, Subscriber};
+
+/// The entries that are written out side by side.
+const AT_ONCE: usize = 64;
+/// Waking a worker costs as much as writing this many events.
+const WRITTEN_IN_PLACE_MAX: usize = 8;
+
+pub struct Publisher {
+    node: Arc<Node>,
+    subscribers: BTreeMap<CallId, Subscriber>,
+    /// Those of them that follow an exchange, and those that have or want its term.
+    members: BTreeSet<CallId>,
+    /// Those that wait for answers, by their trader.
+    askers: BTreeSet<([u8; 32], CallId)>,
+    /// The call whose claim began each exchange's term.
+    leaders: BTreeMap<ExchangeId, CallId>,
+}
+
+/// A post, once any writing for it has begun.
+enum Begun {
+    Writing(BoxFuture<'static, Edition>),
+    Other(Post),
+}
+
+impl Publisher {
+    pub fn new(node: Arc<Node>) -> Self {
+        Self {
+            node,
+            subscribers: BTreeMap::new(),
+            members: BTreeSet::new(),
+            askers: BTreeSet::new(),
+            leaders: BTreeMap::new(),
+        }
+    }
+
+    pub async fn run(mut self, mut posted: mpsc::UnboundedReceiver<Post>) -> Infallible {
+        let mut posts = Vec::new();
+        while posted.recv_many(&mut posts, AT_ONCE).await > 0 {
+            let readers = Arc::new(self.readers(&posts));
+            let begun = Vec::from_iter(posts.drain(..).map(|post| match post {
+                Post::Bulletin(Bulletin::Applied(entry))
+                    if entry.applied.event_count() > WRITTEN_IN_PLACE_MAX =>
+                {
+                    Begun::Writing(self.write_on_worker(*entry, readers.clone()))
+                }
+                post => Begun::Other(post),
+            }));
+            for post in begun {
+                match post {
+                    Begun::Writing(edition) => self.deliver(edition.await),
+                    Begun::Other(post) => self.take(post, &readers),
+                }
+            }
+        }
+        std::future::pending().await
+    }
+
+    /// It counts those who subscribe in `posts`.
+    fn readers(&self, posts: &[Post]) -> Readers {
+        let joining = posts.iter().filter_map(|post| match post {
+            Post::Subscribe(_, subscriber) => Some(subscriber),
+            _ => None,
+        });
+        let mut readers = Readers::default();
+        for subscriber in self.members.iter().map(|call| &self.subscribers[call]).chain(joining) {
+            match subscriber.interest {
+                Interest::Follow(exchange) => _ = readers.following.insert(exchange),
+                Interest::Lead { exchange, .. } => _ = readers.leading.insert(exchange),
+                Interest::Answers(_) | Interest::Result => {}
+            }
+        }
+        readers
+    }
+
+    fn write_on_worker(
+        &self,
+        entry: AppliedEntry,
+        readers: Arc<Readers>,
+    ) -> BoxFuture<'static, Edition> {
+        let node = self.node.clone();
+        self.node.workers.run(move || Edition::write(entry, &readers, &node.receipt_signer)).boxed()
+    }
+
+    fn take(&mut self, post: Post, readers: &Readers) {
+        match post {
+            Post::Bulletin(Bulletin::Applied(entry)) => {
+                self.deliver(Edition::write(*entry, readers, &self.node.receipt_signer));
+            }
+            Post::Bulletin(Bulletin::Tell(call, news)) => {
+                self.send(call, Packed::new(&news), Time(0))
+            }
+            Post::Bulletin(Bulletin::Close(call)) => self.close(call),
+            Post::Subscribe(call, subscriber) => {
+                match &subscriber.interest {
+                    Interest::Follow(_) | Interest::Lead { .. } => _ = self.members.insert(call),
+                    Interest::Answers(signed) => {
+                        _ = self.askers.insert((signed.request.trader.0, call))
+                    }
+                    Interest::Result => {}
+                }
+                self.subscribers.insert(call, subscriber);
+            }
+            Post::Reset => *self = Self::new(self.node.clone()),
+        }
+    }
+
+    fn deliver(&mut self, Edition { time, for_followers, signed }: Edition) {
+        if let Some(signed) = signed {
+            self.deliver_signed(signed, time);
+        }
+        let message_for = |call: &CallId| match &self.subscribers[call].interest {
+            Interest::Follow(exchange) => Some((*call, for_followers.get(exchange)?.clone())),
+            _ => None,
+        };
+        for (call, message) in Vec::from_iter(self.members.iter().filter_map(message_for)) {
+            self.send(call, message, time);
+        }
+    }
+
+    fn deliver_signed(&mut self, signed: Signed, time: Time) {
+        signed.verdicts.iter().for_each(|verdict| self.report(verdict, time));
+        self.answer_askers(&signed, time);
+        for (exchange, message) in signed.for_leaders {
+            if let Some(&leader) = self.leaders.get(&exchange) {
+                self.send(leader, message, time);
+            }
+        }
+        if let Some((calls, listing)) = signed.listing {
+            calls.into_iter().for_each(|call| self.send(call, listing.clone(), time));
+        }
+        if let Some(receipt) = &signed.last_receipt {
+            self.node.witnesses.spread_if_later(receipt);
+        }
+    }
+
+    fn report(&mut self, &CallVerdict { call, weight, fault }: &CallVerdict, time: Time) {
+        match self.subscribers.get(&call).map(|subscriber| &subscriber.interest) {
+            Some(&Interest::Lead { exchange, ref window }) => {
+                window.add_permits(weight);
+                let was_claim = self.leaders.get(&exchange) != Some(&call);
+                match fault {
+                    Some(fault) => self.send(call, Packed::new(&FromLog::Fault(fault)), time),
+                    None => _ = self.leaders.insert(exchange, call),
+                }
+                if was_claim && fault.is_some() {
+                    self.close(call);
+                }
+            }
+            Some(Interest::Result) => self.send(call, Packed::new(&fault), time),
+            _ => {}
+        }
+    }
+
+    fn answer_askers(&mut self, signed: &Signed, time: Time) {
+        let mut due = BTreeMap::<CallId, Vec<SignedAnswer>>::new();
+        let is_reply = |signed: &SignedAnswer| matches!(signed.answer, Answer::Replied { .. });
+        for leaf in &signed.answers {
+            let trader = leaf.answer.trader().0;
+            for (_, call) in self.askers.range((trader, 0)..=(trader, CallId::MAX)) {
+                let Interest::Answers(asked) = &self.subscribers[call].interest else { continue };
+                let has_reply =
+                    due.get(call).and_then(|answers| answers.last()).is_some_and(is_reply);
+                if !has_reply && answers(leaf, &asked.request) {
+                    let answer = signed.tree.attach(leaf.index, leaf.answer.clone(), signed.stamp);
+                    due.entry(*call).or_default().push(answer);
+                }
+            }
+        }
+        for (call, answers) in due {
+            self.send(call, Packed::new(&answers), time);
+            if answers.last().is_some_and(is_reply) {
+                self.close(call);
+            }
+        }
+    }
+
+    fn send(&mut self, call: CallId, message: Packed, time: Time) {
+        if self.subscribers.get(&call).is_some_and(|subscriber| !subscriber.send(message, time)) {
+            self.close(call);
+        }
+    }
+
+    fn close(&mut self, call: CallId) {
+        self.members.remove(&call);
+        if let Some(Subscriber { interest: Interest::Answers(signed), .. }) =
+            self.subscribers.remove(&call)
+        {
+            self.askers.remove(&(signed.request.trader.0, call));
+        }
+    }
+}
+
+/// Whether `leaf` is an answer to `request`, as far as that can be told. Its trader may have several.
+fn answers(leaf: &Leaf, request: &Request) -> bool {
+    let id = match &leaf.answer {
+        Answer::Replied { nonce, .. } => {
+            let is_sweep = matches!(request.ask, Ask::Sweep(_));
+            return *nonce == request.nonce && (leaf.is_for_gateway || is_sweep);
+        }
+        Answer::Open(row) => row.ticket.id,
+        Answer::Ended(ended) => ended.id,
+        Answer::Absent { id, .. } | Answer::Declined { id, .. } | Answer::Undecided { id, .. } => {
+            *id
+        }
+    };
+    match (&request.ask, &leaf.answer) {
+        (Ask::Cancel(ids) | Ask::Read(ids), _) => leaf.is_for_gateway && ids.contains(&id),
+        (Ask::List { from }, Answer::Open(_)) => id >= *from,
+        (Ask::Sweep(market), Answer::Ended(ended)) => {
+            let pair = ended.row.as_ref().map(|row| row.ticket.order.market.pair());
+            market.is_none() || pair == *market
+        }
+        _ => false,
+    }
+}

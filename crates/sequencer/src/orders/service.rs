@@ -1,0 +1,185 @@
+//! Checks who calls, and passes each call on to the core.
+
+use std::sync::Arc;
+
+use futures::stream::BoxStream;
+use futures::{StreamExt, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio_stream::wrappers::ReceiverStream;
+use tonic::service::Routes;
+use tonic::{Request, Response, Status, Streaming};
+use veil_api::orders::proto::orders_server::{Orders, OrdersServer};
+use veil_api::orders::proto::{FollowRequest, Operated, TableStatusRequest};
+use veil_api::orders::{ListingRequest, Packed};
+use veil_market::{Ask, Command, Fault, GatewayRequest};
+use veil_orders::VerifiedRequest;
+use veil_rpc::{Role, caller_name, require_role};
+
+use super::members::{Allowances, MESSAGE_BYTES_MAX, MemberStream};
+use crate::core::{Call, Input};
+use crate::node::Node;
+use crate::subscription::{Interest, Subscription};
+
+/// The weight of the requests that wait for the log, of each kind.
+const REQUESTS_WEIGHT_MAX: usize = 1 << 18;
+/// A call takes memory, however little it asks.
+const CALL_WEIGHT_MIN: usize = 16;
+const QUEUED_MESSAGES: usize = 4;
+
+type Messages = BoxStream<'static, Result<Packed, Status>>;
+
+struct Service {
+    node: Arc<Node>,
+    allowances: Allowances,
+    /// Reads have their own room, so that a flood of them keeps no cancel out.
+    reads: Arc<Semaphore>,
+    changes: Arc<Semaphore>,
+}
+
+/// A call that is on its way through the log.
+struct Logged {
+    node: Arc<Node>,
+    epoch: u64,
+    subscription: Subscription,
+}
+
+pub fn add_routes(routes: Routes, node: Arc<Node>) -> Routes {
+    let room = || Arc::new(Semaphore::new(REQUESTS_WEIGHT_MAX));
+    let service =
+        Service { node, allowances: Allowances::default(), reads: room(), changes: room() };
+    routes.add_service(OrdersServer::new(service).max_decoding_message_size(MESSAGE_BYTES_MAX))
+}
+
+impl Service {
+    /// The epoch in which this replica leads, if it may answer from its log.
+    fn epoch(&self) -> Result<u64, Status> {
+        let epoch = self.node.core.leading.borrow().ok_or_else(Node::not_leading)?;
+        self.node.check_has_no_doubt().map(|()| epoch)
+    }
+
+    async fn log(&self, interest: Interest, message: Call) -> Result<Logged, Status> {
+        let epoch = self.epoch()?;
+        let subscription = self.node.core.posts.subscribe(interest);
+        self.node.core.send(Input::Call { call: subscription.call, epoch, message }).await;
+        Ok(Logged { node: self.node.clone(), epoch, subscription })
+    }
+
+    async fn member(&self, name: &str) -> Result<MemberStream, Status> {
+        self.allowances.admit(self.node.clone(), name).await
+    }
+
+    /// It comes from an entry of its own, so it is fresh, and does not show when the last trade was.
+    async fn listing(&self) -> Result<Packed, Status> {
+        let _room = take_room(&self.reads, 1)?;
+        self.log(Interest::Result, Call::Listing).await?.receive().await
+    }
+}
+
+impl Logged {
+    async fn receive(&mut self) -> Result<Packed, Status> {
+        tokio::select! {
+            biased;
+            letter = self.subscription.receive() => Ok(letter?.message),
+            ended = self.node.end_of_epoch(self.epoch) => Err(ended),
+        }
+    }
+}
+
+#[tonic::async_trait]
+impl Orders for Service {
+    type FollowStream = Messages;
+
+    async fn follow(&self, request: Request<FollowRequest>) -> Result<Response<Messages>, Status> {
+        let name = member_name(&request)?;
+        self.node.catch_up().await?;
+        let member = self.member(&name).await?;
+        if member.exchange.0 != request.get_ref().exchange {
+            return Err(member.other_exchange());
+        }
+        let (outbound, to_send) = mpsc::channel(QUEUED_MESSAGES);
+        tokio::spawn(async move { drop(outbound.try_send(Err(member.follow(&outbound).await))) });
+        Ok(Response::new(ReceiverStream::new(to_send).boxed()))
+    }
+
+    type LeadStream = Messages;
+
+    async fn lead(
+        &self,
+        request: Request<Streaming<Packed>>,
+    ) -> Result<Response<Messages>, Status> {
+        let name = member_name(&request)?;
+        let epoch = self.epoch()?;
+        let member = self.member(&name).await?;
+        let (outbound, to_send) = mpsc::channel(QUEUED_MESSAGES);
+        tokio::spawn(async move {
+            let ended = member.lead(epoch, request.into_inner(), &outbound).await;
+            tracing::debug!(name, reason = ended.message(), "an exchange's member has left");
+            let _ = outbound.try_send(Err(ended));
+        });
+        Ok(Response::new(ReceiverStream::new(to_send).boxed()))
+    }
+
+    type AskLogStream = Messages;
+
+    async fn ask_log(&self, request: Request<Packed>) -> Result<Response<Messages>, Status> {
+        require_role(&request, &[Role::Gateway])?;
+        self.epoch()?;
+        let asked: GatewayRequest = request.get_ref().parse()?;
+        let weight = Command::Request(asked.signed.clone()).weight();
+        let is_read = matches!(asked.signed.request.ask, Ask::Read(_) | Ask::List { .. });
+        let room = take_room(if is_read { &self.reads } else { &self.changes }, weight)?;
+
+        let chain = self.node.chain;
+        let verified = self.node.workers.run(move || VerifiedRequest::new(asked, &chain)).await;
+        let request = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
+        let interest = Interest::Answers(request.signed().clone());
+        let mut logged = self.log(interest, Call::Request { request, weight }).await?;
+        // Until there is an answer, a failure lets the caller try another replica.
+        let first = logged.receive().await?;
+        let rest = stream::unfold((logged, room), async |(mut logged, room)| {
+            Some((logged.receive().await.ok()?, (logged, room)))
+        });
+        Ok(Response::new(stream::iter([first]).chain(rest).map(Ok).boxed()))
+    }
+
+    async fn get_listing(
+        &self,
+        request: Request<ListingRequest>,
+    ) -> Result<Response<Packed>, Status> {
+        require_role(&request, &[Role::Gateway, Role::Exchange, Role::Admin])?;
+        self.listing().await.map(Response::new)
+    }
+
+    async fn operate(&self, request: Request<Packed>) -> Result<Response<Operated>, Status> {
+        require_role(&request, &[Role::Admin])?;
+        let mut logged =
+            self.log(Interest::Result, Call::Operator(request.get_ref().parse()?)).await?;
+        match logged.receive().await?.parse::<Option<Fault>>()? {
+            Some(fault) => Err(Status::failed_precondition(fault.to_string())),
+            None => Ok(Response::new(Operated {})),
+        }
+    }
+
+    async fn get_status(
+        &self,
+        request: Request<TableStatusRequest>,
+    ) -> Result<Response<Packed>, Status> {
+        require_role(&request, &[Role::Gateway, Role::Admin])?;
+        self.epoch()?;
+        let summary = self.node.core.summary.borrow().as_ref().map(|summary| summary.table);
+        match summary.filter(|table| table.is_settled) {
+            Some(table) => Ok(Response::new(Packed::new(&table.status))),
+            None => Err(Status::unavailable("the sequencers are looking for a break")),
+        }
+    }
+}
+
+fn member_name<T>(request: &Request<T>) -> Result<String, Status> {
+    require_role(request, &[Role::Exchange])?;
+    Ok(caller_name(request).unwrap_or_default().into())
+}
+
+fn take_room(room: &Arc<Semaphore>, weight: usize) -> Result<OwnedSemaphorePermit, Status> {
+    let taken = room.clone().try_acquire_many_owned(weight.max(CALL_WEIGHT_MIN) as u32);
+    taken.map_err(|_| Status::resource_exhausted("the sequencers are overloaded; try again in 1 s"))
+}

@@ -1,5 +1,6 @@
 """A daemon must not take another exchange that has come up at its exchange's address for its own."""
 
+from faulty import page
 from patient import *
 from taking import best_ask
 
@@ -22,12 +23,12 @@ def scenario():
         stranger = subprocess.Popen([VEIL, "node", "--config", config], env=ENV, **quiet)
         c.children.append(stranger)
         reader = c.wallet("reader")
-        url = other["url"] if CONTROL else other["url"].replace(address(other), address(own))
-        best_ask(reader, "--exchange", url)
+        until(lambda: page(other, "ready")[0] == 200, "other exchange")
         statuses = lambda: [quote["status"] for quote in bot.get("/quotes")["quotes"]]
         is_misled = within(8, lambda: statuses() in ([], ["open"]))
         check(not is_misled, f"the quote's exchange is down, and the daemon lists {statuses()}")
-        check(not best_ask(reader, "--exchange", url), "the quote went to the other exchange")
+        metrics = page(other, "metrics", 20)[1].splitlines()
+        check("veil_exchange_open_orders 0" in metrics, "the quote went to the other exchange")
         bot.call("DELETE", "/quotes")
         stranger.kill()
         stranger.wait()

@@ -53,7 +53,6 @@ def scenario():
             "without the ledger, a new quote has expired on arrival",
         )
         daemon.kill()
-        server.stop(0)
         return "the daemon went by true heights"
 
 

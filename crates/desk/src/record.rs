@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Cause, OrderId, Time};
 use veil_protocol::{Commitment, Encoded, Format, PublicKey, Receipt};
 
-use crate::call::{Failure, Fill, Outcome, Status, Summary, Traded};
+use crate::call::{Effect, Failure, Fill, Outcome, Status, Summary, Traded};
 use crate::conference::Spend;
 use crate::names::Tag;
 use crate::notes::Kept;
@@ -131,9 +131,22 @@ pub(crate) struct Journal<R> {
     changes_since_checkpoint: usize,
 }
 
+impl Fact {
+    /// How many changes of a note take about as much room.
+    fn weight(&self) -> usize {
+        match self {
+            Self::Call { outcome: Outcome::Done(Effect::Quotes(parts)), .. } => 1 + parts.len() / 8,
+            _ => 1,
+        }
+    }
+}
+
 impl Record {
     fn changes(&self) -> usize {
-        self.notes.len() + self.orders.len() + self.fills.len() + self.facts.len()
+        self.notes.len()
+            + self.orders.len()
+            + self.fills.len()
+            + self.facts.iter().map(|(_, fact)| fact.weight()).sum::<usize>()
     }
 }
 

@@ -60,6 +60,7 @@ impl Desk {
         }
         if !order.is_cancelled {
             order.make_up_for_fills();
+            self.keep_lifetime(order);
             if order.work.attempt.is_some() {
                 self.chase_attempt(order);
             } else if order.row.is_some() {

@@ -30,10 +30,16 @@ impl Desk {
                 took_offered_note: false,
             });
         }
-        let deadline = call.arrived + patience_of(&call);
+        let last_deadline = call.arrived + patience_of(&call);
+        let deadline = match call.wish {
+            Wish::Sweep { is_hard: true, .. } => {
+                last_deadline.min(call.arrived + call.wish.patience(None))
+            }
+            _ => last_deadline,
+        };
         self.calls.deadlines.insert((deadline, call.id));
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
-        self.calls.pending.insert(call.id, Pending::new(id, deadline));
+        self.calls.pending.insert(call.id, Pending { last_deadline, ..Pending::new(id, deadline) });
         if self.repeat_call(&call, id) {
             return;
         }
@@ -151,7 +157,12 @@ impl Desk {
             _ => return self.conclude(call),
         };
         self.calls.sweeps.remove(&call);
-        self.pending(call).doomed = doomed;
+        let pending = self.pending(call);
+        pending.doomed = doomed;
+        let later = pending.last_deadline;
+        let earlier = std::mem::replace(&mut pending.deadline, later);
+        self.calls.deadlines.remove(&(earlier, call));
+        self.calls.deadlines.insert((later, call));
         self.enqueue(Asset::FEE, Waiter::HardCancel(call));
     }
 

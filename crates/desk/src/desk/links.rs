@@ -131,7 +131,10 @@ impl Desk {
                 work.chases.restart(chase);
             }
             if let Some(quote) = &mut work.quote {
-                quote.sent = None;
+                // A `Set` without a result may have stood, so no later fill has overtaken it.
+                if quote.sent.take().is_some() {
+                    quote.filled_at_set.get_or_insert(0);
+                }
                 quote.is_acknowledged = false;
             }
         }

@@ -147,6 +147,7 @@ impl Desk {
             price,
             amount: size,
             filled_at_set: None,
+            lifetime,
             lasts_until: start + lifetime / 2,
             revision: before.map_or(0, |before| before.revision),
             sent: None,
@@ -159,6 +160,17 @@ impl Desk {
         self.put_back(order);
         self.orders.stir(id);
         Ok(())
+    }
+
+    /// A setting that is held up must still leave half of its lifetime.
+    pub(super) fn keep_lifetime(&self, order: &mut Order) {
+        let Some(quote) = order.work.quote.as_mut().filter(|quote| !quote.is_settled) else {
+            return;
+        };
+        let now = self.clock.at(self.now);
+        quote.lasts_until = now + quote.lifetime / 2;
+        order.wanted.deadline = now + quote.lifetime;
+        order.wanted.order.expiry = self.expiry(quote.lifetime);
     }
 
     /// Tells the leader where the quote is to stand. A row that does not allow the price, or is being

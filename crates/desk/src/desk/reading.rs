@@ -65,7 +65,10 @@ impl Desk {
 
     /// Whether the round with this number, from [`Self::search_again`], has ended.
     pub fn has_ended_round(&self, round: u64) -> bool {
-        self.search.finished >= round && !self.orders.iter().any(Order::is_being_read)
+        let mut asks = self.errands.values().map(|errand| &errand.signed.request.ask);
+        self.search.finished >= round
+            && asks.all(|ask| ask.ids().is_empty())
+            && !self.orders.iter().any(Order::is_being_read)
     }
 
     /// Whether it has no order and nothing under way, so that only its notes matter.

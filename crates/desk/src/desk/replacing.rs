@@ -118,6 +118,8 @@ impl Desk {
     fn draft_next_generation(&self, order: &Order, purpose: Purpose) -> Result<Draft, Obstacle> {
         let (row, kept) = order.open_row().zip(self.note_of(order)).ok_or(Obstacle::Busy)?;
         let mut terms = LimitOrder { size: order.left(), ..*order.signed_terms() };
+        // A quote's latest setting may have a tighter limit than its row.
+        terms = terms.improved_to(order.wanted.order.price).unwrap_or(terms);
         let (give, _) = give_and_get(&terms, terms.size);
         let holds = held(&kept.held.note.balances, give.asset);
         if order.wanted.is_quote && purpose != Purpose::Free(give.asset) {

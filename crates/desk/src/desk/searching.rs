@@ -50,6 +50,13 @@ impl Search {
 }
 
 impl Desk {
+    /// Reads an order that no list has, as it may have ended on another device.
+    pub fn ask_about(&mut self, id: OrderId) {
+        if self.order(id).is_none() && self.errands.len() < PAGE as usize {
+            self.run_errand(Ask::Read(vec![id]), Vec::new());
+        }
+    }
+
     /// Asks for a round that begins after now, and returns its number.
     pub fn search_again(&mut self) -> u64 {
         self.search.is_wanted = true;

@@ -91,6 +91,8 @@ pub(super) struct Pending {
     pub moves: Vec<Receipt>,
     pub took_offered_note: bool,
     pub deadline: Duration,
+    /// A hard cancel has until then, once its orders have ended and only its notes are left to spend.
+    pub last_deadline: Duration,
     pub places: bool,
     pub is_decided: bool,
     pub is_repeat: bool,
@@ -218,6 +220,7 @@ impl Pending {
             moves: Vec::new(),
             took_offered_note: false,
             deadline,
+            last_deadline: deadline,
             places: false,
             is_decided: false,
             is_repeat: false,

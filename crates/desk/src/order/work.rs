@@ -135,6 +135,7 @@ pub(crate) struct Stating {
     pub amount: u64,
     /// What it had traded when that call's first `Set` came, by the exchange's word.
     pub filled_at_set: Option<u64>,
+    pub lifetime: Duration,
     /// The row must last until then, or else be signed again.
     pub lasts_until: Time,
     pub revision: u64,

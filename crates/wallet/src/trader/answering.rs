@@ -172,7 +172,10 @@ impl Clerk {
                 deadline = since;
                 Awaited::Conference(None)
             }
-            Question::CatchUp => Awaited::Round(self.engine.desk.search_again()),
+            Question::CatchUp(order) => {
+                order.into_iter().for_each(|id| self.engine.desk.ask_about(id));
+                Awaited::Round(self.engine.desk.search_again())
+            }
             Question::Present(present) => Awaited::Present(present),
             Question::Past(_) => unreachable!("the host reads the archive on another thread"),
         };

@@ -194,7 +194,15 @@ impl Archive {
         options.write(true).create(true).truncate(true).mode(0o600);
         options.open(&self.path).map_err(durable::at(&self.path))?;
         durable::sync_dir(self.vault.dir())?;
-        builder().create(&self.path).map_err(io::Error::other)
+        let with_table = || {
+            let tree = builder().create(&self.path)?;
+            let transaction = tree.begin_write()?;
+            transaction.open_table(TABLE)?;
+            transaction.commit()?;
+            Ok::<_, redb::Error>(tree)
+        };
+        // The desk reads the tree while its first layer is being written.
+        with_table().map_err(io::Error::other)
     }
 
     fn write(&self, layer: &Layer) -> Result<(), redb::Error> {

@@ -26,8 +26,8 @@ pub(super) enum Question {
         patience_ms: u64,
     },
     Import(Legacy, Vec<(OrderId, Vec<OrderFill>)>),
-    /// Waits for a search that begins after it has arrived.
-    CatchUp,
+    /// Waits for a search that begins after it has arrived, and for word of this order.
+    CatchUp(Option<OrderId>),
     Present(Present),
     Past(Past),
 }
@@ -132,7 +132,7 @@ impl Question {
         Duration::from_millis(match self {
             Self::Call { patience_ms, .. } | Self::Confer { patience_ms, .. } => *patience_ms,
             Self::Import(..) | Self::Past(_) => 30_000,
-            Self::CatchUp | Self::Present(_) => 3000,
+            Self::CatchUp(_) | Self::Present(_) => 3000,
         })
     }
 }

@@ -104,7 +104,9 @@ impl Trader {
     /// After an error, this call has had no effect.
     pub(super) async fn call(&self, request_id: Option<&str>, wish: Wish) -> Result<Called, Error> {
         let request_id = request_id.map_or_else(random_name, str::to_owned);
-        let patience_ms = millis(wish.patience(self.patience));
+        // It may have thousands of notes to spend.
+        let longest = matches!(wish, Wish::Sweep { is_hard: true, .. }).then_some(Duration::MAX);
+        let patience_ms = millis(wish.patience(self.patience.or(longest)));
         match self.deliver(Question::Call { request_id, patience_ms, wish }).await? {
             Ok(Reply::Called(called)) => Ok(called),
             Err(error @ TradeError::Unsaved(_)) => Err(error.into()),

@@ -18,7 +18,7 @@ impl Trader {
     /// Has the sequencers list the owner's orders, and follows every note. Returns whether that could
     /// be done within a few seconds.
     pub async fn catch_up(&self) -> Result<bool, Error> {
-        ask!(self, Question::CatchUp => Yes)
+        ask!(self, Question::CatchUp(None) => Yes)
     }
 
     /// Whether every exchange is in reach, and every fill so far is in the record.
@@ -35,7 +35,7 @@ impl Trader {
 
     /// One order, with its fills.
     pub async fn order(&self, name: &OrderName) -> Result<Order, Error> {
-        let is_caught_up = self.catch_up().await?;
+        let is_caught_up = ask!(self, Question::CatchUp(name.whole()) => Yes)?;
         let summary = self.summary(self.order_named(name).await?).await?;
         match summary.filter(|summary| summary.terms.is_some()) {
             Some(summary) => self.with_fills(&summary).await,

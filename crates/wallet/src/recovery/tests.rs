@@ -281,3 +281,65 @@ fn a_note_from_before_ladders_is_found_though_its_salt_is_on_one() {
     let found = notes_of(&recover(&operator, &[1]).0, 0);
     assert_eq!(Vec::from_iter(found.iter().map(OwnedNote::key)), [earlier.key()]);
 }
+
+#[test]
+fn a_scan_follows_a_line_through_two_orders_and_off_it_and_sees_its_closure() {
+    const FILLS: u64 = 5;
+    let mut operator = Operator::new();
+    let first = operator.deposit(&seed(1), 1000, &[(1, 500)]);
+    let rollup = operator.rollup.clone();
+    let chain = rollup.chain();
+    let latest = |operator: &Operator| notes_of(&recover(operator, &[1]).0, 0).remove(0);
+    let post = |operator: &mut Operator, leg: Leg, fill| {
+        let own = ScanLeg::from(&leg.fill(fill).unwrap().posted);
+        let strangers = ScanLeg { key: PublicKey([7; 32]), ..own };
+        operator.next_batch().actions.push(ScanAction::Swap([own, strangers]));
+    };
+    let sale = swap((1, 3), (2, 6));
+    let exact = veil_desk::ExactLeg { give: Some(sale.give), get: Some(sale.get), fee: Fee::ZERO };
+    let terms = Terms {
+        floor: 0,
+        ceiling: u64::MAX,
+        ..exact.terms(&first.balances, EXPIRY, None).unwrap()
+    };
+
+    for run in 0..2 {
+        let ticket = veil_protocol::TicketHash(veil_protocol::Elements::ZERO);
+        let order = seed(1).standing_order(
+            chain,
+            latest(&operator).head(),
+            terms,
+            Salt([run; 8]),
+            99,
+            ticket,
+        );
+        let signed = first.keys.sign_standing(chain, order);
+        for clock_ms in 0..FILLS {
+            let note = latest(&operator);
+            post(
+                &mut operator,
+                signed.leg(note.head().step(), note.balances, clock_ms),
+                exact.fill(),
+            );
+        }
+    }
+    let (mut scanner, events) = recover(&operator, &[1]);
+    let trades = events.iter().filter(|(_, event)| event.activity == Activity::Trade(sale));
+    assert_eq!(trades.count() as u64, 2 * FILLS);
+
+    let note = latest(&operator);
+    let (line, step) = note.place().unwrap();
+    assert_eq!(u64::from(step), 2 * FILLS);
+    let mut leaving = Vec::new();
+    scanner
+        .waiting(&veil_protocol::InboxEntry::Closure(line), &mut |_, event| leaving.push(event.id));
+    assert_eq!(leaving, [note.nullifier()]);
+    assert!(scanner.is_being_revoked(&note.nullifier()));
+
+    let (order, _) = seed(1).order(chain, KeyKind::Schnorr, note.head(), terms, Salt([9; 8]));
+    let leg = Leg { signed: note.keys.sign(chain, order, None), balances: note.balances };
+    post(&mut operator, leg, exact.fill());
+    let plain = latest(&operator);
+    assert!(plain.place().is_none());
+    assert_eq!(plain.held(Asset(2)), 6 * (2 * FILLS + 1));
+}

@@ -12,6 +12,7 @@ use super::host::{Host, Role};
 use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
 use super::records::file_name;
 use super::visiting::{Visit, receive_visits};
+use crate::wallet::legacy::quote_calls::QuoteCalls;
 use crate::{Connection, Error, Rollup, Vault, VaultError};
 
 /// A cancel waits this long for another process or for the disk, and then does without.
@@ -40,6 +41,7 @@ pub(super) struct Shared {
     pub connection: Mutex<Arc<Connection>>,
     /// The exchange at the connection's URLs.
     pub pinned: tokio::sync::OnceCell<ExchangeId>,
+    pub old_quote_calls: tokio::sync::OnceCell<QuoteCalls>,
     role: Role,
     seat: Mutex<Option<Seat>>,
     /// It is held while a seat is being found.
@@ -79,6 +81,7 @@ impl Trader {
             vault: vault.share(),
             connection: Mutex::new(connection.clone().into()),
             pinned: tokio::sync::OnceCell::new(),
+            old_quote_calls: tokio::sync::OnceCell::new(),
             role,
             seat: Mutex::default(),
             finding: tokio::sync::Mutex::default(),

@@ -8,6 +8,8 @@ use super::handle::Trader;
 use super::messages::{Present, Question, ask};
 use super::ordering::error_of;
 use super::views::{Order, StandingQuote};
+use crate::recovery::off_thread;
+use crate::wallet::legacy::quote_calls::{self, QuoteCalls};
 use crate::{Error, RequestId};
 
 /// Puts `quote` in the place of whatever stands under `name`. `None` only cancels.
@@ -52,7 +54,11 @@ impl Trader {
         let routed = |quote: Quote| Quote { exchange: quote.exchange.or(usual), ..quote };
         let sets = Vec::from_iter(changes.iter().map(|change| change.quote.is_some()));
         let changes = changes.into_iter().map(|change| (change.name, change.quote.map(routed)));
-        let called = self.call(Some(id.as_str()), Wish::Quotes(changes.collect())).await?;
+        let changes = Vec::from_iter(changes);
+        if let Some(quoted) = self.quoted_before_upgrade(id, &changes).await? {
+            return Ok(quoted);
+        }
+        let called = self.call(Some(id.as_str()), Wish::Quotes(changes)).await?;
         let parts = match &called.outcome {
             Outcome::Done(Effect::Quotes(parts)) => parts,
             Outcome::Unknown => return Err(Error::Unknown),
@@ -69,6 +75,43 @@ impl Trader {
             repeated: called.is_repeat,
             fee: self.cost_of(&called).fee,
         })
+    }
+
+    /// The results of the call with this id, if a daemon of an earlier release had it.
+    async fn quoted_before_upgrade(
+        &self,
+        id: &RequestId,
+        changes: &[(String, Option<Quote>)],
+    ) -> Result<Option<Quoted>, Error> {
+        let read = || {
+            let vault = self.shared.vault.share();
+            let chain = *self.rollup().chain();
+            off_thread(move || QuoteCalls::read(&vault, &chain))
+        };
+        let Some(call) = self.shared.old_quote_calls.get_or_try_init(read).await?.get(id) else {
+            return Ok(None);
+        };
+        if !call.has_terms(id, changes) {
+            return Err(Error::OtherTerms);
+        }
+        let result = |change| match call.results.get(&change).cloned() {
+            Some(quote_calls::Requoted::Placed(order)) => Requoted::Placed(order),
+            Some(quote_calls::Requoted::Refused { cause, retry_after_ms }) => {
+                Requoted::Refused { cause, retry_after_ms }
+            }
+            None if changes[change].1.is_some() => Requoted::Refused {
+                cause:
+                    "the upgrade ended it before it had an answer; see the fills, and set it anew"
+                        .into(),
+                retry_after_ms: None,
+            },
+            Some(quote_calls::Requoted::Cancelled) | None => Requoted::Cancelled,
+        };
+        Ok(Some(Quoted {
+            results: (0..changes.len()).map(result).collect(),
+            repeated: true,
+            fee: call.fee,
+        }))
     }
 
     /// Ends this folder's quotes in one market or in all, and refuses those of calls under way.

@@ -25,7 +25,7 @@ mod grievances;
 mod history;
 pub(crate) mod intent;
 mod leaving;
-mod legacy;
+pub(crate) mod legacy;
 mod loading;
 mod notes;
 mod offer_times;

@@ -6,6 +6,7 @@ mod fourth;
 mod handing_over;
 mod intent;
 mod orders;
+pub(crate) mod quote_calls;
 pub(super) mod remains;
 mod second;
 mod third;

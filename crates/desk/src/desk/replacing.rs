@@ -11,7 +11,7 @@ use super::state::Desk;
 use crate::notes::Kept;
 use crate::order::{Order, give_and_get};
 use crate::planner::{Move, Need, Obstacle, Patience};
-use crate::pool::{Key, held};
+use crate::pool::{Key, Use, held};
 
 /// A row is replaced when it has only this many steps left.
 const STEPS_LOW: u32 = 8;
@@ -63,8 +63,8 @@ impl Desk {
         let ready = sparing.iter().find(|order| self.can_replace_unasked(order));
         let Some(id) = ready.map(|order| order.id) else {
             // What is available and cannot be had yet is in a row that is entering, or out of reach.
-            let fits =
-                asset != Asset::FEE && self.unlent(asset) >= self.orders.committed(asset).max(1);
+            let usable = self.unlent(asset) - self.notes.pool.sum(Use::LastResort, asset);
+            let fits = asset != Asset::FEE && usable >= self.orders.committed(asset).max(1);
             let is_to_come = fits || !sparing.is_empty();
             return Err(if is_to_come { Obstacle::Busy } else { Obstacle::Short(asset) });
         };

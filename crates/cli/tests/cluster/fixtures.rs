@@ -5,7 +5,7 @@ use std::os::unix::fs::symlink;
 use std::path::{Path, PathBuf};
 
 use futures::TryStreamExt;
-use serde_json::Value;
+use serde_json::{Value, json};
 use veil_api::ledger::ScanBatch;
 
 use crate::harness::{Cluster, Trader, block_on, eventually, sentence, stderr, success, tokens};
@@ -219,7 +219,14 @@ fn await_carols_exit(cluster: &Cluster) {
 
 fn trade_on_the_third_release(cluster: &Cluster) {
     let [alice, dave] = ["alice", "dave"].map(|name| Trader { cluster, name });
-    dave.json("orders --place-again");
+    // His bot repeats its last call, which places nothing, and then sets its quotes anew.
+    let daemon = Daemon::start(&dave, "");
+    let quote = |name, side, market, price| json!({"name": name, "side": side, "market": market, "amount": "1", "price": price, "expires": "50m"});
+    let quotes = [quote("ask", "sell", "BTC/USDC", "50"), quote("bid", "buy", "ETH/USDC", "100")];
+    let repeat = daemon.done("POST /quotes", json!({"request_id": "standing", "set": quotes}));
+    assert_eq!(repeat["repeated"], true);
+    assert_eq!(dave.json("prices ETH/USDC")["bid"], Value::Null);
+    daemon.set(&quotes);
     assert_eq!(dave.json("prices ETH/USDC")["bid"], "100");
     crate::exchange_group::kill(cluster, "exchange-0");
     trade_on(cluster, "0.988 FEE");

@@ -67,7 +67,7 @@ fn an_open_orders_proceeds_can_be_offered_swapped_and_withdrawn_and_its_rest_can
     bob.json("offer --give 0.5 BTC --get 50 USDC --out his");
     alice.json("accept his");
     buy();
-    assert_eq!(alice.json("withdraw all USDC")["withdrawn"]["amount"], "50");
+    assert_eq!(sentence(&alice.json("withdraw all USDC")["funds"]), "50 USDC");
     alice.fails("buy 1 BTC/USDC --price 50", "available");
 
     let open = alice.json("orders")["orders"][0].take();

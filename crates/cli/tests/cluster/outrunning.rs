@@ -68,7 +68,7 @@ fn one_round_is_enough_for_the_wallet_that_signed_the_order() {
     eventually("the exchange to drop the order", is_gone);
     assert_eq!(mallory.json("sell 0.1 ETH/USDC --price 100")["filled"], "0");
     let (_, restored) = cluster.restore("before", &phrase);
-    assert!(sentence(&restored["balances"]).ends_with("FEE, 80 USDC, 0.2 ETH"));
+    assert_eq!(sentence(&restored["balances"]), "80 USDC, 0.2 ETH");
     let (other_device, _) = cluster.restore("other", &phrase);
 
     assert_eq!(tokens(&leave_with_the_operator_gone(&alice)), "80 USDC, 0.2 ETH");

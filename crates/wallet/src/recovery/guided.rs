@@ -17,6 +17,8 @@ const ITEM_COST_BYTES: u64 = 64 << 10;
 /// The least and the most items that an owner asks for before it reads whole batches.
 const ITEMS_MAX: (u64, u64) = (256, 1 << 20);
 const REQUESTS_AT_ONCE: usize = 8;
+/// For each fill of a line that has been found, so many more steps are asked about.
+const STEPS_AHEAD_EACH: u32 = 30;
 /// The most steps of a line that are asked about beyond the last that is known to be spent.
 const STEPS_AHEAD_MAX: u32 = (REQUESTS_AT_ONCE * GUIDED_NULLIFIERS_MAX) as u32;
 
@@ -58,6 +60,8 @@ struct Findings(BTreeMap<u64, (BatchHead, BTreeMap<u32, Item>)>);
 #[derive(Default)]
 struct Sought {
     asked: HashSet<Nullifier>,
+    /// Those that the latest answers show to be spent.
+    spent: HashSet<Nullifier>,
     /// The line and the step of each that is of a line.
     places: HashMap<Nullifier, (Line, u32)>,
     /// The last such step of each line, by the line's key.
@@ -83,6 +87,9 @@ impl<G: Guide> Inquiry<'_, G> {
         let mut unshown = Vec::new();
         loop {
             unshown.extend(news.iter().cloned());
+            let legs =
+                news.iter().flat_map(|excerpt| &excerpt.items).flat_map(|(_, item)| item.legs());
+            sought.spent = legs.map(|leg| Nullifier::of_key(&leg.key)).collect();
             for excerpt in news {
                 let made = |(_, item): &(_, Item)| self.notes_made_by(item, &mut sought);
                 to_ask.extend(excerpt.items.iter().flat_map(made));
@@ -147,7 +154,9 @@ impl<G: Guide> Inquiry<'_, G> {
                 let mut notes = Vec::new();
                 for leg in action.legs() {
                     if both || sought.asked.contains(&Nullifier::of_key(&leg.key)) {
-                        notes.extend(self.notes_after(leg, &sought.asked));
+                        if !sought.stays_on_line(leg) {
+                            notes.extend(self.notes_after(leg, &sought.asked));
+                        }
                         // A move is no fill.
                         if !both {
                             notes.extend(self.steps_after(leg, sought));
@@ -168,7 +177,12 @@ impl<G: Guide> Inquiry<'_, G> {
         let known = sought.places.get(&Nullifier::of_key(&leg.key)).copied();
         let Some((line, step)) = known.or_else(begun) else { return Vec::new() };
         let reached = sought.reached.entry(PublicKey::of_name(&line.owner)).or_insert(step);
-        let last = (step + 1 + step.min(STEPS_AHEAD_MAX)).clamp(*reached, STEP_LIMIT - 1);
+        // The steps that have been asked about already go further.
+        if step < *reached {
+            return Vec::new();
+        }
+        let ahead = (step * STEPS_AHEAD_EACH).clamp(1, STEPS_AHEAD_MAX);
+        let last = (step + ahead).min(STEP_LIMIT - 1);
         let steps = std::mem::replace(reached, last) + 1..=last;
         let notes = line.nullifiers(steps.clone());
         sought.places.extend(notes.iter().zip(steps).map(|(note, step)| (*note, (line, step))));
@@ -205,6 +219,14 @@ impl<G: Guide> Inquiry<'_, G> {
 /// Whether asking for so many `items` costs more than reading every batch.
 pub(crate) fn is_busy(items: usize, unread_bytes: u64) -> bool {
     items as u64 > (unread_bytes / ITEM_COST_BYTES).clamp(ITEMS_MAX.0, ITEMS_MAX.1)
+}
+
+impl Sought {
+    /// Whether the next step after `leg` is known to be spent, so that it has no plain successor.
+    fn stays_on_line(&self, leg: &ScanLeg) -> bool {
+        let place = self.places.get(&Nullifier::of_key(&leg.key));
+        place.is_some_and(|(line, step)| self.spent.contains(&line.nullifier(step + 1)))
+    }
 }
 
 impl Findings {

@@ -165,7 +165,9 @@ impl Wallet {
             let nullifier = note.nullifier();
             let can_claim = view.is_parked(&nullifier) && !self.is_being_opened(&nullifier);
             let is_new = !self.is_exiting(view, note);
-            if can_claim || (is_new && view.holds(&nullifier) && note.place().is_none()) {
+            // A note of a line has no exit, but can be claimed after a freeze (rule R6).
+            let can_open = note.place().is_none() || view.ledger.finalized.frozen;
+            if can_claim || (is_new && can_open && view.holds(&nullifier)) {
                 opened.push((position, note.clone()));
             } else if is_new {
                 revoked.push(note.clone());

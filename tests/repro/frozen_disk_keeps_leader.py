@@ -1,6 +1,8 @@
 """A leader whose disk hangs never hands over, because it first writes a line to its log on that disk."""
 
 from faulty import *
+from patient import steadily
+from taking import take
 
 
 def hang(c, role):
@@ -31,11 +33,26 @@ def hang(c, role):
     start(c, node)
 
 
+def trade_on_hung_exchange(c):
+    """Only its log is on that disk. A change of the sequencers' leader gives it lines to write."""
+    maker, taker = c.funded(maker="5 ETH 1 FEE", taker="5000 USDC 1 FEE")
+    node = c.nodes("exchange")[0]
+    stop(c, node)
+    with Disk(c.dir / node["name"], 64, ext4=True) as disk:
+        start(c, node)
+        make_lead(c, node["name"])
+        disk.freeze()
+        stop(c, c.leader("sequencer"))
+        steadily(maker, "sell", 1, "ETH/USDC", "--price", 2000)
+        check(take(taker) == "1", "nothing trades while the disk of the exchange's leader hangs")
+
+
 def scenario():
     with cluster("1s") as c:
-        for role in ("ledger", "sequencer", "exchange"):
+        for role in ("ledger", "sequencer"):
             hang(c, role)
-        return "in each group another replica took over"
+        trade_on_hung_exchange(c)
+        return "in each group another replica took over, and the exchange needed no disk"
 
 
 private_mounts()

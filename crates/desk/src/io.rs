@@ -108,6 +108,8 @@ pub struct Legacy {
 /// The host may lose any message, as the desk repeats what gets no answer.
 #[derive(Clone)]
 pub enum Output {
+    /// A `Set`, and the `Open` of a quote, must wait until the records of this poll would outlast the
+    /// program. A later start can then end the quote, and does not carry its call out again.
     ToMember(Stream, ToExchange),
     ToAllMembers(ExchangeId, ToExchange),
     ToGateway(GatewayRequest),

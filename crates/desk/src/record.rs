@@ -71,6 +71,12 @@ pub enum Fact {
     /// `None` once it has been taken back.
     Spend(Option<Box<Undo>>),
     Moves(Vec<Receipt>),
+    /// A call has changed quotes, and some changes have no outcome yet. Each has the order that it is
+    /// about, and why it fails if that was clear at once.
+    Quoting {
+        request_tag: u32,
+        changes: Vec<(Option<OrderId>, Option<Failure>)>,
+    },
 }
 
 /// What it takes to undo one leg.
@@ -96,12 +102,20 @@ pub struct Past {
     pub(crate) seen: Time,
     /// `None` if it opened.
     pub(crate) refusal: Option<Failure>,
+    /// The request whose setting of this quote could not stand, and why.
+    pub(crate) withdrawn: Option<(OrderId, Failure)>,
     pub(crate) signed_on: Vec<PublicKey>,
     /// Another device may yet open its next generation.
     pub(crate) may_go_on: bool,
 }
 
 impl Past {
+    /// That of the call that placed it.
+    pub(crate) fn outcome(&self) -> Outcome {
+        let done = Outcome::Done(Effect::Order(Box::new(self.summary)));
+        self.refusal.clone().map_or(done, Outcome::Refused)
+    }
+
     pub(crate) fn take_back(&mut self, fill: &Fill) {
         uncount_fill(&mut self.summary.traded, &mut self.run, fill);
         if self.summary.status == Status::Ended(Some(Cause::Filled)) {
@@ -136,6 +150,7 @@ impl Fact {
     fn weight(&self) -> usize {
         match self {
             Self::Call { outcome: Outcome::Done(Effect::Quotes(parts)), .. } => 1 + parts.len() / 8,
+            Self::Quoting { changes, .. } => 1 + changes.len() / 64,
             _ => 1,
         }
     }

@@ -17,6 +17,13 @@ impl Desk {
         self.take_found_fills(&mut order);
         // Nobody is left to state an earlier start's quote, or to finish placing its order.
         let is_earlier_quote = order.is_foreign_quote() && quote_id(self.folder, id.0) == id;
+        self.quotes.extend(
+            order
+                .name
+                .clone()
+                .filter(|name| is_earlier_quote && !self.quotes.contains_key(name))
+                .map(|name| (name, id)),
+        );
         order.is_cancelled |= is_earlier_quote || (order.row.is_none() && !order.work.is_own);
         self.put_back(Box::new(order));
         self.orders.stir(id);

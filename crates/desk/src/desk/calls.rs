@@ -55,7 +55,8 @@ impl Desk {
         let tag = request_tag(&self.seed, id, &call.wish.terms());
         let places = matches!(call.wish, Wish::Place(_) | Wish::Replace { .. });
         self.pending(call.id).places = places;
-        if let Some(Fact::Call { request_tag, outcome }) = self.journal.get(Subject::Call(id)) {
+        let earlier = self.journal.get(Subject::Call(id));
+        if let Some(Fact::Call { request_tag, outcome }) = earlier {
             self.pending(call.id).is_repeat = request_tag == tag;
             self.finish(
                 call.id,
@@ -69,16 +70,27 @@ impl Desk {
             } else {
                 self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
             }
+        } else if let Some(Fact::Quoting { request_tag, changes }) = earlier {
+            if request_tag == tag {
+                self.name_call(call.id, id, tag);
+                self.rejoin_quotes(call, changes);
+            } else {
+                self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
+            }
         } else if places || matches!(call.wish, Wish::Timer { .. } | Wish::CancelQuotes(_)) {
             return false;
         } else if self.orders.get(id).is_some() || self.journal.past(id).is_some() {
             self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
         } else {
-            self.pending(call.id).name = Some((id, tag));
-            self.calls.named.insert(id, call.id);
+            self.name_call(call.id, id, tag);
             return false;
         }
         true
+    }
+
+    fn name_call(&mut self, call: CallId, id: OrderId, tag: u32) {
+        self.pending(call).name = Some((id, tag));
+        self.calls.named.insert(id, call);
     }
 
     pub(super) fn decide_calls(&mut self) {
@@ -206,8 +218,11 @@ impl Desk {
         self.calls.sweeps.remove(&call);
         if let Some((id, request_tag)) = pending.name {
             self.calls.named.remove(&id);
-            // Quotes are remembered even if some are unknown, as a repeat could undo a later call.
-            if matches!(outcome, Outcome::Done(_)) {
+            let is_final = match &outcome {
+                Outcome::Done(Effect::Quotes(parts)) => !parts.contains(&Outcome::Unknown),
+                other => matches!(other, Outcome::Done(_)),
+            };
+            if is_final {
                 self.journal
                     .put(Subject::Call(id), Fact::Call { request_tag, outcome: outcome.clone() });
             }

@@ -22,6 +22,7 @@ impl Desk {
                 run: None,
                 seen: Time(0),
                 refusal: None,
+                withdrawn: None,
                 signed_on: Vec::new(),
                 may_go_on: false,
             };

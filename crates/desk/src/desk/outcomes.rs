@@ -50,6 +50,7 @@ impl Desk {
             order.signed_on.retain(|name| *name != row.ticket.note);
         }
         if !has_failed {
+            let unsettled = order.work.quote.as_ref().filter(|quote| !quote.is_settled);
             let past = Past {
                 summary,
                 request_tag: order.request_tag.filter(|_| order.has_opened || order.work.is_own),
@@ -57,6 +58,7 @@ impl Desk {
                 run: order.run,
                 seen: order.seen.time,
                 refusal: refusal.clone(),
+                withdrawn: unsettled.map(|quote| quote.request).zip(order.work.failure.clone()),
                 may_go_on: order.has_run_out_of_fees(),
                 signed_on: std::mem::take(&mut order.signed_on),
             };

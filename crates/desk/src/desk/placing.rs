@@ -11,7 +11,7 @@ use veil_protocol::{Asset, RulesVersion};
 use super::calls::patience_of;
 use super::signing::FILLS_USUAL;
 use super::state::{Desk, Stopped};
-use crate::call::{Call, Effect, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Wish};
+use crate::call::{Call, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Wish};
 use crate::names::{Tag, order_id, request_tag};
 use crate::order::{Awaits, Caller, Order, Replacing, give_and_get, plain_ticket};
 use crate::planner::Need;
@@ -60,9 +60,7 @@ impl Desk {
             }
         } else if let Some(past) = self.journal.past(id) {
             let is_same = past.request_tag.is_none_or(|first| first == tag);
-            let outcome = past
-                .refusal
-                .map_or(Outcome::Done(Effect::Order(Box::new(past.summary))), Outcome::Refused);
+            let outcome = past.outcome();
             self.pending(call.id).is_repeat = is_same;
             self.finish(
                 call.id,

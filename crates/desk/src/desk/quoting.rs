@@ -8,12 +8,13 @@ use veil_market::{Kind, LimitOrder, Moment, OffBook, OrderId, Set, Side, Term, T
 use super::state::{Desk, Shape, Stopped};
 use crate::call::{
     Call, Effect, FILLS_MAX, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX,
-    QUOTE_NAME_BYTES_MAX, Quote,
+    QUOTE_NAME_BYTES_MAX, Quote, Wish,
 };
 use crate::names::quote_id;
 use crate::order::{Awaits, Caller, Order, Statement, Stating, give_and_get, plain_ticket};
 use crate::pace::Chase;
 use crate::planner::Need;
+use crate::record::{Fact, Subject};
 
 /// A quote gets a new id after this many signatures, well before its salts run out.
 const SIGNINGS_MAX: u16 = 60_000;
@@ -43,6 +44,7 @@ impl Desk {
         changes.sort_by_key(|(_, (name, quote))| {
             quote.is_some_and(|quote| !self.backs_away(name, &quote))
         });
+        let mut begun = vec![(None, None); changes.len()];
         for (part, (name, quote)) in changes.iter().copied() {
             let is_repeated = changes.iter().filter(|(_, (other, _))| other == name).count() > 1;
             let is_named_well = !is_repeated && (1..=QUOTE_NAME_BYTES_MAX).contains(&name.len());
@@ -51,6 +53,7 @@ impl Desk {
                 true => self.set_quote(call, moment, name, &quote, caller),
                 false => Err(Failure::BadQuoteName),
             });
+            begun[part] = (self.quotes.get(name).copied(), set.clone().and_then(Result::err));
             match (set, self.quotes.get(name).copied()) {
                 (Some(Ok(())), _) => {}
                 (Some(Err(failure)), None) => {
@@ -65,7 +68,47 @@ impl Desk {
                 (None, Some(old)) => self.cancel(old, call.id, part),
             }
         }
+        if let Some((id, request_tag)) =
+            self.calls.pending.get(&call.id).and_then(|pending| pending.name)
+        {
+            self.journal.put(Subject::Call(id), Fact::Quoting { request_tag, changes: begun });
+        }
         true
+    }
+
+    /// Finds out how an earlier call's changes have ended. It changes nothing, as that could undo a
+    /// later call or trade an amount twice.
+    pub(super) fn rejoin_quotes(
+        &mut self,
+        call: &Call,
+        begun: Vec<(Option<OrderId>, Option<Failure>)>,
+    ) {
+        let Wish::Quotes(changes) = &call.wish else {
+            return self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
+        };
+        let pending = self.pending(call.id);
+        pending.is_repeat = true;
+        pending.is_decided = true;
+        let request = pending.request;
+        self.shape(call.id, Shape::Quotes, changes.len());
+        for (part, ((id, failure), (_, quote))) in begun.into_iter().zip(changes).enumerate() {
+            if let Some(order) = id.and_then(|id| self.orders.stir(id)) {
+                let awaits = if quote.is_some() { Awaits::Stated } else { Awaits::Ended };
+                failure.into_iter().for_each(|failure| order.withdraw(failure));
+                order.work.callers.push(Caller { call: call.id, part, awaits });
+                continue;
+            }
+            let past = id.and_then(|id| self.journal.past(id));
+            let withdrawn = past.as_ref().and_then(|past| past.withdrawn.clone());
+            let failure =
+                failure.or(withdrawn.and_then(|(its, why)| (its == request).then_some(why)));
+            let outcome = match (failure, past) {
+                _ if quote.is_none() => Outcome::Done(Effect::Nothing),
+                (None, Some(past)) => past.outcome(),
+                (failure, _) => Outcome::Failed(failure.unwrap_or(Failure::Deadline)),
+            };
+            self.answer_part(call.id, part, outcome);
+        }
     }
 
     fn named_quote(&self, name: &str) -> Option<&Order> {
@@ -145,6 +188,7 @@ impl Desk {
         let before = order.work.quote.take();
         order.work.quote = Some(Stating {
             price,
+            request: self.calls.pending[&call.id].request,
             amount: size,
             filled_at_set: None,
             lifetime,

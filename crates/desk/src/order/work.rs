@@ -131,7 +131,9 @@ pub(crate) enum Awaits {
 #[derive(Clone)]
 pub(crate) struct Stating {
     pub price: Rate,
-    /// How much its latest call wants open.
+    /// The id that the request id of its latest call gives.
+    pub request: OrderId,
+    /// How much that call wants open.
     pub amount: u64,
     /// What it had traded when that call's first `Set` came, by the exchange's word.
     pub filled_at_set: Option<u64>,

@@ -120,6 +120,9 @@ impl Clerk {
                 engine.reroute();
             }
             Event::Synced(entry) => engine.note_synced(entry),
+            Event::Written(messages) => messages
+                .into_iter()
+                .for_each(|(stream, message)| engine.exchanges.send(stream, message)),
             Event::DiskFailed(cause) => engine.disk.failure = Some(cause),
             Event::GatewayFailed => self.last_failure = Some(Instant::now()),
             Event::LedgerAnswers(ledger) => {

@@ -19,7 +19,7 @@ use redb::{
     ConcurrencyMode, Database, ReadOnlyDatabase, ReadableDatabase, ReadableTable,
     ReadableTableMetadata, TableDefinition,
 };
-use veil_desk::{Effect, Fact, Fill, History, Outcome, Record, Spend, Subject, Summary, Tag};
+use veil_desk::{Fact, Fill, History, Record, Spend, Subject, Summary, Tag};
 use veil_disk::durable;
 use veil_market::OrderId;
 use veil_protocol::hash_of;
@@ -311,7 +311,7 @@ impl Archive {
 impl Fleeting {
     fn of(fact: &Fact) -> Option<Self> {
         match fact {
-            Fact::Call { outcome: Outcome::Done(Effect::Quotes(_)), .. } => Some(Self::Quotes),
+            Fact::Quoting { .. } => Some(Self::Quotes),
             Fact::Spend(..) => Some(Self::Undo),
             _ => None,
         }

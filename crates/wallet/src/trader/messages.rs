@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::oneshot;
-use veil_desk::{Balance, Briefing, Fill, Holdings, Input, Legacy, Outcome, Spend, Summary, Wish};
-use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices};
+use veil_desk::{
+    Balance, Briefing, Fill, Holdings, Input, Legacy, Outcome, Spend, Stream, Summary, Wish,
+};
+use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices, ToExchange};
 use veil_protocol::Receipt;
 
 use super::error::TradeError;
@@ -109,6 +111,8 @@ pub(super) enum Event {
     Pinned(ExchangeId),
     /// The log's entries up to this one are on the disk.
     Synced(u64),
+    /// The records that these messages waited for have been written.
+    Written(Vec<(Stream, ToExchange)>),
     DiskFailed(String),
     GatewayFailed,
     Guard(bool),

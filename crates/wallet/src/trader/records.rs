@@ -13,8 +13,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::executor::block_on;
 use tokio::sync::mpsc::UnboundedSender;
-use veil_desk::{Fact, Record, Status};
-use veil_market::{Cause, OrderId};
+use veil_desk::{Fact, Record, Status, Stream};
+use veil_market::{Cause, OrderId, ToExchange};
 
 use super::archive::Archive;
 use super::listing::Kept;
@@ -61,6 +61,7 @@ pub(super) struct Records {
 enum Job {
     Append(u64, Entry),
     Sync(u64),
+    Release(Vec<(Stream, ToExchange)>),
     Keep(Box<Kept>),
 }
 
@@ -138,6 +139,11 @@ impl Records {
         self.archive.close_layer();
         self.add(Entry::Checkpoint(record, self.index.clone()));
         self.add(Entry::Continued);
+    }
+
+    /// Gives the `messages` back in an event, once all so far would outlast the process.
+    pub fn release_when_written(&self, messages: Vec<(Stream, ToExchange)>) {
+        self.send(Job::Release(messages));
     }
 
     pub fn keep(&self, kept: Kept) {
@@ -220,13 +226,19 @@ impl Writer {
     /// All of the `jobs` share one sync.
     fn take(&mut self, jobs: Vec<Job>) -> io::Result<()> {
         let mut wanted = None;
+        let mut held = Vec::new();
         for job in jobs {
             match job {
                 Job::Append(number, entry) => self.append(number, &entry)?,
                 Job::Sync(entry) => wanted = Some(entry),
+                Job::Release(messages) => held.extend(messages),
                 // The next start tries again.
                 Job::Keep(kept) => _ = kept.save(&self.vault),
             }
+        }
+        if !held.is_empty() {
+            self.insist(|writer| block_on(writer.log.written()))?;
+            let _ = self.events.send(Event::Written(held));
         }
         if let Some(entry) = wanted {
             self.insist(|writer| block_on(writer.log.sync()))?;
@@ -294,7 +306,7 @@ mod tests {
             let folder = Self::new();
             for number in 1..=35 {
                 let (mut records, _, _heard) = folder.open().unwrap();
-                records.append(record(number, Effect::Nothing));
+                records.append(record(number));
                 if number % 10 == 0 {
                     records.checkpoint(Box::default());
                 }
@@ -304,9 +316,9 @@ mod tests {
         }
     }
 
-    fn record(number: u64, effect: Effect) -> Box<Record> {
+    fn record(number: u64) -> Box<Record> {
         let mut record = Box::<Record>::default();
-        let fact = Fact::Call { request_tag: PLANTED, outcome: Outcome::Done(effect) };
+        let fact = Fact::Call { request_tag: PLANTED, outcome: Outcome::Done(Effect::Nothing) };
         record.facts.push((Subject::Call(OrderId(number)), fact));
         let (legs, withdrawal, receipt, order, time) = Default::default();
         record.spends.push(Spend { sequence: number, legs, withdrawal, receipt, order, time });
@@ -339,7 +351,7 @@ mod tests {
     fn nothing_is_served_before_it_is_synced() {
         let folder = Folder::new();
         let (mut records, _, mut heard) = folder.open().unwrap();
-        records.append(record(1, Effect::Nothing));
+        records.append(record(1));
         records.sync();
         assert!(records.archive.spends(0).unwrap().is_empty());
         let Some(Event::Synced(entry)) = heard.blocking_recv() else { panic!("no sync was told") };
@@ -360,9 +372,9 @@ mod tests {
     fn only_calls_that_set_quotes_are_forgotten_and_not_the_last_100_000() {
         let folder = Folder::new();
         let (mut records, _, _heard) = folder.open().unwrap();
-        let mut all = record(1, Effect::Nothing);
-        all.facts
-            .extend((2..=100_002).flat_map(|call| record(call, Effect::Quotes(Vec::new())).facts));
+        let mut all = record(1);
+        let quoting = Fact::Quoting { request_tag: 0, changes: Vec::new() };
+        all.facts.extend((2..=100_002).map(|call| (Subject::Call(OrderId(call)), quoting.clone())));
         records.append(all);
         records.checkpoint(Box::default());
         drop(records);

@@ -195,8 +195,10 @@ pub async fn list(
             quote.order.status = Status::Unknown;
         }
     }
+    let exchanges =
+        daemon.trader().listing().await.map_or(0, |listing| listing.directory.exchanges.len());
     let up_to_date = has_caught_up
-        && reach.exchange
+        && reach.silent.len() < exchanges
         && quotes.iter().all(|quote| quote.order.status != Status::Unknown);
     let quotes = quotes.into_iter().map(|quote| QuoteRow::new(&rollup, quote)).collect();
     Ok(Json(QuotesReport { quotes, up_to_date }))

@@ -59,17 +59,21 @@ impl Vault {
 }
 
 impl Log {
-    /// The record outlives a loss of power once it is [synced](Self::sync).
+    /// Once [written](Self::written) the record outlives the process, and once
+    /// [synced](Self::sync) the machine too.
     pub fn append(&mut self, record: &impl BorshSerialize) -> io::Result<()> {
         let sealed = self.key.seal(CONTEXT, &encode(VERSION, record));
         self.take(Step::Append([&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat()))
     }
 
+    /// Waits until other processes see all that came before.
+    pub fn written(&self) -> impl Future<Output = io::Result<()>> + use<> {
+        self.confirm(false)
+    }
+
     /// Starts at once, and shares the disk's work with every other that is waiting.
     pub fn sync(&self) -> impl Future<Output = io::Result<()>> + use<> {
-        let (reply, done) = oneshot::channel();
-        let _ = self.jobs.send(Job::Sync(reply));
-        async { done.await.map_err(io::Error::other)?.map_err(io::Error::other) }
+        self.confirm(true)
     }
 
     /// Drops the older file, and starts a new one.
@@ -83,6 +87,12 @@ impl Log {
             Some(failure) => Err(io::Error::other(failure)),
             None => self.jobs.send(Job::Step(step)).map_err(|it| io::Error::other(it.to_string())),
         }
+    }
+
+    fn confirm(&self, durably: bool) -> impl Future<Output = io::Result<()>> + use<> {
+        let (reply, done) = oneshot::channel();
+        let _ = self.jobs.send(Job::Confirm { durably, reply });
+        async { done.await.map_err(io::Error::other)?.map_err(io::Error::other) }
     }
 }
 

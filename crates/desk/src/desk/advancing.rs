@@ -135,7 +135,16 @@ impl Desk {
     fn tend_row(&mut self, order: &mut Order) {
         let is_late = self.now >= order.work.gives_up;
         // A replacement that its owner did not ask for may fail, and the row then stays as it is.
-        let failure = order.work.failure.take().or(is_late.then_some(Failure::Deadline));
+        // One that has only lapsed is signed again, for as long as its call waits.
+        let has_lapsed = |failure: &Failure| {
+            matches!(failure, Failure::Deadline | Failure::Declined(Decline::Late))
+        };
+        let failure = order
+            .work
+            .failure
+            .take()
+            .filter(|failure| !has_lapsed(failure))
+            .or(is_late.then_some(Failure::Deadline));
         if let Some(failure) = failure.filter(|_| order.has_outgrown_row()) {
             return order.withdraw(failure);
         }

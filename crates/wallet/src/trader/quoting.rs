@@ -118,7 +118,11 @@ impl Trader {
     pub async fn cancel_quotes(&self, market: Option<Market>) -> Result<Vec<OrderId>, Error> {
         match self.call(None, Wish::CancelQuotes(market.map(Market::pair))).await?.outcome {
             Outcome::Done(Effect::Swept { orders, .. }) => {
-                Ok(orders.iter().map(|order| order.id).collect())
+                let orders = orders.iter().filter_map(Order::of);
+                Ok(orders
+                    .filter(|order| order.filled < order.terms.size)
+                    .map(|order| order.id)
+                    .collect())
             }
             Outcome::Unknown => Err(Error::Unknown),
             other => Err(error_of(&other)),
@@ -128,7 +132,9 @@ impl Trader {
     /// The quotes that are, or may be, open.
     pub async fn quotes(&self) -> Result<Vec<StandingQuote>, Error> {
         let quotes = ask!(self, Question::Present(Present::Quotes) => Quotes)?;
-        let standing = |(name, summary)| Some(StandingQuote { name, order: Order::of(&summary)? });
+        let standing = |(name, summary)| {
+            Some(StandingQuote { name, order: Order::of(&summary).filter(Order::is_open)? })
+        };
         Ok(quotes.into_iter().filter_map(standing).collect())
     }
 }

@@ -30,7 +30,11 @@ impl Trader {
     pub async fn orders(&self, with_ended: bool) -> Result<Orders, Error> {
         let up_to_date = self.catch_up().await?;
         let summaries = ask!(self, Question::Present(Present::Orders { with_ended }) => Orders)?;
-        Ok(Orders { orders: summaries.iter().filter_map(Order::of).collect(), up_to_date })
+        let orders = summaries.iter().filter_map(Order::of);
+        Ok(Orders {
+            orders: orders.filter(|order| with_ended || order.is_open()).collect(),
+            up_to_date,
+        })
     }
 
     /// One order, with its fills.

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_desk::{Fill, Status, Summary};
-use veil_market::{ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side};
+use veil_market::{Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side};
 use veil_protocol::{Height, Nullifier, Receipt};
 
 use crate::Rollup;
@@ -118,6 +118,8 @@ impl Order {
         let (exchange, terms) = summary.terms?;
         let traded = summary.traded;
         let (filled, value) = terms.side.give_and_get(traded.gave.amount, traded.got.amount);
+        // A quote that has traded its amount keeps its row, so that it can be set again with no move.
+        let is_sold_out = summary.quote_limit.is_some() && filled >= terms.size;
         Some(Self {
             id: summary.id,
             exchange,
@@ -125,7 +127,7 @@ impl Order {
             at_market: summary.is_at_market,
             quote_limit: summary.quote_limit,
             stop: summary.stop,
-            status: summary.status,
+            status: if is_sold_out { Status::Ended(Some(Cause::Filled)) } else { summary.status },
             filled,
             value,
             fills: Vec::new(),

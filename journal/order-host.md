@@ -85,8 +85,29 @@ Reading the manual and the old scripts beside the desk showed promises that it l
 The first fix for the overtaken `Set` took the exchange's number as it was, and left out takers that the log had not confirmed. Its test failed, as
 that is just the usual case. Counting those unchecked would have let false takers enlarge a quote.
 
+## What real processes found
+
+The first trade on a real cluster worked at once. The scripts of `tests/repro` then found these faults, none of which the simulation had shown.
+
+| Script | Cause | Fix |
+|---|---|---|
+| `repeated_quote_not_refilled`, `setting_taken_for_old_quote` | A call whose changes were unknown at its deadline was remembered as unknown for ever | The desk keeps the order that each change is about, and a repeat waits for those again |
+| `unsaved_move_sells_twice` | A `Set` went out before anything was saved, so a repeat after a crash was a new call | A `Set` or a quote's `Open` waits until its call is written, though not synced |
+| `resent_move_sells_twice` | The fix for an overtaken `Set` also made up for what a resent one had sold itself | Only the result of a call's first `Set` counts |
+| `refill_signs_old_limit` | A replacement that the desk made by itself kept its row's limit | It signs the tighter of that and the latest setting's |
+| `slow_move_shortens_quote` | Half of the lifetime was counted from the call's arrival | It is counted until the setting stands |
+| `woken_daemon_says_up_to_date` | A quote that had sold its amount was listed, as its row has room left | It is shown as filled |
+| `hard_cancel_takes_a_minute` | It had spent 1,281 of 4,096 notes at its deadline of 10 s, in an unoptimized build on busy cores | Once its orders have ended, it has a minute. Its speed is unchanged |
+| `old_calls_delay_crash_cancel` | A call of 64 quotes counted as one change towards a checkpoint, so a start read 28 MiB | Facts are weighed by size, and it reads 4.7 MiB |
+| `cancel_all_omits_filled_orders` | The desk read the tree before its first commit had made the table, and the daemon stopped | The table is made first |
+
+So "nothing is saved before it is sent" was wrong for quotes. An order's id follows from its request id, and the log remembers it. A quote's id is random, and
+a `Set` never reaches the log, so only the folder can know of it.
+
 ## Limits
 
+- A loss of power can take a written call for quotes, whose repeat then counts as new.
+- After a crash, the repeat of a setting is `done` if its quote ever opened, even if that `Set` was lost. The restart has ended the quote in any case.
 - The desk's thread reads the tree. A disk whose *reads* hang can hold up a daemon's cancel, though not a command's copy once that has started.
 - redb checks no page as it reads. Each value is authenticated, but damage to a key would look like an id that was never used.
 - Two folders that run one request id at the same moment can end its order, if one of them lacks the funds and bars the id just after the other has opened it.

@@ -5,6 +5,7 @@ use veil_market::{Cause, Command, OffBook, Pair, RowId};
 use crate::book::Book;
 use crate::order::Order;
 use crate::plan::{End, Plan};
+use crate::queue::Listing;
 use crate::term::{Pending, Reservation};
 
 impl Book {
@@ -43,7 +44,8 @@ impl Book {
         else {
             return false;
         };
-        let later = if one.rank > other.rank { one.id } else { other.id };
+        let arrival = |listing: Listing| (self.orders[&listing.id].has_crossed, listing.rank);
+        let later = if arrival(one) > arrival(other) { one.id } else { other.id };
         if self.orders[&later].ticket.is_quote {
             self.take_off_book(later, OffBook::WouldTake);
         } else {

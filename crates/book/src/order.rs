@@ -80,6 +80,8 @@ pub struct Order {
     pub closings: u32,
 
     pub revision: u64,
+    /// Its statement crossed an unconfirmed order. That came first, though the log ranks it later.
+    pub has_crossed: bool,
     /// The base units that it had traded when that came.
     pub filled_at_revision: u64,
     pub statement: Option<Statement>,
@@ -121,6 +123,7 @@ impl Order {
             is_cancelled: false,
             closings: 0,
             revision: 0,
+            has_crossed: false,
             filled_at_revision: 0,
             statement: None,
             off_book: None,

@@ -89,6 +89,17 @@ impl Book {
         plan.map(|plan| if taker.ticket.is_fill_or_kill { plan.whole_or_none(taker) } else { plan })
     }
 
+    /// Why an arriving order would end at once with no fill, however many fees it were signed for.
+    pub(crate) fn reason_to_turn_away(&self, order: &Order) -> Option<Cause> {
+        let enters = order.has_price() && order.awaits_stop().is_none();
+        let plan = (enters && self.queues.contains_key(&order.pair()))
+            .then(|| self.walk(order, View::AllOpen))?;
+        let End::Stopped(cause, _) = plan.end else { return None };
+        let lacks_only_fees =
+            cause == Cause::WouldTake && order.ticket.order.kind != Kind::PostOnly;
+        (plan.fills.is_empty() && !lacks_only_fees).then_some(cause)
+    }
+
     fn walk(&self, taker: &Order, view: View) -> Plan {
         let queue = &self.queues[&taker.pair()];
         let listing = taker.listing();

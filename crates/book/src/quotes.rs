@@ -59,24 +59,29 @@ impl Book {
         }
         let rules = self.rules(order.pair()).ok_or(OffBook::NoSuchQuote)?;
         rules.check_price(&stated)?;
-        let listing = Listing { wants: order.wants_at(set.price), ..order.listing() };
-        let best = self.best(order.pair(), 1 - order.side(), Order::is_firm);
         if set.until <= self.now {
             Err(OffBook::Expired)
         } else if rules.is_dust(&stated) {
             Err(OffBook::TooSmall)
-        } else if best.is_some_and(|best| listing.crosses(&best)) {
+        } else if self.would_cross(order, set, Order::is_firm) {
             Err(OffBook::WouldTake)
         } else {
             Ok(())
         }
     }
 
+    fn would_cross(&self, quote: &Order, set: &Set, counts: impl Fn(&Order) -> bool) -> bool {
+        let listing = Listing { wants: quote.wants_at(set.price), ..quote.listing() };
+        self.best(quote.pair(), 1 - quote.side(), counts).is_some_and(|best| listing.crosses(&best))
+    }
+
     /// A quote keeps its rank if it has the same price and is no larger.
     fn state(&mut self, id: RowId, set: &Set, result: Result<(), OffBook>) {
         self.last_rank = self.last_rank.next();
         let last_rank = self.last_rank;
+        let has_crossed = self.would_cross(&self.orders[&id], set, |other| !other.is_confirmed());
         self.change(id, |order| {
+            order.has_crossed = has_crossed;
             let own = order.statement.map(|statement| (statement, order.rank));
             let before = own.or(order.inherited.take());
             let kept = before.filter(|(old, _)| old.price == set.price && set.total <= old.total);

@@ -87,6 +87,9 @@ impl Book {
         let replaces = ticket.replaces.map(|old| RowId::of(&ticket.trader, old));
         let replaces = replaces.filter(|old| self.orders.contains_key(old));
         if let Some(old) = replaces {
+            if let Some(cause) = self.reason_to_turn_away(&order) {
+                return self.decline(&ticket, Decline::TurnedAway(cause));
+            }
             order.inherited = self.hand_over(old, &order);
         }
         self.send(Command::Open(open), Pending::Open { order: Some((id, ticket_hash)), replaces });

@@ -159,6 +159,9 @@ pub enum Decline {
     /// The operator cannot promise that new trades would be final in time.
     #[error("{0}")]
     Unavailable(Refusal),
+    /// A replacement would have ended on arrival with no fill, so the old order stays.
+    #[error("nothing was traded, and the old order stays: {0}")]
+    TurnedAway(Cause),
 }
 
 impl Answer {

@@ -282,3 +282,15 @@ fn only_a_confirmed_taker_ends_a_maker_that_no_whole_amounts_fit() {
         assert_eq!(scene.cause(1), (!is_false).then_some(Cause::Indivisible));
     }
 }
+
+#[test]
+fn a_replacement_that_would_end_on_arrival_leaves_the_old_order() {
+    for (seller, replacement) in [(2, Scene::maker as fn(&_, _, _, _, _) -> _), (1, Scene::limit)] {
+        let mut scene = Scene::new();
+        scene.place(scene.maker(1, Buy, 5, 8));
+        scene.place(Ticket { trader: trader(seller), ..scene.maker(2, Sell, 5, 10) });
+        let new = replacement(&scene, 3, Buy, 5, 10);
+        scene.place(Ticket { trader: trader(1), replaces: Some(OrderId(1)), ..new });
+        assert_eq!((scene.cause(1), scene.prices()), (None, [Some(8), Some(10)]));
+    }
+}

@@ -98,3 +98,13 @@ fn a_quote_keeps_its_place_only_at_the_same_price_and_no_larger_also_through_a_r
         assert_eq!(scene.log.trades, [(if keeps { id } else { 2 }, 4, 1, 10)]);
     }
 }
+
+#[test]
+fn a_quote_that_moves_onto_an_unconfirmed_order_gives_way_if_that_opens() {
+    let mut scene = quoted();
+    scene.open(scene.maker(2, Buy, 1, 8));
+    scene.set(1, 2, 7, 4);
+    scene.settle();
+    assert_eq!((scene.cause(2), scene.prices()), (None, [Some(8), None]));
+    assert_eq!(scene.stated(1), Some((2, Err(OffBook::WouldTake))));
+}

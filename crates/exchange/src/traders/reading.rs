@@ -33,7 +33,7 @@ pub struct Reading<'a> {
 
 impl Reading<'_> {
     /// Returns once the client has said all that it will.
-    pub async fn read(&mut self, mut inbound: Streaming<TraderMessage>) -> Result<(), Status> {
+    pub async fn read(&mut self, inbound: &mut Streaming<TraderMessage>) -> Result<(), Status> {
         while let Some(message) = inbound.message().await? {
             self.take(message).await?;
         }

@@ -49,7 +49,7 @@ impl Trading for Service {
 
     async fn trade(
         &self,
-        request: Request<Streaming<TraderMessage>>,
+        mut request: Request<Streaming<TraderMessage>>,
     ) -> Result<Response<Self::TradeStream>, Status> {
         let client = self.clients.of(&request)?;
         client.charge(1, Instant::now())?;
@@ -58,8 +58,11 @@ impl Trading for Service {
         let (messages, stream) = mpsc::channel(1);
         let service = self.clone();
         tokio::spawn(async move {
-            if let Err(status) = service.serve(request, &messages).await {
-                let _ = messages.send(Err(status)).await;
+            if let Err(status) = service.serve(&mut request, &messages).await {
+                tokio::select! {
+                    _ = messages.send(Err(status)) => {}
+                    never = discard(request.get_mut()) => match never {},
+                }
             }
             drop(counted);
         });
@@ -102,13 +105,13 @@ impl Service {
 
     async fn serve(
         &self,
-        request: Request<Streaming<TraderMessage>>,
+        request: &mut Request<Streaming<TraderMessage>>,
         messages: &Messages,
     ) -> Result<(), Status> {
-        let (outbox, queued) = Outbox::new(Unsent::of(&request)?);
+        let (outbox, queued) = Outbox::new(Unsent::of(request)?);
         let stream = Stream {
             shared: self.shared.clone(),
-            client: self.clients.of(&request)?,
+            client: self.clients.of(request)?,
             workers: self.workers.clone(),
             line: Mutex::new(Line::new(self.shared.credit.clone())),
             outbox,
@@ -117,13 +120,13 @@ impl Service {
             stream: &stream,
             challenge: rand::random(),
             binding: request.extensions().get().copied(),
-            seats: self.seats.of(&request)?,
+            seats: self.seats.of(request)?,
             traders: Vec::new(),
             items: 0,
         };
-        let socket = CallersSocket::of(&request);
+        let socket = CallersSocket::of(request);
         let ended = tokio::select! {
-            ended = self.converse(&mut reading, request.into_inner(), queued, messages) => ended,
+            ended = self.converse(&mut reading, request.get_mut(), queued, messages) => ended,
             never = self.note_presence(socket) => match never {},
             () = stream.outbox.overflowed.cancelled() => {
                 Err(Status::resource_exhausted("too much lies unread; open a new stream"))
@@ -136,7 +139,7 @@ impl Service {
     async fn converse(
         &self,
         reading: &mut Reading<'_>,
-        mut inbound: Streaming<TraderMessage>,
+        inbound: &mut Streaming<TraderMessage>,
         queued: mpsc::UnboundedReceiver<Outgoing>,
         messages: &Messages,
     ) -> Result<(), Status> {
@@ -177,4 +180,10 @@ impl Service {
             sleep(HEARD_WITHIN / 2).await;
         }
     }
+}
+
+/// A client that writes before it reads would otherwise wait for ever, and never learn why.
+async fn discard(inbound: &mut Streaming<TraderMessage>) -> Infallible {
+    while let Ok(Some(_)) = inbound.message().await {}
+    std::future::pending().await
 }

@@ -1,6 +1,7 @@
 //! `veil wallet`: one owner's funds.
 
 mod balance;
+mod cancel;
 mod challenge;
 mod effects;
 mod funding;
@@ -76,7 +77,7 @@ enum Verb {
     /// List open orders, or one order's fills.
     Orders(orders::List),
     /// Take an order, or all of them, off the book.
-    Cancel(orders::Cancel),
+    Cancel(cancel::Command),
     /// Change an open order's price or amount.
     Replace(orders::Replace),
     /// List the tokens, and the markets that have resting orders.

@@ -1,4 +1,4 @@
-//! Orders on an exchange: `buy`, `sell`, `orders`, `cancel` and `replace`.
+//! Orders on an exchange: `buy`, `sell`, `orders` and `replace`.
 
 use anyhow::anyhow;
 use serde::Serialize;
@@ -28,21 +28,6 @@ pub struct List {
     /// Sign anew what was left of each order that an upgrade has ended. None is placed twice.
     #[arg(long, conflicts_with_all = ["id", "all"])]
     place_again: bool,
-}
-
-#[derive(clap::Args)]
-pub struct Cancel {
-    /// As `veil wallet orders` shows it, or its first few digits.
-    #[arg(required_unless_present = "all")]
-    id: Option<OrderName>,
-    /// Cancel every open order, on every exchange.
-    #[arg(long, conflicts_with = "id")]
-    all: bool,
-    /// Also spend the order's note, so that not even a dishonest operator can fill it. Costs one fee.
-    #[arg(long)]
-    hard: bool,
-    #[command(flatten)]
-    naming: Naming,
 }
 
 #[derive(clap::Args)]
@@ -90,18 +75,6 @@ impl List {
         let shown = order_rows::found(&trader.rollup(), &trader.orders(self.all).await?);
         trader.release();
         Ok(session.output.print(&shown.value, shown.text)?)
-    }
-}
-
-impl Cancel {
-    pub async fn run(self, session: &Session) -> Ended {
-        // Only a cancel that spends notes has to know them all.
-        let trader = if self.hard { session.trader().await } else { session.trader_now().await };
-        let trader = trader.map_err(|cause| self.naming.unstarted(session, "cancel", cause))?;
-        let cancel = veil_wallet::trader::Cancel { order: self.id, market: None, hard: self.hard };
-        let cancelled = trading::cancel(&trader, &cancel, self.naming.request_id.as_ref()).await;
-        trader.release();
-        outcome::print(session, cancelled)
     }
 }
 

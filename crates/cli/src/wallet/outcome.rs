@@ -77,7 +77,7 @@ pub struct Failure {
     repeated: bool,
     /// The fee and the receipts of its moves, if it made any.
     paid: Option<Box<(Funds, Vec<String>)>>,
-    ended_orders: Vec<String>,
+    pub ended_orders: Vec<String>,
     warnings: Box<[String]>,
     /// Stands for the command until this has been printed.
     untold: Option<Untold>,

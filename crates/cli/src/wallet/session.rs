@@ -77,7 +77,11 @@ impl Session {
     /// The desk, once it has heard of all that is on the ledger. A daemon sees to that by itself,
     /// so beside one this does not wait for the folder.
     pub async fn trader(&self) -> anyhow::Result<Trader> {
-        let mut vault = self.peek()?;
+        self.caught_up(self.peek()?).await
+    }
+
+    /// [`Self::trader`], for a `vault` from [`Self::peek`].
+    pub async fn caught_up(&self, mut vault: Vault) -> anyhow::Result<Trader> {
         let connection = self.connect().await?;
         let trader = Trader::new(&vault, &connection);
         if !trader.is_served().await {

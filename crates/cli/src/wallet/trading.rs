@@ -45,17 +45,19 @@ pub async fn replace(
     placed(&trader.rollup(), outcome)
 }
 
-pub async fn cancel(trader: &Trader, cancel: &Cancel, id: Option<&RequestId>) -> Judged<Cancelled> {
-    let outcome = trader.cancel(cancel, id).await;
-    let rollup = trader.rollup();
+pub fn cancelled(
+    rollup: &Rollup,
+    cancel: &Cancel,
+    outcome: Outcome<Vec<Order>>,
+) -> Judged<Cancelled> {
     let hard = cancel.hard;
-    judge(&rollup, outcome, |orders| {
+    judge(rollup, outcome, |orders| {
         Ok(match orders.first().filter(|_| cancel.order.is_some()) {
             Some(order) => {
-                order_rows::with_fills(&rollup, order).map(|order| Cancelled::One { order, hard })
+                order_rows::with_fills(rollup, order).map(|order| Cancelled::One { order, hard })
             }
             None => {
-                order_rows::listed(&rollup, &orders).map(|orders| Cancelled::All { orders, hard })
+                order_rows::listed(rollup, &orders).map(|orders| Cancelled::All { orders, hard })
             }
         })
     })

@@ -130,7 +130,8 @@ pub async fn cancel(
     let order = call.id.map(|id| id.parse()).transpose().map_err(anyhow::Error::msg)?;
     let market = call.market.map(|market| trader.rollup().market(&market));
     let cancel = Cancel { order, market: market.transpose().context("market")?, hard: call.hard };
-    answer(trading::cancel(&trader, &cancel, Some(&id)).await)
+    let outcome = trader.cancel(&cancel, Some(&id)).await;
+    answer(trading::cancelled(&trader.rollup(), &cancel, outcome))
 }
 
 fn request_id(text: &str) -> anyhow::Result<RequestId> {

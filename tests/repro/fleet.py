@@ -68,6 +68,13 @@ class Fleet(Cluster):
         self.deploy(*names)
         return names
 
+    def upgrade_folders(self):
+        """The changelog's step for a stopped cluster of 0.4.0 or earlier."""
+        veil("cluster", "upgrade", "--dir", self.dir)
+        for role, file in ("sequencer", "exchanges.bin"), ("exchange", "node.toml"):
+            for name in self.named(role):
+                shutil.copy(self.dir / name / file, self.home(name))
+
     def home(self, name):
         return self.scratch / "hosts" / name
 

@@ -32,6 +32,7 @@ def scenario():
         c.stop(*names)
 
         use(new)
+        c.upgrade_folders()
         c.start(*names)
         c.accepting()
         daemon = Daemon(dave)

@@ -101,7 +101,7 @@ impl Session {
         let vault = self.peek()?;
         let connection = match timeout(CANCEL_PATIENCE, self.connect()).await {
             Ok(Ok(connection)) => connection,
-            _ => match Connection::recall(&vault, self.ledger()?, self.gateway()?, tell)? {
+            _ => match Connection::recall(&vault, self.ledger()?, self.gateway()?, tell).await? {
                 Some(recalled) => self.with_other_nodes(recalled)?,
                 None => self.connect().await?,
             },

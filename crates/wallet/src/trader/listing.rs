@@ -37,7 +37,7 @@ pub(super) struct Kept {
 impl Connection {
     /// Like [`Self::open`], with the terms that the folder last saw. It asks the ledger nothing, so
     /// orders can be cancelled while that is down. `None` if the folder has never seen the cluster.
-    pub fn recall(
+    pub async fn recall(
         vault: &Vault,
         ledger: LedgerClient,
         gateway: Option<GatewayClient>,
@@ -48,14 +48,23 @@ impl Connection {
         names.sort_by_key(|name| {
             vault.dir().join(name).metadata().and_then(|file| file.modified()).ok()
         });
-        for name in names.iter().rev() {
-            let Kept { genesis, charter, height, settled, authority, .. } = vault.require(name)?;
-            if authority.zip(wanted).is_none_or(|(kept, wanted)| kept == wanted) {
-                let rollup = Rollup::new(genesis).with_charter(charter, height, &settled);
-                return Ok(Some(Self::to_chain(rollup, ledger, gateway, listener)));
-            }
+        let known = names.iter().rev().map(|name| vault.require(name));
+        let mut known = known.collect::<Result<Vec<Kept>, _>>()?;
+        let is_wanted =
+            |kept: &Kept| kept.authority.zip(wanted).is_none_or(|(kept, wanted)| kept == wanted);
+        let mut found = known.iter().position(is_wanted);
+        // The cluster may have replaced its authority since.
+        if found.is_none()
+            && let Some(gateway) = &gateway
+            && let Ok(status) = gateway.status().await
+        {
+            found = known.iter().position(|kept| *kept.charter.chain() == status.chain);
         }
-        Ok(None)
+        Ok(found.map(|position| {
+            let Kept { genesis, charter, height, settled, .. } = known.swap_remove(position);
+            let rollup = Rollup::new(genesis).with_charter(charter, height, &settled);
+            Self::to_chain(rollup, ledger, gateway, listener)
+        }))
     }
 }
 

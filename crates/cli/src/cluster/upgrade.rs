@@ -137,6 +137,13 @@ impl ClusterDir {
 
     /// A rule could be set for one exchange alone. A market that was halted anywhere stays halted.
     fn take_over_rules(&self, members_copy: &Path) -> anyhow::Result<()> {
+        if !members_copy.exists() {
+            notice!(
+                "warning: there is no {}, and the exchange's data is no longer read; check each market \
+                 that had rules or a halt with `veil operator market`, before `veil operator upgrade`",
+                members_copy.display()
+            );
+        }
         let mut saved = SavedRules::read(&self.market_rules_path())?;
         for rules in SavedRules::read(members_copy)?.0 {
             match saved.of(rules.market.pair()) {

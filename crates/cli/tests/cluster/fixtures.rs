@@ -161,7 +161,12 @@ fn trades_go_on_while_the_third_rules_begin() {
 
 #[test]
 fn the_fourth_releases_builder_rebuilt_sequencer_lease_and_fills_carry_on_where_they_stopped() {
-    trade_on_the_fourth_release(unpack("beddc04"));
+    // That commit kept a market's rules only in the exchange's log.
+    let cluster = unpack("beddc04");
+    assert!(stderr(&cluster.run("cluster upgrade", "")).contains("`veil operator market`"));
+    cluster.json("cluster up --dir cluster --detach");
+    cluster.json("operator market ETH/USDC --tick 5");
+    trade_on_the_fourth_release(cluster);
 }
 
 fn trade_on_the_fourth_release(cluster: Cluster) {
@@ -266,6 +271,7 @@ fn an_old_exchange_becomes_a_group_of_three_that_outlives_its_first_member() {
     }
     fs::write(cluster.path("cluster/cluster.toml"), nodes).unwrap();
     cluster.json("cluster up --dir cluster --detach");
+    cluster.json("operator upgrade");
     crate::exchange_group::kill(&cluster, "exchange-0");
     trade_on(&cluster, "0.988 FEE");
 }

@@ -12,7 +12,6 @@ use veil_node::LOST_FINAL_BLOCKS;
 use veil_rpc::Role;
 
 use super::dir::ClusterDir;
-use super::order_table::OrderTable;
 use super::status::Status;
 use super::up::{POLL, wait_until_accepting};
 use crate::Output;
@@ -92,10 +91,6 @@ pub async fn rebuild(
         status = wait_until_accepting(cluster) => status?,
         status = until_long_accepting(cluster) => status?,
     };
-    OrderTable::of(cluster)?
-        .publish()
-        .await
-        .context("the rebuild is done; run `veil cluster publish`")?;
     let text = format!("The sequencers go on from the ledger, and take trades again.\n\n{status}");
     output.print(&serde_json::json!({"rebuilt": true, "status": status}), text)
 }

@@ -76,10 +76,8 @@ impl Up {
         let starts = cluster.nodes().iter().map(|node| cluster.start(veil, node, self.detach));
         futures::future::try_join_all(starts).await?;
         wait_until_accepting(&cluster).await?;
-        let table = OrderTable::of(&cluster)?;
-        table.publish().await?;
         if self.resume_orders {
-            table.decide_break(OperatorCommand::Resume).await?;
+            OrderTable::of(&cluster)?.decide_break(OperatorCommand::Resume).await?;
         }
         if self.maker || cluster.maker().is_some() {
             cluster.start_maker(veil, self.detach).await?;
@@ -153,9 +151,11 @@ impl Up {
     }
 }
 
+/// On the way it logs the markets' rules, as soon as it can, since a restored log may lack a halt.
 pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<Status> {
     let started = Instant::now();
     let (mut last_hopeful, mut last_progress) = (started, started);
+    let mut is_published = false;
     loop {
         if let Some(node) =
             cluster.nodes().iter().find(|node| cluster.is_local() && cluster.pid(node).is_none())
@@ -163,8 +163,14 @@ pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result
             return Err(cluster.stopped(node));
         }
         let status = Status::of(cluster).await?;
+        if !is_published && status.verdict.suspended_orders.is_some() {
+            let published = OrderTable::of(cluster)?.publish().await;
+            published.context("the nodes are running, but need `veil cluster publish`")?;
+            is_published = true;
+        }
         let all_joined = status.nodes.iter().all(|node| node.waiting_for.is_none());
         if status.verdict.accepting
+            && is_published
             && all_joined
             && gateways_answer(cluster).await?
             && status.verdict.exchanges.iter().all(|exchange| exchange.has_leader)

@@ -3,7 +3,7 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{bail, ensure};
 use futures::future::{join_all, try_join_all};
 use veil_api::building;
 use veil_api::ledger::LedgerClient;

@@ -18,8 +18,8 @@ use veil_store::{GENERATION_IDS, Ids, Location, Trees};
 
 use crate::history::History;
 use crate::ordering::{
-    Chore, Command, EndedIds, Entry, Frontiers, OrderingState, Orders, State, TableEntry, Verdict,
-    empty_table,
+    Batched, Chore, Command, EndedIds, Entry, Frontiers, OrderingState, Orders, State, TableEntry,
+    Verdict, empty_table,
 };
 use crate::parcel::{ActionRef, Contents, Parcel};
 
@@ -202,7 +202,8 @@ impl Bench {
         let (now, mut built) = (Instant::now(), Vec::new());
         for (draft, rules) in self.ordering.take_sealed() {
             self.trees.set_rules(rules);
-            let actions = draft.actions.iter().map(Arc::as_ref);
+            let actions = Batched::all_checked(&draft.actions, &rules);
+            let actions = actions.iter().map(Arc::as_ref);
             let witness = self
                 .trees
                 .build(draft.height, draft.inbox.clone(), actions, &draft.effects.inputs)

@@ -1,6 +1,6 @@
 //! The state that every replica agrees on: which notes are live, and where each action goes.
 //!
-//! Its verdicts follow from the log alone. This file judges plain actions, `orders` runs the order
+//! Its verdicts follow from the log alone. This file judges plain actions, `filling` runs the order
 //! table, and `batching` fills batches.
 
 mod backlog;
@@ -9,6 +9,7 @@ mod batching;
 mod command;
 mod draft;
 mod ended_ids;
+mod filling;
 mod frontiers;
 mod lineage;
 mod orders;

@@ -1,6 +1,7 @@
 //! The order table in a real group. The tests stand in for an exchange's member.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::TryStreamExt;
 use tonic::Code;
@@ -227,12 +228,14 @@ async fn after_a_power_cut_no_order_is_lost_and_none_fills_until_the_operator_re
     let mut market = Market::open().await;
     market.grow_log().await;
     let first = market.fill().await.unwrap();
-    let before = eventually("a status", async || market.admin.status().await.ok()).await;
+    let before =
+        eventually("a status", async || market.admin.status(Duration::ZERO).await.ok()).await;
     market.cluster.sequencers = Default::default();
     market.cluster.until_sequencers_are_gone().await;
     (0..3).for_each(|replica| market.cluster.start_sequencer(replica));
 
-    let after = eventually("a status", async || market.admin.status().await.ok()).await;
+    let after =
+        eventually("a status", async || market.admin.status(Duration::ZERO).await.ok()).await;
     assert_eq!((before.suspended, after.suspended), (0, 2));
     assert_eq!(market.receipts().await.last(), Some(&first));
     let stale = market.admin.operate(&OperatorCommand::Resume(before.era)).await;

@@ -158,7 +158,8 @@ fn a_cancel_from_a_gateway_is_logged_behind_the_fills_that_were_made_before_it_w
         .world
         .send_orders(0, vec![Dealers::fill(&floor.buy, &floor.sell, 1), Order::Request(cancel)]);
     floor.world.commit();
-    assert_eq!((floor.world.fills(), floor.world.causes()), (vec![Ok(())], vec![Cause::Cancelled]));
+    assert_eq!(floor.world.fills(), [Ok(())]);
+    assert_eq!(floor.world.causes(), [Cause::Cancelled; 2], "each copy is answered");
     assert_eq!(floor.world.verdicts.last(), Some(&(50, None)));
 }
 

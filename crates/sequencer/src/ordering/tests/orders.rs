@@ -95,7 +95,12 @@ fn m14_ends_a_row_in_the_entry_after_its_note_exits_or_its_line_is_closed() {
         let [sell, buy] = bench.open_pair(&mut dealers, &notes);
         bench.send_orders(vec![Dealers::fill(&buy, &sell, fills)]);
         let exit = match fills {
-            0 => InboxEntry::Exit(QueuedExit::revoking(notes[0].nullifier())),
+            0 => InboxEntry::Exit(QueuedExit {
+                nullifier: notes[0].nullifier(),
+                commitment: notes[0].note.commitment(),
+                balances: notes[0].note.balances,
+                payee: dealers.seller.key,
+            }),
             _ => InboxEntry::Closure(sell.signed.order.secrets().line),
         };
         bench.observe(0, vec![exit]);
@@ -110,8 +115,8 @@ fn m14_ends_a_row_in_the_entry_after_its_note_exits_or_its_line_is_closed() {
 fn an_exit_that_waits_goes_before_an_entry_whose_fills_could_fill_the_batch() {
     let (mut bench, mut dealers, notes) = Bench::with_dealers();
     let [sell, buy] = bench.open_pair(&mut dealers, &notes);
-    let mut matches = vec![Dealers::fill(&buy, &sell, 64); BATCH_ACTIONS_MAX / 64 - 1];
-    matches.push(Dealers::fill(&buy, &sell, 63));
+    let mut matches = vec![Dealers::fill(&buy, &sell, 64); (BATCH_ACTIONS_MAX - 1) / 64];
+    matches.push(Dealers::fill(&buy, &sell, (BATCH_ACTIONS_MAX - 1) % 64));
     bench.send_orders(matches);
     bench.observe(0, vec![InboxEntry::Closure(sell.signed.order.secrets().line)]);
 

@@ -46,7 +46,7 @@ fn orders_rest_fill_and_are_cancelled_or_replaced_for_free() {
     bob.fails("buy 1 ETH/USDC --price 2000 --post-only", "would have traded");
     alice.fails("withdraw 10 ETH", "veil wallet cancel");
     alice.fails("sell 11 ETH/USDC --price 2000", "too little");
-    alice.fails("sell 1 ETH/USDC --slippage 1%", "nobody is on the other side");
+    alice.fails("sell 1 ETH/USDC --slippage 1%", "nothing rests on the other side");
 
     let replaced = alice.json(&format!("replace {} --price 2010 --amount 0.5", text(&sold, "id")));
     assert_eq!(bob.json("prices ETH/USDC")["ask"], "2010");

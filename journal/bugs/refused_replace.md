@@ -13,3 +13,6 @@ Found by a model, testing the released code on real processes.
 **Cost.** One more question to the exchange. Old log entries keep the old rule.
 
 **Left.** A replacement that needs the old order's funds and more must spend its note first. If the book or the rules change in that moment, both orders are gone, and the answer says so.
+
+**On the new order path** the script found it again: the log replaced the row before the book had looked at the new order. The book now declines such a replacement as `TurnedAway`.
+`a_replacement_that_would_end_on_arrival_leaves_the_old_order` in `veil-book` takes the place of the old engine's test.

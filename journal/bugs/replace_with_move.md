@@ -16,3 +16,6 @@ A model found it by reading.
 A post-only order that the market crosses during its pause ends when it resumes.
 
 **Not done.** Resuming as the maker would avoid that, but would let anyone end others' post-only orders for free.
+
+**On the new order path** the move and the replacement are one step, and nothing pauses. A model found another way to lose both orders by reading: a quote that moved onto the
+unconfirmed replacement outranked it. The quote now gives way, as `a_quote_that_moves_onto_an_unconfirmed_order_gives_way_if_that_opens` in `veil-book` checks.

@@ -51,12 +51,16 @@ impl Trader {
         let wish = cancel.wish(order);
         let begun = timeout(CLAIM_PATIENCE, self.begin("cancel", &wish, id)).await;
         let run = begun.ok().and_then(Result::ok).unwrap_or_else(|| Run::unclaimed(id));
-        // "All are cancelled" must be true when it is said, whatever was signed since an earlier run.
-        let request_id = run.request_id.as_deref().filter(|_| id.is_some() || order.is_some());
-        let outcome = match self.call(request_id, wish).await {
+        let cancel_as = async |request_id| match self.call(request_id, wish.clone()).await {
             Ok(called) => self.cancelled(called).await,
             Err(error) => undone(error, run.may_be_rerun),
         };
+        let mut outcome = cancel_as(run.request_id.as_deref()).await;
+        // "All are cancelled" must be true when it is said, whatever was signed since an earlier run.
+        let is_stale = run.may_be_rerun && id.is_none() && order.is_none();
+        if is_stale && outcome.verdict != Verdict::Unknown {
+            outcome = with_earlier(cancel_as(None).await, outcome);
+        }
         Outcome { untold: run.end(outcome.verdict), ..outcome }
     }
 
@@ -266,4 +270,19 @@ fn random_name() -> String {
 
 pub(super) fn millis(span: Duration) -> u64 {
     span.as_millis().try_into().unwrap_or(u64::MAX)
+}
+
+/// Adds what an interrupted run of the same cancel did, as nobody has been told of that.
+fn with_earlier(
+    mut outcome: Outcome<Vec<Order>>,
+    earlier: Outcome<Vec<Order>>,
+) -> Outcome<Vec<Order>> {
+    if let (Ok(orders), Ok(earlier)) = (&mut outcome.result, earlier.result) {
+        orders.extend(earlier);
+    }
+    outcome.ended_orders.extend(earlier.ended_orders);
+    outcome.warnings.extend(earlier.warnings);
+    outcome.cost.fee += earlier.cost.fee;
+    outcome.cost.moves.extend(earlier.cost.moves);
+    outcome
 }

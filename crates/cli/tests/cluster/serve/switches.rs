@@ -103,36 +103,30 @@ fn no_order_that_is_waiting_rests_after_its_session_ends_or_all_are_cancelled() 
     let [maker, taker] = traders(&cluster);
     let daemon = Daemon::start(&maker, "");
     for switch in ["feed", "cancel"] {
-        let feed = daemon.feed(ARMED);
+        let feed = (switch == "feed").then(|| daemon.feed(ARMED));
         daemon.done_in_time("POST /orders", order(switch, 101));
-        // As long as this is held, no command can start.
-        let directory = maker.vault();
-        std::thread::scope(|scope| {
-            let daemon = &daemon;
-            let place = move |number| {
-                daemon.call("POST /orders", &order(&format!("{switch}{number}"), 102))
-            };
-            let calls: Vec<_> = (0..=64).map(|number| scope.spawn(move || place(number))).collect();
-            eventually("a full queue", || {
-                calls.iter().any(|call| call.is_finished()).then_some(())
-            });
-            if switch == "feed" {
-                drop(feed);
-            } else {
-                let cancelled =
-                    daemon.done("POST /cancel", json!({ "request_id": "all", "all": true }));
-                assert_eq!(cancelled["orders"].as_array().unwrap().len(), 1);
-            }
-            await_book(&taker, "none none");
-            drop(directory);
-            calls.into_iter().for_each(|call| assert_ne!(call.join().unwrap().0, 200));
-        });
+        // The calls reach this machine, and wait there until the daemon wakes.
+        daemon.signal("STOP");
+        let calls = Vec::from_iter((0..=64).map(|number| {
+            let call = order(&format!("{switch}{number}"), 102).to_string();
+            daemon.send("POST /orders", &daemon.headers(), &call)
+        }));
+        drop(feed);
+        if switch == "cancel" {
+            assert_eq!(maker.json("cancel --all")["orders"].as_array().unwrap().len(), 1);
+        }
+        await_book(&taker, "none none");
+        daemon.signal("CONT");
+        for call in calls {
+            let answer = std::io::read_to_string(call).unwrap();
+            assert!(answer.contains(r#""error""#), "{switch}: {answer}");
+        }
         assert_eq!(book(&taker).unwrap(), "none none");
     }
 }
 
 #[test]
-fn a_cancel_needs_only_the_exchange_and_takes_effect_once() {
+fn a_cancel_needs_no_ledger_and_takes_effect_once() {
     let cluster = Cluster::up("--block-time 1s");
     let [maker, taker] = traders(&cluster);
     let daemon = Daemon::start(&maker, "");

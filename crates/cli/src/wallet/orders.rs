@@ -3,7 +3,9 @@
 use anyhow::anyhow;
 use serde::Serialize;
 use veil_market::Side;
-use veil_wallet::trader::{OrderName, Trader};
+use veil_protocol::Asset;
+use veil_wallet::Amount;
+use veil_wallet::trader::{Limit, OrderName, OrderRequest, Trader};
 
 use super::order_rows::{self, OrderDetails};
 use super::order_terms::{Change, Terms};
@@ -55,6 +57,12 @@ impl Place {
         let exchange = exchange.map_err(|cause| self.naming.unstarted(session, verb, cause))?;
         let trader = self.naming.trader(session, verb).await?;
         let request = self.terms.request(&trader.rollup(), side, exchange)?;
+        if may_lack_funds(&trader, &request).await {
+            // The desk has the last word, as this may be the rerun of an order that it has placed.
+            if let Err(cause) = session.await_deposits(&trader).await {
+                notice!("cannot wait for deposits: {}", crate::describe(&cause));
+            }
+        }
         let placed = trading::place(&trader, request, self.naming.request_id.as_ref()).await;
         trader.release();
         outcome::print(session, placed)
@@ -86,6 +94,28 @@ impl Replace {
         trader.release();
         outcome::print(session, placed)
     }
+}
+
+/// Whether the order should wait for any deposit that is on its way. A market order never does, as
+/// its price would be another by then.
+async fn may_lack_funds(trader: &Trader, request: &OrderRequest) -> bool {
+    let OrderRequest { market, side, size, limit: Limit::Price(price), .. } = *request else {
+        return false;
+    };
+    let Ok(balances) = trader.balances().await else { return false };
+    let available = |asset| {
+        balances
+            .iter()
+            .find(|balance| balance.asset == asset)
+            .map_or(0, |balance| balance.available)
+    };
+    let size = if let Amount::Units(units) = size { units } else { 1 };
+    let is_short = match side {
+        Side::Sell => available(market.base) < size.into(),
+        Side::Buy => available(market.quote) < price.value(size, side),
+    };
+    // It may have to pay for a move and a fill.
+    is_short || available(Asset::FEE) < 2 * u128::from(trader.rollup().fee())
 }
 
 /// Places all that it can, and fails with the least certain outcome if any is left.

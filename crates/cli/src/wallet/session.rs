@@ -91,6 +91,15 @@ impl Session {
         Ok(trader)
     }
 
+    /// Returns once `trader` can use every deposit so far.
+    pub async fn await_deposits(&self, trader: &Trader) -> anyhow::Result<()> {
+        let mut vault = self.peek()?;
+        vault.take_back().await?;
+        let mut wallet = Wallet::open_with(vault, self.connect().await?, trader.clone()).await?;
+        wallet.await_usable_deposits().await?;
+        Ok(wallet.catch_up().await?)
+    }
+
     /// The desk as it is, for a command that asks nothing about the owner's funds.
     pub async fn onlooker(&self) -> anyhow::Result<Trader> {
         Ok(Trader::new(&self.peek()?, &self.connect().await?))

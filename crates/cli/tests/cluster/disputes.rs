@@ -137,6 +137,6 @@ fn a_restore_finds_exactly_the_spendable_notes_after_a_refusal_a_race_and_a_part
     laptop.await_final();
 
     let (copy, restored) = cluster.restore("copy", &phrase);
-    assert_eq!(sentence(&restored["balances"]), "0.994 FEE, 55 USDC, 2.75 ETH");
+    assert_eq!(sentence(&restored["balances"]), "0.9952 FEE, 55 USDC, 2.75 ETH");
     assert_eq!(tokens(&copy.json("exit --force --wait")), "55 USDC, 2.75 ETH");
 }

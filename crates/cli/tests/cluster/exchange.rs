@@ -150,7 +150,8 @@ fn only_the_sequencers_can_say_that_there_is_no_such_order() {
     assert_eq!(alice.json(&format!("orders {ended}"))["status"], "cancelled");
     bob.fails(&format!("orders {ended}"), "no such order");
     cluster.json("cluster stop gateway-0");
-    let message = bob.fails(&format!("orders {ended}"), "out of reach");
+    cluster.json("cluster stop gateway-1");
+    let message = bob.fails(&format!("orders {ended}"), "have not answered");
     assert!(!message.contains("no such order"), "{message}");
     assert_eq!(alice.json(&format!("orders {open}"))["status"], "open");
 }

@@ -63,7 +63,7 @@ fn a_trade_has_its_time_and_terms_on_every_device_and_can_be_found_by_date() {
 
     let [trade] = &alice.history("trade")[..] else { panic!("one trade") };
     let terms = ["market", "side", "price", "fee"].map(|field| trade[field].as_str().unwrap());
-    assert_eq!((terms, &trade["order"]), (["ETH/USDC", "sell", "2000", "0.0012"], &order["id"]));
+    assert_eq!((terms, &trade["order"]), (["ETH/USDC", "sell", "2000", "0"], &order["id"]));
     assert!(window.contains(&time(&trade["time"])));
     assert!(
         rows(&alice, "").iter().all(|row| row["kind"] != "move")

@@ -208,6 +208,8 @@ pub enum Failure {
         "its session had cancel on disconnect, and has ended; open a new feed or a new connection"
     )]
     Disconnected,
+    #[error("a bid's limit cannot be below its price, nor an ask's above it")]
+    BadLimit,
     #[error("an order or a quote can be limited to 1 to 2,048 fills")]
     BadFills,
     #[error(

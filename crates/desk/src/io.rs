@@ -56,7 +56,7 @@ pub struct Stream {
 #[derive(Clone)]
 pub enum Input {
     Call(Call),
-    /// Turns cancel on disconnect on for later orders. Turning it off cancels every order that this
+    /// Turns cancel on disconnect on, for earlier orders too. Turning it off cancels every order that this
     /// start has signed.
     Guard(bool),
     Exchange(Stream, FromExchange),

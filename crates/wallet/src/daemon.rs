@@ -78,6 +78,8 @@ impl Daemon {
         shared.trader.catch_up().await?;
         shared.catch_up().await?;
         shared.trader.catch_up().await?;
+        // The desk goes on cancelling them if this fails.
+        let _ = shared.trader.within(SHORT_PATIENCE).cancel_quotes(None).await;
         let mut reach = shared.host.reach.clone();
         let _ = timeout(SHORT_PATIENCE, reach.wait_for(|reach| reach.exchange)).await;
         let mut tasks = JoinSet::new();
@@ -148,11 +150,13 @@ impl Daemon {
         self.shared.trader.reconnect(|connection| connection.gateway = Some(gateway));
     }
 
-    pub fn cancel_on_disconnect(&self) -> CancelOnDisconnect {
+    /// Returns once the orders that the daemon has sent so far are covered too.
+    pub async fn cancel_on_disconnect(&self) -> Result<CancelOnDisconnect, Error> {
         self.shared.sessions.lock().open += 1;
         let session = CancelOnDisconnect(self.shared.clone());
         session.renew();
-        session
+        self.shared.host.await_guard().await?;
+        Ok(session)
     }
 
     /// Gives the connection of a program that has just died the time to close, so that its server

@@ -34,7 +34,11 @@ impl Desk {
     pub(super) fn wants_note(&self, order: &Order) -> bool {
         let is_due = match order.open_row() {
             None => order.work.failure.is_none() && self.now < order.work.gives_up,
-            Some(_) => order.has_outgrown_row() || self.runs_out_of_steps(order),
+            Some(_) => {
+                order.has_outgrown_row()
+                    || self.runs_out_of_steps(order)
+                    || (order.lacks_guard() && self.can_replace_unasked(order))
+            }
         };
         is_due && self.can_sign(order)
     }

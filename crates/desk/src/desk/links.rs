@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use rand::RngExt;
 use veil_market::{
-    ExchangeId, FromExchange, GUARD_LIFETIME, GuardId, OrderFill, Term, Time, ToExchange,
+    ExchangeId, FromExchange, GUARD_LIFETIME, GuardId, OrderFill, OrderId, Term, Time, ToExchange,
 };
 use veil_protocol::Receipt;
 
 use super::following::News;
 use super::state::{Desk, Stopped};
 use crate::io::Stream;
+use crate::order::Order;
 use crate::pace::{Chase, Pace};
 
 /// A guard outlasts three lost renewals.
@@ -63,21 +64,35 @@ impl Desk {
 
     pub(super) fn set_guard(&mut self, is_on: bool) {
         match (self.guard, is_on) {
-            (None, true) => self.guard = Some((GuardId(self.rng.random()), self.now)),
+            (None, true) => {
+                let guard = GuardId(self.rng.random());
+                self.guard = Some((guard, self.now));
+                for id in self.own_orders() {
+                    self.orders.stir(id).expect("it was just listed").wanted.guard = Some(guard);
+                }
+            }
             (Some((guard, _)), false) => {
                 self.guard = None;
                 for exchange in self.chain.exchanges.clone() {
                     self.present(exchange, guard, Time(0));
                 }
                 self.stop(Stopped::All, None, self.now);
-                let own =
-                    self.orders.iter().filter(|order| order.work.is_own && !order.work.is_visit);
-                for id in Vec::from_iter(own.map(|order| order.id)) {
+                for id in self.own_orders() {
                     self.orders.stir(id).expect("it was just listed").is_cancelled = true;
                 }
             }
             _ => {}
         }
+    }
+
+    fn own_orders(&self) -> Vec<OrderId> {
+        let own = self.orders.iter().filter(|order| order.work.is_own && !order.work.is_visit);
+        own.map(|order| order.id).collect()
+    }
+
+    /// Whether each order from before cancel on disconnect was turned on has been signed anew under it.
+    pub fn is_guarded(&self) -> bool {
+        !self.orders.iter().any(Order::lacks_guard)
     }
 
     pub(super) fn keep_guard(&mut self) {

@@ -147,7 +147,7 @@ impl Desk {
             expiry: self.expiry(lifetime),
         };
         terms.total()?;
-        terms.improved_to(price).ok_or(OffBook::BeyondLimit)?.total()?;
+        terms.improved_to(price).ok_or(Failure::BadLimit)?.total()?;
         let exchange = self.route(market.pair(), quote.exchange)?;
         let (funds, _) = give_and_get(&terms, size);
         let old = self.named_quote(name);

@@ -98,7 +98,7 @@ impl Desk {
         Ok(())
     }
 
-    fn can_replace_unasked(&self, order: &Order) -> bool {
+    pub(super) fn can_replace_unasked(&self, order: &Order) -> bool {
         let is_standing = order.rests(self.now)
             && !order.is_suspended()
             && !order.work.is_in_doubt

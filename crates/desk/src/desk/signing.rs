@@ -169,7 +169,7 @@ impl Desk {
         };
         let as_of = self.clock.moment().map_or(row.opened, |moment| moment.time);
         let open_by = self.clock.at(self.now + RENEWAL_TIME).min(as_of + TICKET_LIFETIME);
-        Ticket { as_of, open_by, ..pattern }
+        Ticket { as_of, open_by, guard: order.wanted.guard, ..pattern }
     }
 
     fn make_note(

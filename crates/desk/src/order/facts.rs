@@ -159,6 +159,12 @@ impl Order {
         self.end.is_some() || (self.row.is_some() && self.work.is_in_doubt)
     }
 
+    /// Whether its row is from before cancel on disconnect was turned on, and can still trade.
+    pub fn lacks_guard(&self) -> bool {
+        let is_unguarded = |row: &Row| row.ticket.guard != self.wanted.guard && !row.is_suspended;
+        !self.is_cancelled && self.open_row().is_some_and(is_unguarded)
+    }
+
     pub fn is_suspended(&self) -> bool {
         self.open_row().is_some_and(|row| row.is_suspended)
     }

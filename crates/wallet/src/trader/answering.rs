@@ -256,6 +256,8 @@ impl Clerk {
                 let is_fill = |report| matches!(report, &veil_desk::Report::Fill(_));
                 Reply::Yes(desk.is_up_to_date() && !desk.held_reports().any(is_fill))
             }
+            Present::IsGuarded if !desk.is_guarded() && !is_late => return None,
+            Present::IsGuarded => Reply::Yes(desk.is_guarded()),
             Present::Balances => Reply::Balances(desk.balances()),
             Present::Orders { with_ended } => {
                 let mut listed = BTreeSet::from_iter(desk.orders().map(|order| order.id));

@@ -34,6 +34,10 @@ pub enum TradeError {
     #[error("no exchange of this cluster answers at the URLs given; check --exchange")]
     StrangeExchange,
 
+    #[error(
+        "an exchange has not confirmed cancel on disconnect, so the orders are being cancelled; try again"
+    )]
+    Unguarded,
     #[error("the wallet cannot save its orders: {0}")]
     Unsaved(String),
     #[error("{0}")]

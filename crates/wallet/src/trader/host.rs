@@ -94,6 +94,14 @@ impl Host {
         self.send(Event::Guard(is_on));
     }
 
+    /// Fails unless the guard soon covers the orders from before it.
+    pub async fn await_guard(&self) -> Result<(), TradeError> {
+        match self.ask(Question::Present(Present::IsGuarded), Arrival::now()).await? {
+            Reply::Yes(true) => Ok(()),
+            _ => Err(TradeError::Unguarded),
+        }
+    }
+
     pub fn note_ledger(&self, answers: bool) {
         self.send(Event::LedgerAnswers(answers));
     }

@@ -39,6 +39,8 @@ pub(super) enum Question {
 pub(super) enum Present {
     IsDaemon,
     IsUpToDate,
+    /// Waits until it is so.
+    IsGuarded,
     Balances,
     Orders {
         with_ended: bool,

@@ -128,7 +128,8 @@ pub async fn open(
         let prices = trader.prices(market, exchange).await?;
         first.push(Message::Prices(PricesRow::new(&rollup, market, prices)));
     }
-    let session = wanted.cancel_on_disconnect.then(|| daemon.cancel_on_disconnect());
+    let session =
+        if wanted.cancel_on_disconnect { Some(daemon.cancel_on_disconnect().await?) } else { None };
     let feed = Feed {
         daemon,
         news,

@@ -79,7 +79,8 @@ fn an_exit_gets_ahead_of_every_immediate_order_that_could_still_be_filled() {
         || block_on(async { cluster.ledger().status().await.unwrap().head.inbox_entries });
     let before = entries();
     taker.json_from_the_ledger("exit");
-    assert!(entries() > before + 200);
+    // One closure of its line does what a revocation for each fill did.
+    assert!((2..200).contains(&(entries() - before)));
 }
 
 #[test]

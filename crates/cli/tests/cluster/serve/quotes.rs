@@ -44,14 +44,14 @@ fn a_quote_moves_for_free_is_set_once_for_its_id_and_goes_when_its_successor_is_
     let mut ask = quote("sell", 10, 102);
     ask["limit"] = "100".into();
     let first = daemon.set(&[ask, quote("buy", 10, 90)]);
-    assert_eq!(first["fee"]["amount"], "0.0048");
+    assert_eq!(first["fee"]["amount"], "0.0016");
 
-    // The ask stays within what was signed, and the bid does not.
+    // The ask stays within what was signed, and the bid does not. Both keep their ids.
     let call =
         json!({ "request_id": "once", "set": [quote("sell", 10, 101), quote("buy", 10, 91)] });
     let moved = daemon.done("POST /quotes", call.clone());
     let is_same = |at: usize| moved["results"][at]["id"] == first["results"][at]["id"];
-    assert_eq!((is_same(0), is_same(1), &moved["fee"]["amount"]), (true, false, &"0".into()));
+    assert_eq!((is_same(0), is_same(1), &moved["fee"]["amount"]), (true, true, &"0".into()));
     await_book(&taker, "91 101");
 
     taker.json("buy 10 T0/T1 --price 200");
@@ -80,7 +80,7 @@ fn a_quote_moves_for_free_is_set_once_for_its_id_and_goes_when_its_successor_is_
     let refused =
         json!({ "request_id": "bad", "set": [quote("buy", 10, 96), quote("sell", 5000, 101)] });
     let results = daemon.done_in_time("POST /quotes", refused)["results"].clone();
-    assert!(results[0]["message"].as_str().unwrap().contains("would have traded"), "{results}");
+    assert!(results[0]["message"].as_str().unwrap().contains("would trade at once"), "{results}");
     assert!(results[1]["message"].as_str().unwrap().contains("too little"), "{results}");
     assert_eq!(
         (book(&taker).unwrap(), daemon.get("/quotes")),
@@ -146,7 +146,7 @@ fn a_call_whose_daemon_dies_before_the_answer_is_not_made_again() {
     cluster.signal("exchange-0", "STOP");
     let logged = || {
         let files = std::fs::read_dir(cluster.path("maker")).unwrap().flatten();
-        let calls = files.filter(|file| file.file_name().to_string_lossy().starts_with("quotes-"));
+        let calls = files.filter(|file| file.file_name().to_string_lossy().starts_with("desk-"));
         calls.map(|file| file.metadata().unwrap().len()).sum::<u64>()
     };
     let (before, mut last) = (logged(), 0);

@@ -131,7 +131,7 @@ impl Change {
 
 pub fn check_fills(fills: Option<u16>) -> anyhow::Result<()> {
     let is_allowed = |fills| (1..=FILLS_MAX).contains(&fills);
-    ensure!(fills.is_none_or(is_allowed), "an order can fill 1 to {FILLS_MAX} times");
+    ensure!(fills.is_none_or(is_allowed), "an order can fill 1 to 2,048 times");
     Ok(())
 }
 

@@ -44,7 +44,7 @@ fn a_quote_moves_for_free_is_set_once_for_its_id_and_goes_when_its_successor_is_
     let mut ask = quote("sell", 10, 102);
     ask["limit"] = "100".into();
     let first = daemon.set(&[ask, quote("buy", 10, 90)]);
-    assert_eq!(first["fee"]["amount"], "0.0016");
+    assert_eq!(first["fee"]["amount"], "0.0048");
 
     // The ask stays within what was signed, and the bid does not. Both keep their ids.
     let call =

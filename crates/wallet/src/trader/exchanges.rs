@@ -95,6 +95,11 @@ impl Exchanges {
             line.lead = None;
             return self.inputs.push(Input::Closed(stream));
         };
+        let is_new_term = news.iter().any(|message| matches!(message, FromExchange::Leading(_)));
+        if is_new_term && line.lead.take().is_some() {
+            // The markets that it does not name again are empty now.
+            self.inputs.push(Input::Closed(stream));
+        }
         let mut messages = line.revive();
         let pairs = Vec::from_iter(news.iter().filter_map(|message| line.note(message)));
         if let Some(lead) = &mut line.lead {
@@ -102,7 +107,7 @@ impl Exchanges {
         }
         messages.extend(news.into_iter().chain(items.into_iter().map(|(_, item)| item)));
         self.inputs.extend(messages.into_iter().map(|message| Input::Exchange(stream, message)));
-        self.announce(stream.exchange, (leader == Some(stream)).then_some(pairs));
+        self.announce(stream.exchange, (leader == Some(stream) && !is_new_term).then_some(pairs));
     }
 
     /// Gives up on the leaders that have fallen silent, until they speak again.

@@ -26,6 +26,8 @@ impl Trader {
         let verb = if request.side == Side::Buy { "buy" } else { "sell" };
         match self.chosen_exchange(request.exchange).await {
             Ok(exchange) => self.open(verb, OrderRequest { exchange, ..request }.wish(), id).await,
+            // Another folder may have placed it, and nobody can be asked.
+            Err(error @ Error::Trade(TradeError::NoListing)) if id.is_some() => undone(error, true),
             Err(error) => self.unstarted(error, verb, id),
         }
     }

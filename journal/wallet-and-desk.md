@@ -49,6 +49,14 @@ the operator to the end, and the desk gets no note before then. Fills that no da
 
 Old quotes are not placed again. A daemon of 0.4.0 cancelled them at its next start too, and a bot that sets its quotes anew would have each of them twice.
 
+## What the tests found
+
+| Fault | Cause | Test |
+|---|---|---|
+| After a freeze, `exit --wait` never claimed the note of an order that had traded | A note of a line has no exit, and the same condition kept it from a claim | `the_phrase_alone_finds_every_fill_of_an_order_and_claims_its_note_after_a_freeze` |
+| An order that needed another device's offered note waited until its deadline | The desk counted that note among funds that were on their way | `tests/repro/other_devices_note_spent_silently.py` |
+| Finding 24 fills through the operator took eight questions | The steps that were asked about only doubled each time. They now grow thirtyfold | `the_fills_of_an_order_are_fetched_side_by_side_and_a_hung_gateway_is_passed_over` |
+
 ## What was weighed and dropped
 
 A first fill posts 48 bits of its order's id. If the other 16 followed from those, the phrase alone would name the order of every fill. But ids would then have only 48 bits. By calculation, a daemon

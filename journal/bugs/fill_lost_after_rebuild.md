@@ -8,7 +8,7 @@ Found by a model, testing the released code on real processes.
 
 **Fix.** Two fills of one note are told apart by the commitments in their receipts. Once a recorded fill's place on the ledger or its deadline has passed, it is held against the wallet's own trades. If it is not among them, a numbered entry voids it.
 
-**Tests.** `tests/repro/fill_lost_after_rebuild.py` and `a_fill_that_was_given_up_is_taken_back_and_its_note_can_fill_again`.
+**Tests.** `tests/repro/fill_lost_after_rebuild.py` and `a_broken_fill_is_voided_once_with_the_later_ones_of_its_line`.
 
 **Cost.** The daemon keeps the promise of each fill in memory until it is final. Entries have one more field.
 

@@ -8,7 +8,7 @@ A model found it by reading.
 
 **Fix.** The daemon asks the ledger about a height that it has not seen, as the commands do, and holds the fill if that is false. A cancel's answer has only the fills of the record, with the amounts of the owner's notes. If those do not bear the exchange out, the order's status is `unknown`.
 
-**Tests.** `a_cancelled_order_has_only_the_recorded_fills_with_their_true_amounts`. `tests/repro/daemon_checks_heights.py` has the check of the height.
+**Tests.** `a_lying_exchange_and_bad_weather_delay_orders_and_falsify_nothing`. `tests/repro/daemon_checks_heights.py` has the check of the height.
 
 **Cost.** The answer to a cancel waits up to 2 s for a fill that has just been made. The cancel itself does not.
 

@@ -6,6 +6,6 @@
 
 **Fix.** All quotes on one note lead to the same keys, and the wallet records that once. [Bounded exits](../bounded-exits.md#quotes) has the options.
 
-**Tests.** `quotes_on_one_note_share_their_keys_and_no_note_and_the_ladder_climbs_with_their_fills`, and on real processes `one_round_is_enough_for_a_maker_whose_quotes_were_filled_unseen`.
+**Tests.** `the_ladder_of_an_earlier_releases_quotes_climbs_with_their_fills`, and on real processes `one_round_is_enough_for_a_maker_whose_quotes_were_filled_unseen`.
 
 **Cost.** None under the third rules. The phrase alone, and orders of 0.2.0, keep the longer bound that the manual gives.

@@ -6,4 +6,5 @@ A model found it by reading.
 
 **Open.** No fix was built. The shared keys are what [bounds an exit](known-22-exit-after-quotes.md), which would otherwise have to revoke the keys of every quote.
 
-**Test.** `an_exchange_that_saw_one_quote_cannot_spot_the_second_fill_of_the_next` in `veil-wallet` is expected to fail.
+**Now.** Quotes are standing orders, and the test that was expected to fail went with the shared keys. The leak remains in another form: whoever is shown an order can spot the later legs of its line.
+That is among the [limits of standing orders](../../docs/spec/standing-orders.md#limits).

@@ -6,7 +6,7 @@ A model found it on real processes at f447da63, which caused it and was never re
 
 **Fix.** A stop whose cancels were all confirmed logs an ended call with no results. No real call has that shape, and the format is the same. Quotes before it are not leftovers.
 
-**Test.** The second half of `tests/repro/leftover_on_unnamed_exchange.py`, and `only_quotes_since_an_orderly_stop_are_leftovers`.
+**Test.** The second half of `tests/repro/leftover_on_unnamed_exchange.py`.
 
 **Cost.** A stop waits up to 1 s for the disk.
 

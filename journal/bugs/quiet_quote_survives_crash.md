@@ -8,7 +8,7 @@ Found by a model, testing the released code on real processes.
 
 **Fix.** Each new file of the log starts with the quotes that stand. A quote is on disk before it is sent.
 
-**Tests.** `tests/repro/quiet_quote_survives_crash.py` and `a_standing_quote_is_known_after_any_number_of_other_calls`.
+**Tests.** `tests/repro/quiet_quote_survives_crash.py`.
 
 **Cost.** A call that signs a quote waits for one sync before it sends, where the two used to overlap. Repricings and cancels do not. This was not measured.
 

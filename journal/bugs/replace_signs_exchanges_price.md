@@ -8,7 +8,7 @@ Found by a model that tested the real programs.
 
 **Fix.** It asks for the order's next link. That must be signed on a note that the wallet holds, and the reported side, market, size, price and expiry must be within it.
 
-**Tests.** `tests/repro/replace_signs_exchanges_price.py`, and `an_exchange_can_report_no_terms_that_are_worse_than_the_signed_ones`.
+**Tests.** `tests/repro/replace_signs_exchanges_price.py`.
 
 **Cost.** One more round trip, and a new request.
 

@@ -8,7 +8,7 @@ Found by a model that tried to break [another fix](replace_signs_exchanges_price
 
 **Fix.** An id's last 16 bits are a keyed hash of its other bits and of the order but for its expiry, which the link proves. An immediate order is never replaced, so its hash has no terms. `replace` checks that for any order that its directory did not sign. The exchange has one guess in 65,536.
 
-**Tests.** `tests/repro/replace_takes_other_orders_terms.py` and `an_id_fits_only_its_own_order_and_owner`.
+**Tests.** `tests/repro/replace_takes_other_orders_terms.py`.
 
 **Cost.** `replace` refuses quotes, and orders that another device placed under an earlier release, as their ids have no such hash.
 

@@ -68,7 +68,7 @@ fn an_open_orders_proceeds_can_be_offered_swapped_and_withdrawn_and_its_rest_can
     alice.json("accept his");
     buy();
     assert_eq!(sentence(&alice.json("withdraw all USDC")["funds"]), "50 USDC");
-    alice.fails("buy 1 BTC/USDC --price 50", "available");
+    alice.fails("buy 1 BTC/USDC --price 50", "too little");
 
     let open = alice.json("orders")["orders"][0].take();
     assert_eq!((&open["id"], &open["filled"]), (&order, &"1.5".into()));

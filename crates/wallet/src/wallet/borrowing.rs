@@ -73,9 +73,7 @@ impl Wallet {
         }
         let swept = self.call_desk(Wish::Sweep { market: None, is_hard: false }).await?;
         let Outcome::Done(Effect::Swept { orders, .. }) = swept else {
-            return Err(Error::OperatorDown(
-                "it did not confirm that every order has ended".into(),
-            ));
+            return Err(Error::Unknown);
         };
         self.intent_mut().ended_orders.extend(orders.iter().map(|order| order.id));
         self.confer(view, Duration::ZERO).await;

@@ -188,6 +188,7 @@ impl Wallet {
                 | Error::Refunded
                 | Error::BrokenReceipt,
             ) => Verdict::Refused,
+            Err(Error::Unknown) => Verdict::Unknown,
             Err(_) if self.is_awaited(intent) || self.is_committed(intent) => Verdict::Unknown,
             Err(error) if error.is_refusal() => Verdict::Refused,
             Err(_) if self.has_acted(intent) => Verdict::Unknown,

@@ -60,3 +60,30 @@ fn since_version_4<T: BorshDeserialize>(reader: &mut impl Read) -> io::Result<Op
         _ => Option::deserialize_reader(&mut tag.chain(reader)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use veil_protocol::{Asset, Nullifier};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn entries_of_version_3_are_read_across_files_and_a_lost_file_is_noticed() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = Vault::create(dir.path(), "pass", "phrase").unwrap();
+        let market = Market { base: Asset(1), quote: Asset(2) };
+        for (file, sequence) in ["fills-x-0", "fills-x-1", "fills-x"].into_iter().zip(1u64..) {
+            let fill = OrderFill { size: sequence, value: 1, receipt: None, spent: Nullifier::MIN };
+            let entry = (sequence, 0u64, NO_ORDER, None::<String>, market, Side::Buy, 0i64, fill);
+            let (mut log, _) = vault.log::<RecordedFill>(file).unwrap();
+            log.append(&entry).unwrap();
+            log.sync().await.unwrap();
+        }
+        let fills = read(&vault, "x").unwrap();
+        assert_eq!(Vec::from_iter(fills.iter().map(|old| old.fill.size)), [1, 2, 3]);
+        assert!(fills.iter().all(|old| old.order().is_none() && old.voids.is_none()));
+
+        std::fs::remove_file(dir.path().join("fills-x-1")).unwrap();
+        assert!(matches!(read(&vault, "x"), Err(VaultError::Damaged(_))));
+    }
+}

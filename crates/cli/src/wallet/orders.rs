@@ -71,7 +71,7 @@ impl Place {
 
 impl List {
     pub async fn run(self, session: &Session) -> Ended {
-        let trader = session.trader().await?;
+        let trader = session.trader_to_read().await?;
         if self.place_again {
             return place_again(session, &trader).await;
         }

@@ -80,13 +80,25 @@ impl Session {
         self.caught_up(self.peek()?).await
     }
 
+    /// [`Self::trader`], for a command that only reads, and so goes on after a freeze.
+    pub async fn trader_to_read(&self) -> anyhow::Result<Trader> {
+        self.catch_up(self.peek()?, true).await
+    }
+
     /// [`Self::trader`], for a `vault` from [`Self::peek`].
-    pub async fn caught_up(&self, mut vault: Vault) -> anyhow::Result<Trader> {
+    pub async fn caught_up(&self, vault: Vault) -> anyhow::Result<Trader> {
+        self.catch_up(vault, false).await
+    }
+
+    async fn catch_up(&self, mut vault: Vault, only_reads: bool) -> anyhow::Result<Trader> {
         let connection = self.connect().await?;
         let trader = Trader::new(&vault, &connection);
         if !trader.is_served().await {
             vault.take_back().await?;
-            Wallet::open_with(vault, connection, trader.clone()).await?.catch_up().await?;
+            match Wallet::open_with(vault, connection, trader.clone()).await?.catch_up().await {
+                Err(veil_wallet::Error::Frozen) if only_reads => {}
+                caught_up => caught_up?,
+            }
         }
         Ok(trader)
     }

@@ -139,6 +139,11 @@ impl Clerk {
         arrival: Arrival,
         reply: oneshot::Sender<Replied>,
     ) {
+        if question.needs_exchanges()
+            && !std::mem::replace(&mut self.engine.routes.needs_exchanges, true)
+        {
+            self.engine.reroute();
+        }
         let since = Instant::now();
         let mut deadline = since + question.patience();
         let awaited = match question {

@@ -47,6 +47,8 @@ pub(super) struct Routes {
     pub listing: Option<Arc<Listing>>,
     /// This start has asked a gateway for a listing, and has had an answer or given up.
     pub has_asked: bool,
+    /// Until something needs an exchange, none is dialled. So none learns of a balance or an exit.
+    pub needs_exchanges: bool,
     /// The exchange at the connection's URLs, once that is known.
     pub pinned: Option<ExchangeId>,
     /// The last final block, and when the desk heard of it.
@@ -188,7 +190,9 @@ impl Engine {
         // An owner who has named a way to an exchange must not be seen to take another.
         let may_dial = urls.is_none() || self.routes.pinned.is_some();
         let mut members = Vec::new();
-        if let Some(authority) = connection.authority().filter(|_| may_dial) {
+        if let Some(authority) =
+            connection.authority().filter(|_| may_dial && self.routes.needs_exchanges)
+        {
             for &exchange in &chain.exchanges {
                 let at = |url: &_| Member::at(Clone::clone(url), &chain.directory, exchange);
                 match urls.filter(|_| self.routes.pinned == Some(exchange)) {

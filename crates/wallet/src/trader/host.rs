@@ -173,6 +173,7 @@ impl Start {
         let routes = Routes {
             kept_version: kept.as_ref().map(Kept::version).unwrap_or_default(),
             listing: kept.and_then(|kept| kept.listing),
+            needs_exchanges: self.role == Role::Daemon,
             ..Routes::default()
         };
         let keys = [trader_key(&seed, rollup.chain())].into();

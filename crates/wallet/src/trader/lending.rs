@@ -5,7 +5,7 @@ use std::time::Duration;
 use veil_desk::{Briefing, Holdings, Outcome, Spend, Wish};
 
 use super::handle::Trader;
-use super::messages::{Past, Question, ask};
+use super::messages::{Past, Question, WALLET_CALL, ask};
 use super::ordering::{error_of, millis};
 use crate::{Cost, Error, RequestId};
 
@@ -23,12 +23,9 @@ impl Trader {
     }
 
     /// Also returns the moves that the call has paid for.
-    pub(crate) async fn call_desk(
-        &self,
-        request_id: &str,
-        wish: Wish,
-    ) -> Result<(Outcome, Cost), Error> {
-        let called = self.call(Some(request_id), wish).await?;
+    pub(crate) async fn call_desk(&self, wish: Wish) -> Result<(Outcome, Cost), Error> {
+        let request_id = format!("{WALLET_CALL}{:032x}", rand::random::<u128>());
+        let called = self.call(Some(&request_id), wish).await?;
         let cost = self.cost_of(&called);
         Ok((called.outcome, cost))
     }

@@ -122,7 +122,21 @@ pub(super) enum Event {
     Stop,
 }
 
+/// How the request ids start that the rest of the wallet gives its own calls.
+pub(super) const WALLET_CALL: &str = "veil/wallet/";
+
 impl Question {
+    pub fn needs_exchanges(&self) -> bool {
+        match self {
+            Self::Call { wish: Wish::Sweep { .. }, request_id, .. } => {
+                !request_id.starts_with(WALLET_CALL)
+            }
+            Self::Call { wish, .. } => !matches!(wish, Wish::Reserve),
+            Self::CatchUp(_) | Self::Present(_) => true,
+            Self::Confer { .. } | Self::Import(..) | Self::Past(_) => false,
+        }
+    }
+
     /// Whether it only takes orders off the books, and so must wait for no disk or other process.
     pub fn is_urgent(&self) -> bool {
         matches!(self, Self::Call { wish, .. } if wish.only_ends())

@@ -91,8 +91,7 @@ impl Wallet {
 
     /// The running intent pays for any moves. A rerun decides anew, so each call has an id of its own.
     async fn call_desk(&mut self, wish: Wish) -> Result<Outcome, Error> {
-        let request_id = format!("veil/wallet/{:032x}", rand::random::<u128>());
-        let (outcome, cost) = self.trader.call_desk(&request_id, wish).await?;
+        let (outcome, cost) = self.trader.call_desk(wish).await?;
         let paid = &mut self.intent_mut().cost;
         paid.fee += cost.fee;
         paid.moves.extend(cost.moves);

@@ -21,20 +21,6 @@ use crate::{Activity, Event, OwnedNote};
 /// The most sightings in one briefing. A long scan passes them on whenever it has this many.
 const SIGHTINGS_MAX: usize = 4096;
 
-/// What a briefing needs beyond the saved state.
-#[derive(Default)]
-pub(super) struct Loans {
-    /// The notes that the running command is about to spend.
-    pub borrowed: Vec<Nullifier>,
-    /// Whether the desk may have lent that command any, or has yet to hear what it did.
-    pub are_open: bool,
-    /// These two are as in the latest view.
-    exiting: Vec<Nullifier>,
-    operators_clock: Option<u64>,
-    /// Whether the desk has finished a search since the wallet was opened.
-    pub has_searched: bool,
-}
-
 impl Wallet {
     /// Tells the desk all that it lacks, and brings `view` up to what it knows. Unless `patience` is
     /// zero, the desk first searches for what other devices have done.

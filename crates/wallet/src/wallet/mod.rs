@@ -76,7 +76,7 @@ pub struct Wallet {
     settled: Scanner,
     state: State,
     running: Option<Running>,
-    loans: conferring::Loans,
+    loans: state::Loans,
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
     /// What the running command has warned of.

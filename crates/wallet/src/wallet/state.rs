@@ -190,3 +190,17 @@ pub(super) struct Unconfirmed {
     /// An honest operator has settled the attested batches by this height.
     pub deadline: Height,
 }
+
+/// What a briefing of the desk needs beyond the saved state.
+#[derive(Default)]
+pub(super) struct Loans {
+    /// The notes that the running command is about to spend.
+    pub borrowed: Vec<Nullifier>,
+    /// Whether the desk may have lent that command any, or has yet to hear what it did.
+    pub are_open: bool,
+    /// These two are as in the latest view.
+    pub exiting: Vec<Nullifier>,
+    pub operators_clock: Option<u64>,
+    /// Whether the desk has finished a search since the wallet was opened.
+    pub has_searched: bool,
+}

@@ -21,6 +21,7 @@ const STATUS_AGE_MAX: Duration = Duration::from_secs(5);
 
 impl Wallet {
     /// Catches up, so that the desk has every deposit that can be used, and the history every fill.
+    /// After a freeze it does that too, and then fails with [`Error::Frozen`].
     pub async fn catch_up(&mut self) -> Result<(), Error> {
         self.running = None;
         self.take_directory().await?;

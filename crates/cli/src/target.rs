@@ -72,16 +72,6 @@ impl Target {
         self.urls(Role::Exchange, &urls)
     }
 
-    /// The members of the exchange that is named, or else of each of the cluster's.
-    pub fn every_exchange(&self) -> anyhow::Result<Vec<Vec<NodeUrl>>> {
-        let mut all = vec![self.exchange_urls()?];
-        if let (None, Some(dir)) = (&self.exchange, &self.cluster) {
-            let cluster = ClusterDir::open(dir)?;
-            all.extend(cluster.exchanges().skip(1).map(|first| cluster.member_urls(first)));
-        }
-        Ok(all)
-    }
-
     /// The key file that signs the ledger's admin calls.
     pub fn admin_key_path(&self) -> anyhow::Result<PathBuf> {
         let dir = self

@@ -108,7 +108,7 @@ impl Orders for Service {
         request: Request<Streaming<Packed>>,
     ) -> Result<Response<Messages>, Status> {
         let name = member_name(&request)?;
-        let epoch = self.epoch()?;
+        let epoch = self.node.core.leading.borrow().ok_or_else(Node::not_leading)?;
         let member = self.member(&name).await?;
         let (outbound, to_send) = mpsc::channel(QUEUED_MESSAGES);
         tokio::spawn(async move {

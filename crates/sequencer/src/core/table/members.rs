@@ -74,6 +74,12 @@ impl Members {
         }
     }
 
+    /// Returns the calls of those that led.
+    pub fn depose_all(&mut self) -> Vec<CallId> {
+        let leaders = self.exchanges.values_mut().filter_map(|exchange| exchange.leader.take());
+        leaders.map(|leader| leader.call).collect()
+    }
+
     /// The claims to log now. The standby that has waited longest goes first.
     pub fn grant(&mut self, now: Instant) -> Vec<Grant> {
         let gap = (now - self.stepped_at.replace(now).unwrap_or(now)).min(STEP_GAP_MAX);

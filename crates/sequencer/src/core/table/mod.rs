@@ -177,10 +177,10 @@ impl TableLeader {
         if matches!(doubt, None | Some(Unavailable::Fencing | Unavailable::NeedsUpgrade)) {
             self.begin_era(&mut step);
         }
+        self.give_credit(&mut step);
         if doubt.is_some() {
             return self.turn_all_away(step.outputs);
         }
-        self.give_credit(&mut step);
         if self.breaks.is_settled(step.ordering) {
             self.add_own_inputs(&mut step);
             self.propose_waiting(&mut step);
@@ -216,11 +216,11 @@ impl TableLeader {
         }
     }
 
-    /// Nothing is decided or signed from a log that may not be the chain's.
+    /// Nothing is decided or signed from a log that may not be the chain's. Standbys go on waiting.
     fn turn_all_away(&mut self, outputs: &mut Vec<Output>) {
-        let members = std::mem::take(&mut self.members);
+        let leaders = self.members.depose_all();
         let waiting = self.waiting.iter().filter_map(|(_, origin)| origin.call);
-        let calls = members.calls().chain(waiting).chain(self.listing_calls.drain(..));
+        let calls = leaders.into_iter().chain(waiting).chain(self.listing_calls.drain(..));
         outputs.extend(calls.map(|call| Output::Publish(Bulletin::Close(call))));
         self.waiting.retain(|(_, origin)| origin.call.is_none());
     }

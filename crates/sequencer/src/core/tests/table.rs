@@ -227,10 +227,7 @@ fn a_known_loss_ends_every_row_and_a_long_outage_ends_none() {
         assert_eq!(floor.world.core.summary(floor.world.now).doubt, Some(Unavailable::Fencing));
         floor.world.claim(1);
         floor.ask(Ask::Read(vec![floor.sell.ticket.id]));
-        assert_eq!(
-            (floor.world.claimants(), &floor.world.closed_calls[..]),
-            (vec![0], &[1, 50][..])
-        );
+        assert_eq!((floor.world.claimants(), &floor.world.closed_calls[..]), (vec![0], &[50][..]));
         (floor.world.causes(), floor.suspended())
     };
     let restored = (vec![Cause::Restored; 2], 0);

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use veil_market::{LimitOrder, OrderId};
+use veil_market::{LimitOrder, MATCH_FILLS_MAX, OrderId};
 use veil_protocol::{Asset, Slot};
 
 use super::signing::{Draft, FILLS_USUAL, QUOTE_ROOM};
@@ -77,10 +77,15 @@ impl Desk {
     /// The fills whose fees its note must hold.
     fn fills_to_pay(&self, order: &Order) -> u64 {
         let each = self.fee_of_fill(order).max(1);
-        let share = if order.wanted.is_fill_or_kill { 2 } else { SHARE };
+        // A fill-or-kill order cannot be signed again when its fees run out.
+        let (share, wanted) = if order.wanted.is_fill_or_kill {
+            (2, MATCH_FILLS_MAX as u64)
+        } else {
+            (SHARE, FILLS_USUAL)
+        };
         let affordable =
-            (self.available(Asset::FEE) / share / u128::from(each)).clamp(1, FILLS_USUAL.into());
-        let usual = if order.wanted.pays_from_proceeds() { FILLS_USUAL } else { affordable as u64 };
+            (self.available(Asset::FEE) / share / u128::from(each)).clamp(1, wanted.into());
+        let usual = if order.wanted.pays_from_proceeds() { wanted } else { affordable as u64 };
         let most = ((fee_max() - self.fee()) / each).max(1);
         u64::from(order.work.pays) * order.fills_left().map_or(usual, u64::from).min(most)
     }

@@ -81,7 +81,9 @@ impl Desk {
         let is_caught_up =
             is_counted || (order.end.is_some() && has_had_round && order.traded.fills >= logged);
         let is_rumoured = order.end.is_none() && order.work.rumoured_fills > order.row_fills();
-        if !is_caught_up {
+        if is_caught_up {
+            order.see_all_fills();
+        } else {
             order.work.round = order.work.round.filter(|_| !has_had_round);
         }
         // The first try only waits, since the legs are usually on their way.

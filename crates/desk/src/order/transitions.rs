@@ -48,13 +48,9 @@ impl Order {
             self.work.filled_before = self.work.filled_at_signing;
         } else if self.work.quote.is_none() {
             // Another folder, or an earlier start, has signed the ticket that opened.
-            let size = self.traded_before(row).saturating_add(row.ticket.order.size);
             self.wanted = row.ticket;
-            self.wanted.order.size = size;
             self.note_signed_on(row.ticket.note);
-            let in_row = row.progress.fills + row.last_step.saturating_sub(row.progress.step);
-            let is_limited = row.ticket.attempt & LIMITED != 0;
-            self.fills_max = is_limited.then(|| self.fills_before(row) + in_row);
+            self.add_earlier_rows(row);
         }
         self.has_opened = true;
         self.is_described = true;
@@ -65,6 +61,31 @@ impl Order {
         self.work.earlier_cause = None;
         if !self.is_cancelled {
             self.work.failure = None;
+        }
+    }
+
+    /// A row's size and steps are only what the rows before it have left.
+    fn add_earlier_rows(&mut self, row: &Row) {
+        self.wanted.order.size = self.traded_before(row).saturating_add(row.ticket.order.size);
+        let in_row = row.progress.fills + row.last_step.saturating_sub(row.progress.step);
+        let is_limited = row.ticket.attempt & LIMITED != 0;
+        self.fills_max = is_limited.then(|| self.fills_before(row) + in_row);
+    }
+
+    /// It has caught up. A folder that was away sees the row first, and earlier rows' fills after it.
+    pub fn see_all_fills(&mut self) {
+        // The fills that are not this row's could otherwise be those of a later one.
+        let is_latest_row = self.work.attempt.is_none()
+            && !self.has_run_out_of_fees()
+            && self.end.is_none_or(|end| end.is_last);
+        let is_too_small = |row: &&Row| {
+            self.wanted.order.size < self.traded_before(row).saturating_add(row.ticket.order.size)
+        };
+        if is_latest_row
+            && self.work.quote.is_none()
+            && let Some(row) = self.row.as_ref().filter(is_too_small).cloned()
+        {
+            self.add_earlier_rows(&row);
         }
     }
 

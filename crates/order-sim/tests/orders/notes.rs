@@ -198,3 +198,34 @@ fn no_order_stands_on_a_note_that_was_made_for_an_offer() {
     assert!(world.desk(alice).notes().all(|(_, exposure)| exposure != Exposure::Offered));
     world.settle();
 }
+
+#[test]
+fn a_folder_that_was_away_while_an_order_was_signed_again_keeps_its_whole_size() {
+    let (mut world, _, bob) = scene();
+    let carol = world.trader(&[(FEE, UNIT), (ETH, 50 * UNIT)]);
+    let phone = world.restore_phrase(carol);
+    world.run(ms(100));
+    world.crash(phone);
+    let spend = |price| Placement { market: BTC_USDC, ..limit(Buy, 1, price) };
+    let ask = place(&mut world, carol, "ask", limit(Sell, 50, 2000));
+    place(&mut world, bob, "first", immediate(Buy, 20, 2000));
+    place(&mut world, carol, "bid", spend(40_000));
+    place(&mut world, bob, "second", immediate(Buy, 5, 2000));
+    world.start(phone);
+    world.run(ms(2000));
+    let (_, terms) = world.desk(phone).order(ask.id).unwrap().terms.unwrap();
+    assert_eq!(terms.size, 50 * UNIT);
+    place(&mut world, phone, "another bid", spend(10_000));
+    assert_eq!(world.open_orders(carol)[&ask.id], 25 * UNIT);
+    world.settle();
+}
+
+#[test]
+fn a_fill_or_kill_order_pays_for_more_fills_than_another_order_holds_fees_for() {
+    let (mut world, alice, bob) = scene();
+    for maker in 0..70 {
+        place(&mut world, alice, &format!("ask {maker}"), limit(Sell, 1, 2000));
+    }
+    let whole = Placement { is_fill_or_kill: true, ..immediate(Buy, 70, 2000) };
+    assert_eq!(place(&mut world, bob, "whole", whole).status, FILLED);
+}

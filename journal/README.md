@@ -16,8 +16,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 - A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
 - Of the simulator's six seeds that failed at 1c766de, 4739 still does. It loses no receipt. The 10,000 have not been played again, but seeds 0 to 1,389 passed at d7a9588 ([simulator](simulator.md)).
 - A sequencer whose key file has a flipped bit in its version stays down until that data is removed.
-- Before the new order path is wired in, two leaks must be closed: an order's funding move is in the clear to its exchange, and an exchange that carries a sweep or a listing sees the rows at other exchanges ([fifth-rules-privacy-review](fifth-rules-privacy-review.md)).
-- Before the fifth rules are started, the wallet must be able to close a line ([fifth-rules](fifth-rules.md)).
+- The new order path's nodes and the wallet's closures have had no review for privacy ([fifth-rules-privacy-review](fifth-rules-privacy-review.md)).
 
 ### Speed
 
@@ -27,7 +26,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 - A second of 150,000 trades has a p99 of 76 to 240 ms, and one gateway on a starved host can get part of it refused. At 5,000 a second, p99 is 17 ms and the aim 15 ([cheaper-receipts](cheaper-receipts.md)).
 - On one shared machine, the median wait for a receipt is 1.5 to 3.5 ms longer than in 0.3.0.
 - The audit checks 59,000 to 84,000 trades a second and the ledger 89,000 to 99,000, where the aim is 100,000 ([verifying-speed](verifying-speed.md)).
-- An exchange at 5,000 fills a second has a p99 of 299 ms, where the aim is 50 ([exchange-path](exchange-path.md)). Immediate orders go one at a time, as their fast path was taken out ([immediate-orders](immediate-orders.md)).
+- The new order path has not been timed on real nodes.
 - `restore` takes a round trip for each direct swap, and waits for a final root on a busy chain. It was not timed on 10 million trades, nor one node at 20,000 look-ups a second.
 - One batch is still proven on one core, and the fifth rules' proof was not timed on an idle machine ([short-masks](short-masks.md)).
 - The order table takes 8.4 to 9.1 µs a fill, where the aim is 7 ([order-table](order-table.md)). The book and the desk are not tuned either.
@@ -65,13 +64,19 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 
 ## The new order path
 
-No node runs these yet.
-
 | Entry | Question | Decision | Basis | Successor |
 |---|---|---|---|---|
 | [order-table](order-table.md) | Who owns an order? | A table in the sequencers' log | Measured | |
 | [order-book](order-book.md) | When does an exchange match? | At once, if no verdict can change the result | Partly | |
 | [order-desk](order-desk.md) | How does a wallet run all its orders and notes? | One engine, without I/O | Partly | |
+| [table-in-the-sequencers](table-in-the-sequencers.md) | How does the table run in a sequencer? | On the core's thread, with a second copy for snapshots | Reasoned | |
+| [diskless-exchange](diskless-exchange.md) | What is left of an exchange's node? | A book that follows the log | Reasoned | |
+| [exchange-directory](exchange-directory.md) | How do sequencers and wallets know the exchanges? | From a directory in the log | Reasoned | |
+| [order-host](order-host.md) | Who runs a folder's desk? | One process, which the others call | Reasoned | |
+| [wallet-and-desk](wallet-and-desk.md) | How do offers, withdrawals and exits share the notes? | They borrow them from the desk | Reasoned | |
+| [order-commands](order-commands.md) | How do commands and the daemon use the desk? | Through one handle | Reasoned | |
+| [catching-up-on-fills](catching-up-on-fills.md) | How does a wallet catch up on many fills? | In pages that grow | Reasoned | |
+| [load-through-desks](load-through-desks.md) | How do the load tool and the fault harness trade? | Through real desks | Reasoned | |
 | [breaks](breaks.md) | When must resting orders be suspended? | Whenever no majority kept running | Reasoned | |
 
 ## The ledger's rules
@@ -148,13 +153,13 @@ No node runs these yet.
 | [operators-own-history](operators-own-history.md) | Where does the operator get a wallet's final actions? | From a copy on each builder | Partly | |
 | [cheap-trades](cheap-trades.md) | What does a trade cost a wallet? | A faster curve library, and keys made ahead | Measured | |
 | [exchange](exchange.md) | How does one order fill many times? | It is a chain of signed links | Partly | [replicated-exchange](replicated-exchange.md) |
-| [replicated-exchange](replicated-exchange.md) | How does a book survive a lost disk? | It is replicated, as the sequencer is | Reasoned | |
+| [replicated-exchange](replicated-exchange.md) | How does a book survive a lost disk? | It is replicated, as the sequencer is | Reasoned | [diskless-exchange](diskless-exchange.md) |
 | [requotes](requotes.md) | How are requotes made cheap? | A price moves within what was signed | Partly | [leases](leases.md) |
 | [desk](desk.md) | How does a bot quote 2,000 times a second? | Through a quoter beside the wallet | Partly | [fill-record](fill-record.md) |
-| [leases](leases.md) | How does cancel on disconnect fail safe? | It is a lease | Reasoned | |
-| [sweeps](sweeps.md) | How does a cancel stop what is on its way? | It is a fence at the exchange | Reasoned | |
-| [fill-record](fill-record.md) | How does a bot miss no fill? | The daemon keeps a numbered log | Reasoned | |
-| [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter took the usual course. It was taken out again | Partly | |
+| [leases](leases.md) | How does cancel on disconnect fail safe? | It is a lease | Reasoned | [order-table](order-table.md) |
+| [sweeps](sweeps.md) | How does a cancel stop what is on its way? | It is a fence at the exchange | Reasoned | [order-table](order-table.md) |
+| [fill-record](fill-record.md) | How does a bot miss no fill? | The daemon keeps a numbered log | Reasoned | [order-host](order-host.md) |
+| [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter took the usual course. It was taken out again | Partly | [order-desk](order-desk.md) |
 | [market-rules](market-rules.md) | What stops dust and a book filled for free? | Ticks, least values and shorter chains | Reasoned | |
 
 ## Operating, testing and measuring
@@ -162,6 +167,7 @@ No node runs these yet.
 | Entry | Question | Decision | Basis | Successor |
 |---|---|---|---|---|
 | [monitoring](monitoring.md) | How is a cluster watched? | Metrics read at the scrape, and a page on each gateway | Partly | [true-status](true-status.md) |
+| [audit-state](audit-state.md) | How does an audit go on after a restart? | It keeps its nullifiers and a bookmark | Reasoned | |
 | [true-status](true-status.md) | Who says that a batch was late? | The ledger | Reasoned | |
 | [live-counts](live-counts.md) | Who may see live counts of trades? | Only listed addresses | Reasoned | |
 | [crate-boundaries](crate-boundaries.md) | What does each program compile? | Clients leave out the prover | Reasoned | |

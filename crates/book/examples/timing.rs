@@ -79,7 +79,7 @@ fn row(number: u64, random: &mut StdRng) -> Row {
             value: 0,
             fees: 0,
         },
-        opened: MOMENT.time,
+        dated: MOMENT.time,
         place: number,
         is_suspended: false,
         is_triggered: false,

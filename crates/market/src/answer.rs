@@ -28,8 +28,8 @@ pub struct Ended {
     pub trader: PublicKey,
     pub id: OrderId,
     pub cause: Cause,
-    /// `None` if a cancel barred the id before any ticket opened.
-    pub opened: Option<Time>,
+    /// See [`Row::dated`]. `None` if a cancel barred the id before any ticket opened.
+    pub dated: Option<Time>,
     /// That of the ticket that opened.
     pub request_tag: Option<u32>,
     pub ended: Time,

@@ -16,7 +16,8 @@ pub struct Row {
     /// It can fill while its note's step is below this.
     pub last_step: u32,
     pub progress: Progress,
-    pub opened: Time,
+    /// The time of its first fill, which no leg posts. Until then, it is the time at which it opened.
+    pub dated: Time,
     /// Among orders at one price, the lesser place goes first. A replacement keeps the old order's
     /// if it has the same price and is no larger.
     pub place: u64,

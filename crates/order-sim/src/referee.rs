@@ -184,7 +184,7 @@ impl Referee {
 
     fn see_end(&mut self, ended: &Ended) {
         let id = RowId::of(&ended.trader, ended.id);
-        if ended.opened.is_none() {
+        if ended.dated.is_none() {
             assert!(
                 self.rows.get(&id).is_none_or(|row| row.end.is_some()),
                 "invariant 3: an open id was barred"

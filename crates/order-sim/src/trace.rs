@@ -50,7 +50,7 @@ pub(crate) fn show_event(event: &Event) -> Option<String> {
             format!("{id} is open with {} fills, replacing {replaces:?}", row.progress.fills)
         }
         Event::Answer(Answer::Ended(end)) => {
-            format!("{} has ended as {:?}, opened: {}", end.id, end.cause, end.opened.is_some())
+            format!("{} has ended as {:?}, opened: {}", end.id, end.cause, end.dated.is_some())
         }
         Event::Answer(Answer::Absent { id, .. }) => format!("{id} is absent"),
         Event::Answer(Answer::Declined { id, reason, .. }) => format!("{id} is declined: {reason}"),

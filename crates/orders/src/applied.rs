@@ -114,7 +114,7 @@ fn ended(trader: PublicKey, id: OrderId, end: &End) -> Ended {
         id,
         cause: end.cause,
         request_tag: row.as_ref().map(|row| row.ticket.request_tag),
-        opened: row.as_ref().map(|row| row.opened),
+        dated: row.as_ref().map(|row| row.dated),
         ended: end.at,
         row,
     }

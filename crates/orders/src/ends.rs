@@ -36,7 +36,7 @@ pub struct Ends {
 
 impl End {
     pub fn outcome(&self) -> Outcome {
-        let opening = self.row.as_ref().map(|row| (row.opened, row.listing.ticket.request_tag));
+        let opening = self.row.as_ref().map(|row| (row.dated, row.listing.ticket.request_tag));
         Outcome::new(self.cause, opening, self.at)
     }
 }

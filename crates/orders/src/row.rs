@@ -30,7 +30,7 @@ pub struct Listing {
 pub struct Shown {
     pub listing: Arc<Listing>,
     pub progress: Progress,
-    pub opened: Time,
+    pub dated: Time,
     pub place: u64,
     pub is_triggered: bool,
     /// Notes are hashed together at the end of an entry. Until then `progress.note` is out of date,
@@ -84,14 +84,14 @@ impl Shown {
 
     pub fn to_row(&self, is_suspended: bool) -> veil_market::Row {
         let Listing { ticket, ticket_hash, salt, last_step, .. } = *self.listing;
-        let Self { progress, opened, place, is_triggered, .. } = *self;
+        let Self { progress, dated, place, is_triggered, .. } = *self;
         veil_market::Row {
             ticket,
             ticket_hash,
             salt,
             last_step,
             progress,
-            opened,
+            dated,
             place,
             is_suspended,
             is_triggered,

@@ -94,7 +94,7 @@ impl Desk {
                 order.id
             }),
             None => self.orders.stir_by_log_id(ended.id).and_then(|order| {
-                let is_remembered = ended.opened.is_some() && ended.row.is_none();
+                let is_remembered = ended.dated.is_some() && ended.row.is_none();
                 let is_news = match is_remembered {
                     true => order.see_remembered_end(&ended, position),
                     false => order.see_bar(ended.id, position, may_be_behind),

@@ -161,7 +161,7 @@ impl Desk {
         };
         if let Some((name, salt)) = run {
             let tag = Tag::in_salt(&self.seed, self.chain_id(), &name, &salt);
-            self.credit(&mut fill, tag, salt);
+            self.credit(&mut fill, tag, salt, time.is_none());
             // The exchange has a row that the desk has not been shown.
             self.search.is_wanted |= fill.order.is_none() && news == News::Pushed;
         }
@@ -182,11 +182,16 @@ impl Desk {
     }
 
     /// Counts `fill` for the order with this `tag`, or keeps it for when that order turns up.
-    fn credit(&mut self, fill: &mut Fill, tag: Tag, run: Salt) {
+    fn credit(&mut self, fill: &mut Fill, tag: Tag, run: Salt, is_first: bool) {
         fill.tag = Some(tag);
         if let Some(order) = self.orders.tagged(tag).and_then(|id| self.orders.stir(id)) {
             count_fill(&mut order.traded, &mut order.run, fill, run);
             order.has_opened = true;
+            let first_fill = order.work.first_fill.filter(|(salt, _)| is_first && *salt == run);
+            if let Some((_, time)) = first_fill {
+                fill.time = time;
+                fill.is_time_exact = true;
+            }
             fill.order = Some(order.id);
             fill.market = order.is_described.then_some(order.wanted.order.market);
             fill.exchange = order.is_described.then_some(order.wanted.exchange);

@@ -221,7 +221,17 @@ impl Desk {
         self.shorten_stalled_lookups();
         let long = self.search.lookups.values().filter(|lookup| lookup.is_long());
         let awaited = BTreeSet::from_iter(long.map(|lookup| lookup.checks[0].0));
-        let due = self.search.unchecked.extract_if(.., |key, _| !awaited.contains(key));
+        // Only the log's answer about an order dates its first fill, so that must come before the leg.
+        let is_undated = |order: &Order| {
+            order.work.is_in_doubt && order.open_row().is_some_and(|row| row.progress.fills == 0)
+        };
+        let awaits_date = |key: &Key| {
+            let claims =
+                self.notes.get(key).into_iter().flat_map(|kept| self.notes.claims_on(kept));
+            claims.filter_map(|(id, _)| self.orders.get(id)).any(is_undated)
+        };
+        let is_due = |key: &Key, _: &mut Check| !awaited.contains(key) && !awaits_date(key);
+        let due = self.search.unchecked.extract_if(.., is_due);
         let mut pages: Vec<Lookup> = Vec::new();
         for (key, check) in Vec::from_iter(due) {
             let Some(nullifiers) =

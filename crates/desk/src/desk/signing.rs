@@ -167,7 +167,7 @@ impl Desk {
             true => order.wanted,
             false => Ticket { era: order.work.era.unwrap_or(row.ticket.era), ..row.ticket },
         };
-        let as_of = self.clock.moment().map_or(row.opened, |moment| moment.time);
+        let as_of = self.clock.moment().map_or(row.dated, |moment| moment.time);
         let open_by = self.clock.at(self.now + RENEWAL_TIME).min(as_of + TICKET_LIFETIME);
         Ticket { as_of, open_by, guard: order.wanted.guard, ..pattern }
     }

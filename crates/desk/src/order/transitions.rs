@@ -35,6 +35,7 @@ impl Order {
         }
         self.generation = generation;
         self.seen = position;
+        self.work.first_fill = (row.progress.fills > 0).then_some((row.salt, row.dated));
         self.row = Some(row);
         self.end = None;
         self.work.is_in_doubt = false;
@@ -113,6 +114,9 @@ impl Order {
         } else if !self.is_news(ended.id, position) {
             return false;
         }
+        // A restored row may lack its first fill.
+        let dated = ended.dated.filter(|_| ended.cause != Cause::Restored);
+        self.work.first_fill = self.row.as_ref().map(|row| row.salt).zip(dated);
         self.is_described &= self.has_opened || self.request_tag == ended.request_tag;
         self.request_tag = ended.request_tag.or(self.request_tag);
         self.has_opened = true;

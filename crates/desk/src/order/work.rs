@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Cause, Era, Open, OrderId, Pair, Rate, Term, Time};
-use veil_protocol::{PublicKey, Slot, TicketHash};
+use veil_protocol::{PublicKey, Salt, Slot, TicketHash};
 
 use crate::call::{CallId, Failure, Summary};
 use crate::pace::Chases;
@@ -42,6 +42,8 @@ pub(crate) struct Work {
     /// The base units that it had traded before its row, and before its latest ticket.
     pub filled_before: u64,
     pub filled_at_signing: u64,
+    /// The salt of its row's first fill, and the time that the log gives for that.
+    pub first_fill: Option<(Salt, Time)>,
     /// Its row may have ended unheard, so the desk reads it.
     pub is_in_doubt: bool,
     /// The era in which the log last spoke of its row. A replacement that the owner has not asked

@@ -113,7 +113,7 @@ impl World {
                         reason: Decline::Full,
                     };
                 }
-                Answer::Ended(ended) => (ended.row, ended.opened) = (None, None),
+                Answer::Ended(ended) => (ended.row, ended.dated) = (None, None),
                 _ => {}
             },
             _ => {}

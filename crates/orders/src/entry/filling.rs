@@ -192,7 +192,11 @@ impl<R: Rollup> Entry<'_, R> {
         self.applied.news.extend(trades);
         for number in 2 * first..self.legs.len() {
             let slot = self.legs[number].slot;
-            let Some(row) = self.table.rows.get(slot) else { continue };
+            let Some(row) = self.table.rows.get_mut(slot) else { continue };
+            let trade = &self.trades[number / 2];
+            if trade.legs[number % 2].before.fills == 0 {
+                row.shown.dated = trade.time;
+            }
             if is_filled(row) {
                 self.end(slot, Cause::Filled, None);
             } else if row.shown.progress.step == row.shown.listing.last_step {

@@ -179,7 +179,7 @@ impl<R: Rollup> Entry<'_, R> {
         let shown = Shown {
             listing: opening.listing.clone(),
             progress: Progress { step, note, fills: 0, filled: 0, value: 0, fees: 0 },
-            opened: self.now(),
+            dated: self.now(),
             place: kept_place.unwrap_or(serial),
             is_triggered: false,
             unhashed: None,

@@ -1,8 +1,8 @@
 //! Fills, and how rows end.
 
 use veil_market::{
-    Answer, Cause, Command, Event, FillFault, Kind, LimitOrder, MakerFill, Market, OperatorCommand,
-    Parcel, Rate, Rules, Side, Ticket,
+    Answer, Ask, Cause, Command, Event, FillFault, Kind, LimitOrder, MakerFill, Market,
+    OperatorCommand, Parcel, Rate, Rules, Side, Ticket,
 };
 use veil_orders::{Input, VerifiedParcel};
 use veil_protocol::{Asset, Balances, Fee, SlotIndex, Unavailable};
@@ -276,4 +276,26 @@ fn m14_no_entry_spends_a_nullifier_twice_even_if_two_notes_share_it() {
         seen,
         [twin.beyond_terms(), Seen::Traded, twin.not_open(), twin.ended(Cause::NoteSpent)]
     );
+}
+
+#[test]
+fn a_row_is_dated_by_its_first_fill_even_once_only_its_id_is_remembered() {
+    let mut scene = Scene::new();
+    let maker = scene.maker(|ticket| ticket.order.size = 10);
+    let taker = scene.taker(|ticket| ticket.order.size = 10);
+    scene.send([maker.opening(), taker.opening()]);
+    let times = [4, 6].map(|size| {
+        scene.log.wait(SECOND);
+        scene.send([matching(&taker, &[(&maker, size)])]);
+        scene.log.now
+    });
+    for wait in [SECOND, 90 * SECOND] {
+        scene.log.wait(wait);
+        let trader = &mut scene.traders[maker.who];
+        let read = trader.request(Ask::Read(vec![maker.id()]), scene.log.table.moment());
+        let committed = scene.log.request(trader.for_gateway(read)).unwrap();
+        let answer = committed.answers_for(veil_orders::Sender::Gateway).remove(0).answer;
+        let Answer::Ended(ended) = answer else { panic!("it has not ended") };
+        assert_eq!(ended.dated.unwrap().millis(), times[0].millis());
+    }
 }

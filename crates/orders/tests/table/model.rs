@@ -110,7 +110,7 @@ impl Judge<'_> {
                 let until =
                     if row.ticket().is_quote { ended.ended + TICKET_LIFETIME } else { Time::NEVER };
                 self.model.outcomes.insert(id, (ended.cause, until));
-            } else if ended.opened.is_none() && self.knows(&id) != Some(true) {
+            } else if ended.dated.is_none() && self.knows(&id) != Some(true) {
                 self.model.outcomes.insert(id, (Cause::Cancelled, Time::NEVER));
             } else {
                 assert_eq!(self.model.outcomes[&id].0, ended.cause, "an outcome changed");

@@ -11,7 +11,8 @@ from wire import channel, decode, encode, serve
 sys.path.append(os.environ["VEIL_SOURCE"] + "/tests/vectors")
 from encoding import hashed, item_list, packed, tagged, uint
 from poseidon2 import compress
-from protocol import Fill, Terms, amount, limbs, narrowed
+from protocol import Fill, Terms, limbs, narrowed
+from standing import ADDITION, Line, commitment, fill_pad, nullifier
 
 CONTROL = "control" in sys.argv
 FOLLOW = "/veil.v1.building.Feed/Follow"
@@ -28,32 +29,47 @@ class Reader:
     def numbers(self, layout):
         return list(struct.unpack("<" + layout, self.take(struct.calcsize("<" + layout))))
 
+    def has_addition(self):
+        return self.data.startswith(ADDITION, self.at) and self.take(len(ADDITION))
+
 
 class Leg:
     """A short leg in a sealed batch: the order that a wallet signed, and its note's balances."""
 
     def __init__(self, reader):
         start, self.key = reader.at, reader.take(32)
-        reader.take(20)
-        self.origin, self.nullifier = reader.take(28), hashed("veil/nullifier", self.key)[:28]
+        self.step, self.posted_key = 0, self.key
+        if reader.has_addition():
+            *trail, self.step = reader.numbers("6I")
+            self.posted_key = Line(self.key, trail).posted_key(self.step)
+            reader.take(28)  # The run and the secret.
+        else:
+            reader.take(48)  # The secret and the origin.
         self.from_empty, *terms = reader.numbers("BBHBH5QiI")
         self.terms, self.names = Terms(*terms), reader.take(28 * reader.numbers("B")[0])
+        self.stands = reader.has_addition()
+        if self.stands:
+            reader.take(60)  # The first note's id and salt, and the ticket's hash.
         self.next, self.pad, self.salt = reader.numbers("8I"), reader.numbers("7I"), reader.take(8)
         reader.take(108)
         self.slots = [tuple(reader.numbers("HQ")) for _ in range(8)]
         self.bytes = reader.data[start : reader.at]
 
+    def line(self):
+        return Line(self.key, self.next[:5])
+
     def posted(self, fill):
-        slots = [
-            x for asset, held in fill.applied(self.terms, self.slots) for x in amount(held, asset)
-        ]
-        made = compress(self.next + limbs(self.nullifier) + slots)
-        return (
-            self.key
-            + self.salt
-            + packed(made)
-            + packed(narrowed(fill.encrypted(self.terms, self.pad)))
-        )
+        if self.stands:
+            lock = self.line().lock(self.step + 1)
+            secret = compress([*self.pad, 1, *lock])[:5]
+            successor = compress([*lock, *secret, *self.next[5:7], 2**28])
+            pad = fill_pad(compress([*self.pad, 0, *lock]))
+        else:
+            successor = compress(self.next + limbs(nullifier(self.posted_key)))
+            pad = self.pad
+        made = commitment(successor, fill.applied(self.terms, self.slots))
+        ciphertext = narrowed(fill.encrypted(self.terms, pad))
+        return self.posted_key + self.salt + packed(made + ciphertext)
 
 
 class Swap:
@@ -116,9 +132,9 @@ def paired(batches, receipt_key):
         sale, fill = batch.swaps[index].legs[side], batch.swaps[index].fills[side]
         for purchase in (b.swaps[i].legs[s] for b, i, s in legs):
             if (
-                purchase.origin == sale.nullifier
-                and not sale.names
-                and not purchase.names
+                sale.stands
+                and purchase.stands
+                and purchase.posted_key == sale.line().posted_key(sale.step + 1)
                 and (sale.terms.give_asset, purchase.terms.get_asset) == (2, 2)
             ):
                 earlier = batch.swaps[:index]

@@ -52,6 +52,10 @@ replacing their quotes whenever proving fell behind. So the leader marks only pa
 
 **A member's silence is counted in the leader's own steps.** By the clock, a sequencer that paused for 300 ms would depose every exchange's leader as it woke.
 
+**The markets' rules are also kept outside the data directory.** At first a return to a backup lifted a halt, which 0.4.0 had promised that it never does. A model
+that reviewed the changed tests found that. The operator's commands could set the rules again, but new orders go on after a break without waiting for the operator. So each replica
+keeps a copy with the time of its last change, and a leader whose log is older logs it first.
+
 **A closure weighs two inbox entries in the estimate of proving time.** The ledger and the batch already counted it so, and settlement counted one. No limit or price
 depended on that estimate.
 

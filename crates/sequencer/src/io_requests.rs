@@ -10,7 +10,7 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
-use veil_market::{Directory, Era};
+use veil_market::{Directory, Era, Time};
 use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
@@ -18,6 +18,8 @@ use crate::builders::Builders;
 use crate::core::{FinalBlocks, Input, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
 use crate::log::Codec;
+use crate::ordering::OrderingState;
+use crate::saved_rules::{RulesFile, SavedRules};
 
 const TICK: Duration = Duration::from_millis(20);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
@@ -33,6 +35,7 @@ pub struct Senses {
     pub testimony: watch::Receiver<Testimony>,
     pub short_of_room: watch::Receiver<bool>,
     pub directory: Arc<Directory>,
+    pub saved_rules: Arc<SavedRules>,
 }
 
 impl Senses {
@@ -56,6 +59,7 @@ impl Senses {
                 short_of_room: *self.short_of_room.borrow(),
                 unix_time: unix_time(),
                 directory: self.directory.clone(),
+                saved_rules: self.saved_rules.clone(),
             };
             let may_mark = !surroundings.is_unbroken && self.leadership.borrow().ready;
             core.send(Input::Tick(surroundings)).await;
@@ -138,6 +142,27 @@ async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {
     let read = read.inspect_err(|error| tracing::warn!("cannot read the inbox: {error}"));
     let entries = read.into_iter().flatten().map(|arrival| arrival.entry).collect();
     core.send(Input::InboxRead { from, entries }).await;
+}
+
+/// Copies the markets' rules to `file` whenever the log's are later than those that it has.
+pub async fn save_rules(core: CoreHandle, file: RulesFile, mut saved_at: Time) -> Infallible {
+    let copy = |ordering: &OrderingState| {
+        let orders = ordering.orders();
+        SavedRules { set_at: orders.record.rules_set_at, markets: orders.table().markets() }
+    };
+    loop {
+        tokio::time::sleep(TICK).await;
+        let set_at = core.summary.borrow().as_ref().map(|summary| summary.table.rules_set_at);
+        if set_at > Some(saved_at)
+            && let Some(rules) = core.read(copy).await.filter(|rules| rules.set_at > saved_at)
+        {
+            saved_at = rules.set_at;
+            let file = file.clone();
+            if let Ok(Err(error)) = veil_host::blocking(move || file.write(rules)).await {
+                tracing::warn!("cannot keep a copy of the markets' rules: {error}");
+            }
+        }
+    }
 }
 
 /// The log and the last snapshot still hold the private data of settled batches. Load replaces

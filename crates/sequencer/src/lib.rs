@@ -46,6 +46,7 @@ mod peers;
 mod rebuild;
 mod receipt_signer;
 mod resources;
+mod saved_rules;
 mod second_check;
 mod self_check;
 mod service;

@@ -32,6 +32,7 @@ use crate::parcel_cache::ParcelCache;
 use crate::peers::Peers;
 use crate::receipt_signer::ReceiptSigner;
 use crate::resources::{Resources, unstored_batches_max};
+use crate::saved_rules::RulesFile;
 use crate::second_check::SecondCheck;
 use crate::subscription::Posts;
 use crate::witnesses::Witnesses;
@@ -140,6 +141,9 @@ pub async fn start(
         (replica.leadership(), watch::channel(Default::default()));
     shells.spawn(final_blocks::follow(ledger.clone(), tip.clone(), core.summary.clone(), traced));
     let witnesses = Witnesses::default();
+    let rules_file = RulesFile::beside(&config.genesis, genesis_rules.chain);
+    let saved_rules = Arc::new(rules_file.read());
+    shells.spawn(io_requests::save_rules(core.clone(), rules_file, saved_rules.set_at));
     let senses = Senses {
         testimony: witnesses.testimony.subscribe(),
         replica: replica.clone(),
@@ -148,6 +152,7 @@ pub async fn start(
         builders: builders.clone(),
         short_of_room,
         directory,
+        saved_rules,
     };
     shells.spawn(senses.tick(core.clone()));
     shells.spawn(io_requests::run(

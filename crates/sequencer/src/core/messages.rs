@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use veil_api::orders::TableStatus;
 use veil_api::sequencer::LeaderTerms;
 use veil_chain::Hash;
-use veil_market::{Directory, Era};
+use veil_market::{Directory, Era, Time};
 use veil_node::LedgerTip;
 use veil_protocol::{
     Charter, CheckedAction, Height, InboxEntry, Refusal, RollupState, Rules, Unavailable,
@@ -20,6 +20,7 @@ use crate::ordering::{
     Transcript,
 };
 use crate::parcel::ActionRef;
+use crate::saved_rules::SavedRules;
 
 /// The hashes of a tip's final block and of some of its ancestors.
 pub type FinalBlocks = Arc<BTreeMap<Height, Hash>>;
@@ -92,8 +93,9 @@ pub struct Surroundings {
     pub outlook: Option<Outlook>,
     pub short_of_room: bool,
     pub unix_time: Duration,
-    /// The one in this replica's folder.
+    /// These two were in this replica's folder when it started.
     pub directory: Arc<Directory>,
+    pub saved_rules: Arc<SavedRules>,
 }
 
 /// What the receipts that gateways have shown say of the log.
@@ -228,5 +230,6 @@ pub struct TableSummary {
     pub status: TableStatus,
     /// Whether this replica leads, and has logged any break that was due.
     pub is_settled: bool,
+    pub rules_set_at: Time,
     pub usage: veil_orders::Usage,
 }

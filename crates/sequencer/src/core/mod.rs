@@ -131,6 +131,7 @@ impl Core {
                     .leader
                     .iter()
                     .any(|leader| leader.table.breaks.is_settled(ordering)),
+                rules_set_at: ordering.orders().record.rules_set_at,
                 usage: table.usage(),
             },
             sealed_batches: state.open.number,

@@ -54,6 +54,9 @@ impl OrderingState {
         let mut rollup = Recorder { ordering: self, transcript };
         let applied = table.apply(&mut rollup, entry.time, &entry.inputs);
         let transcript = rollup.transcript;
+        if entry.sets_rules {
+            self.orders.record.rules_set_at = table.moment().time;
+        }
         self.orders.table = Some(table);
         Ok((applied?, transcript))
     }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::Era;
+use veil_market::{Era, Time};
 use veil_orders::{Limits, Table};
 use veil_protocol::{Genesis, Height, Nullifier};
 
@@ -28,6 +28,8 @@ pub struct TableRecord {
     pub break_index: Option<u64>,
     /// The latest `given_up` of the lineage for which the rows were ended.
     pub given_up: Height,
+    /// The time of the last entry that set a market's rules.
+    pub rules_set_at: Time,
     /// The held keys that exits have reached, and that the table has yet to be told of.
     pub exited: VecDeque<Nullifier>,
 }

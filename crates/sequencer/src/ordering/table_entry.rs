@@ -3,7 +3,7 @@
 use std::any::Any;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::Time;
+use veil_market::{OperatorCommand, Time};
 use veil_orders::{Input, Prepared};
 
 /// What a leader logs.
@@ -27,6 +27,7 @@ pub struct CommittedEntry {
     pub is_beat: bool,
     /// Whether it has a break, and if so whether the sequencers know that they lost entries.
     pub break_has_lost: Option<bool>,
+    pub sets_rules: bool,
     pub inputs: Vec<Prepared>,
     /// Its share of the memory for entries, which is given back once every thread is done with it.
     pub _room: Box<dyn Any + Send + Sync>,
@@ -40,6 +41,8 @@ impl TableEntry {
             _ => None,
         });
         let break_has_lost = losses.max();
+        let sets_rules =
+            inputs.iter().any(|input| matches!(input, Input::Operator(OperatorCommand::Rules(_))));
         let inputs = inputs.into_iter().map(Prepared::from).collect();
         CommittedEntry {
             index,
@@ -47,6 +50,7 @@ impl TableEntry {
             time,
             is_beat,
             break_has_lost,
+            sets_rules,
             inputs,
             _room: Box::new(room),
         }

@@ -51,6 +51,7 @@ pub struct TableLeader {
     credited_at: Instant,
     credit: Option<Credit>,
     has_proposed_directory: bool,
+    has_proposed_rules: bool,
     has_proposed_freeze: bool,
 }
 
@@ -97,6 +98,7 @@ impl TableLeader {
             credited_at: now,
             credit: None,
             has_proposed_directory: false,
+            has_proposed_rules: false,
             has_proposed_freeze: false,
         }
     }
@@ -243,6 +245,15 @@ impl TableLeader {
         {
             let command = OperatorCommand::Directory((*surroundings.directory).clone());
             self.waiting.push_front((Input::Operator(command), own));
+        }
+        if let Some(saved) = step.admission.surroundings().map(|known| &known.saved_rules)
+            && saved.set_at > step.ordering.orders().record.rules_set_at
+            && !std::mem::replace(&mut self.has_proposed_rules, true)
+        {
+            for rules in &saved.markets {
+                let input = Input::Operator(OperatorCommand::Rules(*rules));
+                self.waiting.push_front((input, Origin { weight: 1, ..own }));
+            }
         }
         if step.admission.is_frozen() && !std::mem::replace(&mut self.has_proposed_freeze, true) {
             self.waiting.push_front((Input::Freeze, own));

@@ -82,6 +82,7 @@ impl World {
             short_of_room: false,
             unix_time: Duration::ZERO,
             directory: Arc::default(),
+            saved_rules: Arc::default(),
         };
         let core = Core::new(bench.ordering, Admission::new(block_time, 512));
         let (log, decisions, told, closed) = Default::default();

@@ -56,6 +56,9 @@ replacing their quotes whenever proving fell behind. So the leader marks only pa
 that reviewed the changed tests found that. The operator's commands could set the rules again, but new orders go on after a break without waiting for the operator. So each replica
 keeps a copy with the time of its last change, and a leader whose log is older logs it first.
 
+**A row gives the time of its first fill.** That fill posts no time, so a wallet that was away dated it by its batch, which `fill_dated_by_its_batch.py` found to be 12 s
+early. A stored id has room for only two times. Nothing read the time of opening, so the first fill's replaces it. The desk reads an unfilled order that has gone from its list before it fetches its legs.
+
 **A closure weighs two inbox entries in the estimate of proving time.** The ledger and the batch already counted it so, and settlement counted one. No limit or price
 depended on that estimate.
 

@@ -1,10 +1,12 @@
-# A backup of the sequencers lifts a later halt for a time
+# A backup of the sequencers lifted a later halt for a time
 
-**Open.** A model found it by reading the design.
+A model found it by reading the design.
 
-**Cause.** The log holds the markets' rules, and a backup has those of its own time. The cluster's directory has the later ones, but no node reads that.
+**Cause.** The log holds the markets' rules, and a backup has those of its own time. The cluster's directory has the later ones, but no node reads that. So new orders
+could trade until `veil operator orders end`, `veil cluster rebuild` or `veil cluster up` had logged them again.
 
-**What helps.** `veil operator orders end`, `veil cluster rebuild` and `veil cluster up` log them again. On many machines, new orders can trade until one of those has run.
+**Fix.** Each sequencer copies the rules to `logged-rules`, outside its data directory, with the time of their last change. A leader whose log is older logs them before any parcel.
+If that file is lost or restored too, only those commands bring the rules back.
 
 **Test.** `tests/repro/backup_lifts_halt.py`.
 

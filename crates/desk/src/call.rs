@@ -355,7 +355,6 @@ impl Failure {
                         | Decline::Late
                         | Decline::Full
                         | Decline::Overloaded { .. }
-                        | Decline::Unavailable(_)
                         | Decline::Move(_)
                 )
         )

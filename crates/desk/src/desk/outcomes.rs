@@ -91,6 +91,11 @@ impl Desk {
                 outcome = Outcome::Failed(Failure::OtherTerms);
             } else if let Some(pending) = self.calls.pending.get_mut(&caller.call) {
                 pending.is_repeat |= !order.work.was_opened_here;
+                // An order that is still open may change, and a repeat must get this first outcome.
+                if order.end.is_none() && matches!(outcome, Outcome::Done(_)) {
+                    let first = Fact::Call { request_tag: tag, outcome: outcome.clone() };
+                    self.journal.put(Subject::Call(order.id), first);
+                }
             }
         }
         self.answer_part(caller.call, caller.part, outcome);

@@ -209,7 +209,6 @@ impl Order {
             | Decline::Late
             | Decline::Full
             | Decline::Overloaded { .. }
-            | Decline::Unavailable(_)
             | Decline::Move(_) => {
                 self.work.failure = Some(reason.into());
                 self.work.is_absent = true;

@@ -58,6 +58,7 @@ keeps a copy with the time of its last change, and a leader whose log is older l
 
 **A row gives the time of its first fill.** That fill posts no time, so a wallet that was away dated it by its batch, which `fill_dated_by_its_batch.py` found to be 12 s
 early. A stored id has room for only two times. Nothing read the time of opening, so the first fill's replaces it. The desk reads an unfilled order that has gone from its list before it fetches its legs.
+A pushed fill also carries its time, on the exchange's word. Without that, a daemon that was frozen for 20 s dated 21 of 40 fills by its waking.
 
 **A closure weighs two inbox entries in the estimate of proving time.** The ledger and the batch already counted it so, and settlement counted one. No limit or price
 depended on that estimate.

@@ -94,6 +94,8 @@ pub struct OrderFill {
     /// What the ledger will show of this side.
     pub leg: PostedLeg,
     pub after: Progress,
+    /// A first fill's leg has no time, so its owner takes the exchange's word for this.
+    pub time: Time,
 }
 
 /// Why the log refused a fill.

@@ -45,7 +45,7 @@ impl Trade {
             let order = &leg.signed.order;
             let steps = [before.step, after.step].map(|step| order.step(step));
             let leg = order.posted_leg(steps.each_ref(), &change, after.note, self.time.millis());
-            OrderFill { trader, id, leg, after }
+            OrderFill { trader, id, leg, after, time: self.time }
         })
     }
 }

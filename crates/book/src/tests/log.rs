@@ -214,7 +214,7 @@ impl Log {
                 row.progress = after;
                 let trader = row.ticket.trader;
                 let leg = PostedLeg::short(trader, row.salt, Elements::ZERO, Elements::ZERO);
-                OrderFill { trader, id: row.ticket.id, leg, after }
+                OrderFill { trader, id: row.ticket.id, leg, after, time: self.time }
             });
         self.trades.push((maker_fill.id.0, taker_fill.id.0, maker_gives, taker_gives));
         let promise = Promise { batch: 0, index: 0, deadline: 0, legs: Vec::new() };

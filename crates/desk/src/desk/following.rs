@@ -3,7 +3,9 @@
 //! A note changes in no other way. Its successor takes its place in the same record as the fill, so
 //! each fill counts once, whoever tells of it and however often.
 
-use veil_market::Time;
+use std::time::Duration;
+
+use veil_market::{OrderFill, Time};
 use veil_protocol::{
     Balances, Followed, PostedAction, PostedLeg, PublicKey, Receipt, Salt, Slot, SpentBy,
     Withdrawal,
@@ -19,11 +21,16 @@ use crate::order::count_fill;
 use crate::pool::Key;
 use crate::record::{Fact, Subject, Undo};
 
+/// A fill may be later than the desk's clock by the gap between two signed moments, and their delay.
+const CLOCK_LAG_MAX: Duration = Duration::from_secs(2);
+
 /// How the desk has come to hear of a leg.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum News {
     /// It has only just happened.
     Pushed,
+    /// An exchange has pushed it, with this time. A desk that was paused reads it much later.
+    PushedAt(Time),
     Found,
     /// The rest of the wallet has told of it, and keeps its receipt.
     Sighted,
@@ -37,10 +44,12 @@ struct Made {
 
 impl Desk {
     /// Takes a fill that an exchange has pushed. Returns whether it was news.
-    pub(super) fn follow_fill(&mut self, leg: &PostedLeg, receipt: &Receipt) -> bool {
+    pub(super) fn follow_fill(&mut self, fill: &OrderFill, receipt: &Receipt) -> bool {
+        let leg = &fill.leg;
+        let news = News::PushedAt(fill.time.min(self.clock.at(self.now) + CLOCK_LAG_MAX));
         self.notes.named(&leg.key).is_some()
             && self.believes(receipt, std::slice::from_ref(leg))
-            && !self.follow(std::slice::from_ref(leg), None, Some(receipt), News::Pushed).is_empty()
+            && !self.follow(std::slice::from_ref(leg), None, Some(receipt), news).is_empty()
     }
 
     /// Returns the keys of the notes that it made.
@@ -143,6 +152,7 @@ impl Desk {
                 (spent.run, Some(Time(clock_ms.saturating_mul(1000))))
             }
         };
+        let pushed_at = if let News::PushedAt(time) = news { Some(time) } else { None };
         let mut fill = Fill {
             sequence: self.journal.last_fill() + 1,
             voids: None,
@@ -155,15 +165,15 @@ impl Desk {
             gave: Slot { amount: change.give, ..spent.held.note.balances.slot(change.give_slot) },
             got: Slot { asset: change.get_asset, amount: change.get },
             fee: change.fee.units().max(0).unsigned_abs(),
-            time: time.unwrap_or(self.clock.at(self.now)),
-            is_time_exact: time.is_some() || news == News::Pushed,
+            time: time.or(pushed_at).unwrap_or(self.clock.at(self.now)),
+            is_time_exact: time.is_some() || pushed_at.is_some(),
             receipt: receipt.cloned(),
         };
         if let Some((name, salt)) = run {
             let tag = Tag::in_salt(&self.seed, self.chain_id(), &name, &salt);
             self.credit(&mut fill, tag, salt, time.is_none());
             // The exchange has a row that the desk has not been shown.
-            self.search.is_wanted |= fill.order.is_none() && news == News::Pushed;
+            self.search.is_wanted |= fill.order.is_none() && pushed_at.is_some();
         }
         self.journal.add_spend(Spend {
             sequence: 0,

@@ -156,7 +156,7 @@ impl Desk {
     }
 
     fn take_fill(&mut self, fill: &OrderFill, receipt: &Receipt) {
-        if self.follow_fill(&fill.leg, receipt) {
+        if self.follow_fill(fill, receipt) {
             return;
         }
         // It is a repeat, or an earlier leg has been missed.

@@ -40,6 +40,10 @@ to its cancel against what a gateway then says has spent its note, which also sh
 
 One more order rests through each storm. A post-only order on the other side shows whether that is on the book, and needs no trade for it.
 
+A first version of that check excused any break, and a model's review pointed out that a false one would pass. The harness now notes when it has most sequencers down together.
+
+The outside checker got a power cut too. Its first run on the new path kept 21 of 22 checks. The other found a first fill that `history` dated 24 s early, by its batch.
+
 ## First figures
 
 These are from a build at a low optimization level on three busy cores, so their times mean nothing. In both runs every trader recovered exactly.

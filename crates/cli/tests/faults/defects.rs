@@ -152,6 +152,8 @@ pub const IN_A_POWER_CUT: &[(Promise, Defect)] = &[
     // An order is back on the book before the operator's word.
     (OrdersOutlastFaults, |record| vigil(record).before.is_on_book = true),
     (OrdersOutlastFaults, |record| vigil(record).after.is_suspended = true),
+    // A lesser fault is taken for a break.
+    (OrdersOutlastFaults, |record| vigil(record).majority_lost_ms = None),
     // The sequencers go on as if nothing had happened.
     (OrdersOutlastFaults, |record| {
         let vigil = vigil(record);

@@ -97,9 +97,8 @@ pub(super) fn wrong_accounts(record: &Record) -> Vec<String> {
 
 /// An order or offer can be taken from when it is reported until it is reported ended, and at no other time.
 pub(super) fn wrong_trades(record: &Record) -> Vec<String> {
-    let first_fault_ms = record.faults.iter().map(|fault| fault.start_ms).min();
-    let resumed_ms = record.vigil.and_then(|vigil| vigil.resumed_ms);
-    let suspension = first_fault_ms.zip(resumed_ms).map_or(0..0, |(from, to)| from..to);
+    let span = record.vigil.and_then(|vigil| vigil.majority_lost_ms.zip(vigil.resumed_ms));
+    let suspension = span.map_or(0..0, |(from, to)| from..to);
     let mut standing = Standing { suspension, ..Standing::default() };
     record
         .commands

@@ -85,6 +85,9 @@ pub(super) fn lost_orders(record: &Record) -> Vec<String> {
     if !had_break && faults.any(|fault| fault.kind == FaultKind::PowerCut) {
         breaches.push("the sequencers did not take a power cut for a break".into());
     }
+    if had_break && vigil.majority_lost_ms.is_none() {
+        breaches.push("orders were suspended, though most sequencers kept running".into());
+    }
     if vigil.before != open(had_break) {
         breaches.push(format!("after the storm, a resting order is {:?}", vigil.before));
     }

@@ -104,6 +104,17 @@ impl Cluster {
         self.hold(|link, _| link.from == node.name || link.to == node.name)
     }
 
+    /// The first time at which no majority of the sequencers had kept running, if there was one.
+    pub fn majority_lost_ms(&self) -> Option<u64> {
+        let group =
+            Vec::from_iter(self.with_role(Role::Sequencer).into_iter().map(Node::absences_ms));
+        let is_lost = |at_ms: &u64| {
+            let absent = group.iter().filter(|spans| spans.iter().any(|span| span.contains(at_ms)));
+            absent.count() > group.len() / 2
+        };
+        group.iter().flatten().map(|absence| absence.start).filter(is_lost).min()
+    }
+
     pub fn has_small_disks(&self) -> bool {
         !self.disks.is_empty()
     }

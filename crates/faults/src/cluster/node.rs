@@ -3,6 +3,7 @@
 use std::ffi::OsString;
 use std::fs::{self, OpenOptions};
 use std::io;
+use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::sync::LazyLock;
@@ -13,7 +14,11 @@ use veil_rpc::{NodeUrl, Role};
 
 use super::disk::run;
 use super::held::Held;
+use crate::files::now_ms;
 use crate::record::NodeReport;
+
+/// A node that has started again may need this long to be part of its group.
+const REJOIN_MS: u64 = 3000;
 
 pub(crate) struct Node {
     pub name: String,
@@ -35,6 +40,8 @@ pub(crate) struct Process {
     peak_mib: u64,
     troubles: Vec<String>,
     moved_to: Option<NodeUrl>,
+    /// From each of its deaths until it has had time to rejoin.
+    absences_ms: Vec<Range<u64>>,
 }
 
 impl Node {
@@ -57,6 +64,9 @@ impl Node {
         process.reap();
         if process.kills > 0 || process.child.is_some() {
             return;
+        }
+        if let Some(absence) = process.absences_ms.last_mut() {
+            absence.end = now_ms() + REJOIN_MS;
         }
         match self.spawn() {
             Ok(child) => process.child = Some(child),
@@ -118,6 +128,10 @@ impl Node {
         files.find(|file| file.parent() == Some(Path::new("/dev/shm")) && file.exists())
     }
 
+    pub fn absences_ms(&self) -> Vec<Range<u64>> {
+        self.process.lock().absences_ms.clone()
+    }
+
     pub fn add_trouble(&self, trouble: String) {
         self.process.lock().troubles.push(trouble);
     }
@@ -156,6 +170,7 @@ impl Process {
     fn reap(&mut self) {
         if let Some(Ok(Some(status))) = self.child.as_mut().map(Child::try_wait) {
             self.child = None;
+            self.absences_ms.push(now_ms()..u64::MAX);
             if !self.may_stop {
                 self.troubles.push(format!("stopped by itself ({status})"));
             }
@@ -165,6 +180,7 @@ impl Process {
     fn end(&mut self) {
         self.reap();
         if let Some(mut child) = self.child.take() {
+            self.absences_ms.push(now_ms()..u64::MAX);
             self.peak_mib = self.peak_mib.max(peak_mib(&child).unwrap_or(0));
             let _ = child.kill().and_then(|()| child.wait());
         }

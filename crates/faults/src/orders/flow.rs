@@ -56,6 +56,7 @@ impl Flow<'_> {
                 } else {
                     Kind::ImmediateOrCancel
                 },
+                // An order that is signed as an outage begins must still open after it.
                 expiry: self.probes.expiry().await? + DEADLINE_BLOCKS,
             };
             let rest = Duration::from_millis(rng.random_range(0..REST_MS_MAX));

@@ -48,7 +48,13 @@ impl<'a> Watch<'a> {
                 self.cluster.operate(&["operator", "orders", "resume", "--cluster"]).await?;
             }
             let resumed_ms = had_break.then(now_ms);
-            Ok(Vigil { rested_ms: self.rested_ms, before, resumed_ms, after: self.look().await? })
+            Ok(Vigil {
+                rested_ms: self.rested_ms,
+                majority_lost_ms: self.cluster.majority_lost_ms(),
+                before,
+                resumed_ms,
+                after: self.look().await?,
+            })
         };
         timeout(patience, looking).await.context("orders were never taken after the storm")?
     }

@@ -49,6 +49,8 @@ pub struct Fill<R = Receipt> {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Vigil {
     pub rested_ms: u64,
+    /// When most sequencers were first down together. Nothing else may cause a break.
+    pub majority_lost_ms: Option<u64>,
     pub before: Found,
     /// When the operator resumed orders. It does so only if the sequencers have had a break.
     pub resumed_ms: Option<u64>,

@@ -16,6 +16,8 @@ use crate::names::Exposure;
 pub struct Briefing {
     /// They come in the order in which they happened. Repeats do nothing.
     pub sightings: Vec<Sighting>,
+    /// The rollup has frozen, and the desk has had every sighting, so no order can have another fill.
+    pub is_frozen: bool,
     /// The notes to lend as [`LoanId::BRIEF`].
     pub borrowed: Vec<Nullifier>,
     /// The notes to lend as [`LoanId::LASTING`].

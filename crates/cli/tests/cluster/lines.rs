@@ -48,6 +48,8 @@ fn the_phrase_alone_finds_every_fill_of_an_order_and_claims_its_note_after_a_fre
     assert_eq!([&report["finished"], &report["frozen"]], [true, true]);
     assert_eq!(tokens(&report), "120 USDC, 1.8 ETH");
     assert_eq!(alice.holds(), "");
+    let ended = alice.json("orders --all")["orders"][0].take();
+    assert_eq!([&ended["cause"], &ended["filled"]], ["frozen", "1.2"]);
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use veil_market::Cause;
 use veil_protocol::Nullifier;
 
 use super::following::News;
@@ -33,7 +34,7 @@ impl Desk {
 
     pub(super) fn take_briefing(
         &mut self,
-        Briefing { sightings, borrowed, kept, spared }: Briefing,
+        Briefing { sightings, is_frozen, borrowed, kept, spared }: Briefing,
     ) {
         let mut exited = Vec::new();
         for sighting in sightings {
@@ -53,6 +54,9 @@ impl Desk {
         );
         for name in exited.iter().filter_map(|note| names.get(note)) {
             self.forget_note(name);
+        }
+        if is_frozen {
+            self.end_frozen_orders();
         }
         let lists =
             [(LoanId::LAST_RESORT, spared), (LoanId::LASTING, kept), (LoanId::BRIEF, borrowed)];
@@ -81,6 +85,19 @@ impl Desk {
             // Another device may have spent it already.
             self.check_note(kept.key());
             self.keep_note(kept);
+        }
+    }
+
+    /// The ledger says so, and the sequencers may never answer again.
+    fn end_frozen_orders(&mut self) {
+        self.search.has_everything = true;
+        let opened = self.orders.iter().filter(|order| order.row.is_some());
+        for id in Vec::from_iter(opened.map(|order| order.id)) {
+            let order = self.orders.stir(id).expect("it was just listed");
+            if order.end.is_none() {
+                order.see_end(Cause::Frozen, false);
+            }
+            order.rule_out_next_row();
         }
     }
 

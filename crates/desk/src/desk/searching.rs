@@ -78,8 +78,9 @@ impl Desk {
         // An ended row's fills cannot be counted if the log has forgotten it, or if its note has gone
         // on to other orders. A whole round then shows that nothing more is to be found.
         let has_had_round = order.work.round.is_some_and(|round| round <= self.search.finished);
-        let is_caught_up =
-            is_counted || (order.end.is_some() && has_had_round && order.traded.fills >= logged);
+        let is_caught_up = self.search.has_everything
+            || is_counted
+            || (order.end.is_some() && has_had_round && order.traded.fills >= logged);
         let is_rumoured = order.end.is_none() && order.work.rumoured_fills > order.row_fills();
         if is_caught_up {
             order.see_all_fills();

@@ -175,6 +175,8 @@ pub(super) struct Search {
     pub finished: u64,
     /// The last round that began before the desk heard of the latest break.
     pub last_before_break: u64,
+    /// The rollup has frozen, so nothing more can be found.
+    pub has_everything: bool,
     pub is_listing: bool,
     pub is_wanted: bool,
     /// The next round starts then if it is wanted, and a period later if not.

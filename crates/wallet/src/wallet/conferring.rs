@@ -28,6 +28,7 @@ impl Wallet {
         let exiting = view.notes().filter(|note| self.is_exiting(view, note));
         self.loans.exiting = exiting.map(OwnedNote::nullifier).collect();
         self.loans.operators_clock = view.now();
+        self.loans.is_frozen = view.ledger.finalized.frozen && !view.is_behind;
         // An earlier release's fills must have their numbers before the desk finds any.
         if self.state.remains.is_some() {
             return;
@@ -126,8 +127,11 @@ impl Wallet {
             if sightings.len() == self.state.sightings.len() { sightings.len() } else { 0 };
         let mut has_searched = false;
         loop {
-            let holdings =
-                self.trader.confer(Briefing { sightings, ..self.briefing() }, patience).await?;
+            let is_frozen = self.loans.is_frozen && told == self.state.sightings.len();
+            let holdings = self
+                .trader
+                .confer(Briefing { sightings, is_frozen, ..self.briefing() }, patience)
+                .await?;
             has_searched |= holdings.has_searched;
             self.state.sightings.drain(..told);
             if self.state.sightings.is_empty() {
@@ -145,6 +149,7 @@ impl Wallet {
         let exiting = self.loans.exiting.iter().copied();
         Briefing {
             sightings: Vec::new(),
+            is_frozen: false,
             borrowed: self.loans.borrowed.clone(),
             kept: offered.chain(self.reserved_notes()).chain(exiting).collect(),
             spared: self.state.exposures.offered_elsewhere().collect(),

@@ -198,9 +198,10 @@ pub(super) struct Loans {
     pub borrowed: Vec<Nullifier>,
     /// Whether the desk may have lent that command any, or has yet to hear what it did.
     pub are_open: bool,
-    /// These two are as in the latest view.
+    /// These three are as in the latest view.
     pub exiting: Vec<Nullifier>,
     pub operators_clock: Option<u64>,
+    pub is_frozen: bool,
     /// Whether the desk has finished a search since the wallet was opened.
     pub has_searched: bool,
 }

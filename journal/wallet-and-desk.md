@@ -55,6 +55,7 @@ Old quotes are not placed again. A daemon of 0.4.0 cancelled them at its next st
 |---|---|---|
 | After a freeze, `exit --wait` never claimed the note of an order that had traded | A note of a line has no exit, and the same condition kept it from a claim | `the_phrase_alone_finds_every_fill_of_an_order_and_claims_its_note_after_a_freeze` |
 | An order that needed another device's offered note waited until its deadline | The desk counted that note among funds that were on their way | `tests/repro/other_devices_note_spent_silently.py` |
+| After an upgrade, orders could not use the funds of a deposit that had been spent and was not final | The desk was given only settled notes. A model found it by upgrading a running cluster | None in the repository, as no fixture has such a deposit |
 | Finding 24 fills through the operator took eight questions | The steps that were asked about only doubled each time. They now grow thirtyfold | `the_fills_of_an_order_are_fetched_side_by_side_and_a_hung_gateway_is_passed_over` |
 
 ## What was weighed and dropped

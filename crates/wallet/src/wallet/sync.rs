@@ -108,6 +108,7 @@ impl Wallet {
         {
             view.operator = Err(error);
         }
+        self.sight_old_deposits(&view);
         self.apply_receipts(&mut view);
         self.take_old_fills(&mut view).await;
         if view.operator.is_ok() {

@@ -16,7 +16,7 @@ use super::orders::{
 };
 use super::remains::Remains;
 use crate::trader::{self, Cancel, Imported, OldOutcome, OldRequest, RecordedFill};
-use crate::wallet::conferring::spent;
+use crate::wallet::conferring::{deposited, spent};
 use crate::wallet::entries::{Entry, Status};
 use crate::wallet::exposure::Exposure;
 use crate::wallet::history::Label;
@@ -45,6 +45,19 @@ pub(super) fn sightings_of(checkpoint: &Checkpoint, state: &State) -> Vec<Sighti
 }
 
 impl Wallet {
+    /// Gives the desk the deposits that an earlier release spent before any final batch had them.
+    /// Call it before the receipts are laid over `view`.
+    pub(in crate::wallet) fn sight_old_deposits(&mut self, view: &View) {
+        if self.state.remains.is_none() {
+            return;
+        }
+        let legs = self.state.receipted.iter().flat_map(|held| &held.legs);
+        let spent = HashSet::<_>::from_iter(legs.map(|leg| leg.key));
+        let deposits =
+            view.notes().filter(|note| view.is_queued(note) && spent.contains(&note.key()));
+        self.state.sightings.splice(..0, deposits.map(deposited));
+    }
+
     /// Takes the receipts that only an earlier release's daemon had.
     pub(in crate::wallet) async fn take_old_fills(&mut self, view: &mut View) {
         let Some(remains) = &mut self.state.remains else { return };

@@ -189,6 +189,7 @@ impl Session<'_> {
 
     /// A chain that has them already is left as it is, so an interrupted run can be repeated.
     async fn upgrade(&self) -> anyhow::Result<()> {
+        self.await_governor().await?;
         // The markets' rules come first, so that a halted market never takes an order.
         if let Err(error) = self.publish().await {
             notice!(
@@ -206,6 +207,17 @@ impl Session<'_> {
         }
         let text = format!("The chain has the fifth rules, from block {since}.");
         self.output.print(&json!({ "from_block": since }), text)
+    }
+
+    /// A chain of the first rules gets its governor when its cluster comes up, which may be just now.
+    async fn await_governor(&self) -> anyhow::Result<()> {
+        for _ in 0..4 * veil_chain::FINALITY_DEPTH {
+            if self.ledger.status().await?.charter.governor.is_some() {
+                break;
+            }
+            tokio::time::sleep(self.rollup.genesis().block_time()).await;
+        }
+        Ok(())
     }
 
     async fn publish(&self) -> anyhow::Result<()> {

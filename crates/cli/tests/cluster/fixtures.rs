@@ -133,7 +133,7 @@ fn the_third_releases_swaps_replaced_keys_and_moved_archive_carry_on_where_they_
 #[test]
 fn the_third_releases_receipt_orders_offer_and_waiting_exit_outlive_its_rules() {
     let cluster = resume("0.3.0");
-    trade_on_the_third_release(&cluster);
+    trade_on_the_third_release(&cluster, "first");
     assert!(has_short_legs(&cluster));
 
     // Her notes are of both kinds by now, and an order of hers rests.
@@ -176,7 +176,7 @@ fn trade_on_the_fourth_release(cluster: Cluster) {
     assert_eq!(cluster.json("operator market ETH/USDC")["tick"], "5");
     // Erin's ask was the best, but she does not place it again.
     let [dave, erin] = ["dave", "erin"].map(|name| Trader { cluster: &cluster, name });
-    trade_on_the_third_release(&cluster);
+    trade_on_the_third_release(&cluster, "standing");
     assert!(erin.holds().ends_with("FEE, 1 BTC"));
 
     // The first is from the record, and the second is numbered after it.
@@ -191,7 +191,7 @@ fn trade_on_the_fourth_release(cluster: Cluster) {
 #[test]
 fn the_fourth_releases_receipt_orders_and_waiting_exit_outlive_its_rules() {
     let cluster = resume("beddc04");
-    trade_on_the_third_release(&cluster);
+    trade_on_the_third_release(&cluster, "standing");
 }
 
 #[test]
@@ -222,13 +222,13 @@ fn await_carols_exit(cluster: &Cluster) {
     assert_eq!(tokens(&carol.json("balance")), "2 BTC");
 }
 
-fn trade_on_the_third_release(cluster: &Cluster) {
+fn trade_on_the_third_release(cluster: &Cluster, daves_last_call: &str) {
     let [alice, dave] = ["alice", "dave"].map(|name| Trader { cluster, name });
     // His bot repeats its last call, which places nothing, and then sets its quotes anew.
     let daemon = Daemon::start(&dave, "");
     let quote = |name, side, market, price| json!({"name": name, "side": side, "market": market, "amount": "1", "price": price, "expires": "50m"});
     let quotes = [quote("ask", "sell", "BTC/USDC", "50"), quote("bid", "buy", "ETH/USDC", "100")];
-    let repeat = daemon.done("POST /quotes", json!({"request_id": "standing", "set": quotes}));
+    let repeat = daemon.done("POST /quotes", json!({"request_id": daves_last_call, "set": quotes}));
     assert_eq!(repeat["repeated"], true);
     assert_eq!(dave.json("prices ETH/USDC")["bid"], Value::Null);
     daemon.set(&quotes);

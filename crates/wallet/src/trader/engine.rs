@@ -15,7 +15,7 @@ use veil_protocol::Height;
 
 use super::exchanges::Exchanges;
 use super::gateways::Gateways;
-use super::listing::Kept;
+use super::listing::{Addresses, Kept};
 use super::messages::{Called, Replied, Reply};
 use super::records::Records;
 use super::views::{News, Order, Reach, RecordedFill, StandingQuote};
@@ -51,6 +51,7 @@ pub(super) struct Routes {
     pub needs_exchanges: bool,
     /// The exchange at the connection's URLs, once that is known.
     pub pinned: Option<ExchangeId>,
+    pub addresses: Addresses,
     /// The last final block, and when the desk heard of it.
     pub block: Option<(Height, Instant)>,
     /// That of the terms that the folder keeps.
@@ -194,7 +195,10 @@ impl Engine {
             connection.authority().filter(|_| may_dial && self.routes.needs_exchanges)
         {
             for &exchange in &chain.exchanges {
-                let at = |url: &_| Member::at(Clone::clone(url), &chain.directory, exchange);
+                let at = |url: &_| {
+                    let url = self.routes.addresses.follow(url, &chain.directory);
+                    Member::at(url, &chain.directory, exchange)
+                };
                 match urls.filter(|_| self.routes.pinned == Some(exchange)) {
                     Some(urls) => members.extend(urls.iter().map(at)),
                     None => members.extend(Member::all(&chain.directory, exchange, authority)),

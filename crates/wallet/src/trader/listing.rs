@@ -1,5 +1,6 @@
 //! Learning where the exchanges are, and keeping that for when the gateways or the ledger are away.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +33,25 @@ pub(super) struct Kept {
     /// That of the cluster's certificates, which tells a folder's chains apart.
     authority: Option<[u8; 32]>,
     pub listing: Option<Arc<Listing>>,
+}
+
+/// The member that was listed at each address which the owner has given.
+#[derive(Default)]
+pub(super) struct Addresses(BTreeMap<String, String>);
+
+impl Addresses {
+    /// Where the member that was listed at `url` is now. A way that was never listed stays as it is.
+    pub fn follow(&mut self, url: &NodeUrl, directory: &Directory) -> NodeUrl {
+        let members = || directory.exchanges.values().flatten();
+        if let Some(member) = members().find(|member| member.address == url.address()) {
+            self.0.insert(member.address.clone(), member.name.clone());
+        }
+        let name = self.0.get(url.address());
+        let member = members().find(|member| Some(&member.name) == name);
+        member
+            .and_then(|member| NodeUrl::new(url.role(), &member.address, url.authority()).ok())
+            .unwrap_or_else(|| url.clone())
+    }
 }
 
 impl Connection {

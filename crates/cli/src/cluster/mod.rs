@@ -213,7 +213,9 @@ impl Command {
                 output.print(&serde_json::json!({ "upgraded": upgraded }), text)
             }
             Self::Publish(dir) => {
-                OrderTable::of(&dir.open()?)?.publish().await?;
+                let cluster = dir.open()?;
+                cluster.update_directory()?;
+                OrderTable::of(&cluster)?.publish().await?;
                 let text = "The sequencers have the exchanges and the markets' rules.";
                 output.print(&serde_json::json!({ "published": true }), text)
             }

@@ -73,6 +73,7 @@ fn move_exchange(cluster: &Cluster) {
         fs::write(&file, fs::read_to_string(&file).unwrap().replace(url.address(), &moved))
             .unwrap();
     }
+    cluster.json("cluster publish");
 }
 
 #[test]

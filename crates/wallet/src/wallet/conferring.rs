@@ -20,6 +20,8 @@ use crate::{Activity, Event, OwnedNote};
 
 /// The most sightings in one briefing. A long scan passes them on whenever it has this many.
 const SIGHTINGS_MAX: usize = 4096;
+/// How long the desk may search for the receipts of fills that it has missed, before it takes the scan's word.
+const MISSED_SPEND_PATIENCE: Duration = Duration::from_secs(3);
 
 impl Wallet {
     /// Tells the desk all that it lacks, and brings `view` up to what it knows. Unless `patience` is
@@ -137,10 +139,29 @@ impl Wallet {
             if self.state.sightings.is_empty() {
                 return Ok(Holdings { has_searched, ..holdings });
             }
+            if patience.is_zero()
+                && told == 0
+                && self.trader.is_daemon()
+                && self.has_missed_a_spend(&holdings)
+            {
+                patience = MISSED_SPEND_PATIENCE;
+                sightings = Vec::new();
+                continue;
+            }
             told = self.state.sightings.len().min(SIGHTINGS_MAX);
             sightings = self.state.sightings[..told].to_vec();
             patience = Duration::ZERO;
         }
+    }
+
+    /// Whether only the scan has seen one of the desk's notes spent, as after a daemon has slept.
+    fn has_missed_a_spend(&self, holdings: &Holdings) -> bool {
+        let in_use = holdings.notes.iter().filter(|note| note.is_in_use);
+        let in_use = HashSet::<_>::from_iter(in_use.map(|note| note.nullifier));
+        self.state.sightings.iter().any(|sighting| match sighting {
+            Sighting::Spent(legs, None) => legs.iter().any(|leg| in_use.contains(&leg.nullifier())),
+            _ => false,
+        })
     }
 
     /// One with no sightings.

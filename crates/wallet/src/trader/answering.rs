@@ -156,6 +156,11 @@ impl Clerk {
                 self.calls += 1;
                 let id = CallId(self.calls);
                 let came_late = matches!(wish, Wish::Cancel { order, .. } if self.has_ended(order));
+                if let Wish::Cancel { order, .. } = wish
+                    && self.engine.desk.order(order).is_none()
+                {
+                    self.engine.blind_cancels.insert(order, (id, arrival.at));
+                }
                 self.engine
                     .callers
                     .insert(id, Caller { reply, is_urgent: wish.only_ends(), came_late });

@@ -10,7 +10,7 @@ use tokio::sync::{broadcast, oneshot, watch};
 use veil_api::trading::Member;
 use veil_chain::FINALITY_DEPTH;
 use veil_desk::{CallId, Chain, Desk, Input, Output, Report};
-use veil_market::{ExchangeId, Listing, ToExchange};
+use veil_market::{Answer, ExchangeId, FromExchange, Listing, OrderId, SignedAnswer, ToExchange};
 use veil_protocol::Height;
 
 use super::exchanges::Exchanges;
@@ -37,6 +37,8 @@ pub(super) struct Engine {
     pub records: Records,
     pub routes: Routes,
     pub disk: Disk,
+    /// The cancels of orders that the desk did not know, with when each arrived, until the log answers.
+    pub blind_cancels: BTreeMap<OrderId, (CallId, Instant)>,
     pub callers: BTreeMap<CallId, Caller>,
     pub news: broadcast::Sender<News>,
     pub reach: watch::Sender<Reach>,
@@ -117,7 +119,20 @@ impl Engine {
     pub const START: Duration = Duration::from_hours(1);
 
     pub fn handle(&mut self, input: Input) {
+        if let Input::Answer(signed) | Input::Exchange(_, FromExchange::Answer(signed)) = &input {
+            self.note_if_cancel_came_late(signed);
+        }
         self.desk.handle(input, self.time_at(Instant::now()));
+    }
+
+    /// Only the log's times tell whether an order that the desk never knew had ended before its cancel.
+    fn note_if_cancel_came_late(&mut self, signed: &SignedAnswer) {
+        if let Answer::Ended(end) = &signed.answer
+            && let Some((call, arrived)) = self.blind_cancels.remove(&end.id)
+            && let Some(caller) = self.callers.get_mut(&call)
+        {
+            caller.came_late = end.ended + arrived.elapsed() < signed.stamp.moment.time;
+        }
     }
 
     pub fn pass_on_exchanges(&mut self) {

@@ -187,6 +187,7 @@ impl Start {
             history: Box::new(Facts(records.archive.clone())),
         };
         let mut engine = Engine {
+            blind_cancels: Default::default(),
             desk: Desk::start(setup, &loaded, Engine::START),
             epoch: Instant::now(),
             exchanges,

@@ -20,3 +20,5 @@ The copy's market rules come back with it.
 | End every order whenever all members have been down | A power cut would empty the book |
 
 **Since the order table.** An exchange keeps nothing on disk, and the sequencers' log holds every order and cancel. So `restored_exchange_revives_order.py` and `vouched_exchange_revives_order.py` lost their triggers and were deleted. `tests/repro/rolled_back_exchange_revives_order.py`, `tests/repro/rollback_unheard_by_gateways.py` and `tests/repro/two_backups_and_lagging_member.py` check the promise.
+
+`tests/repro/backup_revives_order.py` takes the sequencers, which now hold the orders, back past a cancel.

@@ -8,20 +8,11 @@ CONTROL = sys.argv[1:] == ["control"]
 def scenario():
     with cluster("500ms", "--sequencers", 1, "--exchange-members", 1) as c:
         wallets = c.funded(revoked="5 ETH 5 FEE", expired="5 ETH 5 FEE")
-        sell = (
-            "sell",
-            1,
-            "ETH/USDC",
-            "--price",
-            2000,
-            "--request-id",
-            "order-1",
-            "--expires",
-            "20s",
-        )
         nodes = {role: c.nodes(role) for role in ("ledger", "gateway")}
         for seller in wallets:
             name = seller.dir.name
+            sell = ["sell", "1", "ETH/USDC", "--price", "2000", "--request-id", "order-1"]
+            sell += ["--expires", "20s"] if name == "expired" else []
             standby, order = seller.copy(f"{name}-standby"), seller(*sell)
             if CONTROL:
                 seller("cancel", order["id"])

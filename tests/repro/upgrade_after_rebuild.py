@@ -38,6 +38,7 @@ def scenario():
         names = list(c.running)
         c.stop(*names)
         use(new)
+        c.upgrade_folders()
         c.start(*names)
 
         def gave_up():
@@ -46,8 +47,8 @@ def scenario():
                 None,
             )
 
-        until(lambda: c.status().get("trading") or gave_up(), "verdict", 90, 0.3)
-        if not within(10, lambda: c.status().get("trading")):
+        until(lambda: c.status().get("accepting") or gave_up(), "verdict", 90, 0.3)
+        if not within(10, lambda: c.status().get("accepting")):
             return check(
                 False,
                 f"no disk was lost, and a receipt is out, but the sequencers wait for {gave_up()}",

@@ -27,8 +27,9 @@ def scenario():
         time.sleep(3)
         c.stop(*names)
         use(new)
+        c.upgrade_folders()
         c.start(*names)
-        if not within(25, lambda: c.status().get("trading")):
+        if not within(25, lambda: c.status().get("accepting")):
             for name in ("ledger-0", "sequencer-0"):
                 said = [line for line in c.log(name).splitlines() if '"INFO"' not in line][-1:]
                 check(False, f"{name} (exit {c.running[name].poll()}): {said}")

@@ -13,8 +13,9 @@ def scenario():
         names = list(c.running)
         c.stop(*names)
         use(new)
+        c.upgrade_folders()
         c.start(*names)
-        c.trading()
+        until(lambda: c.status().get("accepting"), "swaps", 90, 0.3)
 
         def listed(wallet, *flags):
             result = wallet("history", *flags)

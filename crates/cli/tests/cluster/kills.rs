@@ -21,7 +21,7 @@ use veil_wallet::{
     WithdrawRequest,
 };
 
-use crate::harness::{Cluster, Trader, block_on, eventually, sentence, success};
+use crate::harness::{Cluster, Trader, block_on, copy_dir, eventually, sentence, success};
 
 /// The second device spends the last of these, and the fee tokens beside it.
 const FUNDS: &str = "100 FEE 100000 T1 100000 T2 1000 T3";
@@ -70,14 +70,24 @@ impl<'a> Owner<'a> {
         mut line: impl FnMut(u64) -> String,
         mut check: impl FnMut(u64, Value),
     ) -> u64 {
-        self.at_each_moment(|moment, given, id| {
+        let given = self.at_each_moment(|moment, given, id| {
             let line =
                 line(given) + &id.map(|id| format!(" --request-id {id}")).unwrap_or_default();
             let was_cut_short = self.kill_line_at(moment, &line);
             self.do_something_else(given);
             check(given + 1, self.see_line_through(line));
             was_cut_short
-        })
+        });
+        // No kill is sure to fall between the answer and its save, so one run loses all that it saved.
+        let line = line(given) + " --request-id unsaved";
+        let folder = self.laptop.cluster.path(self.laptop.name);
+        let before = folder.with_extension("before");
+        copy_dir(&folder, &before);
+        self.see_line_through(line.clone());
+        std::fs::remove_dir_all(&folder).unwrap();
+        std::fs::rename(before, folder).unwrap();
+        check(given + 1, self.see_line_through(line));
+        given + 1
     }
 
     /// Calls `kill` for each moment, with a request id and without, until it cuts nothing short. It

@@ -77,6 +77,8 @@ pub enum Fact {
         request_tag: u32,
         changes: Vec<(Option<OrderId>, Option<Failure>)>,
     },
+    /// A sweep has begun to end these orders, and has no outcome yet.
+    Sweeping(Vec<OrderId>),
 }
 
 /// What it takes to undo one leg.

@@ -12,7 +12,7 @@ use crate::notes::Kept;
 use crate::order::{Awaits, Caller, Order};
 use crate::pace::Chase;
 use crate::pool::Key;
-use crate::record::Past;
+use crate::record::{Fact, Past, Subject};
 
 impl Desk {
     pub(super) fn cancel(&mut self, id: OrderId, call: CallId, part: usize) {
@@ -52,7 +52,7 @@ impl Desk {
     pub(super) fn sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
         self.stop(Stopped::All, market, call.arrived);
         let call = call.id;
-        let ids = self.orders.in_market(market);
+        let ids = self.orders_to_sweep(call, market);
         self.shape(
             call,
             Shape::Sweep { market, is_hard, swept: None, ends: Vec::new() },
@@ -66,6 +66,18 @@ impl Desk {
         }
         self.calls.sweeps.insert(call);
         self.run_errand(Ask::Sweep(market), vec![call]);
+    }
+
+    /// They are saved, so that the rerun of a killed call lists those that have ended meanwhile.
+    fn orders_to_sweep(&mut self, call: CallId, market: Option<Pair>) -> Vec<OrderId> {
+        let mut ids = self.orders.in_market(market);
+        if let Some((name, _)) = self.pending(call).name {
+            if let Some(Fact::Sweeping(earlier)) = self.journal.get(Subject::Call(name)) {
+                ids.extend(earlier.into_iter().filter(|id| self.orders.get(*id).is_none()));
+            }
+            self.journal.put(Subject::Call(name), Fact::Sweeping(ids.clone()));
+        }
+        ids
     }
 
     pub(super) fn cancel_quotes(&mut self, call: &Call, market: Option<Pair>) {

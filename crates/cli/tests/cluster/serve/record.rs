@@ -5,7 +5,7 @@ use std::time::{Duration, SystemTime};
 use serde_json::{Value, json};
 
 use super::daemon::Daemon;
-use super::quotes::{book, quote, traders};
+use super::quotes::{await_book, book, quote, traders};
 use super::switches::lasting;
 use crate::harness::{Cluster, Trader, await_deposits, eventually};
 
@@ -188,6 +188,8 @@ fn a_fill_that_a_dead_or_frozen_daemon_missed_has_the_time_at_which_it_was_made(
     cluster.json("cluster start exchange-0");
     assert!(cut_off.contains(&time(&daemon.feed("after=1").find("fill", |_| true))));
 
+    // A new leader has no price for a quote until its daemon has stated it again.
+    await_book(&taker, "none 101");
     drop(daemon);
     let dead = take_unseen();
     let daemon = Daemon::start(&maker, "");

@@ -35,8 +35,10 @@ fn report(shared: &Shared, samples: &mut Samples) {
     samples.counter("exchange_fills", "Fills that the log took", counts.fills.load(Relaxed));
     let rejections = counts.rejections.load(Relaxed);
     samples.counter("exchange_rejections", "Orders declined, and messages rejected", rejections);
-    if is_leading {
+    if shared.waiting_for().is_none() {
         samples.gauge("exchange_open_orders", "Open orders", counts.open_orders.load(Relaxed));
+    }
+    if is_leading {
         let in_flight = counts.fills_in_flight.load(Relaxed);
         samples.gauge("exchange_matches_in_flight", "Fills that are not judged yet", in_flight);
         let is_paused = counts.is_paused.load(Relaxed);

@@ -79,7 +79,7 @@ impl Claimer<'_> {
                 biased;
                 message = from_log.receive() => message?,
                 other = self.claim_elsewhere() => return Ok(other),
-                () = sleep(SILENCE_MAX) => return Err(Status::unavailable("their leader is silent")),
+                () = sleep_awake(SILENCE_MAX) => return Err(Status::unavailable("their leader is silent")),
             };
             if let FromLog::Entry(signed) = &message
                 && *self.granted.borrow() == Time::default()
@@ -91,7 +91,7 @@ impl Claimer<'_> {
     }
 
     async fn claim_elsewhere(&self) -> Claimed {
-        sleep(SUSPICIOUS_SILENCE).await;
+        sleep_awake(SUSPICIOUS_SILENCE).await;
         loop {
             match self.claim().await {
                 Ok(claimed) => return claimed,
@@ -112,5 +112,12 @@ impl Claimer<'_> {
     fn note(&self, failure: Option<Status>) {
         let cause = failure.map(|status| status.message().to_owned());
         self.shared.fitness.send_modify(|fitness| fitness.not_claiming = cause);
+    }
+}
+
+/// It counts short sleeps, so that a pause of this process is not taken for the sequencers' silence.
+async fn sleep_awake(span: Duration) {
+    for _ in 0..span.as_millis() / PULSE_INTERVAL.as_millis() {
+        sleep(PULSE_INTERVAL).await;
     }
 }

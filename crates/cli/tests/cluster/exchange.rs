@@ -174,6 +174,6 @@ fn a_first_trade_needs_no_knowledge_of_notes_and_a_greedy_client_is_refused() {
     std::fs::write(config, limited).unwrap();
     cluster.json("cluster start exchange-0");
     eventually("the refusal", || {
-        stderr(&bob.run("sell 1 ETH/USDC --price 1")).contains("rate limit").then_some(())
+        stderr(&bob.run("sell 0.001 ETH/USDC --price 3000")).contains("rate limit").then_some(())
     });
 }

@@ -125,9 +125,14 @@ impl Desk {
                 Failure::Contradictory
             }));
         }
-        let shown = self
-            .prices(terms.market, Some(order.wanted.exchange))
-            .and_then(|prices| best(prices, terms.side));
+        let prices = self.prices(terms.market, Some(order.wanted.exchange));
+        // Only the prices tell whether it must hold fees. If it crosses without them and its exchange
+        // then fails, it is ended after its call has been answered.
+        let can_wait = self.now < call.arrived + patience_of(call) / 4;
+        if terms.kind == Kind::GoodTillTime && prices.is_none() && can_wait {
+            return None;
+        }
+        let shown = prices.and_then(|prices| best(prices, terms.side));
         let crosses = shown.is_some_and(|price| terms.improved_to(price).is_some());
         order.work.pays = terms.kind != Kind::PostOnly
             && (crosses || order.is_immediate() || order.awaits_stop());

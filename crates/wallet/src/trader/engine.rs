@@ -281,6 +281,9 @@ impl Engine {
     }
 
     fn announce(&mut self) {
+        if let Some(reason) = self.exchanges.complaint.take() {
+            self.gateways.connection.borrow().notify(crate::Notice::Throttled(reason));
+        }
         let Some(directory) = self.routes.listing.as_ref().map(|listing| &listing.directory) else {
             return;
         };

@@ -5,12 +5,14 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::mpsc;
-use veil_api::trading::{Event, Heard, Link, Member, Traders};
+use veil_api::trading::{Event, Heard, Link, Member, Rejection, Traders};
 use veil_desk::{Input, Stream};
 use veil_market::{ExchangeId, FromExchange, Pair, Prices, Term, ToExchange};
 
 /// A leader sends the clock every half second, so one that is silent for this long counts as lost.
 const SILENCE: Duration = Duration::from_secs(2);
+/// The owner hears at most this often that exchanges drop its messages.
+const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 const HEARD_QUEUED: usize = 1024;
 
 pub(super) struct Exchanges {
@@ -26,6 +28,9 @@ pub(super) struct Exchanges {
     shown: BTreeMap<ExchangeId, BTreeMap<Pair, Prices>>,
     /// Those that have yet to be.
     pub changed: Vec<(ExchangeId, Pair, Prices)>,
+    /// Why messages are being dropped, if the owner has yet to be told.
+    pub complaint: Option<Rejection>,
+    next_complaint: Instant,
 }
 
 struct Line {
@@ -56,6 +61,8 @@ impl Exchanges {
             inputs: Vec::new(),
             shown: BTreeMap::new(),
             changed: Vec::new(),
+            complaint: None,
+            next_complaint: Instant::now(),
         };
         (exchanges, receiver)
     }
@@ -91,10 +98,18 @@ impl Exchanges {
         let leader = self.leader(stream.exchange).map(|(leader, _)| leader);
         let Some(line) = self.lines.get_mut(&stream) else { return };
         line.is_closed = matches!(event, Event::Closed(_));
-        let Event::Heard(Heard { news, items, has_more_prices, .. }) = event else {
+        let Event::Heard(Heard { news, items, has_more_prices, rejected, .. }) = event else {
             line.lead = None;
             return self.inputs.push(Input::Closed(stream));
         };
+        let mut reasons = rejected.into_iter().map(|(_, reason)| reason);
+        if let Some(reason) =
+            reasons.find(|reason| matches!(reason, Rejection::RateLimited | Rejection::Overloaded))
+            && Instant::now() >= self.next_complaint
+        {
+            self.complaint = Some(reason);
+            self.next_complaint = Instant::now() + COMPLAINT_PAUSE;
+        }
         let is_new_term = news.iter().any(|message| matches!(message, FromExchange::Leading(_)));
         if is_new_term && line.lead.take().is_some() {
             // The markets that it does not name again are empty now.

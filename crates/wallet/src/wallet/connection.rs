@@ -9,6 +9,7 @@ use tokio::time::timeout;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::sequencer::SequencerStatus;
+use veil_api::trading::Rejection;
 use veil_chain::Limits;
 use veil_protocol::{Height, Refusal};
 use veil_rpc::{AuthorityKey, NodeUrl};
@@ -58,8 +59,8 @@ pub enum Notice {
     Outpaced,
     /// A majority of the ledger's replicas has contradicted what fewer had told the wallet.
     Corrected,
-    /// An exchange did not answer.
-    ExchangeSilent,
+    /// An exchange has dropped a message for this passing reason, so it is sent again.
+    Throttled(Rejection),
     /// The operator gave an answer that cannot be right, so it was asked no more.
     Distrusted(BadAnswer),
     /// What an earlier command left in flight was refused.
@@ -240,9 +241,7 @@ impl fmt::Display for Notice {
                  false trades or deposits; the wallet now has what the majority shows",
             ),
             Self::Distrusted(answer) => write!(f, "{answer}, so its answers are left out"),
-            Self::ExchangeSilent => {
-                f.write_str("an exchange did not answer, so its orders are as last known here")
-            }
+            Self::Throttled(reason) => write!(f, "an exchange drops messages, which are sent again: {reason}"),
             Self::Abandoned(refusal) => write!(f, "{EARLIER} was refused: {refusal}"),
             Self::Unfinished(verb) => write!(
                 f,

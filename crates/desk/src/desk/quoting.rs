@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use veil_market::{Kind, LimitOrder, Moment, OffBook, OrderId, Set, Side, Term, ToExchange};
+use veil_market::{
+    Kind, LimitOrder, Misfit, Moment, OffBook, OrderId, Set, Side, Term, ToExchange,
+};
 
 use super::state::{Desk, Shape, Stopped};
 use crate::call::{
@@ -289,6 +291,11 @@ impl Desk {
             // Its fills have used up the total, or the next row will have what this one lacks.
             Err(OffBook::TooSmall) if quote.is_acknowledged || has_outgrown || was_overtaken => {
                 quote.is_acknowledged = true
+            }
+            // A halt ends no quote that stood before it. The next revision is sent after a pause.
+            Err(OffBook::Misfit(Misfit::Halted)) if quote.is_settled && sent.total > 0 => {
+                quote.revision += 1;
+                quote.is_acknowledged = false;
             }
             Err(reason) if sent.total > 0 && !order.is_cancelled => {
                 order.withdraw(reason.into());

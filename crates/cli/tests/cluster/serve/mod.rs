@@ -64,7 +64,7 @@ fn only_a_program_with_the_token_is_served_and_a_trade_only_token_moves_nothing_
         ("amount", json!("-1"), "greater than zero"),
         ("prize", json!("5"), "unknown field"),
         ("slippage", json!("1%"), "either a price or a slippage"),
-        ("fills", json!(0), "1 to 2048 times"),
+        ("fills", json!(0), "1 to 2,048 times"),
         ("stop", json!("0"), "the stop"),
         ("exchange", json!("gateway-0"), "exchange"),
         ("exchange", json!("exchange-7"), "no such exchange"),

@@ -117,6 +117,7 @@ fn the_operator_sets_a_markets_rules_and_halts_it() {
     assert_eq!(eventually("the book", || book(&taker)), "none none");
     taker.fails("buy 4 T0/T1 --price 100", "halted");
     assert_eq!(cluster.json("operator market T0/T1 --resume"), set);
+    super::quotes::await_book(&taker, "none 100");
     assert_eq!(taker.json("buy 4 T0/T1 --price 100")["filled"], "4");
 }
 

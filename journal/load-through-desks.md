@@ -53,9 +53,12 @@ These are from a build at a low optimization level on three busy cores, so their
 | Reference traffic, 100 traders, 10 s | 174 | 167 | 219 | 0 |
 | A trace in six markets, with prices that jump | 302 | 105 | 107 | 6 |
 
+One run had an optimized build, with the tool and the whole cluster on three cores. It offered 200 trades a second from 2,000 traders for 45 s, and all of those recovered exactly.
+Of 8,905 trades, 7,481 got receipts, and the one prover's backlog refused the rest. They took 4,983 signed quotes and 6,740 moves, and so 448 posted bytes each. Eighteen were tried again.
+
 ## What is open
 
 - **Moves.** A desk splits a note off for each new quote, and moves a deposit before its first order. The reference traffic has 198,000 places for makers' quotes, and a fifth of its
   trades have a quote of their own. So a long run will have at least 0.2 moves a trade unless desks reuse their notes, and the aim of 195 bytes a trade allows about 0.04.
 - The tool signs a quote only when it must. It does not force a fifth of all changes to be signed, as the design's traffic has it. `veil bench exchange` signs every one.
-- Nothing has been run at scale, and the tool's cost for each trade has not been measured.
+- **The tool's cost.** That last run took 24 CPU-seconds with its funding and recovery, or about 3 ms a trade. The old tool was allowed 0.8. Most of those trades opened a quote, and nothing has been profiled or run at scale.

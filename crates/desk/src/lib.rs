@@ -43,7 +43,8 @@
 //!    sign for one request id on one note.
 //! 8. What is available is what the notes hold, less loans and what orders may still give or pay.
 //!
-//! Nothing needs a sync before it is sent. After a crash the desk is like another device that has
+//! Nothing needs a sync before it is sent, though a quote waits until its call is written.
+//! After a crash the desk is like another device that has
 //! been away: it lists the log's rows and follows its notes.
 
 mod call;

@@ -160,17 +160,26 @@ impl Trader {
         // The other process may simply have finished its own command.
         self.shared.seat.lock().take_if(|seat| matches!(seat, Seat::Elsewhere(_)));
         let again = Self { arrival: Some(arrival), ..self.clone() };
-        if arrival.at.elapsed() > question.patience() && question.needs_disk() {
+        // A cancel or a read gets a second try even if the first has timed out.
+        let extra = if question.needs_disk() { Duration::ZERO } else { 2 * GRACE };
+        if arrival.at.elapsed() > question.patience() + extra {
             return Ok(replied);
         }
         Ok(Box::pin(again.deliver(question)).await.ok().filter(Result::is_ok).unwrap_or(replied))
+    }
+
+    /// Finds the desk as a cancel does, for the reads that come before one.
+    pub(super) async fn hurry(&self) {
+        let _ = self.take_seat(Some(URGENT_PATIENCE)).await;
     }
 
     async fn seat_for(&self, question: &Question) -> Result<Seat, Error> {
         let known = self.shared.seat.lock().clone();
         let seat = match known {
             Some(seat) => seat,
-            None => self.take_seat(question).await?,
+            None if question.needs_disk() => self.take_seat(None).await?,
+            None if question.is_urgent() => self.take_seat(Some(URGENT_PATIENCE)).await?,
+            None => self.take_seat(Some(READING_PATIENCE)).await?,
         };
         match seat {
             Seat::Copy(_, cause)
@@ -182,21 +191,19 @@ impl Trader {
         }
     }
 
-    async fn take_seat(&self, question: &Question) -> Result<Seat, Error> {
+    /// With a `patience`, it runs a copy after that long.
+    async fn take_seat(&self, patience: Option<Duration>) -> Result<Seat, Error> {
         let _alone = self.shared.finding.lock().await;
         if let Some(seat) = self.shared.seat.lock().clone() {
             return Ok(seat);
         }
-        let seat = if question.needs_disk() {
-            self.find_within(PATIENCE).await?
-        } else {
-            let patience = if question.is_urgent() { URGENT_PATIENCE } else { READING_PATIENCE };
-            match self.find_within(patience).await {
-                Err(Error::Vault(cause @ (VaultError::Io(_) | VaultError::Busy(_)))) => {
-                    Seat::Copy(self.start(None).await?, cause.to_string())
-                }
-                found => found?,
+        let seat = match self.find_within(patience.unwrap_or(PATIENCE)).await {
+            Err(Error::Vault(cause @ (VaultError::Io(_) | VaultError::Busy(_))))
+                if patience.is_some() =>
+            {
+                Seat::Copy(self.start(None).await?, cause.to_string())
             }
+            found => found?,
         };
         Ok(self.shared.seat.lock().insert(seat).clone())
     }

@@ -43,6 +43,7 @@ impl Trader {
 
     /// Ends orders, and returns them as they have ended, perhaps in another way first.
     pub async fn cancel(&self, cancel: &Cancel, id: Option<&RequestId>) -> Outcome<Vec<Order>> {
+        self.hurry().await;
         let order = match &cancel.order {
             None => None,
             Some(name) => match self.order_named(name).await {

@@ -156,3 +156,34 @@ impl<'a> Channel<'a> {
         ("visit", RELEASE, self.visit.door, self.nonces, turn)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    async fn is_let_in(guest: &Visit, host: &Visit, listener: &TcpListener) -> bool {
+        let knocking = async {
+            let stream = TcpStream::connect(listener.local_addr()?).await?;
+            Channel::open(guest, stream).await?.send(Turn::Greeting, &()).await
+        };
+        let answering = async {
+            let mut channel = Channel::open(host, listener.accept().await?.0).await?;
+            channel.receive::<()>(Turn::Greeting, GREETING_BYTES_MAX).await
+        };
+        tokio::join!(knocking, answering).1.is_ok()
+    }
+
+    #[tokio::test]
+    async fn a_visit_needs_the_folders_key_and_the_name_of_this_start() {
+        let dir = tempfile::tempdir().unwrap();
+        let [own, other] = ["own", "other"]
+            .map(|name| Vault::create(&dir.path().join(name), "pass", "phrase").unwrap());
+        let visit =
+            |vault: &Vault, name| Visit { vault: vault.share(), door: Door { port: 0, name } };
+        let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await.unwrap();
+        let host = visit(&own, 1);
+        assert!(is_let_in(&visit(&own, 1), &host, &listener).await);
+        assert!(!is_let_in(&visit(&other, 1), &host, &listener).await);
+        assert!(!is_let_in(&visit(&own, 2), &host, &listener).await);
+    }
+}

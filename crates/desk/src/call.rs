@@ -233,6 +233,8 @@ pub struct Summary {
     pub traded: Traded,
     /// Whether the log is known to have had a row for it.
     pub has_opened: bool,
+    /// Whether it is known to have rested, or waited for its stop. Its call was done, however it ends.
+    pub has_stood: bool,
     /// Its price is a bound that the desk worked out from a slippage.
     pub is_at_market: bool,
     /// The worst price that a quote has signed. Other orders have none.

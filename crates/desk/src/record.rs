@@ -128,6 +128,7 @@ impl Past {
     /// Gives an `order` that is taken up again what its earlier rows have left.
     pub(crate) fn hand_down(&self, order: &mut Order) {
         order.has_opened = self.refusal.is_none();
+        order.has_stood = self.summary.has_stood;
         order.traded = self.summary.traded;
         order.run = self.run;
         order.signed_on = self.signed_on.clone();

@@ -90,6 +90,8 @@ impl Desk {
             has_seen_break && self.search.finished <= self.search.last_before_break;
         let order = match ended.row.clone().filter(|row| self.is_own_row(row)) {
             Some(row) => self.take_row(row, position, None).map(|order| {
+                order.has_stood |=
+                    order.wanted.stop.is_some() || ended.ended > order.wanted.open_by;
                 order.see_end(ended.cause, may_lack_fills);
                 order.id
             }),

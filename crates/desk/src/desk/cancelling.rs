@@ -20,7 +20,12 @@ impl Desk {
             let order = match self.journal.past(id) {
                 None => Order::undescribed(self.trader.public(), id),
                 Some(past) if past.may_go_on => self.next_generation_of(&past),
-                Some(past) => {
+                Some(mut past) => {
+                    if past.summary.status == Status::Ended(Some(Cause::Upgraded)) {
+                        // It is then not placed again.
+                        past.summary.status = Status::Ended(Some(Cause::Cancelled));
+                        self.journal.put(Subject::Order(id), Fact::Order(past.clone()));
+                    }
                     let ended = Effect::Order(Box::new(past.summary));
                     return self.answer_part(call, part, Outcome::Done(ended));
                 }

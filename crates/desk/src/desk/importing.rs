@@ -1,8 +1,9 @@
 //! Puts what a folder of release 0.4.0 knew into the history.
 
-use veil_market::Time;
+use veil_market::{Cause, Time};
 
 use super::state::Desk;
+use crate::call::Status;
 use crate::io::Legacy;
 use crate::names::{order_id, request_tag};
 use crate::record::{Fact, Past, Subject};
@@ -14,7 +15,14 @@ impl Desk {
                 self.journal.add_fill(fill);
             }
         }
-        for summary in orders {
+        for mut summary in orders {
+            // A cancel needs no conversion, so it may have come first.
+            if let Some(known) = self.order(summary.id)
+                && summary.status == Status::Ended(Some(Cause::Upgraded))
+                && known.status != summary.status
+            {
+                summary.status = Status::Ended(Some(Cause::Cancelled));
+            }
             let past = Past {
                 summary,
                 request_tag: None,

@@ -15,6 +15,7 @@ impl Desk {
         let is_quiet = order.work.attempt.is_none() && !order.is_cancelled;
         let has_entered =
             order.rests(self.now) || (order.awaits_stop() && order.open_row().is_some());
+        order.has_stood |= has_entered;
         let is_stated = order.work.quote.as_ref().is_some_and(|quote| quote.is_settled);
         let is_due = |caller: &mut Caller| match caller.awaits {
             Awaits::Placed(tag) if order.row.is_some() && order.request_tag != Some(tag) => true,

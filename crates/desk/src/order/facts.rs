@@ -31,6 +31,7 @@ pub(crate) struct Order {
     /// Where that word stands, or that of the end.
     pub seen: Position,
     pub has_opened: bool,
+    pub has_stood: bool,
     pub end: Option<End>,
     pub traded: Traded,
     pub run: Option<Run>,
@@ -101,6 +102,7 @@ impl Order {
             row: None,
             seen: Position::default(),
             has_opened: false,
+            has_stood: false,
             end: None,
             traded: Traded::default(),
             run: None,
@@ -261,8 +263,8 @@ impl Order {
     }
 
     pub fn version(&self) -> Version {
-        let Self { generation, seen, is_cancelled, .. } = *self;
-        Version { generation, seen, fills: self.traded.fills, is_cancelled }
+        let Self { generation, seen, is_cancelled, has_stood, .. } = *self;
+        Version { generation, seen, fills: self.traded.fills, is_cancelled, has_stood }
     }
 
     pub fn summary(&self) -> Summary {
@@ -287,6 +289,7 @@ impl Order {
             traded: self.traded,
             stop: self.wanted.stop.filter(|_| self.awaits_stop()),
             has_opened: self.has_opened,
+            has_stood: self.has_stood,
             is_at_market: self.is_at_market,
             quote_limit: self.wanted.is_quote.then_some(self.wanted.order.price),
         }

@@ -96,6 +96,7 @@ pub(crate) struct Version {
     pub seen: Position,
     pub fills: u32,
     pub is_cancelled: bool,
+    pub has_stood: bool,
 }
 
 /// The order whose place its owner wants this one to take.

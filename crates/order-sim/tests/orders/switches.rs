@@ -67,11 +67,15 @@ fn the_timer_sweeps_unless_it_is_set_again() {
 fn guarded_orders_outlast_a_failover_and_end_with_their_program() {
     let (mut world, alice, _) = scene();
     let lasting = place(&mut world, alice, "lasting", limit(Sell, 1, 2000));
+    world.crash(alice);
+    world.start(alice);
+    // The guard covers all that its start has placed, and nothing of an earlier start.
+    place(&mut world, alice, "early", limit(Sell, 1, 2003));
     world.input(alice, Input::Guard(true));
     place(&mut world, alice, "guarded", limit(Sell, 1, 2001));
     world.stop_member(world.leader(world.home(ETH_USDC)));
     world.run(ms(9000));
-    assert_eq!(world.open_orders(alice).len(), 2);
+    assert_eq!(world.open_orders(alice).len(), 3);
     world.crash(alice);
     world.run(ms(5000));
     assert!(world.open_orders(alice).into_keys().eq([lasting.id]));

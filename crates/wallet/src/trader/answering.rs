@@ -7,7 +7,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
 use veil_api::trading;
 use veil_desk::{Briefing, Call, CallId, Failure, Input, Origin, Status, Stream, Wish};
-use veil_market::{ExchangeId, OrderId, Pair};
+use veil_market::{Cause, ExchangeId, OrderId, Pair};
 
 use super::engine::{Caller, DISK_PATIENCE, Engine};
 use super::error::TradeError;
@@ -207,8 +207,11 @@ impl Clerk {
         }
     }
 
+    /// An order that the upgrade has ended can still be cancelled.
     fn has_ended(&self, order: OrderId) -> bool {
-        self.engine.desk.order(order).is_some_and(|order| matches!(order.status, Status::Ended(_)))
+        self.engine.desk.order(order).is_some_and(
+            |order| matches!(order.status, Status::Ended(cause) if cause != Some(Cause::Upgraded)),
+        )
     }
 
     fn serve_waiting(&mut self) -> Result<(), String> {

@@ -264,7 +264,7 @@ fn turned_away(summary: &Summary) -> Option<Cause> {
             | NoteSpent
             | Upgraded
     );
-    (summary.traded.fills == 0 && !ran_its_course).then_some(cause)
+    (summary.traded.fills == 0 && !summary.has_stood && !ran_its_course).then_some(cause)
 }
 
 fn random_name() -> String {

@@ -207,6 +207,8 @@ impl Index {
             let Fact::Order(past) = fact else { continue };
             if past.summary.status == Status::Ended(Some(Cause::Upgraded)) {
                 self.upgraded.insert(past.summary.id);
+            } else {
+                self.upgraded.remove(&past.summary.id);
             }
             self.ended.extend(past.summary.has_opened.then_some(past.summary.id));
         }

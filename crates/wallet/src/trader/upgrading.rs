@@ -161,6 +161,7 @@ fn summary_of(order: &Order) -> Summary {
         traded: Traded { fills: order.fills.len() as u32, gave, got, fees: 0 },
         stop: None,
         has_opened: true,
+        has_stood: true,
         is_at_market: order.at_market,
         quote_limit: order.quote_limit,
     }

@@ -122,3 +122,19 @@ fn a_quotes_proceeds_can_be_withdrawn_while_it_stands() {
     assert_eq!((withdraw("1000500", "T1"), standing()), (200, before));
     assert_eq!(taker.json("buy 6 T0/T1 --price 100 --ioc")["filled"], "5");
 }
+
+#[test]
+fn a_call_that_was_done_stays_done_when_its_order_is_later_turned_away() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, _] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let mut stop = buy("stop", 1);
+    stop["stop"] = "90".into();
+    let (request_id, first) = settled(&daemon, stop.clone());
+    assert_eq!(first["status"], "open");
+    maker.json("sell 1 T0/T1 --price 95");
+    let order = format!("/orders/{}", first["id"].as_str().unwrap());
+    eventually("its end", || (daemon.get(&order)["cause"] == "self_trade").then_some(()));
+    stop["request_id"] = request_id.into();
+    assert_eq!(daemon.done("POST /orders", stop)["repeated"], true);
+}

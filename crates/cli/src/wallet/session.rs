@@ -121,6 +121,14 @@ impl Session {
     pub async fn trader_now(&self) -> anyhow::Result<Trader> {
         let vault = self.peek()?;
         let connection = match timeout(CANCEL_PATIENCE, self.connect()).await {
+            // The desk has yet to be given the orders and request ids of an earlier release.
+            Ok(Ok(connection)) if !connection.is_recallable(&vault) => {
+                if let Ok(mut wallet) = self.open().await {
+                    let _ = wallet.catch_up().await;
+                    wallet.release();
+                }
+                connection
+            }
             Ok(Ok(connection)) => connection,
             _ => match Connection::recall(&vault, self.ledger()?, self.gateway()?, tell).await? {
                 Some(recalled) => self.with_other_nodes(recalled)?,

@@ -55,6 +55,11 @@ impl Addresses {
 }
 
 impl Connection {
+    /// Whether the folder's desk has ever run on this chain.
+    pub fn is_recallable(&self, vault: &Vault) -> bool {
+        vault.dir().join(name_of(&self.rollup().charter())).exists()
+    }
+
     /// Like [`Self::open`], with the terms that the folder last saw. It asks the ledger nothing, so
     /// orders can be cancelled while that is down. `None` if the folder has never seen the cluster.
     pub async fn recall(

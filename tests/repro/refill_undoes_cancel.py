@@ -1,6 +1,6 @@
 """After `veil wallet cancel --all` is done, no quote may come back without being set again."""
 
-from lib import *
+from patient import *
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -27,7 +27,7 @@ def scenario():
         end, tries = time.monotonic() + 200, 0
         while time.monotonic() < end and not problems and tries < 150:
             tries += 1
-            bot.quote(ask(2000, **({"fills": 256} if CONTROL else {})))
+            quoted(bot, ask(2000, **({"fills": 256} if CONTROL else {})))
             with meanwhile(nibbles[0], 0), meanwhile(nibbles[1], 0), meanwhile(nibbles[2], 0):
                 time.sleep(0.2)
                 cancelled = maker("cancel", "--all")

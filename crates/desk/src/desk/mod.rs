@@ -38,6 +38,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
+use veil_market::ToExchange;
 
 use self::following::News;
 pub use self::links::PRICES_MAX;
@@ -72,6 +73,7 @@ impl Desk {
             quotes: BTreeMap::new(),
             journal: Journal::new(history, records),
             outputs: Vec::new(),
+            advancing: Vec::new(),
             links: BTreeMap::new(),
             calls: Calls::default(),
             queues: BTreeMap::new(),
@@ -133,6 +135,9 @@ impl Desk {
         self.advance_stirred();
         while self.serve_queues() {
             self.advance_stirred();
+        }
+        for (exchange, set) in std::mem::take(&mut self.advancing) {
+            self.tell_leader(exchange, ToExchange::Set(set));
         }
         self.send_chores();
         self.pursue_search();

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::RngExt;
 use veil_market::{
-    Kind, LimitOrder, Misfit, Moment, OffBook, OrderId, Set, Side, Term, ToExchange,
+    Kind, LimitOrder, Misfit, Moment, OffBook, OrderId, Rate, Set, Side, Term, ToExchange,
 };
 
 use super::state::{Desk, Shape, Stopped};
@@ -119,7 +119,7 @@ impl Desk {
 
     fn backs_away(&self, name: &str, quote: &Quote) -> bool {
         let before = self.named_quote(name).and_then(|order| order.work.quote.as_ref());
-        before.is_some_and(|before| (quote.price < before.price) == (quote.side == Side::Buy))
+        before.is_some_and(|before| backs_away(quote.side, before.price, quote.price))
     }
 
     fn set_quote(
@@ -194,6 +194,7 @@ impl Desk {
             amount: size,
             filled_at_set: None,
             lifetime,
+            last_price: before.as_ref().and_then(|before| before.last_price),
             lasts_until: start + lifetime / 2,
             revision: before.map_or(0, |before| before.revision),
             sent: None,
@@ -258,7 +259,12 @@ impl Desk {
             && order.work.chases.take(Chase::Set, self.now).is_some();
         if is_due && !is_acknowledged {
             let set = Set { id: statement.row, term, revision, price, total, until };
-            self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
+            let before = quote.last_price.replace(price);
+            if total == 0 || before.is_some_and(|before| backs_away(signed.side, before, price)) {
+                self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
+            } else {
+                self.advancing.push((order.wanted.exchange, set));
+            }
         }
     }
 
@@ -303,4 +309,8 @@ impl Desk {
             _ => quote.is_acknowledged = true,
         }
     }
+}
+
+fn backs_away(side: Side, from: Rate, to: Rate) -> bool {
+    if side == Side::Buy { to < from } else { to > from }
 }

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use veil_market::{
-    ExchangeId, GuardId, OrderId, Pair, Prices, SignedMoment, SignedRequest, Term, Time, ToExchange,
+    ExchangeId, GuardId, OrderId, Pair, Prices, Set, SignedMoment, SignedRequest, Term, Time,
+    ToExchange,
 };
 use veil_protocol::{
     Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Receipt, Seed, SigningKey,
@@ -38,6 +39,8 @@ pub struct Desk {
     pub(super) quotes: BTreeMap<String, OrderId>,
     pub(super) journal: Journal<Report>,
     pub(super) outputs: Vec<Output>,
+    /// These go last in a poll, as a quote that backs away may be making room for them.
+    pub(super) advancing: Vec<(ExchangeId, Set)>,
     pub(super) links: BTreeMap<ExchangeId, Link>,
     pub(super) calls: Calls,
     /// Who waits for a note, by the asset that it gives.

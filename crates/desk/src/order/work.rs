@@ -145,6 +145,8 @@ pub(crate) struct Stating {
     pub lasts_until: Time,
     pub revision: u64,
     pub sent: Option<Statement>,
+    /// The price of its latest `Set`, even if that was for an earlier call.
+    pub last_price: Option<Rate>,
     pub is_acknowledged: bool,
     /// It has stood as its latest call asked.
     pub is_settled: bool,

@@ -138,3 +138,16 @@ fn a_limit_on_fills_binds_a_quote_and_outlasts_a_replacement_from_another_folder
     assert_eq!(Vec::from_iter(paid), [2000, 2000, 2001, 2002, 2002, 0]);
     world.settle();
 }
+
+#[test]
+fn the_quote_that_backs_away_goes_first_whatever_the_desk_was_about_to_look_at() {
+    let (mut world, alice, _) = scene();
+    let bid = |at| ("bid", Some(Quote { limit: price(3000), ..quote(Buy, 1, at) }));
+    let ask = |at| ("ask", Some(Quote { limit: price(1000), ..quote(Sell, 1, at) }));
+    world.ask(alice, "first", set([bid(1999), ask(2001)]));
+    world.call(alice, "bid", set([bid(1998)]));
+    for outcome in parts(world.ask(alice, "shift", set([bid(2004), ask(2006)]))) {
+        assert_eq!(done(&outcome).status, Status::Open);
+    }
+    world.settle();
+}

@@ -51,8 +51,11 @@ pub struct Call {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Origin {
     Here,
-    /// It comes from another program, so this one's guard does not cover its order.
-    Elsewhere,
+    /// It comes from another program, so this one's guard does not cover its order. Its owner
+    /// gave it at this time, and any switch since then stops it.
+    Elsewhere {
+        given: Duration,
+    },
     /// Its session has ended, so it places nothing. A repeat still gets the first outcome.
     EndedSession,
 }
@@ -308,6 +311,12 @@ impl LoanId {
     pub const LASTING: Self = Self(u64::MAX - 1);
     /// The notes may back other devices' offers. The desk takes one back if no other will do.
     pub const LAST_RESORT: Self = Self(u64::MAX - 2);
+}
+
+impl Call {
+    pub(crate) fn given(&self) -> Duration {
+        if let Origin::Elsewhere { given } = self.origin { given } else { self.arrived }
+    }
 }
 
 impl Wish {

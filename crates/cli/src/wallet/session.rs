@@ -77,7 +77,9 @@ impl Session {
     /// The desk, once it has heard of all that is on the ledger. A daemon sees to that by itself,
     /// so beside one this does not wait for the folder.
     pub async fn trader(&self) -> anyhow::Result<Trader> {
-        self.caught_up(self.peek()?).await
+        let vault = self.peek()?;
+        let given = std::time::Instant::now();
+        Ok(self.caught_up(vault).await?.for_command(given))
     }
 
     /// [`Self::trader`], for a command that only reads, and so goes on after a freeze.

@@ -115,7 +115,7 @@ impl Desk {
             let markets = [None, Some(market.pair())];
             markets
                 .iter()
-                .any(|market| self.calls.stops.get(&(kind, *market)) > Some(&call.arrived))
+                .any(|market| self.calls.stops.get(&(kind, *market)) > Some(&call.given()))
         };
         if call.origin == Origin::EndedSession {
             Err(Failure::Disconnected)

@@ -148,8 +148,8 @@ impl Desk {
         // The last quarter is for learning the outcome.
         let gives_up = call.arrived + patience_of(call) * 3 / 4;
         // Any device's sweep must stop the calls that came before it, and only those.
-        let as_of = match self.clock.was_known_at(call.arrived) {
-            true => self.clock.at(call.arrived).max(self.calls.swept),
+        let as_of = match self.clock.was_known_at(call.given()) {
+            true => self.clock.at(call.given()).max(self.calls.swept),
             false => moment.time,
         };
         let wanted = &mut order.wanted;
@@ -158,7 +158,7 @@ impl Desk {
         wanted.open_by = self.clock.at(gives_up).min(as_of + TICKET_LIFETIME);
         wanted.guard = self.guard.filter(|_| call.origin == Origin::Here).map(|(guard, _)| guard);
         let work = &mut order.work;
-        work.is_visit = call.origin == Origin::Elsewhere;
+        work.is_visit = matches!(call.origin, Origin::Elsewhere { .. });
         work.is_own = true;
         work.arrived = call.arrived;
         work.gives_up = gives_up;

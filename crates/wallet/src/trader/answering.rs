@@ -199,7 +199,7 @@ impl Clerk {
         // A caller that was there at the lapse may not have noticed it yet.
         let known_since = if self.is_guarded { arrival.at } else { arrival.connected };
         if arrival.is_visit {
-            Origin::Elsewhere
+            Origin::Elsewhere { given: self.engine.time_at(arrival.connected) }
         } else if self.last_lapse >= Some(known_since) {
             Origin::EndedSession
         } else {

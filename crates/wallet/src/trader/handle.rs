@@ -33,6 +33,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(5);
 pub struct Trader {
     pub(super) shared: Arc<Shared>,
     arrival: Option<Arrival>,
+    given: Option<Instant>,
     pub(super) patience: Option<Duration>,
 }
 
@@ -86,7 +87,7 @@ impl Trader {
             seat: Mutex::default(),
             finding: tokio::sync::Mutex::default(),
         };
-        Self { shared: shared.into(), arrival: None, patience: None }
+        Self { shared: shared.into(), arrival: None, given: None, patience: None }
     }
 
     /// A clone for a call that reached this machine when it `arrived`, from a program that has been
@@ -94,6 +95,12 @@ impl Trader {
     /// later cancel of all, nor after that program's session has ended.
     pub fn for_call(&self, arrived: Instant, connected: Instant) -> Self {
         Self { arrival: Some(Arrival { at: arrived, connected, is_visit: false }), ..self.clone() }
+    }
+
+    /// A clone for a command that was `given` then. However long it has waited for a daemon since, it
+    /// places nothing after a later cancel of all.
+    pub fn for_command(&self, given: Instant) -> Self {
+        Self { given: Some(given), ..self.clone() }
     }
 
     /// A clone whose calls are answered within `patience`, or a minute if that is less. By default
@@ -151,8 +158,9 @@ impl Trader {
 
     /// The outer error means that no desk has had the question.
     pub(super) async fn deliver(&self, question: Question) -> Result<Replied, Error> {
+        let connected = self.given.unwrap_or_else(Instant::now);
         let seat = self.seat_for(&question).await?;
-        let arrival = self.arrival.unwrap_or_else(Arrival::now);
+        let arrival = self.arrival.unwrap_or(Arrival { connected, ..Arrival::now() });
         let replied = seat.ask(question.clone(), arrival).await;
         if !matches!((&seat, &replied), (Seat::Elsewhere(_), Err(TradeError::HostSilent))) {
             return Ok(replied);

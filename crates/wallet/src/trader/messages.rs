@@ -94,7 +94,7 @@ pub(super) struct Called {
 #[derive(Clone, Copy)]
 pub(super) struct Arrival {
     pub at: Instant,
-    /// When its caller connected.
+    /// When its caller connected, or its command was given.
     pub connected: Instant,
     /// It comes from another process, so this one's cancel on disconnect does not cover it.
     pub is_visit: bool,

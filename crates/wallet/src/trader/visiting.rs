@@ -73,7 +73,8 @@ impl Visit {
         let stream = TcpStream::connect((Ipv4Addr::LOCALHOST, self.door.port)).await?;
         let mut channel = Channel::open(self, stream).await?;
         channel.send(Turn::Greeting, &()).await?;
-        channel.send(Turn::Question, &(question, arrival.at.elapsed().as_micros() as u64)).await?;
+        let ages = [arrival.at, arrival.connected].map(|time| time.elapsed().as_micros() as u64);
+        channel.send(Turn::Question, &(question, ages)).await?;
         channel.receive(Turn::Reply, MESSAGE_BYTES_MAX).await
     }
 
@@ -85,10 +86,12 @@ impl Visit {
             channel.receive(Turn::Greeting, GREETING_BYTES_MAX).await.map(|()| channel)
         });
         let mut channel = greeted.await??;
-        let (question, age) = channel.receive(Turn::Question, MESSAGE_BYTES_MAX).await?;
-        let at = opened.checked_sub(Duration::from_micros(age)).unwrap_or(opened);
+        let (question, ages): (_, [u64; 2]) =
+            channel.receive(Turn::Question, MESSAGE_BYTES_MAX).await?;
+        let [at, connected] =
+            ages.map(|age| opened.checked_sub(Duration::from_micros(age)).unwrap_or(opened));
         let host = host.upgrade().ok_or(io::ErrorKind::BrokenPipe)?;
-        let replied = host.ask(question, Arrival { at, connected: at, is_visit: true }).await;
+        let replied = host.ask(question, Arrival { at, connected, is_visit: true }).await;
         drop(host);
         channel.send(Turn::Reply, &replied).await
     }

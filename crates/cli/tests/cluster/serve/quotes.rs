@@ -110,6 +110,8 @@ fn no_quote_outlives_a_dead_bot_a_silent_bot_or_a_dead_daemon() {
     stand(&daemon);
     daemon.done("POST /cancel-after", json!({ "after": "1s" }));
     await_book(&taker, "none none");
+    // A quote leaves the book just before the timer fires, and one that is set then ends too.
+    eventually("the timer", || (daemon.get("/quotes")["quotes"] == json!([])).then_some(()));
     stand(&daemon);
     daemon.done("DELETE /quotes", Value::Null);
     assert_eq!(book(&taker).unwrap(), "none none");

@@ -99,6 +99,7 @@ The first trade on a real cluster worked at once. The scripts of `tests/repro` t
 | `woken_daemon_says_up_to_date` | A quote that had sold its amount was listed, as its row has room left | It is shown as filled |
 | The cluster test `no_quote_outlives_a_dead_bot_a_silent_bot_or_a_dead_daemon` | A guard covered only later orders, so an earlier quote outlived its daemon | Earlier orders are signed anew under the guard before the feed opens |
 | `shift_meets_own_quote` | It failed once in two runs. By reading, a bid that other news had already stirred sent its `Set` before the ask that made room | In each poll, the `Set`s that back away go first |
+| The cluster test `quotes_go_when_the_bot_hangs_the_daemon_hangs_or_the_exchange_is_lost` | A guarded quote came back after any outage of its exchange, as a new leader waits for guards afresh | The desk cancels an exchange's guarded orders once it has had no leader for four seconds |
 | `hard_cancel_takes_a_minute` | It had spent 1,281 of 4,096 notes at its deadline of 10 s, in an unoptimized build on busy cores | Once its orders have ended, it has a minute. Its speed is unchanged |
 | `old_calls_delay_crash_cancel` | A call of 64 quotes counted as one change towards a checkpoint, so a start read 28 MiB | Facts are weighed by size, and it reads 4.7 MiB |
 | `cancel_all_omits_filled_orders` | The desk read the tree before its first commit had made the table, and the daemon stopped | The table is made first |

@@ -143,7 +143,10 @@ impl Desk {
         let is_later_generation = order.generation > past.generation;
         // Only sequencers that have gone back to a backup show an ended row as open again.
         let is_back = open_at.is_some_and(|time| time > past.seen);
-        let was_cancelled = past.summary.status == Status::Ended(Some(Cause::Cancelled));
+        let was_cancelled = matches!(
+            past.summary.status,
+            Status::Ended(Some(Cause::Cancelled | Cause::Disconnected))
+        );
         order.is_cancelled = !is_later_generation || was_cancelled;
         past.hand_down(&mut order);
         (is_later_generation || is_back).then_some(order)

@@ -77,11 +77,23 @@ impl Desk {
                     self.present(exchange, guard, Time(0));
                 }
                 self.stop(Stopped::All, None, self.now);
-                for id in self.own_orders() {
-                    self.orders.stir(id).expect("it was just listed").is_cancelled = true;
-                }
+                self.links.values_mut().for_each(|link| link.guarded = None);
+                self.disconnect(None);
             }
             _ => {}
+        }
+    }
+
+    /// Cancels the guarded orders at one exchange, or at all.
+    fn disconnect(&mut self, exchange: Option<ExchangeId>) {
+        for id in self.own_orders() {
+            let order = self.orders.stir(id).expect("it was just listed");
+            if !order.is_cancelled
+                && exchange.is_none_or(|exchange| exchange == order.wanted.exchange)
+            {
+                order.is_cancelled = true;
+                order.work.is_disconnected = true;
+            }
         }
     }
 
@@ -103,6 +115,16 @@ impl Desk {
         }
         self.guard = Some((guard, self.now + GUARD_RENEWAL));
         for exchange in self.chain.exchanges.clone() {
+            let link = self.links.entry(exchange).or_default();
+            // A new leader cannot know that the guard has lapsed while there was none.
+            let has_lapsed =
+                link.guarded.take_if(|last| *last + GUARD_LIFETIME <= self.now).is_some();
+            if link.leader.is_some() {
+                link.guarded = Some(self.now);
+            }
+            if has_lapsed {
+                self.disconnect(Some(exchange));
+            }
             self.present(exchange, guard, self.clock.at(self.now + GUARD_LIFETIME));
         }
     }

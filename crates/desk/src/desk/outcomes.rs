@@ -38,10 +38,11 @@ impl Desk {
         self.notes.release(Holder::Order(order.id));
         self.set_claim(order, None);
         self.orders.forget(order);
-        let summary = Summary {
-            status: Status::Ended(order.end.and_then(|end| end.cause)),
-            ..order.summary()
+        let cause = match order.end.and_then(|end| end.cause) {
+            Some(Cause::Cancelled) if order.work.is_disconnected => Some(Cause::Disconnected),
+            cause => cause,
         };
+        let summary = Summary { status: Status::Ended(cause), ..order.summary() };
         let refusal =
             (!order.has_opened).then(|| order.refusal.clone().unwrap_or(Decline::Cancelled.into()));
         let has_failed = order.end.is_none() && !order.has_opened;

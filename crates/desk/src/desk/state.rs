@@ -61,6 +61,8 @@ pub(super) struct Link {
     pub term: Option<Term>,
     pub leader: Option<usize>,
     pub since: Duration,
+    /// When its leader was last told that the guard is present.
+    pub guarded: Option<Duration>,
     pub prices: BTreeMap<Pair, Prices>,
 }
 

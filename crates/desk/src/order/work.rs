@@ -16,6 +16,8 @@ pub(crate) struct Work {
     pub is_own: bool,
     /// Its call came from another program.
     pub is_visit: bool,
+    /// The desk cancels it because its guard has lapsed.
+    pub is_disconnected: bool,
     /// The log has opened a ticket that this start signed.
     pub was_opened_here: bool,
     pub attempt: Option<Attempt>,

@@ -18,8 +18,18 @@ signed answers, which only that leader can give. The book must get each entry on
 The first sketch gave each start of a member one id. A grant on a stream that has since broken then looks like the grant of the present claim, and the
 member waits for a signed copy that never comes. Now each claim has its own id.
 
+A member first timed the sequencers' silence with one sleep. So it took its own pause for theirs, gave up a good term, and lost 64 of a script's 10,000 cancels. It now counts short sleeps.
+
 The design let a member keep its quotes' prices into its own next term. The node forgets them, as it takes no `Set` between terms, so they may be stale.
 That costs quotes their places in the queue, and takers 100 ms, at each change of the sequencers' leader.
+
+Failover was measured from the signal to a daemon's next fill, three times each. That was on loopback, with one resting order, four shared cores and a build
+with little optimization. Nobody has measured it with a large book or under load.
+
+| The leader | Next fill after |
+|---|---|
+| Is killed | 14, 15 and 17 ms |
+| Is paused | 277, 286 and 288 ms |
 
 ## Prices
 

@@ -142,7 +142,8 @@ impl Desk {
             return Err(Obstacle::Crowd(split));
         }
         // It holds no more than it must, but may pay for as many fills as the note allows.
-        let draft = Draft::on(key, terms, order.fills_left().map_or(FILLS_USUAL, u64::from));
+        let draft =
+            Draft::on(key, terms, order.fills_left().map_or(fills.max(FILLS_USUAL), u64::from));
         Ok(if is_ready(&key) { draft } else { draft.after(Move::renewing(key, planner.fee)) })
     }
 

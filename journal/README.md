@@ -206,3 +206,4 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [limits-core](limits-core.md), [limits-wallet](limits-wallet.md) | Which known issues no design removes, and which could be fixed |
 | [limits-review](limits-review.md) | Those arguments, of which several do not hold |
 | [changed-tests-after-0.4.0](changed-tests-after-0.4.0.md) | The tests that changed after 7a32b546 |
+| [order-path-tests-review](order-path-tests-review.md) | The tests that changed with the order path |

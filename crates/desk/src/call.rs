@@ -345,6 +345,12 @@ impl Wish {
     pub fn terms(&self) -> Cow<'_, Self> {
         match self {
             Self::Place(place) => Cow::Owned(Self::Place(Placement { exchange: None, ..*place })),
+            Self::Quotes(changes) => {
+                let anywhere = |quote: Quote| Quote { exchange: None, ..quote };
+                let changes =
+                    changes.iter().map(|(name, quote)| (name.clone(), quote.map(anywhere)));
+                Cow::Owned(Self::Quotes(changes.collect()))
+            }
             other => Cow::Borrowed(other),
         }
     }

@@ -11,3 +11,5 @@ A model found it by reading [a new fix](copied_folder_orders_again.md), and show
 **Cost.** If a dishonest exchange rejects an order and then lists it, its owner has to cancel it.
 
 **Since the order table.** An exchange calls no gateway. `tests/repro/balance_cancels_standbys_order.py` pauses the prover to have the first run put off.
+
+On the new order path an operator's refusal bars the request id in the log, so the standby cannot place that order. The script now checks that, and leaves the first folder with an undecided order by losing one on its way.

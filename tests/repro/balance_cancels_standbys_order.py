@@ -1,6 +1,7 @@
-"""The operator turns an order down for the time being. A standby folder later places it under the same request id. `balance` in the first folder must not cancel it. In the control the standby uses another id."""
+"""The operator refuses one order, which binds a standby folder too. Another is lost on its way, and the standby places it under the same request id. `balance` in the first folder must not cancel it. In the control the standby uses another id."""
 
-from patient import *
+from losing import *
+from patient import is_put_off
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -19,7 +20,13 @@ def scenario():
         standby = seller.restored("standby")
         until(lambda: not standby.attempt(*sell[:-1]).code, "trading")
         standby("cancel", "--all")
-        order = standby(*sell, "order-2" if CONTROL else "order-1")
+        again = standby.attempt(*sell, "order-1")
+        check(
+            again.code == 1 and again["outcome"] == "refused" and not standby("orders")["orders"],
+            f"the standby's repeat of a refused order gave {again.code}: {again.message}",
+        )
+        Lossy(c).lose(seller, *sell, "order-2")
+        order = standby(*sell, "order-3" if CONTROL else "order-2")
         print(order["status"], seller("balance").json.get("warnings"))
         status = standby("orders", order["id"]).json
         print(status)

@@ -34,7 +34,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 
 ### Checks and the code
 
-- `.ci/long` has never been run whole ([test-queue](test-queue.md)). The order path's simulator has played 600 seeds on its latest build, where the aim is 10,000.
+- `.ci/long` has never been run whole ([test-queue](test-queue.md)). Some of the order path's simulated seeds [fail](bugs/order-seeds-fail.md).
 - The gateway's waits in an overload are looser than in 0.3.0, and the two goals conflict ([gateway-credit](gateway-credit.md)). [changed-tests-review](changed-tests-review.md) lists the other looser checks.
   The cluster test of a stolen prover certificate passes without its fix, which only unit tests guard.
 - The signature scheme has had two readings by models. Its 100 proven bits rest on a recent theorem, with about a bit to spare ([proven-security](proven-security.md)).

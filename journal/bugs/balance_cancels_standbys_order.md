@@ -12,4 +12,6 @@ A model found it by reading [a new fix](copied_folder_orders_again.md), and show
 
 **Since the order table.** An exchange calls no gateway. `tests/repro/balance_cancels_standbys_order.py` pauses the prover to have the first run put off.
 
-On the new order path an operator's refusal bars the request id in the log, so the standby cannot place that order. The script now checks that, and leaves the first folder with an undecided order by losing one on its way.
+On the new order path an operator's refusal bars the request id in the log, so the standby cannot place that order. The script now checks that, and then loses another order on its way. A model that had not written the change found that weaker, since a killed command saves nothing of such an order.
+
+**The bug is open again by another trigger.** An order that reaches its deadline while the log is away is saved as one to cancel, and the folder's next command sends that cancel. `undecided_order_cancels_standbys.py` shows it.

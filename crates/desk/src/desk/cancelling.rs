@@ -65,9 +65,10 @@ impl Desk {
         );
         for (id, part) in ids.into_iter().zip(1..) {
             self.cancel(id, call, part);
-            // The sweep stands for the first try of each cancel.
-            let order = self.orders.stir(id).expect("it is open");
-            order.work.chases.take(Chase::Cancel, self.now);
+            // The sweep stands for the first try of each cancel. A rerun also lists ended orders.
+            if let Some(order) = self.orders.stir(id) {
+                order.work.chases.take(Chase::Cancel, self.now);
+            }
         }
         self.calls.sweeps.insert(call);
         self.run_errand(Ask::Sweep(market), vec![call]);

@@ -1,25 +1,32 @@
-"""The exchange turns an order down for the time being. A standby folder later places it under the same request id. `balance` in the first folder must not cancel it. In the control the standby uses another id."""
+"""The operator refuses one order, which binds a standby folder too. Another is lost on its way, and the standby places it under the same request id. `balance` in the first folder must not cancel it. In the control the standby uses another id."""
 
-from cuttable import *
+from losing import *
+from patient import is_put_off
 
 CONTROL = sys.argv[1:] == ["control"]
 
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
-        (link,) = relay(c, "exchange", "gateway").values()
         (seller,) = c.funded(seller="5 ETH 5 FEE")
         sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--request-id")
-        link.cut()
+        c.pause(*c.nodes("prover"))
+        until(lambda: not c.status()["accepting"], "refusal", 90, 0.5)
         first = seller.attempt(*sell, "order-1")
         print(first.code, first.message)
-        if "cannot reach the operator" not in first.message:
+        if not is_put_off(first):
             raise Broken(f"the first run gave {first.code}: {first.message}")
-        link.is_cut = False
+        c.resume()
         standby = seller.restored("standby")
-        until(lambda: not standby.attempt(*sell[:-1]).code, "link to the gateway")
+        until(lambda: not standby.attempt(*sell[:-1]).code, "trading")
         standby("cancel", "--all")
-        order = standby(*sell, "order-2" if CONTROL else "order-1")
+        again = standby.attempt(*sell, "order-1")
+        check(
+            again.code == 1 and again["outcome"] == "refused" and not standby("orders")["orders"],
+            f"the standby's repeat of a refused order gave {again.code}: {again.message}",
+        )
+        Lossy(c).lose(seller, *sell, "order-2")
+        order = standby(*sell, "order-3" if CONTROL else "order-2")
         print(order["status"], seller("balance").json.get("warnings"))
         status = standby("orders", order["id"]).json
         print(status)

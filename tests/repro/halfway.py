@@ -5,11 +5,12 @@ from tampering import *
 
 
 class Halfway:
-    def __init__(self, c, wallet, *args):
+    def __init__(self, c, wallet, *args, is_taken=True):
         moved, self.go = threading.Event(), threading.Event()
 
         def submit(requests):
-            for reply in self.gateway.honestly(requests):
+            # A move that is not to be taken waits here in place of its answer.
+            for reply in self.gateway.honestly(requests) if is_taken else requests:
                 if reply:
                     moved.set()
                     while not self.go.wait(0.1):
@@ -17,13 +18,8 @@ class Halfway:
                 yield reply
 
         self.gateway = Gateway(c, submit)
-        urls = lambda role: ",".join(node["url"] for node in c.nodes(role))
-        line = ["--json", "wallet", *args, "--wallet", wallet.dir, "--gateway", self.gateway.url]
-        line += ["--ledger", urls("ledger"), "--exchange", urls("exchange")]
-        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE}
         c.accepting()
-        self.child = subprocess.Popen([VEIL, *map(str, line)], env=ENV, **pipes)
-        c.children.append(self.child)
+        self.child = wallet.spawn(*args, "--gateway", self.gateway.url)
         until(moved.is_set, "move")
 
     def finish(self):

@@ -1,19 +1,11 @@
 //! The messages, clients and servers that the build makes from the `.proto` files.
 
-pub mod anchor {
-    tonic::include_proto!("veil.v1.anchor");
-}
-
 pub mod building {
     tonic::include_proto!("veil.v1.building");
 }
 
 pub mod custody {
     tonic::include_proto!("veil.v1.custody");
-}
-
-pub mod exchange {
-    tonic::include_proto!("veil.v1.exchange");
 }
 
 pub mod gateway {
@@ -24,10 +16,18 @@ pub mod ledger {
     tonic::include_proto!("veil.v1.ledger");
 }
 
+pub mod orders {
+    tonic::include_proto!("veil.v1.orders");
+}
+
 pub mod proving {
     tonic::include_proto!("veil.v1.proving");
 }
 
 pub mod sequencer {
     tonic::include_proto!("veil.v1.sequencer");
+}
+
+pub mod trading {
+    tonic::include_proto!("veil.v1.trading");
 }

@@ -6,7 +6,6 @@
 
 pub mod building;
 pub mod custody;
-pub mod exchange;
 pub mod gateway;
 pub mod gateways;
 mod generated;
@@ -14,12 +13,14 @@ mod genesis;
 pub mod guide;
 pub mod ledger;
 pub mod limits;
+pub mod orders;
 mod outcome;
 pub mod overview;
+mod packed;
 pub mod proving;
 mod query;
 mod relay;
 pub mod sequencer;
+pub mod trading;
 
-pub use generated::anchor;
 pub use genesis::{GenesisFileError, read_genesis};

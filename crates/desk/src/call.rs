@@ -1,13 +1,16 @@
 //! What a trader asks of the desk, and what it is told.
 
+use std::borrow::Cow;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
     Cause, Decline, ExchangeId, Flaw, Kind, LimitOrder, Market, OffBook, OrderId, Pair, Rate,
-    RequestFault, Side, Time,
+    RequestFault, Side, TICKET_LIFETIME, Time,
 };
 use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, Slot};
+
+use crate::names::Tag;
 
 /// The most quotes that one call may change.
 pub const QUOTE_CHANGES_MAX: usize = 64;
@@ -16,6 +19,11 @@ pub const QUOTE_NAME_BYTES_MAX: usize = 64;
 pub const QUOTE_LIFETIME_MAX: Duration = Duration::from_mins(50);
 /// The most calls that can wait for their outcomes.
 pub const CALLS_MAX: usize = 1 << 16;
+/// The greatest limit that can be set on an order's fills.
+pub const FILLS_MAX: u16 = 2048;
+
+const PATIENCE: Duration = Duration::from_secs(10);
+const IMMEDIATE_PATIENCE: Duration = Duration::from_secs(2);
 
 /// The host's number for a call, which comes back with its outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,10 +43,24 @@ pub struct Call {
     /// How long after that it is answered at the latest, and never over a minute. By default that
     /// is 2 s for an immediate order, and otherwise 10 s.
     pub patience: Option<Duration>,
+    pub origin: Origin,
     pub wish: Wish,
 }
 
-#[derive(Clone, BorshSerialize)]
+/// Who has made a call, as far as cancel on disconnect is concerned.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Origin {
+    Here,
+    /// It comes from another program, so this one's guard does not cover its order. Its owner
+    /// gave it at this time, and any switch since then stops it.
+    Elsewhere {
+        given: Duration,
+    },
+    /// Its session has ended, so it places nothing. A repeat still gets the first outcome.
+    EndedSession,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Wish {
     Place(Placement),
     /// Swaps an order for a new one that has the time which it had left, or else leaves it.
@@ -70,26 +92,32 @@ pub enum Wish {
         funds: Slot,
         fees: u64,
     },
+    /// Cancels this folder's quotes, or those of one market.
+    CancelQuotes(Option<Pair>),
+    /// Only uses the request id up, for a command that is not the desk's.
+    Reserve,
 }
 
-#[derive(Clone, Copy, BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Placement {
     pub market: Market,
     pub side: Side,
     pub size: u64,
+    /// It sells all that is available when it is decided, whatever its `size`.
+    pub sells_all: bool,
     pub limit: Limit,
     pub kind: Kind,
     pub is_fill_or_kill: bool,
     pub stop: Option<Rate>,
     /// How long it may rest, or wait for its stop.
     pub lifetime_ms: u64,
-    /// The most fills that one signature of it pays for.
+    /// The most times that it may fill.
     pub fills: Option<u16>,
     /// `None` is the market's home.
     pub exchange: Option<ExchangeId>,
 }
 
-#[derive(Clone, Copy, BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum Limit {
     Price(Rate),
     /// This many millionths worse than the best price when the call arrived.
@@ -97,7 +125,7 @@ pub enum Limit {
 }
 
 /// A resting order that never takes, and moves within its `limit` without a signature.
-#[derive(Clone, Copy, BorshSerialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Quote {
     pub market: Market,
     pub side: Side,
@@ -107,6 +135,8 @@ pub struct Quote {
     pub limit: Rate,
     /// Each setting leaves it at least half of this.
     pub lifetime_ms: u64,
+    /// The most times that it may fill from now on.
+    pub fills: Option<u16>,
     pub exchange: Option<ExchangeId>,
 }
 
@@ -114,7 +144,7 @@ pub struct Quote {
 pub enum Outcome {
     Done(Effect),
     /// The log has barred the order's id, so no folder can ever place it.
-    Refused(Decline),
+    Refused(Failure),
     /// This call has had no effect, and never will. Its request id can be used again.
     Failed(Failure),
     /// It may have taken effect, or may yet. The same call again tells.
@@ -153,8 +183,10 @@ pub enum Failure {
     NoPrice,
     #[error("the cluster has no such exchange")]
     NoExchange,
-    #[error("the order to replace is not open, or is a quote")]
+    #[error("the order has filled or ended; see `veil wallet orders --all`")]
     NothingToReplace,
+    #[error("the order is a quote, which only its daemon can move; cancel it, and place a new one")]
+    ReplacesQuote,
     #[error("the order could not be placed before its deadline; try again")]
     Deadline,
     #[error("the order was cancelled before it was placed")]
@@ -163,7 +195,7 @@ pub enum Failure {
     Overloaded,
     #[error(transparent)]
     Rejected(#[from] RequestFault),
-    #[error("a call changes up to {QUOTE_CHANGES_MAX} quotes")]
+    #[error("a call changes 1 to {QUOTE_CHANGES_MAX} quotes")]
     TooManyQuotes,
     #[error("a quote's name is 1 to {QUOTE_NAME_BYTES_MAX} bytes, and comes once in a call")]
     BadQuoteName,
@@ -175,6 +207,22 @@ pub enum Failure {
     OffBook(#[from] OffBook),
     #[error(transparent)]
     Declined(#[from] Decline),
+    #[error(
+        "its session had cancel on disconnect, and has ended; open a new feed or a new connection"
+    )]
+    Disconnected,
+    #[error("a bid's limit cannot be below its price, nor an ask's above it")]
+    BadLimit,
+    #[error("an order or a quote can be limited to 1 to 2,048 fills")]
+    BadFills,
+    #[error(
+        "this chain takes no orders until it has started the fifth rules; its operator must run \
+         `veil operator upgrade`"
+    )]
+    OldRules,
+    /// An earlier release refused the request, in these words.
+    #[error("the first run with this request id was refused, and a new try needs a new id: {0}")]
+    Earlier(String),
 }
 
 /// An order as its owner sees it, over all the rows that the desk has signed for it.
@@ -186,6 +234,16 @@ pub struct Summary {
     pub status: Status,
     /// Only fills that have been checked count.
     pub traded: Traded,
+    /// Whether the log is known to have had a row for it.
+    pub has_opened: bool,
+    /// Whether it is known to have rested, or waited for its stop. Its call was done, however it ends.
+    pub has_stood: bool,
+    /// Its price is a bound that the desk worked out from a slippage.
+    pub is_at_market: bool,
+    /// The worst price that a quote has signed. Other orders have none.
+    pub quote_limit: Option<Rate>,
+    /// The price that it waits for, off the book.
+    pub stop: Option<Rate>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -213,9 +271,17 @@ pub struct Traded {
 pub struct Fill {
     /// It counts from 1 with no gaps, and belongs to the folder.
     pub sequence: u64,
+    /// It takes back the fill with this sequence, and so has given what that one got.
+    pub voids: Option<u64>,
     pub nullifier: Nullifier,
     /// `None` if another device's order had ended before this one heard of it.
     pub order: Option<OrderId>,
+    /// That of its order's id, even if the id is not known.
+    pub tag: Option<Tag>,
+    /// These three are its order's, as far as they are known.
+    pub market: Option<Market>,
+    pub exchange: Option<ExchangeId>,
+    pub quote: Option<String>,
     pub gave: Slot,
     pub got: Slot,
     pub fee: u64,
@@ -227,7 +293,7 @@ pub struct Fill {
 }
 
 /// What the desk has of one asset.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Balance {
     pub asset: Asset,
     pub total: u128,
@@ -236,6 +302,80 @@ pub struct Balance {
     pub lent: u128,
     /// The rest. An order for this much is taken, if there is FEE for the moves that gather it.
     pub available: u128,
+}
+
+impl LoanId {
+    /// A command is about to spend the notes, and orders wait for them. It does not outlast a start.
+    pub const BRIEF: Self = Self(u64::MAX);
+    /// The notes back offers, wait to be withdrawn or are leaving. Their successors are free.
+    pub const LASTING: Self = Self(u64::MAX - 1);
+    /// The notes may back other devices' offers. The desk takes one back if no other will do.
+    pub const LAST_RESORT: Self = Self(u64::MAX - 2);
+}
+
+impl Call {
+    pub(crate) fn given(&self) -> Duration {
+        if let Origin::Elsewhere { given } = self.origin { given } else { self.arrived }
+    }
+}
+
+impl Wish {
+    /// How long after its arrival a call that has `asked` for so long is answered.
+    pub fn patience(&self, asked: Option<Duration>) -> Duration {
+        let usual = match self {
+            Self::Place(place) if place.is_immediate() => IMMEDIATE_PATIENCE,
+            _ => PATIENCE,
+        };
+        asked.unwrap_or(usual).min(TICKET_LIFETIME)
+    }
+
+    /// Whether it can only take orders off the books.
+    pub fn only_ends(&self) -> bool {
+        match self {
+            Self::Cancel { .. }
+            | Self::Sweep { .. }
+            | Self::Timer { .. }
+            | Self::CancelQuotes(_) => true,
+            Self::Quotes(changes) => changes.iter().all(|(_, quote)| quote.is_none()),
+            Self::Place(_) | Self::Replace { .. } | Self::Borrow { .. } | Self::Reserve => false,
+        }
+    }
+
+    /// What a repeat must share with the first call. It may name another exchange.
+    pub fn terms(&self) -> Cow<'_, Self> {
+        match self {
+            Self::Place(place) => Cow::Owned(Self::Place(Placement { exchange: None, ..*place })),
+            Self::Quotes(changes) => {
+                let anywhere = |quote: Quote| Quote { exchange: None, ..quote };
+                let changes =
+                    changes.iter().map(|(name, quote)| (name.clone(), quote.map(anywhere)));
+                Cow::Owned(Self::Quotes(changes.collect()))
+            }
+            other => Cow::Borrowed(other),
+        }
+    }
+}
+
+impl Failure {
+    /// Whether someone has said no, as opposed to a fault that passes.
+    pub fn is_refusal(&self) -> bool {
+        !matches!(
+            self,
+            Self::OtherTerms
+                | Self::NoExchange
+                | Self::Deadline
+                | Self::Overloaded
+                | Self::OldRules
+                | Self::Rejected(RequestFault::NoRoom | RequestFault::Stale)
+                | Self::Declined(
+                    Decline::OtherEra
+                        | Decline::Late
+                        | Decline::Full
+                        | Decline::Overloaded { .. }
+                        | Decline::Move(_)
+                )
+        )
+    }
 }
 
 impl Placement {

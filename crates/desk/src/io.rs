@@ -3,13 +3,17 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use veil_market::{Directory, ExchangeId, FromExchange, SignedAnswer, SignedRequest, ToExchange};
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_market::{
+    Directory, ExchangeId, FromExchange, GatewayRequest, Rules, SignedAnswer, ToExchange,
+};
 use veil_protocol::{
     Action, Charter, Height, HeldNote, Nullifier, PostedAction, PublicKey, Receipt, RollupState,
-    Seed,
+    SealingKey, Seed,
 };
 
-use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary};
+use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary, Wish};
+use crate::conference::Briefing;
 use crate::names::Exposure;
 use crate::record::{History, Record};
 
@@ -17,7 +21,7 @@ use crate::record::{History, Record};
 pub struct Setup {
     pub seed: Seed,
     pub chain: Chain,
-    /// A random number that the folder keeps. The desk knows its earlier starts' quotes by it.
+    /// A random number that the folder keeps. It names the timer, and marks earlier starts' quotes.
     pub folder: u64,
     /// Fresh random bytes, from which it draws all of its randomness.
     pub entropy: [u8; 32],
@@ -29,10 +33,17 @@ pub struct Setup {
 pub struct Chain {
     pub charter: Arc<Charter>,
     pub height: Height,
+    /// The ledger cannot have passed this height, so the operator is not believed beyond it. A greater
+    /// one would make signatures last too long. `None` if the ledger has not been asked.
+    pub height_max: Option<Height>,
     pub settled: RollupState,
     pub block_time: Duration,
     pub directory: Directory,
     pub exchanges: Vec<ExchangeId>,
+    /// Those that the operator has set.
+    pub rules: Vec<Rules>,
+    /// Orders' moves are sealed to it. It is `None` until the wallet has had a listing.
+    pub move_key: Option<SealingKey>,
 }
 
 /// One of the host's streams, each of which leads to one member of an exchange.
@@ -45,7 +56,7 @@ pub struct Stream {
 #[derive(Clone)]
 pub enum Input {
     Call(Call),
-    /// Turns cancel on disconnect on for later orders. Turning it off cancels every order that this
+    /// Turns cancel on disconnect on, for earlier orders too. Turning it off cancels every order that this
     /// start has signed.
     Guard(bool),
     Exchange(Stream, FromExchange),
@@ -75,17 +86,33 @@ pub enum Input {
         loan: LoanId,
         except: Vec<PublicKey>,
     },
+    Brief(Box<Briefing>),
+    /// Takes over what a folder of release 0.4.0 knew. Repeats do nothing.
+    Import(Box<Legacy>),
     Chain(Box<Chain>),
     /// The records before [`Output::Sync`] with this number are on disk, and in the history.
     Synced(u64),
 }
 
+/// What a folder knew of orders before it had a desk.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Legacy {
+    /// Each counts only if it has the next number.
+    pub fills: Vec<Fill>,
+    /// All of them have ended.
+    pub orders: Vec<Summary>,
+    /// Each request id, with its terms and its outcome.
+    pub calls: Vec<(String, Wish, Outcome)>,
+}
+
 /// The host may lose any message, as the desk repeats what gets no answer.
 #[derive(Clone)]
 pub enum Output {
+    /// A `Set`, and the `Open` of a quote, must wait until the records of this poll would outlast the
+    /// program. A later start can then end the quote, and does not carry its call out again.
     ToMember(Stream, ToExchange),
     ToAllMembers(ExchangeId, ToExchange),
-    ToGateway(Arc<SignedRequest>),
+    ToGateway(GatewayRequest),
     /// Sends a move to a gateway. Moves must go in this order.
     Submit(Box<Action>),
     /// Asks a gateway what has spent each nullifier.
@@ -106,10 +133,12 @@ pub enum Report {
         call: CallId,
         outcome: Outcome,
         is_repeat: bool,
+        /// Those of the moves that were made for it.
+        moves: Vec<Receipt>,
+        /// It has needed a note that was lent as [`LoanId::LAST_RESORT`].
+        took_offered_note: bool,
     },
     Fill(Box<Fill>),
     /// An order has changed. A quote comes with its name.
     Order(Box<Summary>, Option<String>),
-    /// An action that is no fill has spent a note: a move, or what the wallet did with a loan.
-    Spent(Box<PostedAction>, Option<Receipt>),
 }

@@ -27,7 +27,8 @@
 //! # Invariants
 //!
 //! 1. A note changes only when a posted leg spends it, and that leg has a receipt or is final. The
-//!    successor must open the leg's commitment. So a fill counts once, whoever reports it.
+//!    successor must open the leg's commitment. So a fill counts once, whoever reports it. If the
+//!    receipt is broken, the note comes back, and a later fill voids the first.
 //! 2. A fill and its successor are in one record, and nothing is reported before its record is synced.
 //!    So a crash may lose work, and never changes what was said.
 //! 3. `Done` and `Refused` repeat the log's signed answer, once the fills that it names are checked.
@@ -42,13 +43,18 @@
 //!    sign for one request id on one note.
 //! 8. What is available is what the notes hold, less loans and what orders may still give or pay.
 //!
-//! Nothing needs a sync before it is sent. After a crash the desk is like another device that has
+//! Nothing needs a sync before it is sent, though a quote waits until its call is written.
+//! After a crash the desk is like another device that has
 //! been away: it lists the log's rows and follows its notes.
 
 mod call;
 mod clock;
+mod conference;
 mod desk;
+mod exact;
 mod io;
+mod mark;
+mod moment;
 mod moves;
 mod names;
 mod notes;
@@ -60,12 +66,17 @@ mod pool;
 mod record;
 
 pub use call::{
-    Balance, CALLS_MAX, Call, CallId, Effect, Failure, Fill, Limit, LoanId, Outcome, Placement,
-    QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX, Quote, Status, Summary, Traded,
-    Wish,
+    Balance, CALLS_MAX, Call, CallId, Effect, Failure, Fill, Limit, LoanId, Origin, Outcome,
+    Placement, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX, Quote, Status, Summary,
+    Traded, Wish,
 };
-pub use desk::Desk;
-pub use io::{Chain, Input, Output, Report, Setup, Stream};
+pub use conference::{Briefing, Holding, Holdings, Sighting, Spend};
+pub use desk::{Desk, PRICES_MAX};
+pub use exact::ExactLeg;
+pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};
+pub use mark::{Mark, RequestTag};
+pub use moment::Moment;
 pub use names::{Exposure, Tag, order_id, trader_key};
 pub use order::Run;
-pub use record::{Fact, History, Past, Record, Subject};
+pub use pool::slot_for;
+pub use record::{Fact, History, Past, Record, Subject, Undo};

@@ -6,13 +6,14 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Decline, OrderId, Time};
-use veil_protocol::{Encoded, Format, PublicKey};
+use veil_market::{Cause, OrderId, Time};
+use veil_protocol::{Commitment, Encoded, Format, PublicKey, Receipt};
 
-use crate::call::{Fill, Outcome, Summary, Traded};
+use crate::call::{Effect, Failure, Fill, Outcome, Status, Summary, Traded};
+use crate::conference::Spend;
 use crate::names::Tag;
 use crate::notes::Kept;
-use crate::order::{Order, Run};
+use crate::order::{Order, Run, uncount_fill};
 use crate::pool::Key;
 
 /// A checkpoint follows once the records have this many more changes than two checkpoints would.
@@ -24,8 +25,11 @@ pub struct Record {
     pub(crate) notes: Vec<(Key, Option<Kept>)>,
     pub(crate) orders: Vec<(OrderId, Option<Order>)>,
     pub(crate) last_fill: u64,
+    pub(crate) last_spend: u64,
     /// The host serves these by their sequence. The desk never reads them again.
     pub fills: Vec<Fill>,
+    /// The host serves these in the same way, to the rest of the wallet.
+    pub spends: Vec<Spend>,
     /// The host files these for [`History`]. A later fact replaces an earlier one on its subject.
     pub facts: Vec<(Subject, Fact)>,
 }
@@ -49,14 +53,44 @@ pub enum Subject {
     Call(OrderId),
     /// A note that the wallet has handed over, by its name.
     Note(PublicKey),
+    /// The receipted leg that spent the note with this name.
+    Spend(PublicKey),
+    /// The moves that a call has paid for, by the id that its request id gives.
+    Moves(OrderId),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Fact {
     Order(Box<Past>),
     Tag(Traded, Option<Run>),
-    Call { request_tag: u32, outcome: Outcome },
+    Call {
+        request_tag: u32,
+        outcome: Outcome,
+    },
     Note,
+    /// `None` once it has been taken back.
+    Spend(Option<Box<Undo>>),
+    Moves(Vec<Receipt>),
+    /// A call has changed quotes, and some changes have no outcome yet. Each has the order that it is
+    /// about, and why it fails if that was clear at once.
+    Quoting {
+        request_tag: u32,
+        changes: Vec<(Option<OrderId>, Option<Failure>)>,
+    },
+    /// A sweep has begun to end these orders, and has no outcome yet.
+    Sweeping(Vec<OrderId>),
+}
+
+/// What it takes to undo one leg.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Undo {
+    pub(crate) spent: Kept,
+    pub(crate) commitment: Commitment,
+    /// The names of the notes that it made.
+    pub(crate) made: Vec<PublicKey>,
+    /// The name that the action's other leg posted.
+    pub(crate) partner: Option<PublicKey>,
+    pub(crate) fill: Option<Fill>,
 }
 
 /// An order that has ended.
@@ -69,16 +103,32 @@ pub struct Past {
     /// When the log said so.
     pub(crate) seen: Time,
     /// `None` if it opened.
-    pub(crate) refusal: Option<Decline>,
+    pub(crate) refusal: Option<Failure>,
+    /// The request whose setting of this quote could not stand, and why.
+    pub(crate) withdrawn: Option<(OrderId, Failure)>,
     pub(crate) signed_on: Vec<PublicKey>,
     /// Another device may yet open its next generation.
     pub(crate) may_go_on: bool,
 }
 
 impl Past {
+    /// That of the call that placed it.
+    pub(crate) fn outcome(&self) -> Outcome {
+        let done = Outcome::Done(Effect::Order(Box::new(self.summary)));
+        self.refusal.clone().map_or(done, Outcome::Refused)
+    }
+
+    pub(crate) fn take_back(&mut self, fill: &Fill) {
+        uncount_fill(&mut self.summary.traded, &mut self.run, fill);
+        if self.summary.status == Status::Ended(Some(Cause::Filled)) {
+            self.summary.status = Status::Ended(Some(Cause::Restored));
+        }
+    }
+
     /// Gives an `order` that is taken up again what its earlier rows have left.
     pub(crate) fn hand_down(&self, order: &mut Order) {
         order.has_opened = self.refusal.is_none();
+        order.has_stood = self.summary.has_stood;
         order.traded = self.summary.traded;
         order.run = self.run;
         order.signed_on = self.signed_on.clone();
@@ -98,18 +148,33 @@ pub(crate) struct Journal<R> {
     changes_since_checkpoint: usize,
 }
 
+impl Fact {
+    /// How many changes of a note take about as much room.
+    fn weight(&self) -> usize {
+        match self {
+            Self::Call { outcome: Outcome::Done(Effect::Quotes(parts)), .. } => 1 + parts.len() / 8,
+            Self::Quoting { changes, .. } => 1 + changes.len() / 64,
+            _ => 1,
+        }
+    }
+}
+
 impl Record {
     fn changes(&self) -> usize {
-        self.notes.len() + self.orders.len() + self.fills.len() + self.facts.len()
+        self.notes.len()
+            + self.orders.len()
+            + self.fills.len()
+            + self.facts.iter().map(|(_, fact)| fact.weight()).sum::<usize>()
     }
 }
 
 impl<R> Journal<R> {
     pub fn new(history: Box<dyn History + Send>, records: &[Record]) -> Self {
         let last_fill = records.last().map_or(0, |record| record.last_fill);
+        let last_spend = records.last().map_or(0, |record| record.last_spend);
         Self {
             history,
-            next: Record { last_fill, ..Record::default() },
+            next: Record { last_fill, last_spend, ..Record::default() },
             recent: BTreeMap::new(),
             reports: Vec::new(),
             asked: 0,
@@ -126,6 +191,10 @@ impl<R> Journal<R> {
 
     pub fn past(&self, id: OrderId) -> Option<Box<Past>> {
         if let Fact::Order(past) = self.get(Subject::Order(id))? { Some(past) } else { None }
+    }
+
+    pub fn undo(&self, name: PublicKey) -> Option<Box<Undo>> {
+        if let Fact::Spend(undo) = self.get(Subject::Spend(name))? { undo } else { None }
     }
 
     /// The fills with this `tag` that no known order has taken.
@@ -150,6 +219,18 @@ impl<R> Journal<R> {
         self.next.fills.push(fill);
     }
 
+    /// Gives `spend` its number.
+    pub fn add_spend(&mut self, spend: Spend) {
+        self.next.last_spend += 1;
+        self.next.spends.push(Spend { sequence: self.next.last_spend, ..spend });
+    }
+
+    /// A record that has only the counts so far.
+    pub fn empty_record(&self) -> Record {
+        let Record { last_fill, last_spend, .. } = self.next;
+        Record { last_fill, last_spend, ..Record::default() }
+    }
+
     /// Holds `report` back until all that has happened so far is on disk.
     pub fn report(&mut self, report: R) {
         self.reports.push((u64::MAX, report));
@@ -161,7 +242,7 @@ impl<R> Journal<R> {
         notes: Vec<(Key, Option<Kept>)>,
         orders: Vec<(OrderId, Option<Order>)>,
     ) -> Option<Record> {
-        let empty = Record { last_fill: self.last_fill(), ..Record::default() };
+        let empty = self.empty_record();
         let record = Record { notes, orders, ..std::mem::replace(&mut self.next, empty) };
         self.changes_since_checkpoint += record.changes();
         self.has_unsynced |= record.changes() > 0;
@@ -189,6 +270,10 @@ impl<R> Journal<R> {
     pub fn synced(&mut self, number: u64) {
         self.synced = self.synced.max(number);
         self.recent.retain(|_, (sync, _)| *sync > number);
+    }
+
+    pub fn held_reports(&self) -> impl Iterator<Item = &R> {
+        self.reports.iter().map(|(_, report)| report)
     }
 
     pub fn take_reports(&mut self) -> impl Iterator<Item = R> {

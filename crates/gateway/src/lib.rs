@@ -10,7 +10,6 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
-mod anchors;
 mod broadcast;
 mod checker;
 mod config;
@@ -18,6 +17,7 @@ mod credit;
 mod forwarder;
 mod last_receipt;
 mod link;
+mod order_requests;
 mod outstanding;
 mod pauses;
 mod reply;
@@ -33,6 +33,7 @@ use std::time::Duration;
 use tokio::sync::{mpsc, watch};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
 use veil_monitor::Monitor;
 use veil_node::Custody;
@@ -43,6 +44,7 @@ use veil_rpc::Clients;
 pub use crate::config::Config;
 use crate::forwarder::{Forwarder, Outage};
 use crate::last_receipt::LastReceipt;
+use crate::order_requests::OrderRequests;
 use crate::service::Service;
 use crate::tally::Tally;
 
@@ -73,6 +75,10 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         tally: Arc::new(Tally::new()),
         shutdown: shutdown.clone(),
         sequencer,
+        orders: OrderRequests {
+            chain: rules.chain,
+            sequencers: OrdersClient::new(&config.sequencers, &config.identity)?,
+        },
         forwarder,
         outage,
     };
@@ -81,7 +87,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let monitor = start_monitor(&config, genesis, &service);
     let readiness = become_ready(&monitor, service.sequencer.clone(), service.outage.clone());
     tracing::info!(listen = %config.listen, chain = %rules.chain, "gateway started");
-    let routes = custody.add_routes(anchors::add_routes(service.routes(), &config.unsealing_key));
+    let routes = custody.add_routes(service.routes());
     let serving = veil_rpc::serve_on(port, &config.identity, routes, shutdown);
     tokio::select! {
         served = serving => Ok(served?),
@@ -101,6 +107,7 @@ fn start_monitor(config: &Config, genesis: Genesis, service: &Service) -> Monito
         listing,
         &replicas,
         service.sequencer.clone(),
+        service.orders.sequencers.clone(),
         &config.identity,
         answers,
     );

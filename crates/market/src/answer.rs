@@ -16,8 +16,8 @@ pub enum Answer {
     /// This ticket has never opened, and never will. Another may yet open under its id. If the reason
     /// is `Late` or `OtherEra`, it may have opened and ended, and the log has forgotten or lost that.
     Declined { trader: PublicKey, id: OrderId, ticket: TicketHash, reason: Decline },
-    /// An `Open` or a cancel of this id changed nothing, and the log has no room to make that last.
-    /// A copy may yet take effect, so send it again.
+    /// The log has no room to make a refusal last, or the id's row is at another exchange than the
+    /// one that asks. Send it again, and read the id through a gateway.
     Undecided { trader: PublicKey, id: OrderId },
     /// It follows the answers about each order that the request with this `nonce` concerned.
     Replied { trader: PublicKey, nonce: u64, reply: Reply },
@@ -28,8 +28,8 @@ pub struct Ended {
     pub trader: PublicKey,
     pub id: OrderId,
     pub cause: Cause,
-    /// `None` if a cancel barred the id before any ticket opened.
-    pub opened: Option<Time>,
+    /// See [`Row::dated`]. `None` if a cancel barred the id before any ticket opened.
+    pub dated: Option<Time>,
     /// That of the ticket that opened.
     pub request_tag: Option<u32>,
     pub ended: Time,
@@ -61,6 +61,8 @@ pub enum RequestFault {
     TimerTooLong,
     #[error("the trader has {TIMERS_MAX} timers already; stop one, and try again in a minute")]
     TooManyTimers,
+    #[error("only a gateway may carry a request for all of a trader's orders")]
+    NeedsGateway,
 }
 
 /// Why an order is no longer open. The log stores it in one byte.
@@ -108,6 +110,11 @@ pub enum Cause {
     Unavailable,
     #[error("the sequencers refused its fill")]
     Unfillable,
+    /// Only a wallet gives this, to an order of release 0.4.0 or earlier.
+    #[error("the upgrade ended it; `veil wallet orders --place-again` signs it anew")]
+    Upgraded,
+    #[error("the operator has removed its exchange")]
+    ExchangeRemoved,
 }
 
 /// Why a ticket never opens.
@@ -152,6 +159,9 @@ pub enum Decline {
     /// The operator cannot promise that new trades would be final in time.
     #[error("{0}")]
     Unavailable(Refusal),
+    /// A replacement would have ended on arrival with no fill, so the old order stays.
+    #[error("nothing was traded, and the old order stays: {0}")]
+    TurnedAway(Cause),
 }
 
 impl Answer {
@@ -181,6 +191,8 @@ impl Cause {
                 | Self::Restored
                 | Self::Frozen
                 | Self::OutOfSteps
+                | Self::Upgraded
+                | Self::ExchangeRemoved
         )
     }
 }

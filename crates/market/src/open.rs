@@ -2,10 +2,10 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    Action, Balances, Breach, CheckedAction, Note, Rules, SignedStandingOrder, TicketHash,
+    Action, Balances, Breach, ChainId, CheckedAction, Note, Rules, SignedStandingOrder, TicketHash,
 };
 
-use crate::{BadTicket, Decline, Ticket};
+use crate::{BadTicket, Decline, FundingMove, MoveKey, Ticket};
 
 /// Makes a row, or gets the outcome that its id already has. Nothing in it has been checked.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -15,7 +15,7 @@ pub struct Open {
     /// What the order's first note holds.
     pub balances: Balances,
     /// A swap that makes that note. It takes effect only if the row opens.
-    pub funding_move: Option<Box<Action>>,
+    pub funding_move: Option<FundingMove>,
 }
 
 impl Open {
@@ -29,45 +29,70 @@ impl Open {
         self.signed.order.last_step.saturating_sub(self.signed.order.first_step())
     }
 
-    /// Checks all that needs no state, signatures included (rule M3).
+    /// The same with its move in the clear. `None` if it has no sealed move.
+    pub fn unseal(&self, key: &MoveKey) -> Result<Option<Self>, Decline> {
+        let Some(FundingMove::Sealed(sealed)) = &self.funding_move else { return Ok(None) };
+        let action = key.0.unseal_action(sealed).map_err(|breach| Decline::Move(breach.into()))?;
+        Ok(Some(Self { funding_move: Some(action.into()), signed: self.signed.clone(), ..*self }))
+    }
+
+    /// Checks all that needs no state, signatures included (rule M3). It passes over a sealed move.
     pub fn check(&self, rules: &Rules) -> Result<(), Decline> {
         Self::check_each(&[self], rules).remove(0)
     }
 
     /// [`Self::check`] for each, at a fraction of the cost.
     pub fn check_each(opens: &[&Self], rules: &Rules) -> Vec<Result<(), Decline>> {
-        let unsigned = Vec::from_iter(opens.iter().map(|open| open.check_unsigned(rules)));
-        let sound = opens.iter().zip(&unsigned).filter(|(_, verdict)| verdict.is_ok());
-        let orders = Vec::from_iter(sound.map(|(open, _)| &open.signed));
-        let mut signed = SignedStandingOrder::each_is_signed(&orders, &rules.chain).into_iter();
-        let are_moves_signed =
-            CheckedAction::are_signed(unsigned.iter().flatten().flatten(), rules);
+        let orders = opens.iter().zip(Self::check_orders(opens, &rules.chain));
+        let moves = Vec::from_iter(
+            orders.map(|(open, order)| order.and_then(|()| open.execute_move(rules))),
+        );
+        let are_moves_signed = CheckedAction::are_signed(moves.iter().flatten().flatten(), rules);
         let confirm = |verdict: Result<Option<CheckedAction>, Decline>| {
             let funding_move = verdict?;
-            if signed.next() != Some(true) {
-                Err(BadTicket::from(Breach::Unsigned).into())
-            } else if are_moves_signed || CheckedAction::are_signed(funding_move.iter(), rules) {
+            if are_moves_signed || CheckedAction::are_signed(funding_move.iter(), rules) {
                 Ok(())
             } else {
                 Err(Decline::Move(Breach::Unsigned.into()))
             }
+        };
+        moves.into_iter().map(confirm).collect()
+    }
+
+    /// [`Self::check_each`] without the moves, which are not an exchange's to check.
+    pub fn check_orders(opens: &[&Self], chain: &ChainId) -> Vec<Result<(), Decline>> {
+        let unsigned = Vec::from_iter(opens.iter().map(|open| open.check_order(chain)));
+        let sound = opens.iter().zip(&unsigned).filter(|(_, verdict)| verdict.is_ok());
+        let orders = Vec::from_iter(sound.map(|(open, _)| &open.signed));
+        let mut signed = SignedStandingOrder::each_is_signed(&orders, chain).into_iter();
+        let confirm = |verdict: Result<(), BadTicket>| {
+            verdict?;
+            let is_signed = signed.next() == Some(true);
+            is_signed.then_some(()).ok_or(BadTicket::from(Breach::Unsigned).into())
         };
         unsigned.into_iter().map(confirm).collect()
     }
 
     /// [`Self::check`] without the signatures. Returns the move, which it has executed.
     pub fn check_unsigned(&self, rules: &Rules) -> Result<Option<CheckedAction>, Decline> {
-        self.check_order(rules)?;
-        self.funding_move.as_deref().map(|action| self.check_move(action, rules)).transpose()
+        self.check_order(&rules.chain)?;
+        self.execute_move(rules)
     }
 
-    fn check_order(&self, rules: &Rules) -> Result<(), BadTicket> {
+    fn execute_move(&self, rules: &Rules) -> Result<Option<CheckedAction>, Decline> {
+        match &self.funding_move {
+            Some(FundingMove::Plain(action)) => self.check_move(action, rules).map(Some),
+            Some(FundingMove::Sealed(_)) | None => Ok(None),
+        }
+    }
+
+    fn check_order(&self, chain: &ChainId) -> Result<(), BadTicket> {
         let (ticket, order) = (&self.ticket, &self.signed.order);
         ticket.check()?;
         order.check()?;
         self.signed.signature.schnorr().ok_or(Breach::Unsigned)?;
         let terms = ticket.terms(&self.balances, order.terms.give_slot, order.terms.get_slot)?;
-        let is_bound = order.ticket == ticket.hash(&rules.chain)
+        let is_bound = order.ticket == ticket.hash(chain)
             && order.head.posted_key() == ticket.note
             && order.terms == terms;
         is_bound.then_some(()).ok_or(BadTicket::Mismatched)

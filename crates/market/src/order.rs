@@ -10,9 +10,6 @@ use veil_protocol::{Asset, Breach, HEIGHT_LIMIT, Height};
 /// An order's total may be rounded to a whole unit only if that is at most one part in this many.
 const ROUNDING_PARTS: u128 = 10_000;
 
-/// The most links in a chain.
-pub const LINKS_MAX: usize = 2048;
-
 /// One book. Sizes are in `base`, and prices in `quote`.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
@@ -84,10 +81,6 @@ pub enum Flaw {
          too small to round; change one of them"
     )]
     Fractional,
-    #[error("an order can fill from 1 to {LINKS_MAX} times")]
-    Links,
-    #[error("the note does not hold what the order gives, and the fees of all its fills")]
-    Unfunded,
     #[error(transparent)]
     Invalid(#[from] Breach),
 }

@@ -51,7 +51,7 @@ pub(crate) struct KnownOrder {
 
 /// A desk puts an order's generation in the upper half of `attempt`, and adds it to the id.
 pub(crate) fn owned(ticket: &Ticket) -> Owned {
-    (ticket.trader, OrderId(ticket.id.0.wrapping_sub((ticket.attempt >> 16).into())))
+    (ticket.trader, OrderId(ticket.id.0.wrapping_sub((ticket.attempt >> 16 & 0x7fff).into())))
 }
 
 fn words(hash: TicketHash) -> [u32; 8] {
@@ -184,7 +184,7 @@ impl Referee {
 
     fn see_end(&mut self, ended: &Ended) {
         let id = RowId::of(&ended.trader, ended.id);
-        if ended.opened.is_none() {
+        if ended.dated.is_none() {
             assert!(
                 self.rows.get(&id).is_none_or(|row| row.end.is_some()),
                 "invariant 3: an open id was barred"

@@ -67,6 +67,10 @@ impl Applied {
         }
     }
 
+    pub fn event_count(&self) -> usize {
+        self.news.len()
+    }
+
     /// In the order in which they happened. The answers among them are the leaves of the entry's
     /// [`AnswerTree`](veil_market::AnswerTree).
     pub fn into_events(self) -> Vec<(Audience, Event)> {
@@ -110,7 +114,7 @@ fn ended(trader: PublicKey, id: OrderId, end: &End) -> Ended {
         id,
         cause: end.cause,
         request_tag: row.as_ref().map(|row| row.ticket.request_tag),
-        opened: row.as_ref().map(|row| row.opened),
+        dated: row.as_ref().map(|row| row.dated),
         ended: end.at,
         row,
     }

@@ -3,11 +3,13 @@
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+pub use veil_market::Fault;
 use veil_market::{
-    Claim, Command, Era, ExchangeId, MATCH_FILLS_MAX, Open, OperatorCommand, PARCEL_COMMANDS_MAX,
-    PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX, SignedRequest, Term,
+    Claim, Command, Era, ExchangeId, GatewayRequest, MATCH_FILLS_MAX, MoveKey, Open,
+    OperatorCommand, PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX,
+    SignedRequest, Term,
 };
-use veil_protocol::{ChainId, PublicKey, Refusal, Rules};
+use veil_protocol::{ChainId, Nullifier, Refusal, Rules};
 
 /// The log keeps an exchange's reason for declining a ticket, so that must be short.
 const REASON_BYTES_MAX: usize = 256;
@@ -27,8 +29,9 @@ pub enum Input {
     },
     /// The rollup is frozen.
     Freeze,
-    /// An exit or a closure may have spent the note under this key.
-    Exited(PublicKey),
+    /// An exit or a closure may have spent the note under this key, which is given by
+    /// [`Nullifier::of_key`].
+    Exited(Nullifier),
 }
 
 /// A parcel within its limits, whose signatures are good. Decode one only from the log.
@@ -47,31 +50,9 @@ pub struct VerifiedParcel {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct VerifiedRequest(pub(crate) Arc<SignedRequest>);
 
-/// Why an input, or a part of one, changed nothing. It goes to the sender, and is not signed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-pub enum Fault {
-    #[error(
-        "a parcel may have {PARCEL_COMMANDS_MAX} commands with a weight of {PARCEL_WEIGHT_MAX}, a \
-         match {MATCH_FILLS_MAX} fills, and a request {REQUEST_IDS_MAX} ids"
-    )]
-    Oversized,
-    #[error("a request is not signed by its trader")]
-    Forged,
-    #[error("the parcel is not of the exchange's latest term; claim a new one")]
-    OldTerm,
-    #[error("the parcel does not start with command {next} of its term")]
-    OutOfOrder { next: u64 },
-    #[error("another of the exchange's members has claimed a term in the same entry")]
-    ClaimedAlready,
-    #[error("the log serves as many exchanges as it can")]
-    TooManyExchanges,
-    #[error("the command is for another era, as the sequencers have had a break since")]
-    OtherEra,
-}
-
 impl VerifiedParcel {
-    /// Rules M2 and M3. It checks the signatures of all the parcel's orders at once.
-    pub fn new(parcel: Parcel, rules: Rules) -> Result<Self, Fault> {
+    /// Rules M2 and M3. It unseals the parcel's moves, and checks all of its orders' signatures at once.
+    pub fn new(parcel: Parcel, rules: Rules, move_key: &MoveKey) -> Result<Self, Fault> {
         let Parcel { exchange, term, first, commands } = parcel;
         let weight: usize = commands.iter().map(Command::weight).sum();
         if commands.len() > PARCEL_COMMANDS_MAX
@@ -80,6 +61,8 @@ impl VerifiedParcel {
         {
             return Err(Fault::Oversized);
         }
+        let commands =
+            Vec::from_iter(commands.into_iter().map(|command| unseal(command, move_key)));
         let opens = commands.iter().filter_map(|command| match command {
             Command::Open(open) => Some(&**open),
             _ => None,
@@ -97,6 +80,24 @@ impl VerifiedParcel {
         Ok(Self { exchange, term, first, commands, rules, refusal: None })
     }
 
+    /// The most actions that it can add to the open batch.
+    pub fn actions_max(&self) -> usize {
+        let actions = |command: &Command| match command {
+            Command::Match { fills, .. } => fills.len(),
+            Command::Open(open) => usize::from(open.funding_move.is_some()),
+            _ => 0,
+        };
+        self.commands.iter().flatten().map(actions).sum()
+    }
+
+    /// The traders' requests that it carries.
+    pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> {
+        self.commands.iter().filter_map(|command| match command {
+            Some(Command::Request(request)) => Some(&**request),
+            _ => None,
+        })
+    }
+
     /// Has its orders and fills refused, because no trade can be promised just now. Cancels still work.
     pub fn refusing_trades(self, refusal: Refusal) -> Self {
         Self { refusal: Some(refusal), ..self }
@@ -104,11 +105,24 @@ impl VerifiedParcel {
 }
 
 impl VerifiedRequest {
-    pub fn new(request: Arc<SignedRequest>, chain: &ChainId) -> Result<Self, Fault> {
-        if request.request.ask.ids().len() > REQUEST_IDS_MAX {
+    pub fn new(request: GatewayRequest, chain: &ChainId) -> Result<Self, Fault> {
+        if request.signed.request.ask.ids().len() > REQUEST_IDS_MAX {
             return Err(Fault::Oversized);
         }
-        request.is_signed(chain).then_some(Self(request)).ok_or(Fault::Forged)
+        request.is_signed(chain).then_some(Self(request.signed)).ok_or(Fault::Forged)
+    }
+
+    pub fn signed(&self) -> &Arc<SignedRequest> {
+        &self.0
+    }
+}
+
+fn unseal(command: Command, key: &MoveKey) -> Command {
+    let Command::Open(open) = &command else { return command };
+    match open.unseal(key) {
+        Ok(Some(plain)) => Command::Open(Arc::new(plain)),
+        Ok(None) => command,
+        Err(reason) => Command::Decline { ticket: Box::new(open.ticket), reason },
     }
 }
 

@@ -2,8 +2,6 @@
 //!
 //! A signature that covers it is of no use to a server that passes it on.
 
-use std::sync::{Arc, OnceLock};
-
 use rustls::ConnectionCommon;
 
 /// From RFC 9266.
@@ -13,8 +11,13 @@ const LABEL: &[u8] = b"EXPORTER-Channel-Binding";
 #[derive(Clone, Copy)]
 pub struct Binding(pub [u8; 32]);
 
-/// Set once its channel has connected.
-pub type LaterBinding = Arc<OnceLock<Binding>>;
+/// What a client knows of its connection.
+#[derive(Clone)]
+pub struct Handshake {
+    pub binding: Binding,
+    /// The node to which the server's certificate was issued.
+    pub name: String,
+}
 
 impl Binding {
     pub(crate) fn of<Side>(connection: &ConnectionCommon<Side>) -> Result<Self, rustls::Error> {

@@ -1,12 +1,15 @@
+use std::future::ready;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::TryFutureExt;
 use futures::future::OptionFuture;
 use hyper_util::rt::TokioIo;
 use rustls::pki_types::ServerName;
 use tokio::time::timeout;
 use tokio_rustls::client::TlsStream;
+use tonic::Status;
 use tonic::body::Body;
 use tonic::client::GrpcService;
 use tonic::codegen::http::{Request, Uri};
@@ -17,7 +20,7 @@ use crate::liveness::{Patience, Watched, has_moved};
 use crate::peer::{Judge, Peer};
 use crate::tls_files::TlsFiles;
 use crate::traffic::{Counted, Traffic};
-use crate::{Binding, Error, Identity, LaterBinding, NodeUrl, Route, tls};
+use crate::{Binding, Error, Handshake, Identity, NodeUrl, Route, tls};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -30,10 +33,19 @@ pub fn channel(url: &NodeUrl, identity: Option<&Identity>) -> Result<Channel, Er
     Route::new(url).channel(identity)
 }
 
-/// A public [`channel`] that has one connection. Once that has closed, every call fails.
-pub fn bound_channel(url: &NodeUrl) -> Result<(Channel, LaterBinding), Error> {
-    let binding = LaterBinding::default();
-    Ok((open(&Route::new(url), None, Arc::default(), Some(binding.clone()))?, binding))
+/// A public channel that has connected, and has sent nothing yet. Once its one connection has closed,
+/// every call fails.
+pub async fn connect_once(url: &NodeUrl) -> Result<(Channel, Handshake), Status> {
+    let unreachable =
+        |cause: &dyn std::fmt::Display| Status::unavailable(format!("{url:?}: {cause}"));
+    let connected = connect(Route::new(url), None, Arc::default()).await;
+    let (connection, handshake) = connected.map_err(|error| unreachable(&error))?;
+    let mut connection = Some(connection);
+    let connector = tower::service_fn(move |_| {
+        ready(connection.take().ok_or_else(|| io::Error::other("its connection has closed")))
+    });
+    let endpoint = endpoint(url).map_err(|error| unreachable(&error))?;
+    Ok((endpoint.connect_with_connector_lazy(connector), handshake))
 }
 
 /// A [`channel`] whose connections add to `traffic`.
@@ -42,23 +54,18 @@ pub(crate) fn counted_channel(
     identity: Option<&Identity>,
     traffic: Arc<Traffic>,
 ) -> Result<Channel, Error> {
-    open(route, identity, traffic, None)
-}
-
-fn open(
-    route: &Route,
-    identity: Option<&Identity>,
-    traffic: Arc<Traffic>,
-    binding: Option<LaterBinding>,
-) -> Result<Channel, Error> {
     let url = route.url();
     let own = identity.map(TlsFiles::of).transpose()?;
     // Only to fail early. Each connection reads the files again, as they may have been renewed.
     tls::connector(url.authority(), own.as_ref().map(|files| files.latest().chain_and_key()))?;
     let node = route.clone();
     let connector = tower::service_fn(move |_| {
-        connect(node.clone(), own.clone(), traffic.clone(), binding.clone())
+        connect(node.clone(), own.clone(), traffic.clone()).map_ok(|(connection, _)| connection)
     });
+    Ok(endpoint(&url)?.connect_with_connector_lazy(connector))
+}
+
+fn endpoint(url: &NodeUrl) -> Result<Endpoint, Error> {
     let origin =
         Uri::builder().scheme("https").authority(url.address()).path_and_query("/").build();
     // With "https" here, tonic would add TLS of its own.
@@ -66,15 +73,14 @@ fn open(
         .origin(origin.expect("a node's URL has a valid address"))
         .initial_stream_window_size(crate::STREAM_WINDOW_BYTES)
         .initial_connection_window_size(crate::CONNECTION_WINDOW_BYTES);
-    Ok(endpoint.connect_with_connector_lazy(connector))
+    Ok(endpoint)
 }
 
 async fn connect(
     route: Route,
     own: Option<Arc<TlsFiles>>,
     traffic: Arc<Traffic>,
-    binding: Option<LaterBinding>,
-) -> io::Result<TokioIo<Connection>> {
+) -> io::Result<(TokioIo<Connection>, Handshake)> {
     let mut moves = route.url.subscribe();
     let url = moves.borrow().clone();
     let socket = tokio::select! {
@@ -88,14 +94,13 @@ async fn connect(
         .map_err(io::Error::other)?;
     let name = ServerName::try_from(url.role().certificate_name()).map_err(io::Error::other)?;
     let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await??;
-    if let Some(binding) = binding {
-        let own = Binding::of(stream.get_ref().1).map_err(io::Error::other)?;
-        binding.set(own).map_err(|_| io::Error::other("its connection has closed"))?;
-    }
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let judge = own.map_or(Judge::Client(url.authority()), Judge::Node);
-    let peer = Some(Peer::admit(judge, chain).await?);
-    Ok(TokioIo::new(Watched::new(stream, traffic, Patience::NODE).with_peer(peer).until(moves)))
+    let peer = Peer::admit(judge, chain).await?;
+    let binding = Binding::of(stream.get_ref().1).map_err(io::Error::other)?;
+    let handshake = Handshake { binding, name: peer.certified().name.to_string() };
+    let watched = Watched::new(stream, traffic, Patience::NODE).with_peer(Some(peer)).until(moves);
+    Ok((TokioIo::new(watched), handshake))
 }
 
 /// Whether the node, of any role, answers a call. A paused process still accepts connections.

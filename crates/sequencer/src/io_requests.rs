@@ -5,10 +5,12 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
+use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
+use veil_market::{Directory, Era, Time};
 use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
@@ -16,9 +18,12 @@ use crate::builders::Builders;
 use crate::core::{FinalBlocks, Input, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
 use crate::log::Codec;
+use crate::ordering::OrderingState;
+use crate::saved_rules::{RulesFile, SavedRules};
 
 const TICK: Duration = Duration::from_millis(20);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
+const BREAK_SURVEYS: usize = 3;
 const PURGE_BLOCKS: u32 = 10;
 
 /// Where each part of the core's [`Surroundings`] comes from.
@@ -29,6 +34,8 @@ pub struct Senses {
     pub builders: Arc<Builders>,
     pub testimony: watch::Receiver<Testimony>,
     pub short_of_room: watch::Receiver<bool>,
+    pub directory: Arc<Directory>,
+    pub saved_rules: Arc<SavedRules>,
 }
 
 impl Senses {
@@ -51,6 +58,8 @@ impl Senses {
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
                 unix_time: unix_time(),
+                directory: self.directory.clone(),
+                saved_rules: self.saved_rules.clone(),
             };
             let may_mark = !surroundings.is_unbroken && self.leadership.borrow().ready;
             core.send(Input::Tick(surroundings)).await;
@@ -84,17 +93,18 @@ pub async fn run(
 ) -> Infallible {
     let mut reads = JoinSet::new();
     while let Some(io_request) = io_requests.recv().await {
+        while reads.try_join_next().is_some() {}
         match io_request {
             IoRequest::Propose { epoch, command } => {
-                let entry = codec.encode(&command);
-                // Any other failure ends the epoch, which the core hears of.
-                let propose = || replica.propose_in(epoch, entry.clone()).now_or_never();
-                while matches!(propose(), Some(Err(ProposeError::Busy))) {
-                    tokio::time::sleep(BUSY_PAUSE).await;
-                }
+                propose(&replica, epoch, codec.encode(&command)).await;
+            }
+            IoRequest::ProposeForTable(entry) => {
+                propose(&replica, entry.epoch, codec.encode_for_table(&entry)).await;
+            }
+            IoRequest::LookForBreak { epoch, since } => {
+                reads.spawn(look_for_break(replica.clone(), epoch, since, core.clone()));
             }
             IoRequest::ReadInbox { from } => {
-                while reads.try_join_next().is_some() {}
                 reads.spawn(read_inbox(ledger.clone(), from, core.clone()));
             }
         }
@@ -102,11 +112,57 @@ pub async fn run(
     std::future::pending().await
 }
 
+/// Any other failure than a full queue ends the epoch, which the core hears of.
+async fn propose(replica: &Replica<()>, epoch: u64, entry: Bytes) {
+    let propose = || replica.propose_in(epoch, entry.clone()).now_or_never();
+    while matches!(propose(), Some(Err(ProposeError::Busy))) {
+        tokio::time::sleep(BUSY_PAUSE).await;
+    }
+}
+
+async fn look_for_break(replica: Replica<()>, epoch: u64, since: Option<u64>, core: CoreHandle) {
+    let mut is_unbroken = false;
+    if let Some(index) = since {
+        // A false break suspends every order, and a member that is slow to answer counts against the
+        // majority. So it is asked again.
+        for _ in 0..BREAK_SURVEYS {
+            is_unbroken = is_unbroken || replica.is_unbroken_since(index).await;
+        }
+        if !is_unbroken {
+            tracing::warn!(
+                "no majority of sequencers kept running, so any open orders are suspended"
+            );
+        }
+    }
+    core.send(Input::LookedForBreak { epoch, is_unbroken, next_era: Era(rand::random()) }).await;
+}
+
 async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {
     let read = ledger.inbox(from).await;
     let read = read.inspect_err(|error| tracing::warn!("cannot read the inbox: {error}"));
     let entries = read.into_iter().flatten().map(|arrival| arrival.entry).collect();
     core.send(Input::InboxRead { from, entries }).await;
+}
+
+/// Copies the markets' rules to `file` whenever the log's are later than those that it has.
+pub async fn save_rules(core: CoreHandle, file: RulesFile, mut saved_at: Time) -> Infallible {
+    let copy = |ordering: &OrderingState| {
+        let orders = ordering.orders();
+        SavedRules { set_at: orders.record.rules_set_at, markets: orders.table().markets() }
+    };
+    loop {
+        tokio::time::sleep(TICK).await;
+        let set_at = core.summary.borrow().as_ref().map(|summary| summary.table.rules_set_at);
+        if set_at > Some(saved_at)
+            && let Some(rules) = core.read(copy).await.filter(|rules| rules.set_at > saved_at)
+        {
+            saved_at = rules.set_at;
+            let file = file.clone();
+            if let Ok(Err(error)) = veil_host::blocking(move || file.write(rules)).await {
+                tracing::warn!("cannot keep a copy of the markets' rules: {error}");
+            }
+        }
+    }
 }
 
 /// The log and the last snapshot still hold the private data of settled batches. Load replaces

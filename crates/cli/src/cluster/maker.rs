@@ -4,14 +4,13 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, ensure};
-use veil_api::exchange::{Kind, Side};
+use anyhow::ensure;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
+use veil_market::Side;
 use veil_rpc::{Role, keyfile};
-use veil_wallet::{
-    Amount, Command, Connection, Error, Limit, OrderRequest, Phrase, Request, Rollup, Vault, Wallet,
-};
+use veil_wallet::trader::{OrderRequest, ReplaceRequest, Status};
+use veil_wallet::{Command, Connection, Error, Phrase, Request, Rollup, Vault, Wallet};
 
 use super::dir::{ClusterDir, Node};
 use super::up::POLL;
@@ -74,26 +73,7 @@ impl ClusterDir {
     /// Quotes until the process is stopped. Its orders stay on the book.
     pub(super) async fn run_maker(&self) -> anyhow::Result<()> {
         pid_file::hold(&self.node_dir(&as_node())).await?;
-        loop {
-            let cluster = Self::open(self.path())?;
-            let exchange = cluster.exchanges().next().context("the cluster has no exchange")?;
-            tokio::select! {
-                failure = cluster.quote_on(exchange) => return failure,
-                removed = self.await_removal(exchange) => removed?,
-            }
-            fs::write(self.maker_progress(), "")?;
-        }
-    }
-
-    async fn await_removal(&self, node: &Node) -> anyhow::Result<()> {
-        while Self::open(self.path())?.node(&node.name).is_ok() {
-            tokio::time::sleep(ROUND).await;
-        }
-        Ok(())
-    }
-
-    async fn quote_on(&self, exchange: &Node) -> anyhow::Result<()> {
-        let mut wallet = self.makers_wallet(exchange).await?;
+        let mut wallet = self.makers_wallet().await?;
         let funds = FUNDS.iter().map(|(amount, symbol)| wallet.rollup().funds(amount, symbol));
         let fund = Request::Fund(funds.collect::<Result<_, _>>()?);
         let first = Command { request: fund.clone(), id: Some("start".parse()?), wait: false };
@@ -116,10 +96,9 @@ impl ClusterDir {
         }
     }
 
-    /// Each exchange has its own, as a wallet cannot learn what became of orders on a removed one.
-    async fn makers_wallet(&self, exchange: &Node) -> anyhow::Result<Wallet> {
-        let name = exchange.name.replace("exchange-0", "wallet");
-        let (dir, key) = (self.node_dir(&as_node()).join(name), self.keys_dir().join("maker.key"));
+    async fn makers_wallet(&self) -> anyhow::Result<Wallet> {
+        let dir = self.node_dir(&as_node()).join("wallet");
+        let key = self.keys_dir().join("maker.key");
         if !key.exists() {
             keyfile::add_or_create(&key, &keyfile::Secret::new(rand::random()))?;
         }
@@ -131,7 +110,7 @@ impl ClusterDir {
         let ledger = LedgerClient::new(&self.urls(Role::Ledger), None)?;
         let gateway = GatewayClient::new(&self.urls(Role::Gateway))?;
         let connection = Connection::open(ledger, Some(gateway), |it| notice!("{it}")).await?;
-        Ok(Wallet::open(vault, connection.with_exchange(self.member_urls(exchange))).await?)
+        Ok(Wallet::open(vault, connection).await?)
     }
 
     fn maker_progress(&self) -> PathBuf {
@@ -143,25 +122,30 @@ fn as_node() -> Node {
     Node { name: "maker".into(), role: Role::Admin, url: None, monitor: String::new(), joins: None }
 }
 
-/// Places each order that has filled, expired or never been there.
+/// Places each order that has ended or never been there, and replaces each that is suspended.
 async fn quote(wallet: &mut Wallet) -> anyhow::Result<()> {
-    let (open, rollup) = (wallet.orders(false).await?.orders, wallet.rollup().clone());
+    wallet.catch_up().await?;
+    let trader = wallet.trader();
+    let rollup = trader.rollup();
+    let open = trader.orders(false).await?.orders;
     for (market, size, prices) in QUOTES {
         let market = rollup.market(market)?;
+        let size = rollup.funds(size, rollup.symbol(market.base))?.amount;
         for (side, price) in [Side::Buy, Side::Sell].into_iter().zip(prices) {
-            if open.iter().any(|order| (order.terms.market, order.terms.side) == (market, side)) {
-                continue;
-            }
-            let request = OrderRequest {
-                market,
-                side,
-                size: Amount::Units(rollup.funds(size, rollup.symbol(market.base))?.amount),
-                limit: Limit::Price(rollup.price(price, market)?),
-                kind: Kind::GoodTillTime,
-                lifetime_ms: OrderRequest::USUAL_LIFETIME_MS,
-                fills: None,
+            let standing =
+                open.iter().find(|order| order.terms.market == market && order.terms.side == side);
+            let outcome = match standing {
+                None => {
+                    let price = rollup.price(price, market)?;
+                    trader.place(OrderRequest::limit(market, side, size, price), None).await
+                }
+                Some(order) if order.status == Status::Suspended => {
+                    let anew = ReplaceRequest { order: order.id, size: Some(size), price: None };
+                    trader.replace(anew, None).await
+                }
+                Some(_) => continue,
             };
-            wallet.run(Request::Place(request)).await.into_result()?;
+            outcome.into_result()?;
         }
     }
     Ok(())

@@ -7,10 +7,12 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use veil_api::gateway::GatewayClient;
+use veil_market::OperatorCommand;
 use veil_rpc::{Role, free_ports};
 
 use super::create::{ChainOptions, Placement, create, unchanged};
 use super::dir::ClusterDir;
+use super::order_table::OrderTable;
 use super::status::Status;
 
 const LEDGERS: usize = 3;
@@ -53,6 +55,9 @@ pub struct Up {
     /// Also run a funded maker, which quotes ETH/USDC and BTC/USDC on both sides.
     #[arg(long)]
     pub maker: bool,
+    /// Let the orders that the stop suspended trade again. Never give it after restoring a backup.
+    #[arg(long)]
+    pub resume_orders: bool,
     #[command(flatten)]
     pub chain: ChainOptions,
 }
@@ -71,6 +76,9 @@ impl Up {
         let starts = cluster.nodes().iter().map(|node| cluster.start(veil, node, self.detach));
         futures::future::try_join_all(starts).await?;
         wait_until_accepting(&cluster).await?;
+        if self.resume_orders {
+            OrderTable::of(&cluster)?.decide_break(OperatorCommand::Resume).await?;
+        }
         if self.maker || cluster.maker().is_some() {
             cluster.start_maker(veil, self.detach).await?;
         }
@@ -143,9 +151,11 @@ impl Up {
     }
 }
 
+/// On the way it logs the markets' rules, as soon as it can, since a restored log may lack a halt.
 pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result<Status> {
     let started = Instant::now();
     let (mut last_hopeful, mut last_progress) = (started, started);
+    let mut is_published = false;
     loop {
         if let Some(node) =
             cluster.nodes().iter().find(|node| cluster.is_local() && cluster.pid(node).is_none())
@@ -153,11 +163,17 @@ pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result
             return Err(cluster.stopped(node));
         }
         let status = Status::of(cluster).await?;
+        if !is_published && status.verdict.suspended_orders.is_some() {
+            let published = OrderTable::of(cluster)?.publish().await;
+            published.context("the nodes are running, but need `veil cluster publish`")?;
+            is_published = true;
+        }
         let all_joined = status.nodes.iter().all(|node| node.waiting_for.is_none());
         if status.verdict.accepting
+            && is_published
             && all_joined
             && gateways_answer(cluster).await?
-            && status.verdict.exchanges.iter().all(|exchange| exchange.trading)
+            && status.verdict.exchanges.iter().all(|exchange| exchange.has_leader)
         {
             return Ok(status);
         }

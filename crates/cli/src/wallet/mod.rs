@@ -1,6 +1,7 @@
 //! `veil wallet`: one owner's funds.
 
 mod balance;
+mod cancel;
 mod challenge;
 mod effects;
 mod funding;
@@ -10,6 +11,7 @@ mod keys;
 mod markets;
 mod order_rows;
 mod order_status;
+mod order_terms;
 mod orders;
 mod outcome;
 mod phrase_prompt;
@@ -19,11 +21,12 @@ mod session;
 mod shown;
 mod swaps;
 mod times;
+mod trading;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use veil_api::exchange::Side;
+use veil_market::Side;
 
 use self::outcome::{Ended, Failure};
 use self::session::Session;
@@ -74,7 +77,7 @@ enum Verb {
     /// List open orders, or one order's fills.
     Orders(orders::List),
     /// Take an order, or all of them, off the book.
-    Cancel(orders::Cancel),
+    Cancel(cancel::Command),
     /// Change an open order's price or amount.
     Replace(orders::Replace),
     /// List the tokens, and the markets that have resting orders.

@@ -4,8 +4,8 @@ use std::process::ExitCode;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_api::ledger::LedgerError;
 use veil_protocol::Asset;
+use veil_wallet::trader::{TradeError, Trader};
 use veil_wallet::{
     Command, Effect, Error, Outcome, Request, RequestId, Rollup, Untold, Verdict, Wallet,
 };
@@ -77,13 +77,15 @@ pub struct Failure {
     repeated: bool,
     /// The fee and the receipts of its moves, if it made any.
     paid: Option<Box<(Funds, Vec<String>)>>,
-    ended_orders: Vec<String>,
+    pub ended_orders: Vec<String>,
     warnings: Box<[String]>,
     /// Stands for the command until this has been printed.
     untold: Option<Untold>,
 }
 
 pub type Ended = Result<(), Failure>;
+/// An outcome in words. The wallet keeps it for a rerun until it has been told.
+pub type Judged<T> = Result<(Shown<Done<T>>, Untold), Failure>;
 
 impl Naming {
     /// Opens the wallet for the command `verb`.
@@ -91,15 +93,14 @@ impl Naming {
         session.open().await.map_err(|cause| self.unstarted(session, verb, cause))
     }
 
-    /// A run that could not even look at the wallet knows nothing of an earlier one.
+    /// The same for a command that needs only the desk.
+    pub async fn trader(&self, session: &Session, verb: &str) -> Result<Trader, Failure> {
+        session.trader().await.map_err(|cause| self.unstarted(session, verb, cause))
+    }
+
     pub fn unstarted(&self, session: &Session, verb: &str, cause: anyhow::Error) -> Failure {
-        let mut failure = Failure::from(cause);
-        if failure.verdict == Verdict::Failed
-            && veil_wallet::may_have_run(&session.dir, verb, self.request_id.as_ref())
-        {
-            failure.verdict = Verdict::Unknown;
-        }
-        failure
+        let id = self.request_id.as_ref();
+        Failure::unstarted(cause, || veil_wallet::may_have_run(&session.dir, verb, id))
     }
 
     pub fn command(&self, request: Request, wait: bool) -> Command {
@@ -120,8 +121,13 @@ pub async fn run_and(
     finish: impl FnOnce(&Effect, &mut String) -> anyhow::Result<()>,
 ) -> Ended {
     let outcome = wallet.run(command.clone()).await;
-    let (Shown { value, text }, untold) = judge(wallet.rollup(), &command, outcome, finish)?;
     wallet.release();
+    print(session, judge_command(wallet.rollup(), &command, outcome, finish))
+}
+
+/// Prints an outcome that is done, and only then lets the wallet forget it.
+pub fn print(session: &Session, judged: Judged<impl Serialize>) -> Ended {
+    let (Shown { value, text }, untold) = judged?;
     if value.repeated {
         notice!("an earlier run of this command did this, so it is not done again");
     }
@@ -131,22 +137,30 @@ pub async fn run_and(
     Ok(())
 }
 
-/// Puts `outcome` into words.
-pub fn judge(
+pub fn judge_command(
     rollup: &Rollup,
     command: &Command,
     outcome: Outcome,
     finish: impl FnOnce(&Effect, &mut String) -> anyhow::Result<()>,
-) -> Result<(Shown<Done<EffectRow>>, Untold), Failure> {
-    let Outcome { result, verdict, repeated, usable, cost, ended_orders, warnings, untold } =
-        outcome;
+) -> Judged<EffectRow> {
+    let cost = outcome.cost.clone();
+    let usable = outcome.usable;
+    judge(rollup, outcome, |effect| {
+        let mut shown = effects::show(rollup, command, &effect, &cost, usable)?;
+        finish(&effect, &mut shown.text).map(|()| shown)
+    })
+}
+
+/// Puts `outcome` into words, with `show` for its effect.
+pub fn judge<E, T>(
+    rollup: &Rollup,
+    outcome: Outcome<E>,
+    show: impl FnOnce(E) -> anyhow::Result<Shown<T>>,
+) -> Judged<T> {
+    let Outcome { result, verdict, repeated, cost, ended_orders, warnings, untold, .. } = outcome;
     let (fee, moves) =
         (Funds::new(rollup, Asset::FEE, cost.fee.into()), effects::in_hex(&cost.moves));
     let ended_orders: Vec<_> = ended_orders.iter().map(ToString::to_string).collect();
-    let show = |effect| {
-        let mut shown = effects::show(rollup, command, &effect, &cost, usable)?;
-        finish(&effect, &mut shown.text).map(|()| shown)
-    };
     let (cause, verdict, untold) = match result.map(show) {
         Ok(Ok(Shown { value: effect, mut text })) => {
             let unnamed: Vec<_> = ended_orders.iter().filter(|id| !text.contains(*id)).collect();
@@ -167,6 +181,19 @@ pub fn judge(
 }
 
 impl Failure {
+    /// A run that a fault kept from starting knows nothing of an earlier one, which `may_have_run`.
+    pub fn unstarted(cause: anyhow::Error, may_have_run: impl FnOnce() -> bool) -> Self {
+        let mut failure = Self::from(cause);
+        if failure.verdict == Verdict::Failed && may_have_run() {
+            failure.verdict = Verdict::Unknown;
+        }
+        failure
+    }
+
+    pub fn is_unknown(&self) -> bool {
+        self.verdict == Verdict::Unknown
+    }
+
     /// Prints it, and returns the status with which `veil` ends.
     pub fn print(mut self, session: &Session) -> ExitCode {
         let output = session.output;
@@ -176,25 +203,12 @@ impl Failure {
         let _ = output.json.then(|| output.print_with(&self.report(), "", |it| untold.print(it)));
         notice!("error: {}", self.message());
         forget(untold);
-        if self.verdict == Verdict::Unknown { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
-    }
-
-    /// For a cancel that had taken the orders `ended` off the book before it failed. It goes to the
-    /// exchange before it saves anything, so with a node out of reach, this run or an earlier one may
-    /// have taken off others.
-    pub fn after_ending(mut self, ended: &[veil_api::exchange::OrderId]) -> Self {
-        if (!ended.is_empty() || is_outage(&self.cause)) && self.verdict == Verdict::Failed {
-            self.verdict = Verdict::Unknown;
-        }
-        let ended = ended.iter().map(ToString::to_string);
-        let unlisted = Vec::from_iter(ended.filter(|id| !self.ended_orders.contains(id)));
-        self.ended_orders.extend(unlisted);
-        self
+        if self.is_unknown() { OUTCOME_UNKNOWN.into() } else { ExitCode::FAILURE }
     }
 
     fn message(&self) -> String {
         let mut lines = vec![describe(&self.cause)];
-        if self.verdict == Verdict::Unknown {
+        if self.is_unknown() {
             lines.push(
                 "The command may have taken effect, or may yet. Run it again to find out; it \
                  takes effect only once."
@@ -227,7 +241,10 @@ impl Failure {
 impl From<anyhow::Error> for Failure {
     fn from(cause: anyhow::Error) -> Self {
         let verdict = match cause.downcast_ref() {
-            Some(Error::Unknown) => Verdict::Unknown,
+            Some(
+                Error::Unknown
+                | Error::Trade(TradeError::Unconfirmed | TradeError::OrderUnknown(_)),
+            ) => Verdict::Unknown,
             Some(error) if error.is_refusal() => Verdict::Refused,
             _ => Verdict::Failed,
         };
@@ -250,19 +267,6 @@ impl From<Error> for Failure {
     }
 }
 
-fn is_outage(cause: &anyhow::Error) -> bool {
-    matches!(cause.downcast_ref(), Some(LedgerError::Unavailable(_)))
-        || matches!(
-            cause.downcast_ref(),
-            Some(
-                Error::Ledger(LedgerError::Unavailable(_))
-                    | Error::OperatorDown(_)
-                    | Error::Exchange(_)
-                    | Error::CannotLookUp(_)
-            )
-        )
-}
-
 fn forget(untold: Untold) {
     if let Err(error) = untold.reported() {
         notice!("the next such command will be taken for a rerun of this one: {error}");
@@ -283,7 +287,6 @@ mod tests {
     use std::time::Duration;
 
     use serde_json::{Value, json};
-    use veil_api::exchange::Ending;
     use veil_protocol::Unavailable;
 
     use super::*;
@@ -293,7 +296,6 @@ mod tests {
         let busy = || Unavailable::Overloaded.retry_after(Duration::from_secs(1));
         for (error, kind, retry_after_ms) in [
             (Error::Refused(busy()), "refused", json!(1000)),
-            (Error::NotPlaced(Ending::Refused(busy())), "refused", json!(1000)),
             (Error::NoGateway, "failed", Value::Null),
         ] {
             let printed = json!(Failure::from(error).report());

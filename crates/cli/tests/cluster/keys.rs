@@ -92,6 +92,8 @@ fn every_key_is_replaced_under_load_and_its_thief_is_left_with_nothing() {
     // All of it is on the nodes' own disks.
     let running = Vec::from_iter(running.into_iter().map(|node| node.restart(&cluster)));
     await_trading(&cluster);
+    // The sequencers were all down together, which has suspended the order.
+    cluster.json("operator orders resume");
     assert_eq!(alice.history("trade")[0]["receipt"], first_receipt);
     let new_receipt: Receipt = bob.json("accept old")["receipt"].as_str().unwrap().parse().unwrap();
     assert_eq!(bob.json("sell 0.5 ETH/USDC --price 30")["filled"], "0.5");
@@ -139,15 +141,9 @@ fn a_retired_node_is_shut_out_for_good_and_only_the_governor_hands_out_keys() {
     let retired = Identity::in_dir(&cluster.path("cluster/keys/gateway-1"));
     assert_eq!(accepting(&urls(&cluster), &retired), urls(&cluster).len());
     cluster.json("cluster stop exchange-0");
-    let awaited = || {
-        let config = fs::read_to_string(cluster.path("cluster/exchange-0/node.toml")).unwrap();
-        config.matches("gateway@").count()
-    };
-    assert_eq!(awaited(), 2);
     for _ in 0..2 {
         cluster.json("cluster remove gateway-1");
     }
-    assert_eq!(awaited(), 1, "the exchange would wait for its mark");
     assert_eq!(accepting(&urls(&cluster), &retired), 0);
 
     // Neither a node that was down nor one that joins later knows any less.

@@ -1,5 +1,6 @@
 //! The `veil wallet` and `veil ledger` commands against real clusters.
 
+mod bot;
 mod builders;
 mod causes;
 mod defaults;
@@ -25,8 +26,10 @@ mod lateness;
 mod ledger;
 mod liar;
 mod light;
+mod lines;
 mod load;
 mod operating;
+mod order_table;
 mod outages;
 mod outcomes;
 mod outrunning;

@@ -17,6 +17,13 @@ impl Desk {
         self.take_found_fills(&mut order);
         // Nobody is left to state an earlier start's quote, or to finish placing its order.
         let is_earlier_quote = order.is_foreign_quote() && quote_id(self.folder, id.0) == id;
+        self.quotes.extend(
+            order
+                .name
+                .clone()
+                .filter(|name| is_earlier_quote && !self.quotes.contains_key(name))
+                .map(|name| (name, id)),
+        );
         order.is_cancelled |= is_earlier_quote || (order.row.is_none() && !order.work.is_own);
         self.put_back(Box::new(order));
         self.orders.stir(id);
@@ -60,7 +67,8 @@ impl Desk {
 
     /// What it may still give or pay, and what else its note holds that a replacement could free.
     fn funds_of(&self, order: &Order) -> (Vec<Slot>, Vec<Slot>) {
-        let has_failed = order.row.is_none() && order.work.failure.is_some();
+        let is_refused = order.refusal.is_some() && order.work.attempt.is_none();
+        let has_failed = order.row.is_none() && (order.work.failure.is_some() || is_refused);
         if order.end.is_some() || has_failed || !order.is_described {
             return (Vec::new(), Vec::new());
         }

@@ -59,6 +59,8 @@ impl Desk {
             Some(_) => return Life::Over,
         }
         if !order.is_cancelled {
+            order.make_up_for_fills();
+            self.keep_lifetime(order);
             if order.work.attempt.is_some() {
                 self.chase_attempt(order);
             } else if order.row.is_some() {
@@ -80,8 +82,7 @@ impl Desk {
         let work = &order.work;
         let is_awaited =
             work.callers.iter().any(|caller| matches!(caller.awaits, Awaits::Placed(_)));
-        let is_entering =
-            work.is_own && is_awaited && self.now < work.gives_up && work.fills_max.is_none();
+        let is_entering = work.is_own && is_awaited && self.now < work.gives_up;
         // A cancel goes on too, to bar the row that another device may be about to open.
         order.has_run_out_of_fees() && (is_entering || order.is_cancelled)
     }
@@ -92,7 +93,7 @@ impl Desk {
         };
         // A replacement is left to lapse, since a cancel that came too late would end both orders.
         if self.now >= order.work.gives_up && open.ticket.replaces.is_none() {
-            order.refuse(Decline::Late);
+            order.refuse(Decline::Late.into());
         } else if let Some(tries) = order.work.chases.take(Chase::Open, self.now) {
             if tries > 0 {
                 self.read(order, open.ticket.id, tries);
@@ -120,7 +121,12 @@ impl Desk {
         let may_have_traded = order.work.signings > 0 && is_other_era && self.search.is_under_way();
         let has_waited_enough = order.work.is_absent || (is_late && !order.has_opened);
         if has_waited_enough && !may_have_traded {
-            return Life::Over;
+            // A quote's id is random, so no other folder could use it.
+            let is_to_bar = order.work.is_absent && !order.has_opened && !order.wanted.is_quote;
+            let refusal = order.work.failure.take_if(|failure| is_to_bar && failure.is_refusal());
+            let Some(refusal) = refusal else { return Life::Over };
+            order.refuse(refusal);
+            return Life::GoesOn;
         }
         self.chase_read(order, order.log_id(), Read::Now);
         Life::GoesOn
@@ -129,7 +135,16 @@ impl Desk {
     fn tend_row(&mut self, order: &mut Order) {
         let is_late = self.now >= order.work.gives_up;
         // A replacement that its owner did not ask for may fail, and the row then stays as it is.
-        let failure = order.work.failure.take().or(is_late.then_some(Failure::Deadline));
+        // One that has only lapsed is signed again, for as long as its call waits.
+        let has_lapsed = |failure: &Failure| {
+            matches!(failure, Failure::Deadline | Failure::Declined(Decline::Late))
+        };
+        let failure = order
+            .work
+            .failure
+            .take()
+            .filter(|failure| !has_lapsed(failure))
+            .or(is_late.then_some(Failure::Deadline));
         if let Some(failure) = failure.filter(|_| order.has_outgrown_row()) {
             return order.withdraw(failure);
         }
@@ -166,7 +181,11 @@ impl Desk {
     fn chase_cancel(&mut self, order: &mut Order) {
         let Some(tries) = order.work.chases.take(Chase::Cancel, self.now) else { return };
         let exchange = order.is_described.then_some(order.wanted.exchange);
-        let route = if tries == 0 { Route::Leader(exchange) } else { Route::Everyone(exchange) };
+        let route = match (tries, exchange) {
+            (0, Some(_)) => Route::Leader(exchange),
+            (0, None) => Route::Gateway,
+            _ => Route::Everyone(exchange),
+        };
         let ids = self.asks.entry((Question::Cancel, route)).or_default();
         ids.push(order.log_id());
         if order.row.is_some() && order.work.attempt.is_some() {

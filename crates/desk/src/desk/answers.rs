@@ -90,11 +90,13 @@ impl Desk {
             has_seen_break && self.search.finished <= self.search.last_before_break;
         let order = match ended.row.clone().filter(|row| self.is_own_row(row)) {
             Some(row) => self.take_row(row, position, None).map(|order| {
+                order.has_stood |=
+                    order.wanted.stop.is_some() || ended.ended > order.wanted.open_by;
                 order.see_end(ended.cause, may_lack_fills);
                 order.id
             }),
             None => self.orders.stir_by_log_id(ended.id).and_then(|order| {
-                let is_remembered = ended.opened.is_some() && ended.row.is_none();
+                let is_remembered = ended.dated.is_some() && ended.row.is_none();
                 let is_news = match is_remembered {
                     true => order.see_remembered_end(&ended, position),
                     false => order.see_bar(ended.id, position, may_be_behind),
@@ -141,7 +143,10 @@ impl Desk {
         let is_later_generation = order.generation > past.generation;
         // Only sequencers that have gone back to a backup show an ended row as open again.
         let is_back = open_at.is_some_and(|time| time > past.seen);
-        let was_cancelled = past.summary.status == Status::Ended(Some(Cause::Cancelled));
+        let was_cancelled = matches!(
+            past.summary.status,
+            Status::Ended(Some(Cause::Cancelled | Cause::Disconnected))
+        );
         order.is_cancelled = !is_later_generation || was_cancelled;
         past.hand_down(&mut order);
         (is_later_generation || is_back).then_some(order)

@@ -1,17 +1,18 @@
 //! Decides cancels and sweeps, and which notes a hard one must spend.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
-use veil_market::{Ask, Cause, OrderId, Pair, Time};
+use veil_market::{Ask, Cause, Market, OrderId, Pair, Time};
 
-use super::state::{Desk, Pending, Shape};
-use crate::call::{Call, CallId, Effect, Failure, Outcome, Status, Wish};
-use crate::names::Exposure;
+use super::state::{Desk, Pending, Shape, Stopped};
+use crate::call::{Call, CallId, Effect, Failure, Origin, Outcome, Status};
+use crate::names::{Exposure, quote_id};
 use crate::notes::Kept;
 use crate::order::{Awaits, Caller, Order};
 use crate::pace::Chase;
 use crate::pool::Key;
-use crate::record::Past;
+use crate::record::{Fact, Past, Subject};
 
 impl Desk {
     pub(super) fn cancel(&mut self, id: OrderId, call: CallId, part: usize) {
@@ -19,7 +20,12 @@ impl Desk {
             let order = match self.journal.past(id) {
                 None => Order::undescribed(self.trader.public(), id),
                 Some(past) if past.may_go_on => self.next_generation_of(&past),
-                Some(past) => {
+                Some(mut past) => {
+                    if past.summary.status == Status::Ended(Some(Cause::Upgraded)) {
+                        // It is then not placed again.
+                        past.summary.status = Status::Ended(Some(Cause::Cancelled));
+                        self.journal.put(Subject::Order(id), Fact::Order(past.clone()));
+                    }
                     let ended = Effect::Order(Box::new(past.summary));
                     return self.answer_part(call, part, Outcome::Done(ended));
                 }
@@ -48,9 +54,10 @@ impl Desk {
         order
     }
 
-    pub(super) fn sweep(&mut self, call: CallId, market: Option<Pair>, is_hard: bool) {
-        self.fail_undecided(market);
-        let ids = self.orders.in_market(market);
+    pub(super) fn sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
+        self.stop(Stopped::All, market, call.arrived);
+        let call = call.id;
+        let ids = self.orders_to_sweep(call, market);
         self.shape(
             call,
             Shape::Sweep { market, is_hard, swept: None, ends: Vec::new() },
@@ -58,28 +65,65 @@ impl Desk {
         );
         for (id, part) in ids.into_iter().zip(1..) {
             self.cancel(id, call, part);
-            // The sweep stands for the first try of each cancel.
-            let order = self.orders.stir(id).expect("it is open");
-            order.work.chases.take(Chase::Cancel, self.now);
+            // The sweep stands for the first try of each cancel. A rerun also lists ended orders.
+            if let Some(order) = self.orders.stir(id) {
+                order.work.chases.take(Chase::Cancel, self.now);
+            }
         }
         self.calls.sweeps.insert(call);
         self.run_errand(Ask::Sweep(market), vec![call]);
     }
 
-    /// Fails the calls that came before a switch fired, and have not been decided.
-    pub(super) fn fail_undecided(&mut self, market: Option<Pair>) {
-        let covers = |pair: Pair| market.is_none_or(|market| market == pair);
-        let is_covered = |call: &&Call| match &call.wish {
-            Wish::Place(place) => covers(place.market.pair()),
-            Wish::Quotes(changes) => {
-                changes.iter().flat_map(|(_, quote)| quote).any(|quote| covers(quote.market.pair()))
+    /// They are saved, so that the rerun of a killed call lists those that have ended meanwhile.
+    fn orders_to_sweep(&mut self, call: CallId, market: Option<Pair>) -> Vec<OrderId> {
+        let mut ids = self.orders.in_market(market);
+        if let Some((name, _)) = self.pending(call).name {
+            if let Some(Fact::Sweeping(earlier)) = self.journal.get(Subject::Call(name)) {
+                ids.extend(earlier.into_iter().filter(|id| self.orders.get(*id).is_none()));
             }
-            _ => false,
+            self.journal.put(Subject::Call(name), Fact::Sweeping(ids.clone()));
+        }
+        ids
+    }
+
+    pub(super) fn cancel_quotes(&mut self, call: &Call, market: Option<Pair>) {
+        self.stop(Stopped::Quotes, market, call.arrived);
+        let mut ids = self.orders.in_market(market);
+        ids.retain(|id| quote_id(self.folder, id.0) == *id);
+        self.shape(call.id, Shape::CancelQuotes, ids.len());
+        if ids.is_empty() {
+            self.conclude(call.id);
+        }
+        for (part, id) in ids.into_iter().enumerate() {
+            self.cancel(id, call.id, part);
+        }
+    }
+
+    /// Stops the calls that had arrived when a switch `fired`, however late they reach the desk.
+    pub(super) fn stop(&mut self, kind: Stopped, market: Option<Pair>, fired: Duration) {
+        let latest = self.calls.stops.entry((kind, market)).or_default();
+        *latest = fired.max(*latest);
+    }
+
+    /// Fails if a switch has stopped `call` from placing this `kind` in `market`.
+    pub(super) fn check_switches(
+        &self,
+        call: &Call,
+        kind: Stopped,
+        market: Market,
+    ) -> Result<(), Failure> {
+        let has_fired = |kind| {
+            let markets = [None, Some(market.pair())];
+            markets
+                .iter()
+                .any(|market| self.calls.stops.get(&(kind, *market)) > Some(&call.given()))
         };
-        for call in
-            Vec::from_iter(self.calls.undecided.iter().filter(is_covered).map(|call| call.id))
-        {
-            self.finish(call, Outcome::Failed(Failure::Cancelled));
+        if call.origin == Origin::EndedSession {
+            Err(Failure::Disconnected)
+        } else if has_fired(kind) || has_fired(Stopped::All) {
+            Err(Failure::Cancelled)
+        } else {
+            Ok(())
         }
     }
 

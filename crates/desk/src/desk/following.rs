@@ -3,40 +3,53 @@
 //! A note changes in no other way. Its successor takes its place in the same record as the fill, so
 //! each fill counts once, whoever tells of it and however often.
 
-use veil_market::Time;
+use std::time::Duration;
+
+use veil_market::{OrderFill, Time};
 use veil_protocol::{
-    Balances, Followed, HeldNote, Nullifier, PostedAction, PostedLeg, Receipt, Salt, Slot, SpentBy,
+    Balances, Followed, PostedAction, PostedLeg, PublicKey, Receipt, Salt, Slot, SpentBy,
+    Withdrawal,
 };
 
 use super::state::Desk;
 use crate::call::Fill;
+use crate::conference::Spend;
 use crate::io::Report;
 use crate::names::{Exposure, Tag, exposure_in};
 use crate::notes::{Holder, Kept};
 use crate::order::count_fill;
 use crate::pool::Key;
-use crate::record::{Fact, Subject};
+use crate::record::{Fact, Subject, Undo};
+
+/// A fill may be later than the desk's clock by the gap between two signed moments, and their delay.
+const CLOCK_LAG_MAX: Duration = Duration::from_secs(2);
 
 /// How the desk has come to hear of a leg.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum News {
     /// It has only just happened.
     Pushed,
+    /// An exchange has pushed it, with this time. A desk that was paused reads it much later.
+    PushedAt(Time),
     Found,
+    /// The rest of the wallet has told of it, and keeps its receipt.
+    Sighted,
 }
 
 /// What a leg has made of one of the desk's notes.
 struct Made {
     key: Key,
-    is_fill: bool,
+    undo: Undo,
 }
 
 impl Desk {
     /// Takes a fill that an exchange has pushed. Returns whether it was news.
-    pub(super) fn follow_fill(&mut self, leg: &PostedLeg, receipt: &Receipt) -> bool {
+    pub(super) fn follow_fill(&mut self, fill: &OrderFill, receipt: &Receipt) -> bool {
+        let leg = &fill.leg;
+        let news = News::PushedAt(fill.time.min(self.clock.at(self.now) + CLOCK_LAG_MAX));
         self.notes.named(&leg.key).is_some()
             && self.believes(receipt, std::slice::from_ref(leg))
-            && self.follow_leg(leg, Some(receipt), News::Pushed).is_some()
+            && !self.follow(std::slice::from_ref(leg), None, Some(receipt), news).is_empty()
     }
 
     /// Returns the keys of the notes that it made.
@@ -48,7 +61,7 @@ impl Desk {
     ) -> Vec<Key> {
         let spends_a_note = action.legs().iter().any(|leg| self.notes.named(&leg.key).is_some());
         match spends_a_note && self.believes(receipt, action.legs()) {
-            true => self.follow(action, Some(receipt), news),
+            true => self.follow(action.legs(), action.withdrawal(), Some(receipt), news),
             false => Vec::new(),
         }
     }
@@ -56,21 +69,44 @@ impl Desk {
     /// The same for an action whose receipt has been checked, or that is final and needs none.
     pub(super) fn follow(
         &mut self,
-        action: &PostedAction,
+        legs: &[PostedLeg],
+        withdrawal: Option<&Withdrawal>,
         receipt: Option<&Receipt>,
         news: News,
     ) -> Vec<Key> {
         let (own, others): (Vec<&PostedLeg>, Vec<_>) =
-            action.legs().iter().partition(|leg| self.notes.named(&leg.key).is_some());
+            legs.iter().partition(|leg| self.notes.named(&leg.key).is_some());
         let parent = own.first().and_then(|leg| self.notes.named(&leg.key)).cloned();
-        let made = Vec::from_iter(own.iter().filter_map(|leg| self.follow_leg(leg, receipt, news)));
+        let mut made =
+            Vec::from_iter(own.iter().filter_map(|leg| self.follow_leg(leg, receipt, news)));
         let mut keys = Vec::from_iter(made.iter().map(|made| made.key));
-        if let Some(parent) = parent.filter(|_| made.iter().any(|made| !made.is_fill)) {
-            keys.extend(others.into_iter().filter_map(|leg| self.follow_split(&parent, leg)));
-            self.journal.report(Report::Spent(Box::new(*action), receipt.cloned()));
-            if let Some(Holder::Chore(number)) = parent.holder {
-                self.note_chore_step(number, action);
+        if let Some(parent) = parent.filter(|_| made.iter().any(|made| made.undo.fill.is_none())) {
+            for (key, name) in others.into_iter().filter_map(|leg| self.follow_split(&parent, leg))
+            {
+                keys.push(key);
+                made[0].undo.made.push(name);
             }
+            if news != News::Sighted {
+                self.journal.add_spend(Spend {
+                    sequence: 0,
+                    legs: legs.to_vec(),
+                    withdrawal: withdrawal.copied(),
+                    receipt: receipt.cloned(),
+                    order: None,
+                    time: None,
+                });
+            }
+            self.charge_move(parent.holder, receipt);
+            if let Some(Holder::Chore(number)) = parent.holder {
+                self.note_chore_step(number, legs);
+            }
+        }
+        // A final action is never taken back.
+        for Made { undo, .. } in made.into_iter().filter(|_| receipt.is_some()) {
+            let name = undo.spent.name;
+            let partner = own.iter().map(|leg| leg.key).find(|other| *other != name);
+            let undo = Box::new(Undo { partner, ..undo });
+            self.journal.put(Subject::Spend(name), Fact::Spend(Some(undo)));
         }
         keys
     }
@@ -83,6 +119,7 @@ impl Desk {
             })
         };
         legs.iter().all(is_promised)
+            && self.chain.height_max.is_none_or(|most| receipt.promise.height() <= most)
             && self.chain.charter.believes(receipt, self.chain.height, &self.chain.settled)
     }
 
@@ -96,46 +133,79 @@ impl Desk {
         let Followed { successor, change, spent_by } =
             self.seed.follow(self.chain_id(), &spent.held, leg)?;
         let spent = self.drop_note(&spent.key())?;
+        let mut undo = Undo {
+            spent: Kept { holder: None, ..spent.clone() },
+            commitment: leg.commitment,
+            made: Vec::new(),
+            partner: None,
+            fill: None,
+        };
         let (run, time) = match spent_by {
             SpentBy::PlainOrder => {
                 let kept = Kept::new(successor, exposure_in(&self.seed, &leg.key, &leg.salt));
-                let key = self.keep_note(Kept { holder: spent.holder, ..kept });
-                return Some(Made { key, is_fill: false });
+                undo.made.push(kept.name);
+                let key = self.keep_note(Kept { holder: spent.heir(), ..kept });
+                return Some(Made { key, undo });
             }
             SpentBy::FirstFill(_) => (Some((leg.key, leg.salt)), None),
             SpentBy::LaterFill { clock_ms } => {
                 (spent.run, Some(Time(clock_ms.saturating_mul(1000))))
             }
         };
+        let pushed_at = if let News::PushedAt(time) = news { Some(time) } else { None };
         let mut fill = Fill {
             sequence: self.journal.last_fill() + 1,
+            voids: None,
             nullifier: leg.nullifier(),
             order: None,
+            tag: None,
+            market: None,
+            exchange: None,
+            quote: None,
             gave: Slot { amount: change.give, ..spent.held.note.balances.slot(change.give_slot) },
             got: Slot { asset: change.get_asset, amount: change.get },
             fee: change.fee.units().max(0).unsigned_abs(),
-            time: time.unwrap_or(self.clock.at(self.now)),
-            is_time_exact: time.is_some() || news == News::Pushed,
+            time: time.or(pushed_at).unwrap_or(self.clock.at(self.now)),
+            is_time_exact: time.is_some() || pushed_at.is_some(),
             receipt: receipt.cloned(),
         };
         if let Some((name, salt)) = run {
             let tag = Tag::in_salt(&self.seed, self.chain_id(), &name, &salt);
-            self.credit(&mut fill, tag, salt);
+            self.credit(&mut fill, tag, salt, time.is_none());
             // The exchange has a row that the desk has not been shown.
-            self.search.is_wanted |= fill.order.is_none() && news == News::Pushed;
+            self.search.is_wanted |= fill.order.is_none() && pushed_at.is_some();
         }
+        self.journal.add_spend(Spend {
+            sequence: 0,
+            legs: vec![*leg],
+            withdrawal: None,
+            receipt: receipt.cloned(),
+            order: fill.order.map(|id| (id, fill.market)),
+            time: fill.is_time_exact.then_some(fill.time),
+        });
+        undo.fill = Some(fill.clone());
         self.journal.add_fill(fill.clone());
         self.journal.report(Report::Fill(Box::new(fill)));
-        let kept = Kept { run, holder: spent.holder, ..Kept::new(successor, Exposure::Shown) };
-        Some(Made { key: self.keep_note(kept), is_fill: true })
+        let kept = Kept { run, holder: spent.heir(), ..Kept::new(successor, Exposure::Shown) };
+        undo.made.push(kept.name);
+        Some(Made { key: self.keep_note(kept), undo })
     }
 
     /// Counts `fill` for the order with this `tag`, or keeps it for when that order turns up.
-    fn credit(&mut self, fill: &mut Fill, tag: Tag, run: Salt) {
+    fn credit(&mut self, fill: &mut Fill, tag: Tag, run: Salt, is_first: bool) {
+        fill.tag = Some(tag);
         if let Some(order) = self.orders.tagged(tag).and_then(|id| self.orders.stir(id)) {
             count_fill(&mut order.traded, &mut order.run, fill, run);
             order.has_opened = true;
+            let first_fill = order.work.first_fill.filter(|(salt, _)| is_first && *salt == run);
+            if let Some((_, time)) = first_fill {
+                fill.time = time;
+                fill.is_time_exact = true;
+            }
             fill.order = Some(order.id);
+            fill.market = order.is_described.then_some(order.wanted.order.market);
+            fill.exchange = order.is_described.then_some(order.wanted.exchange);
+            fill.quote = order.name.clone();
         } else {
             let (mut traded, mut latest) = self.journal.found(tag);
             count_fill(&mut traded, &mut latest, fill, run);
@@ -143,15 +213,13 @@ impl Desk {
         }
     }
 
-    /// The other leg of the owner's own action may have made a note out of an empty one.
-    fn follow_split(&mut self, parent: &Kept, leg: &PostedLeg) -> Option<Key> {
-        let mut blank = HeldNote::plain(parent.held.keys.clone(), parent.held.note);
-        blank.note.head = blank.keys.head(Nullifier::MIN);
-        blank.note.head.key = leg.key;
-        blank.note.balances = Balances::EMPTY;
-        let followed = self.seed.follow(self.chain_id(), &blank, leg)?;
+    /// The other leg of the owner's own action may have made a note out of an empty one. Returns its
+    /// key and its name.
+    fn follow_split(&mut self, parent: &Kept, leg: &PostedLeg) -> Option<(Key, PublicKey)> {
+        let followed = self.seed.follow_plain_order(self.chain_id(), &Balances::EMPTY, leg)?;
         let kept = Kept::new(followed.successor, exposure_in(&self.seed, &leg.key, &leg.salt));
-        Some(self.keep_note(Kept { holder: parent.holder, ..kept }))
+        let name = kept.name;
+        Some((self.keep_note(Kept { holder: parent.heir(), ..kept }), name))
     }
 
     /// An empty note is forgotten, since a split makes a new one at the same cost as reusing it.

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use veil_market::{LimitOrder, OrderId};
+use veil_market::{LimitOrder, MATCH_FILLS_MAX, OrderId};
 use veil_protocol::{Asset, Slot};
 
 use super::signing::{Draft, FILLS_USUAL, QUOTE_ROOM};
@@ -34,7 +34,11 @@ impl Desk {
     pub(super) fn wants_note(&self, order: &Order) -> bool {
         let is_due = match order.open_row() {
             None => order.work.failure.is_none() && self.now < order.work.gives_up,
-            Some(_) => order.has_outgrown_row() || self.runs_out_of_steps(order),
+            Some(_) => {
+                order.has_outgrown_row()
+                    || self.runs_out_of_steps(order)
+                    || (order.lacks_guard() && self.can_replace_unasked(order))
+            }
         };
         is_due && self.can_sign(order)
     }
@@ -73,12 +77,17 @@ impl Desk {
     /// The fills whose fees its note must hold.
     fn fills_to_pay(&self, order: &Order) -> u64 {
         let each = self.fee_of_fill(order).max(1);
-        let share = if order.wanted.is_fill_or_kill { 2 } else { SHARE };
+        // A fill-or-kill order cannot be signed again when its fees run out.
+        let (share, wanted) = if order.wanted.is_fill_or_kill {
+            (2, MATCH_FILLS_MAX as u64)
+        } else {
+            (SHARE, FILLS_USUAL)
+        };
         let affordable =
-            (self.available(Asset::FEE) / share / u128::from(each)).clamp(1, FILLS_USUAL.into());
-        let usual = if order.wanted.pays_from_proceeds() { FILLS_USUAL } else { affordable as u64 };
+            (self.available(Asset::FEE) / share / u128::from(each)).clamp(1, wanted.into());
+        let usual = if order.wanted.pays_from_proceeds() { wanted } else { affordable as u64 };
         let most = ((fee_max() - self.fee()) / each).max(1);
-        u64::from(order.work.pays) * order.work.fills_max.map_or(usual, u64::from).min(most)
+        u64::from(order.work.pays) * order.fills_left().map_or(usual, u64::from).min(most)
     }
 
     pub(super) fn need_of(&self, order: &Order, terms: &LimitOrder, fills: u64) -> Need {
@@ -133,7 +142,8 @@ impl Desk {
             return Err(Obstacle::Crowd(split));
         }
         // It holds no more than it must, but may pay for as many fills as the note allows.
-        let draft = Draft::on(key, terms, order.work.fills_max.map_or(FILLS_USUAL, u64::from));
+        let draft =
+            Draft::on(key, terms, order.fills_left().map_or(fills.max(FILLS_USUAL), u64::from));
         Ok(if is_ready(&key) { draft } else { draft.after(Move::renewing(key, planner.fee)) })
     }
 

@@ -4,19 +4,20 @@ use std::time::Duration;
 
 use rand::RngExt;
 use veil_market::{
-    ExchangeId, FromExchange, GUARD_LIFETIME, GuardId, OrderFill, Term, Time, ToExchange,
+    ExchangeId, FromExchange, GUARD_LIFETIME, GuardId, OrderFill, OrderId, Term, Time, ToExchange,
 };
 use veil_protocol::Receipt;
 
 use super::following::News;
-use super::state::Desk;
+use super::state::{Desk, Stopped};
 use crate::io::Stream;
+use crate::order::Order;
 use crate::pace::{Chase, Pace};
 
 /// A guard outlasts three lost renewals.
 const GUARD_RENEWAL: Duration = Duration::from_secs(1);
 /// The most markets whose prices one exchange can make the desk keep.
-const PRICES_MAX: usize = 1 << 20;
+pub const PRICES_MAX: usize = 1 << 20;
 
 impl Desk {
     pub(super) fn hear(&mut self, stream: Stream, message: FromExchange) {
@@ -37,8 +38,8 @@ impl Desk {
                     order.work.rumoured_fills = order.work.rumoured_fills.max(fills);
                 }
             }
-            FromExchange::Stated { id, term, revision, result } => {
-                self.take_stated(id, term, revision, result);
+            FromExchange::Stated { id, term, revision, filled, result } => {
+                self.take_stated(id, term, revision, filled, result);
             }
             FromExchange::Prices(pair, prices) => {
                 let link = self.links.entry(stream.exchange).or_default();
@@ -63,20 +64,47 @@ impl Desk {
 
     pub(super) fn set_guard(&mut self, is_on: bool) {
         match (self.guard, is_on) {
-            (None, true) => self.guard = Some((GuardId(self.rng.random()), self.now)),
+            (None, true) => {
+                let guard = GuardId(self.rng.random());
+                self.guard = Some((guard, self.now));
+                for id in self.own_orders() {
+                    self.orders.stir(id).expect("it was just listed").wanted.guard = Some(guard);
+                }
+            }
             (Some((guard, _)), false) => {
                 self.guard = None;
                 for exchange in self.chain.exchanges.clone() {
                     self.present(exchange, guard, Time(0));
                 }
-                self.fail_undecided(None);
-                let own = self.orders.iter().filter(|order| order.work.is_own);
-                for id in Vec::from_iter(own.map(|order| order.id)) {
-                    self.orders.stir(id).expect("it was just listed").is_cancelled = true;
-                }
+                self.stop(Stopped::All, None, self.now);
+                self.links.values_mut().for_each(|link| link.guarded = None);
+                self.disconnect(None);
             }
             _ => {}
         }
+    }
+
+    /// Cancels the guarded orders at one exchange, or at all.
+    fn disconnect(&mut self, exchange: Option<ExchangeId>) {
+        for id in self.own_orders() {
+            let order = self.orders.stir(id).expect("it was just listed");
+            if !order.is_cancelled
+                && exchange.is_none_or(|exchange| exchange == order.wanted.exchange)
+            {
+                order.is_cancelled = true;
+                order.work.is_disconnected = true;
+            }
+        }
+    }
+
+    fn own_orders(&self) -> Vec<OrderId> {
+        let own = self.orders.iter().filter(|order| order.work.is_own && !order.work.is_visit);
+        own.map(|order| order.id).collect()
+    }
+
+    /// Whether each order from before cancel on disconnect was turned on has been signed anew under it.
+    pub fn is_guarded(&self) -> bool {
+        !self.orders.iter().any(Order::lacks_guard)
     }
 
     pub(super) fn keep_guard(&mut self) {
@@ -87,6 +115,16 @@ impl Desk {
         }
         self.guard = Some((guard, self.now + GUARD_RENEWAL));
         for exchange in self.chain.exchanges.clone() {
+            let link = self.links.entry(exchange).or_default();
+            // A new leader cannot know that the guard has lapsed while there was none.
+            let has_lapsed =
+                link.guarded.take_if(|last| *last + GUARD_LIFETIME <= self.now).is_some();
+            if link.leader.is_some() {
+                link.guarded = Some(self.now);
+            }
+            if has_lapsed {
+                self.disconnect(Some(exchange));
+            }
             self.present(exchange, guard, self.clock.at(self.now + GUARD_LIFETIME));
         }
     }
@@ -130,14 +168,17 @@ impl Desk {
                 work.chases.restart(chase);
             }
             if let Some(quote) = &mut work.quote {
-                quote.sent = None;
+                // A `Set` without a result may have stood, so no later fill has overtaken it.
+                if quote.sent.take().is_some() {
+                    quote.filled_at_set.get_or_insert(0);
+                }
                 quote.is_acknowledged = false;
             }
         }
     }
 
     fn take_fill(&mut self, fill: &OrderFill, receipt: &Receipt) {
-        if self.follow_fill(&fill.leg, receipt) {
+        if self.follow_fill(fill, receipt) {
             return;
         }
         // It is a repeat, or an earlier leg has been missed.

@@ -15,6 +15,7 @@ impl Desk {
         let is_quiet = order.work.attempt.is_none() && !order.is_cancelled;
         let has_entered =
             order.rests(self.now) || (order.awaits_stop() && order.open_row().is_some());
+        order.has_stood |= has_entered;
         let is_stated = order.work.quote.as_ref().is_some_and(|quote| quote.is_settled);
         let is_due = |caller: &mut Caller| match caller.awaits {
             Awaits::Placed(tag) if order.row.is_some() && order.request_tag != Some(tag) => true,
@@ -37,12 +38,13 @@ impl Desk {
         self.notes.release(Holder::Order(order.id));
         self.set_claim(order, None);
         self.orders.forget(order);
-        let summary = Summary {
-            status: Status::Ended(order.end.and_then(|end| end.cause)),
-            ..order.summary()
+        let cause = match order.end.and_then(|end| end.cause) {
+            Some(Cause::Cancelled) if order.work.is_disconnected => Some(Cause::Disconnected),
+            cause => cause,
         };
+        let summary = Summary { status: Status::Ended(cause), ..order.summary() };
         let refusal =
-            (!order.has_opened).then(|| order.refusal.clone().unwrap_or(Decline::Cancelled));
+            (!order.has_opened).then(|| order.refusal.clone().unwrap_or(Decline::Cancelled.into()));
         let has_failed = order.end.is_none() && !order.has_opened;
         if let Some(row) =
             order.row.as_ref().filter(|_| summary.status == Status::Ended(Some(Cause::Filled)))
@@ -50,6 +52,7 @@ impl Desk {
             order.signed_on.retain(|name| *name != row.ticket.note);
         }
         if !has_failed {
+            let unsettled = order.work.quote.as_ref().filter(|quote| !quote.is_settled);
             let past = Past {
                 summary,
                 request_tag: order.request_tag.filter(|_| order.has_opened || order.work.is_own),
@@ -57,13 +60,14 @@ impl Desk {
                 run: order.run,
                 seen: order.seen.time,
                 refusal: refusal.clone(),
+                withdrawn: unsettled.map(|quote| quote.request).zip(order.work.failure.clone()),
                 may_go_on: order.has_run_out_of_fees(),
                 signed_on: std::mem::take(&mut order.signed_on),
             };
             self.journal.put(Subject::Order(order.id), Fact::Order(Box::new(past)));
             self.report_order(order, Some(summary));
         }
-        let name = order.work.quote.as_ref().map(|quote| &quote.name);
+        let name = order.name.as_ref();
         if let Some(name) = name.filter(|name| self.quotes.get(*name) == Some(&order.id)) {
             self.quotes.remove(name);
         }
@@ -89,6 +93,11 @@ impl Desk {
                 outcome = Outcome::Failed(Failure::OtherTerms);
             } else if let Some(pending) = self.calls.pending.get_mut(&caller.call) {
                 pending.is_repeat |= !order.work.was_opened_here;
+                // An order that is still open may change, and a repeat must get this first outcome.
+                if order.end.is_none() && matches!(outcome, Outcome::Done(_)) {
+                    let first = Fact::Call { request_tag: tag, outcome: outcome.clone() };
+                    self.journal.put(Subject::Call(order.id), first);
+                }
             }
         }
         self.answer_part(caller.call, caller.part, outcome);
@@ -101,8 +110,7 @@ impl Desk {
         let is_news = order.has_opened
             && (last.is_some() || (order.open_row().is_some() && !order.is_immediate()));
         if is_news && order.work.listing.reported.replace(summary) != Some(summary) {
-            let name = order.work.quote.as_ref().map(|quote| quote.name.clone());
-            self.journal.report(Report::Order(Box::new(summary), name));
+            self.journal.report(Report::Order(Box::new(summary), order.name.clone()));
         }
     }
 }

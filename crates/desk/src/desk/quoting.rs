@@ -3,20 +3,25 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use veil_market::{Kind, LimitOrder, Moment, OffBook, OrderId, Set, Side, Term, ToExchange};
+use veil_market::{
+    Kind, LimitOrder, Misfit, Moment, OffBook, OrderId, Rate, Set, Side, Term, ToExchange,
+};
 
-use super::state::{Desk, Shape};
+use super::state::{Desk, Shape, Stopped};
 use crate::call::{
-    Call, Effect, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX,
-    Quote,
+    Call, Effect, FILLS_MAX, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX,
+    QUOTE_NAME_BYTES_MAX, Quote, Wish,
 };
 use crate::names::quote_id;
 use crate::order::{Awaits, Caller, Order, Statement, Stating, give_and_get, plain_ticket};
 use crate::pace::Chase;
 use crate::planner::Need;
+use crate::record::{Fact, Subject};
 
 /// A quote gets a new id after this many signatures, well before its salts run out.
 const SIGNINGS_MAX: u16 = 60_000;
+/// A setting waits this long for fills that overtook it. The log may refuse them.
+const FILLS_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Desk {
     /// Returns `false` if the call has to wait.
@@ -41,6 +46,7 @@ impl Desk {
         changes.sort_by_key(|(_, (name, quote))| {
             quote.is_some_and(|quote| !self.backs_away(name, &quote))
         });
+        let mut begun = vec![(None, None); changes.len()];
         for (part, (name, quote)) in changes.iter().copied() {
             let is_repeated = changes.iter().filter(|(_, (other, _))| other == name).count() > 1;
             let is_named_well = !is_repeated && (1..=QUOTE_NAME_BYTES_MAX).contains(&name.len());
@@ -49,6 +55,7 @@ impl Desk {
                 true => self.set_quote(call, moment, name, &quote, caller),
                 false => Err(Failure::BadQuoteName),
             });
+            begun[part] = (self.quotes.get(name).copied(), set.clone().and_then(Result::err));
             match (set, self.quotes.get(name).copied()) {
                 (Some(Ok(())), _) => {}
                 (Some(Err(failure)), None) => {
@@ -63,7 +70,47 @@ impl Desk {
                 (None, Some(old)) => self.cancel(old, call.id, part),
             }
         }
+        if let Some((id, request_tag)) =
+            self.calls.pending.get(&call.id).and_then(|pending| pending.name)
+        {
+            self.journal.put(Subject::Call(id), Fact::Quoting { request_tag, changes: begun });
+        }
         true
+    }
+
+    /// Finds out how an earlier call's changes have ended. It changes nothing, as that could undo a
+    /// later call or trade an amount twice.
+    pub(super) fn rejoin_quotes(
+        &mut self,
+        call: &Call,
+        begun: Vec<(Option<OrderId>, Option<Failure>)>,
+    ) {
+        let Wish::Quotes(changes) = &call.wish else {
+            return self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
+        };
+        let pending = self.pending(call.id);
+        pending.is_repeat = true;
+        pending.is_decided = true;
+        let request = pending.request;
+        self.shape(call.id, Shape::Quotes, changes.len());
+        for (part, ((id, failure), (_, quote))) in begun.into_iter().zip(changes).enumerate() {
+            if let Some(order) = id.and_then(|id| self.orders.stir(id)) {
+                let awaits = if quote.is_some() { Awaits::Stated } else { Awaits::Ended };
+                failure.into_iter().for_each(|failure| order.withdraw(failure));
+                order.work.callers.push(Caller { call: call.id, part, awaits });
+                continue;
+            }
+            let past = id.and_then(|id| self.journal.past(id));
+            let withdrawn = past.as_ref().and_then(|past| past.withdrawn.clone());
+            let failure =
+                failure.or(withdrawn.and_then(|(its, why)| (its == request).then_some(why)));
+            let outcome = match (failure, past) {
+                _ if quote.is_none() => Outcome::Done(Effect::Nothing),
+                (None, Some(past)) => past.outcome(),
+                (failure, _) => Outcome::Failed(failure.unwrap_or(Failure::Deadline)),
+            };
+            self.answer_part(call.id, part, outcome);
+        }
     }
 
     fn named_quote(&self, name: &str) -> Option<&Order> {
@@ -72,7 +119,7 @@ impl Desk {
 
     fn backs_away(&self, name: &str, quote: &Quote) -> bool {
         let before = self.named_quote(name).and_then(|order| order.work.quote.as_ref());
-        before.is_some_and(|before| (quote.price < before.price) == (quote.side == Side::Buy))
+        before.is_some_and(|before| backs_away(quote.side, before.price, quote.price))
     }
 
     fn set_quote(
@@ -84,9 +131,14 @@ impl Desk {
         caller: Caller,
     ) -> Result<(), Failure> {
         let Quote { market, side, size, price, limit, .. } = *quote;
+        self.check_switches(call, Stopped::Quotes, market)?;
         let lifetime = Duration::from_millis(quote.lifetime_ms);
         if lifetime.is_zero() || lifetime > QUOTE_LIFETIME_MAX {
             return Err(Failure::BadQuoteLifetime);
+        } else if quote.fills.is_some_and(|fills| !(1..=FILLS_MAX).contains(&fills)) {
+            return Err(Failure::BadFills);
+        } else if !self.takes_orders() {
+            return Err(Failure::OldRules);
         }
         let terms = LimitOrder {
             market,
@@ -97,7 +149,7 @@ impl Desk {
             expiry: self.expiry(lifetime),
         };
         terms.total()?;
-        terms.improved_to(price).ok_or(OffBook::BeyondLimit)?.total()?;
+        terms.improved_to(price).ok_or(Failure::BadLimit)?.total()?;
         let exchange = self.route(market.pair(), quote.exchange)?;
         let (funds, _) = give_and_get(&terms, size);
         let old = self.named_quote(name);
@@ -130,13 +182,19 @@ impl Desk {
         let start = self.clock.at(call.arrived);
         order.wanted.order =
             LimitOrder { size: size.saturating_add(order.traded.filled(side)), ..terms };
+        order.name = Some(name.to_owned());
+        order.fills_max = quote.fills.map(|fills| order.traded.fills + u32::from(fills));
         order.wanted.is_quote = true;
         order.wanted.exchange = exchange;
         order.wanted.deadline = start + lifetime;
         let before = order.work.quote.take();
         order.work.quote = Some(Stating {
-            name: name.to_owned(),
             price,
+            request: self.calls.pending[&call.id].request,
+            amount: size,
+            filled_at_set: None,
+            lifetime,
+            last_price: before.as_ref().and_then(|before| before.last_price),
             lasts_until: start + lifetime / 2,
             revision: before.map_or(0, |before| before.revision),
             sent: None,
@@ -149,6 +207,17 @@ impl Desk {
         self.put_back(order);
         self.orders.stir(id);
         Ok(())
+    }
+
+    /// A setting that is held up must still leave half of its lifetime.
+    pub(super) fn keep_lifetime(&self, order: &mut Order) {
+        let Some(quote) = order.work.quote.as_mut().filter(|quote| !quote.is_settled) else {
+            return;
+        };
+        let now = self.clock.at(self.now);
+        quote.lasts_until = now + quote.lifetime / 2;
+        order.wanted.deadline = now + quote.lifetime;
+        order.wanted.order.expiry = self.expiry(quote.lifetime);
     }
 
     /// Tells the leader where the quote is to stand. A row that does not allow the price, or is being
@@ -173,6 +242,9 @@ impl Desk {
             .filter(|old| self.orders.get(*old).is_some_and(|old| old.end.is_none()));
         let until = row.ticket.deadline.min(order.wanted.deadline);
         let has_outgrown = order.has_outgrown_row();
+        let lacks_fills = quote.filled_at_set > Some(order.traded.filled(signed.side));
+        let must_wait =
+            follows.is_some() || (lacks_fills && self.now < order.work.arrived + FILLS_PATIENCE);
 
         let quote = order.work.quote.as_mut().expect("it was just read");
         if quote.sent.replace(statement) != Some(statement) {
@@ -180,14 +252,19 @@ impl Desk {
             quote.is_acknowledged = false;
             order.work.chases.restart(Chase::Set);
         }
-        quote.is_settled |= quote.is_acknowledged && !has_outgrown && follows.is_none();
+        quote.is_settled |= quote.is_acknowledged && !has_outgrown && !must_wait;
         let revision = quote.revision;
         let is_acknowledged = quote.is_acknowledged;
-        let is_due = (!is_acknowledged || follows.is_some())
+        let is_due = (!is_acknowledged || must_wait)
             && order.work.chases.take(Chase::Set, self.now).is_some();
         if is_due && !is_acknowledged {
             let set = Set { id: statement.row, term, revision, price, total, until };
-            self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
+            let before = quote.last_price.replace(price);
+            if total == 0 || before.is_some_and(|before| backs_away(signed.side, before, price)) {
+                self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
+            } else {
+                self.advancing.push((order.wanted.exchange, set));
+            }
         }
     }
 
@@ -196,6 +273,7 @@ impl Desk {
         id: OrderId,
         term: Term,
         revision: u64,
+        filled: u64,
         result: Result<(), OffBook>,
     ) {
         let Some(order) = self.orders.stir_by_log_id(id) else {
@@ -209,12 +287,21 @@ impl Desk {
         let Some(sent) = quote.sent.filter(|sent| (sent.row, sent.term) == (id, term)) else {
             return;
         };
+        if !quote.is_settled {
+            quote.filled_at_set.get_or_insert(order.work.filled_before.saturating_add(filled));
+        }
+        let was_overtaken = sent.total < filled.saturating_add(quote.amount);
         match result {
             // The row has ended or has been replaced, or this leader has not heard of it yet.
             Err(OffBook::NoSuchQuote) => order.work.is_in_doubt = true,
             // Its fills have used up the total, or the next row will have what this one lacks.
-            Err(OffBook::TooSmall) if quote.is_acknowledged || has_outgrown => {
+            Err(OffBook::TooSmall) if quote.is_acknowledged || has_outgrown || was_overtaken => {
                 quote.is_acknowledged = true
+            }
+            // A halt ends no quote that stood before it. The next revision is sent after a pause.
+            Err(OffBook::Misfit(Misfit::Halted)) if quote.is_settled && sent.total > 0 => {
+                quote.revision += 1;
+                quote.is_acknowledged = false;
             }
             Err(reason) if sent.total > 0 && !order.is_cancelled => {
                 order.withdraw(reason.into());
@@ -222,4 +309,8 @@ impl Desk {
             _ => quote.is_acknowledged = true,
         }
     }
+}
+
+fn backs_away(side: Side, from: Rate, to: Rate) -> bool {
+    if side == Side::Buy { to < from } else { to > from }
 }

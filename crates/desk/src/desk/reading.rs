@@ -5,6 +5,7 @@ use veil_protocol::{Asset, HeldNote, PublicKey};
 
 use super::state::Desk;
 use crate::call::{Balance, Summary};
+use crate::io::Report;
 use crate::names::Exposure;
 use crate::order::Order;
 use crate::pool::Use;
@@ -56,11 +57,31 @@ impl Desk {
         Some(if market == market.pair().market() { prices } else { prices.inverse() })
     }
 
-    /// Whether every row has been read and every note followed since anything could be missed, and
-    /// every exchange is in reach.
+    /// The reports that wait for a sync. A cancel's outcome rests on the log alone, so a host whose
+    /// disk fails may pass that on.
+    pub fn held_reports(&self) -> impl Iterator<Item = &Report> {
+        self.journal.held_reports()
+    }
+
+    /// Whether the round with this number, from [`Self::search_again`], has ended.
+    pub fn has_ended_round(&self, round: u64) -> bool {
+        let mut asks = self.errands.values().map(|errand| &errand.signed.request.ask);
+        self.search.finished >= round
+            && asks.all(|ask| ask.ids().is_empty())
+            && !self.orders.iter().any(Order::is_being_read)
+    }
+
+    /// Whether it has no order and nothing under way, so that only its notes matter.
+    pub fn is_idle(&self) -> bool {
+        self.orders.len() == 0
+            && self.calls.pending.is_empty()
+            && self.chores.is_empty()
+            && self.has_searched()
+    }
+
+    /// Whether it [has searched](Self::has_searched), and every exchange is in reach.
     pub fn is_up_to_date(&self) -> bool {
-        !self.search.is_under_way()
-            && self.search.lookups.is_empty()
+        self.has_searched()
             && self.chain.exchanges.iter().all(|exchange| self.leader(*exchange).is_some())
     }
 }

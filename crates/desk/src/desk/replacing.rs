@@ -11,7 +11,7 @@ use super::state::Desk;
 use crate::notes::Kept;
 use crate::order::{Order, give_and_get};
 use crate::planner::{Move, Need, Obstacle, Patience};
-use crate::pool::{Key, held};
+use crate::pool::{Key, Use, held};
 
 /// A row is replaced when it has only this many steps left.
 const STEPS_LOW: u32 = 8;
@@ -49,7 +49,9 @@ impl Desk {
 
     pub(super) fn runs_out_of_steps(&self, order: &Order) -> bool {
         let Some((row, kept)) = order.open_row().zip(self.note_of(order)) else { return false };
-        let is_low = row.last_step < kept.step() + STEPS_LOW && !order.awaits_stop();
+        let is_low = row.last_step < kept.step() + STEPS_LOW
+            && !order.awaits_stop()
+            && order.fills_max.is_none();
         (kept.is_worn() || is_low) && self.can_replace_unasked(order)
     }
 
@@ -61,8 +63,8 @@ impl Desk {
         let ready = sparing.iter().find(|order| self.can_replace_unasked(order));
         let Some(id) = ready.map(|order| order.id) else {
             // What is available and cannot be had yet is in a row that is entering, or out of reach.
-            let fits =
-                asset != Asset::FEE && self.unlent(asset) >= self.orders.committed(asset).max(1);
+            let usable = self.unlent(asset) - self.notes.pool.sum(Use::LastResort, asset);
+            let fits = asset != Asset::FEE && usable >= self.orders.committed(asset).max(1);
             let is_to_come = fits || !sparing.is_empty();
             return Err(if is_to_come { Obstacle::Busy } else { Obstacle::Short(asset) });
         };
@@ -96,7 +98,7 @@ impl Desk {
         Ok(())
     }
 
-    fn can_replace_unasked(&self, order: &Order) -> bool {
+    pub(super) fn can_replace_unasked(&self, order: &Order) -> bool {
         let is_standing = order.rests(self.now)
             && !order.is_suspended()
             && !order.work.is_in_doubt
@@ -116,6 +118,8 @@ impl Desk {
     fn draft_next_generation(&self, order: &Order, purpose: Purpose) -> Result<Draft, Obstacle> {
         let (row, kept) = order.open_row().zip(self.note_of(order)).ok_or(Obstacle::Busy)?;
         let mut terms = LimitOrder { size: order.left(), ..*order.signed_terms() };
+        // A quote's latest setting may have a tighter limit than its row.
+        terms = terms.improved_to(order.wanted.order.price).unwrap_or(terms);
         let (give, _) = give_and_get(&terms, terms.size);
         let holds = held(&kept.held.note.balances, give.asset);
         if order.wanted.is_quote && purpose != Purpose::Free(give.asset) {

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use veil_market::{BadTicket, LimitOrder, Open, OrderId, TICKET_LIFETIME, Ticket};
-use veil_protocol::{Action, Asset, Breach, Fee, HeldNote, STEP_LIMIT};
+use rand::RngExt;
+use veil_market::{BadTicket, FundingMove, LimitOrder, Open, OrderId, TICKET_LIFETIME, Ticket};
+use veil_protocol::{Asset, Breach, Fee, HeldNote, STEP_LIMIT};
 
 use super::state::Desk;
 use crate::call::Failure;
@@ -89,6 +90,12 @@ impl Desk {
     }
 
     fn sign_open(&mut self, order: &mut Order, draft: &Draft) -> Result<(), BadTicket> {
+        if let Some(old) = order.work.replacing.filter(|_| order.row.is_none()) {
+            order.fills_max = self.orders.get(old.order).and_then(Order::fills_left);
+        }
+        if order.work.signings == 0 {
+            order.work.first_nonce = self.rng.random();
+        }
         let attempt = order.next_attempt().ok_or(BadTicket::Contradictory)?;
         let (note, funding_move) = self.make_note(&draft.note)?;
         let head = note.note.head;
@@ -123,6 +130,7 @@ impl Desk {
         let holds_only_its_fees =
             ![give.asset, get.asset].contains(&Asset::FEE) && fee_tokens == ticket.fee_budget;
         let steps = if fee == 0 || holds_only_its_fees { STEP_LIMIT } else { fills as u32 };
+        let steps = order.fills_left().map_or(steps, |left| left.min(steps));
         let last_step = (head.step() + steps).min(STEP_LIMIT - 1);
         let chain = self.chain_id();
         let hash = ticket.hash(self.chain_id());
@@ -141,6 +149,8 @@ impl Desk {
             order.wanted.order.size = draft.terms.size;
         }
         order.work.signings += 1;
+        order.work.signed_fills_max = order.fills_max;
+        order.work.payer = self.calls.served;
         order.work.filled_at_signing = order.traded.filled(draft.terms.side);
         order.work.is_absent = false;
         order.work.failure = None;
@@ -157,15 +167,15 @@ impl Desk {
             true => order.wanted,
             false => Ticket { era: order.work.era.unwrap_or(row.ticket.era), ..row.ticket },
         };
-        let as_of = self.clock.moment().map_or(row.opened, |moment| moment.time);
+        let as_of = self.clock.moment().map_or(row.dated, |moment| moment.time);
         let open_by = self.clock.at(self.now + RENEWAL_TIME).min(as_of + TICKET_LIFETIME);
-        Ticket { as_of, open_by, ..pattern }
+        Ticket { as_of, open_by, guard: order.wanted.guard, ..pattern }
     }
 
     fn make_note(
         &mut self,
         standing: &Standing,
-    ) -> Result<(HeldNote, Option<Box<Action>>), Breach> {
+    ) -> Result<(HeldNote, Option<FundingMove>), Breach> {
         let held = |key: &Key| self.notes.get(key).expect("the draft is on a note").held.clone();
         let (step, is_sender) = match standing {
             Standing::On(key) => return Ok((held(key), None)),
@@ -181,6 +191,8 @@ impl Desk {
             to.as_ref(),
             Shown { sender: is_sender, receiver: true },
         )?;
-        Ok((if is_sender { sent } else { got }, Some(Box::new(action))))
+        let sealed = self.chain.move_key.and_then(|key| key.seal_action(&action));
+        let sealed = FundingMove::Sealed(sealed.ok_or(Breach::BadSeal)?);
+        Ok((if is_sender { sent } else { got }, Some(sealed)))
     }
 }

@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use veil_market::{
-    ExchangeId, GuardId, OrderId, Pair, Prices, SignedMoment, SignedRequest, Term, Time, ToExchange,
+    ExchangeId, GuardId, OrderId, Pair, Prices, Set, SignedMoment, SignedRequest, Term, Time,
+    ToExchange,
 };
 use veil_protocol::{
-    Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Seed, SigningKey,
+    Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Receipt, Seed, SigningKey,
 };
 
 use crate::call::{Call, CallId, LoanId, Outcome};
@@ -38,6 +39,8 @@ pub struct Desk {
     pub(super) quotes: BTreeMap<String, OrderId>,
     pub(super) journal: Journal<Report>,
     pub(super) outputs: Vec<Output>,
+    /// These go last in a poll, as a quote that backs away may be making room for them.
+    pub(super) advancing: Vec<(ExchangeId, Set)>,
     pub(super) links: BTreeMap<ExchangeId, Link>,
     pub(super) calls: Calls,
     /// Who waits for a note, by the asset that it gives.
@@ -48,8 +51,6 @@ pub struct Desk {
     pub(super) asks: BTreeMap<(Question, Route), Vec<OrderId>>,
     pub(super) search: Search,
     pub(super) guard: Option<(GuardId, Duration)>,
-    /// The name of this start's timer.
-    pub(super) timer: u64,
     /// Numbers requests, chores and look-ups.
     pub(super) counter: u64,
 }
@@ -60,6 +61,8 @@ pub(super) struct Link {
     pub term: Option<Term>,
     pub leader: Option<usize>,
     pub since: Duration,
+    /// When its leader was last told that the guard is present.
+    pub guarded: Option<Duration>,
     pub prices: BTreeMap<Pair, Prices>,
 }
 
@@ -72,10 +75,29 @@ pub(super) struct Calls {
     pub sweeps: BTreeSet<CallId>,
     /// They wait for the clock, a price or an earlier sweep, and have had no effect.
     pub undecided: VecDeque<Call>,
+    /// The one that is getting a note just now, and so pays for the moves that are signed.
+    pub served: Option<CallId>,
+    /// When the owner last asked to cancel each kind, in one market or in all. A call that arrived
+    /// before that places nothing, however late it reaches the desk.
+    pub stops: BTreeMap<(Stopped, Option<Pair>), Duration>,
+    /// When the log took the owner's latest sweep.
+    pub swept: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Stopped {
+    Quotes,
+    All,
 }
 
 pub(super) struct Pending {
+    /// The id that its request id gives.
+    pub request: OrderId,
+    pub moves: Vec<Receipt>,
+    pub took_offered_note: bool,
     pub deadline: Duration,
+    /// A hard cancel has until then, once its orders have ended and only its notes are left to spend.
+    pub last_deadline: Duration,
     pub places: bool,
     pub is_decided: bool,
     pub is_repeat: bool,
@@ -92,6 +114,7 @@ pub(super) struct Pending {
 pub(super) enum Shape {
     One,
     Quotes,
+    CancelQuotes,
     Cancel {
         order: OrderId,
         is_hard: bool,
@@ -125,6 +148,7 @@ pub(super) struct Chore {
     pub moves: VecDeque<(Nullifier, Action)>,
     pub pace: Pace,
     pub ends: Duration,
+    pub payer: Option<CallId>,
 }
 
 /// A request that is repeated until the log replies to it.
@@ -156,6 +180,8 @@ pub(super) struct Search {
     pub finished: u64,
     /// The last round that began before the desk heard of the latest break.
     pub last_before_break: u64,
+    /// The rollup has frozen, so nothing more can be found.
+    pub has_everything: bool,
     pub is_listing: bool,
     pub is_wanted: bool,
     /// The next round starts then if it is wanted, and a period later if not.
@@ -166,6 +192,10 @@ pub(super) struct Search {
     pub waiting: BTreeSet<OrderId>,
     pub unchecked: BTreeMap<Key, Check>,
     pub lookups: BTreeMap<u64, Lookup>,
+    /// How many times a line's pages have grown.
+    pub widenings: u32,
+    /// The long look-ups of this round that got no answer in time.
+    pub stalls: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -191,9 +221,13 @@ impl Search {
 }
 
 impl Pending {
-    pub fn new(deadline: Duration) -> Self {
+    pub fn new(request: OrderId, deadline: Duration) -> Self {
         Self {
+            request,
+            moves: Vec::new(),
+            took_offered_note: false,
             deadline,
+            last_deadline: deadline,
             places: false,
             is_decided: false,
             is_repeat: false,
@@ -213,7 +247,8 @@ impl Desk {
     }
 
     pub(super) fn height(&self) -> Height {
-        self.clock.moment().map_or(0, |moment| moment.height).max(self.chain.height)
+        let stated = self.clock.moment().map_or(0, |moment| moment.height);
+        stated.min(self.chain.height_max.unwrap_or(stated)).max(self.chain.height)
     }
 
     pub(super) fn flat_fee(&self) -> Fee {
@@ -235,7 +270,7 @@ impl Desk {
     }
 
     pub(super) fn unlent(&self, asset: Asset) -> u128 {
-        [Use::Free, Use::Busy, Use::Resting]
+        [Use::Free, Use::Busy, Use::Resting, Use::LastResort]
             .iter()
             .map(|usage| self.notes.pool.sum(*usage, asset))
             .sum()

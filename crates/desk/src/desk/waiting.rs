@@ -39,6 +39,14 @@ impl Desk {
         let queue = &self.queues[&asset];
         let is_preparing = queue.chore.is_some_and(|chore| self.chores.contains_key(&chore));
         let Some(&waiter) = queue.waiters.front().filter(|_| !is_preparing) else { return false };
+        self.calls.served = match waiter {
+            Waiter::Order(id) => self
+                .orders
+                .get(id)
+                .and_then(|order| order.work.callers.last())
+                .map(|caller| caller.call),
+            Waiter::Loan(call, ..) | Waiter::HardCancel(call) => Some(call),
+        };
         let served = match waiter {
             Waiter::Order(id) => self.fund_order(id, queue.waiters.len()),
             Waiter::Loan(call, loan, need) => self.lend(call, loan, &need),
@@ -67,7 +75,19 @@ impl Desk {
                 self.queues.entry(asset).or_default().chore = Some(chore);
                 return false;
             }
-            Some(Obstacle::Short(lacking)) => self.turn_away(waiter, lacking),
+            Some(Obstacle::Short(lacking)) => {
+                let spared = self.notes.pool.fullest(Use::LastResort, lacking).next().copied();
+                if let Some(note) = spared {
+                    self.notes.set_holder(&note.key, None);
+                    if let Some(call) =
+                        self.calls.served.and_then(|call| self.calls.pending.get_mut(&call))
+                    {
+                        call.took_offered_note = true;
+                    }
+                    return true;
+                }
+                self.turn_away(waiter, lacking);
+            }
         }
         self.queues.entry(asset).or_default().waiters.pop_front();
         if let Waiter::Order(id) = waiter
@@ -110,7 +130,7 @@ impl Desk {
     fn spend_doomed(&mut self, call: CallId) -> Result<(), Obstacle> {
         let Some(pending) = self.calls.pending.get_mut(&call) else { return Ok(()) };
         let is_gone =
-            |key: &mut _| self.notes.pool.get(key).is_none_or(|note| note.usage == Use::Lent);
+            |key: &mut _| self.notes.pool.get(key).is_none_or(|note| note.usage >= Use::LastResort);
         while pending.doomed.pop_if(is_gone).is_some() {}
         let notes =
             pending.doomed.iter().rev().take(SPENDS_MAX).filter_map(|key| self.notes.pool.get(key));
@@ -125,7 +145,7 @@ impl Desk {
                 self.move_from_under(&first.key)?;
                 return Err(Obstacle::Busy);
             }
-            Use::Busy | Use::Lent => return Err(Obstacle::Busy),
+            Use::Busy | Use::LastResort | Use::Lent => return Err(Obstacle::Busy),
         }
         let fee = self.fee();
         let free = notes.iter().filter(|note| note.usage == Use::Free);

@@ -6,7 +6,7 @@ use veil_market::{Cause, Decline, Ended, Moment, OrderId, Row};
 use veil_protocol::{PublicKey, Refusal, TicketHash};
 
 use super::facts::{End, Order};
-use super::tickets::generation_of;
+use super::tickets::{LIMITED, generation_of};
 use super::work::Position;
 use crate::call::Failure;
 
@@ -35,6 +35,7 @@ impl Order {
         }
         self.generation = generation;
         self.seen = position;
+        self.work.first_fill = (row.progress.fills > 0).then_some((row.salt, row.dated));
         self.row = Some(row);
         self.end = None;
         self.work.is_in_doubt = false;
@@ -48,10 +49,9 @@ impl Order {
             self.work.filled_before = self.work.filled_at_signing;
         } else if self.work.quote.is_none() {
             // Another folder, or an earlier start, has signed the ticket that opened.
-            let size = self.traded_before(row).saturating_add(row.ticket.order.size);
             self.wanted = row.ticket;
-            self.wanted.order.size = size;
             self.note_signed_on(row.ticket.note);
+            self.add_earlier_rows(row);
         }
         self.has_opened = true;
         self.is_described = true;
@@ -62,6 +62,31 @@ impl Order {
         self.work.earlier_cause = None;
         if !self.is_cancelled {
             self.work.failure = None;
+        }
+    }
+
+    /// A row's size and steps are only what the rows before it have left.
+    fn add_earlier_rows(&mut self, row: &Row) {
+        self.wanted.order.size = self.traded_before(row).saturating_add(row.ticket.order.size);
+        let in_row = row.progress.fills + row.last_step.saturating_sub(row.progress.step);
+        let is_limited = row.ticket.attempt & LIMITED != 0;
+        self.fills_max = is_limited.then(|| self.fills_before(row) + in_row);
+    }
+
+    /// It has caught up. A folder that was away sees the row first, and earlier rows' fills after it.
+    pub fn see_all_fills(&mut self) {
+        // The fills that are not this row's could otherwise be those of a later one.
+        let is_latest_row = self.work.attempt.is_none()
+            && !self.has_run_out_of_fees()
+            && self.end.is_none_or(|end| end.is_last);
+        let is_too_small = |row: &&Row| {
+            self.wanted.order.size < self.traded_before(row).saturating_add(row.ticket.order.size)
+        };
+        if is_latest_row
+            && self.work.quote.is_none()
+            && let Some(row) = self.row.as_ref().filter(is_too_small).cloned()
+        {
+            self.add_earlier_rows(&row);
         }
     }
 
@@ -89,6 +114,9 @@ impl Order {
         } else if !self.is_news(ended.id, position) {
             return false;
         }
+        // A restored row may lack its first fill.
+        let dated = ended.dated.filter(|_| ended.cause != Cause::Restored);
+        self.work.first_fill = self.row.as_ref().map(|row| row.salt).zip(dated);
         self.is_described &= self.has_opened || self.request_tag == ended.request_tag;
         self.request_tag = ended.request_tag.or(self.request_tag);
         self.has_opened = true;
@@ -181,21 +209,30 @@ impl Order {
             | Decline::Late
             | Decline::Full
             | Decline::Overloaded { .. }
-            | Decline::Unavailable(_)
             | Decline::Move(_) => {
                 self.work.failure = Some(reason.into());
                 self.work.is_absent = true;
             }
             _ if self.has_opened => self.work.failure = Some(reason.into()),
-            _ => self.refuse(reason),
+            _ => self.refuse(reason.into()),
         }
         None
     }
 
     /// Has the log bar its id, so that the refusal binds other folders.
-    pub fn refuse(&mut self, reason: Decline) {
+    pub fn refuse(&mut self, reason: Failure) {
         self.refusal = Some(reason);
         self.is_cancelled = true;
+    }
+
+    /// Makes up for the checked fills that overtook a quote's `Set`, so that its amount is open.
+    pub fn make_up_for_fills(&mut self) {
+        let Some(quote) = self.work.quote.as_ref().filter(|quote| !quote.is_settled) else {
+            return;
+        };
+        let terms = &mut self.wanted.order;
+        let earlier = self.traded.filled(terms.side).min(quote.filled_at_set.unwrap_or(0));
+        terms.size = terms.size.max(earlier.saturating_add(quote.amount));
     }
 
     /// Ends a quote that cannot stand as its call asked.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Cause, Era, Open, OrderId, Pair, Rate, Term, Time};
-use veil_protocol::{PublicKey, Slot, TicketHash};
+use veil_protocol::{PublicKey, Salt, Slot, TicketHash};
 
 use crate::call::{CallId, Failure, Summary};
 use crate::pace::Chases;
@@ -14,6 +14,10 @@ use crate::pace::Chases;
 pub(crate) struct Work {
     /// This start has the call that places it, and so may sign its first row.
     pub is_own: bool,
+    /// Its call came from another program.
+    pub is_visit: bool,
+    /// The desk cancels it because its guard has lapsed.
+    pub is_disconnected: bool,
     /// The log has opened a ticket that this start signed.
     pub was_opened_here: bool,
     pub attempt: Option<Attempt>,
@@ -25,9 +29,12 @@ pub(crate) struct Work {
     pub gives_up: Duration,
     /// It signs nothing before this, and keeps the notes that it last tried.
     pub cools_until: Duration,
-    /// Whether it is signed to take, and so to pay fees, and for how many fills at most.
+    /// Whether it is signed to take, and so to pay fees.
     pub pays: bool,
-    pub fills_max: Option<u16>,
+    /// The limit on its fills when its latest ticket was signed.
+    pub signed_fills_max: Option<u32>,
+    /// The call that its latest ticket's move was made for.
+    pub payer: Option<CallId>,
     /// From then on it counts as resting, even if its exchange has not said so.
     pub rests_at: Duration,
     /// The exchange's word that this row rests after so many fills.
@@ -37,6 +44,8 @@ pub(crate) struct Work {
     /// The base units that it had traded before its row, and before its latest ticket.
     pub filled_before: u64,
     pub filled_at_signing: u64,
+    /// The salt of its row's first fill, and the time that the log gives for that.
+    pub first_fill: Option<(Salt, Time)>,
     /// Its row may have ended unheard, so the desk reads it.
     pub is_in_doubt: bool,
     /// The era in which the log last spoke of its row. A replacement that the owner has not asked
@@ -89,6 +98,7 @@ pub(crate) struct Version {
     pub seen: Position,
     pub fills: u32,
     pub is_cancelled: bool,
+    pub has_stood: bool,
 }
 
 /// The order whose place its owner wants this one to take.
@@ -125,12 +135,20 @@ pub(crate) enum Awaits {
 /// What a quote's owner wants on the book, and what its exchange has been told.
 #[derive(Clone)]
 pub(crate) struct Stating {
-    pub name: String,
     pub price: Rate,
+    /// The id that the request id of its latest call gives.
+    pub request: OrderId,
+    /// How much that call wants open.
+    pub amount: u64,
+    /// What it had traded when that call's first `Set` came, by the exchange's word.
+    pub filled_at_set: Option<u64>,
+    pub lifetime: Duration,
     /// The row must last until then, or else be signed again.
     pub lasts_until: Time,
     pub revision: u64,
     pub sent: Option<Statement>,
+    /// The price of its latest `Set`, even if that was for an earlier call.
+    pub last_price: Option<Rate>,
     pub is_acknowledged: bool,
     /// It has stood as its latest call asked.
     pub is_settled: bool,

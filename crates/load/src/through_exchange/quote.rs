@@ -1,170 +1,166 @@
-//! A maker's resting order, and the note that it fills into.
+//! A maker's quote, and the terms at which its desk is asked to show it.
 
-use std::collections::BTreeMap;
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use tokio::sync::OwnedSemaphorePermit;
-use veil_api::exchange::{
-    Change, Conditions, Fill, LimitOrder, OrderId, Placement, Rate, weight_of,
-};
-use veil_protocol::{Height, Seed};
-use veil_wallet::{GenuineReceipt, LiveOrder, OwnedNote, PurseError, Rollup};
+use veil_desk::{Desk, Status};
+use veil_market::{Kind, LimitOrder, Market, OrderId, Rate, Side};
+use veil_protocol::Slot;
+use veil_wallet::Swap;
 
-use super::broker::Broker;
-use super::markets::{Spread, scaled};
+use crate::workload::Trader;
 
 /// A standing quote is signed for this many thousandths of its first price, and needs no new
 /// signature for any price above that.
 const SIGNED_LIMIT: u64 = 970;
 /// Far enough below 2^64 that no fill can overflow a slot.
-const AMOUNT_MAX: u64 = 1 << 60;
+const VALUE_MAX: u128 = 1 << 56;
+/// A quote for one trade has no cancel on disconnect, so a run that is killed leaves it this long.
+const BRIEF_LIFETIME: Duration = Duration::from_mins(1);
 
-pub(super) struct Quote {
-    pub live: LiveOrder,
-    pub broker: Arc<Broker>,
-    /// `None` for an order that is placed for one trade.
-    pub standing: Option<Standing>,
-    /// No further trade may use it.
-    pub is_retired: bool,
-    /// The trades that have claimed it, and are under way.
-    pub busy: u32,
-    /// Its maker's count of trades when it, or its other side, last traded.
-    pub last_used: u64,
-    claimed: Claimed,
-    /// Fills that came before an earlier one.
-    early: BTreeMap<u32, (GenuineReceipt, Fill)>,
+/// One trade, as the maker's sale of the base of a market.
+#[derive(Clone, Copy)]
+pub(super) struct Sale {
+    pub maker: Trader,
+    pub taker: Trader,
+    pub market: Market,
+    pub price: Rate,
+    pub sold: Slot,
+    pub paid: Slot,
 }
 
-pub(super) struct Standing {
+/// What a quote is signed for.
+#[derive(Clone)]
+pub(super) struct Terms {
+    pub name: String,
+    market: Market,
+    pub size: u64,
+    limit: Rate,
     /// Where it stands between trades, or a little above.
     ask: Rate,
-    epoch: u32,
-    _room: OwnedSemaphorePermit,
+    lifetime: Duration,
 }
 
+/// A quote that its exchange has acknowledged.
+pub(super) struct Quote {
+    pub terms: Terms,
+    pub id: OrderId,
+    /// The base units that its order will have traded once its size is used up.
+    pub total: u64,
+    /// The part of its size that no trade has claimed.
+    pub unclaimed: AtomicU64,
+}
+
+/// A market maker's place on one side of one market.
 #[derive(Default)]
-struct Claimed {
-    links: usize,
-    size: u64,
+pub(super) struct Stand {
+    pub quote: Option<std::sync::Arc<Quote>>,
+    pub signings: u32,
 }
 
-/// The order to sign for a quote.
-pub(super) struct Terms {
-    order: LimitOrder,
-    links: usize,
-    standing: Option<Standing>,
+impl Sale {
+    /// Neither amount may be zero.
+    pub fn new(maker: Trader, taker: Trader, Swap { give, get }: Swap) -> Self {
+        Self {
+            maker,
+            taker,
+            market: Market { base: give.asset, quote: get.asset },
+            price: Rate::new(get.amount.into(), give.amount.into()).expect("both are above zero"),
+            sold: give,
+            paid: get,
+        }
+    }
 }
 
 impl Terms {
-    pub fn for_one_trade(sale: LimitOrder) -> Self {
-        Self { order: sale, links: 1, standing: None }
+    /// For `sale` alone. `None` if it is too large to stand at `ask`.
+    pub fn brief(name: String, sale: &Sale, ask: Rate) -> Option<Self> {
+        let Sale { market, price, sold, .. } = *sale;
+        rounded(ask, sold.amount, Side::Sell)?;
+        Some(Self { name, market, size: sold.amount, limit: price, ask, lifetime: BRIEF_LIFETIME })
     }
 
-    /// All that `note` holds, for up to `links` trades like `sale`, if there is room for such a quote.
-    pub fn standing(
-        (rollup, broker, spread): (&Rollup, &Broker, &Spread),
-        note: &OwnedNote,
-        sale: LimitOrder,
-        links: usize,
-        expiry: Height,
-    ) -> Option<Self> {
-        let (size, ask) = (note.held(sale.market.base), spread.ask(sale.market)?);
-        let total = scaled(sale.price, SIGNED_LIMIT)?.value(size, sale.side.opposite());
-        let order = LimitOrder { size, price: Rate::new(total, size.into())?, expiry, ..sale };
-        let most = ask.value(size, sale.side) + u128::from(note.held(sale.market.quote));
-        let links = links.min(note.links_for(rollup, &order));
-        if size <= sale.size || most > AMOUNT_MAX.into() || links == 0 {
-            return None;
+    /// For `size` in trades like `sale`, or for as much as is safe. `None` if `sale` itself is not.
+    pub fn standing(sale: &Sale, size: u64, ask: Rate) -> Option<Self> {
+        let most = ask.inverse().value(VALUE_MAX as u64, Side::Buy).min(VALUE_MAX) as u64;
+        let size = Some(size.min(most)).filter(|size| *size >= sale.sold.amount)?;
+        Some(Self {
+            name: format!("{}/{}", sale.market.base.0, sale.market.quote.0),
+            market: sale.market,
+            size,
+            limit: rounded(scaled(sale.price, SIGNED_LIMIT)?, size, Side::Buy)?,
+            ask,
+            lifetime: veil_desk::QUOTE_LIFETIME_MAX,
+        })
+    }
+
+    /// Shows `size` out of any taker's reach, at so many `thousandths` of its ask.
+    pub fn away(&self, size: u64, thousandths: u64) -> Option<veil_desk::Quote> {
+        let price = scaled(self.ask, thousandths).unwrap_or(self.ask);
+        Some(self.showing(size, rounded(price, size, Side::Sell)?))
+    }
+
+    /// Shows `size` at the price of `sale`, or as much of it as has a value that a desk takes.
+    pub fn at(&self, size: u64, sale: &Sale) -> veil_desk::Quote {
+        let excess = if self.has_value(size, sale.price) { 0 } else { size % sale.price.lot() };
+        self.showing(size - excess, sale.price)
+    }
+
+    pub fn allows(&self, sale: &Sale) -> bool {
+        sale.price >= self.limit
+    }
+
+    fn showing(&self, size: u64, price: Rate) -> veil_desk::Quote {
+        veil_desk::Quote {
+            market: self.market,
+            side: Side::Sell,
+            size,
+            price,
+            // The limit that was signed stays in force unless the desk has to sign again.
+            limit: if self.has_value(size, self.limit) { self.limit } else { price },
+            lifetime_ms: self.lifetime.as_millis() as u64,
+            fills: None,
+            exchange: None,
         }
-        let _room = broker.room.clone().try_acquire_many_owned(weight_of(links) as u32).ok()?;
-        Some(Self { order, links, standing: Some(Standing { ask, epoch: spread.epoch, _room }) })
     }
 
-    /// The quote, and its placement at `price`, or else where it stands between trades.
-    pub fn sign(
-        self,
-        (seed, rollup, broker): (&Seed, &Rollup, &Arc<Broker>),
-        note: &OwnedNote,
-        price: Option<Rate>,
-    ) -> Result<(Box<Quote>, Change), PurseError> {
-        let (Self { order, links, standing }, id) = (self, next_id());
-        let (live, chain) = LiveOrder::sign(seed, rollup, note, id, order, links)?;
-        let shown = price.or(standing.as_ref().map(|standing| standing.ask));
-        let placement = Placement { id, replaces: None, chain }.into();
-        let quote = Quote {
-            live,
-            broker: broker.clone(),
-            is_retired: standing.is_none(),
-            standing,
-            busy: 0,
-            last_used: 0,
-            claimed: Claimed::default(),
-            early: BTreeMap::new(),
-        };
-        Ok((quote.into(), Change::Place(placement, Conditions { shown, ..Conditions::default() })))
+    fn has_value(&self, size: u64, price: Rate) -> bool {
+        let market = self.market;
+        let order =
+            LimitOrder { market, side: Side::Sell, size, price, kind: Kind::PostOnly, expiry: 0 };
+        order.total().is_ok()
     }
 }
 
 impl Quote {
-    /// Whether it stands in `spread`, and will for as long as an order that ends at `expiry`.
-    pub fn stands(&self, spread: &Spread, expiry: Height) -> bool {
-        let is_current = self.standing.as_ref().is_some_and(|it| it.epoch == spread.epoch);
-        is_current && !self.is_retired && self.live.signed.expiry >= expiry
+    /// Sets some of its size aside for `sale`, if it can make that.
+    pub fn claim(&self, sale: &Sale) -> bool {
+        let less = |unclaimed: u64| unclaimed.checked_sub(sale.sold.amount);
+        self.terms.allows(sale)
+            && self.unclaimed.fetch_update(Ordering::Relaxed, Ordering::Relaxed, less).is_ok()
     }
 
-    pub fn can_make(&self, sale: &LimitOrder) -> bool {
-        let LimitOrder { size, price, .. } = self.live.signed;
-        sale.size <= size - self.claimed.size && sale.price >= price
+    /// Shows what no trade has claimed, out of any taker's reach. `None` if that is nothing.
+    pub fn away(&self, thousandths: u64) -> Option<veil_desk::Quote> {
+        self.terms.away(self.unclaimed.load(Ordering::Relaxed), thousandths)
     }
 
-    /// Sets a link and some of its size aside.
-    pub fn claim(&mut self, size: u64) {
-        self.claimed = Claimed { links: self.claimed.links + 1, size: self.claimed.size + size };
-        self.is_retired |= self.is_used_up();
-        self.busy += 1;
-    }
-
-    pub fn is_used_up(&self) -> bool {
-        self.claimed.links == self.live.links
-    }
-
-    /// Takes it out of any taker's reach.
-    pub fn step_back(&mut self) -> Change {
-        let Some(Standing { ask, .. }) = self.standing else { return Change::Cancel(self.live.id) };
-        Change::Reprice(
-            self.live.reprice(scaled(ask, rand::random_range(1000..1100)).unwrap_or(ask)),
-        )
-    }
-
-    /// Follows `fill` once those before it have come. `None` if one does not follow.
-    pub fn follow(
-        &mut self,
-        seed: &Seed,
-        rollup: &Rollup,
-        fill: (GenuineReceipt, Fill),
-    ) -> Option<()> {
-        self.early.insert(fill.1.index, fill);
-        while let Some((receipt, fill)) = self.early.remove(&self.live.fills) {
-            follow(&mut self.live, seed, rollup, &receipt, &fill)?;
-        }
-        Some(())
+    /// Its size, less the fills that the `desk` has checked. `None` unless it can still trade.
+    pub fn left(&self, desk: &Desk) -> Option<u64> {
+        let order = desk.order(self.id)?;
+        let left = self.total.saturating_sub(order.traded.filled(Side::Sell));
+        (matches!(order.status, Status::Open | Status::OffBook) && left > 0).then_some(left)
     }
 }
 
-/// `None` unless the note shows the amounts that the exchange has reported.
-pub(super) fn follow(
-    order: &mut LiveOrder,
-    seed: &Seed,
-    rollup: &Rollup,
-    receipt: &GenuineReceipt,
-    fill: &Fill,
-) -> Option<()> {
-    let followed = order.follow(seed, rollup, receipt, fill)?;
-    ((followed.size, followed.value) == (fill.size, fill.value)).then_some(())
+/// So many thousandths of `price`, if that can be written.
+pub(super) fn scaled(price: Rate, thousandths: u64) -> Option<Rate> {
+    let times = |term: u64, factor: u64| u128::from(term) * u128::from(factor);
+    Rate::new(times(price.lot_value(), thousandths), times(price.lot(), 1000))
 }
 
-pub(super) fn next_id() -> OrderId {
-    static IDS: AtomicU64 = AtomicU64::new(1);
-    OrderId(IDS.fetch_add(1, Ordering::Relaxed))
+/// The nearest price, in favour of `side`, at which `size` is worth a whole amount that fits a slot.
+pub(super) fn rounded(price: Rate, size: u64, side: Side) -> Option<Rate> {
+    let value = u64::try_from(price.value(size, side)).ok()?;
+    Rate::new(value.into(), size.into())
 }

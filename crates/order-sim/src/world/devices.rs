@@ -7,7 +7,7 @@ use veil_desk::{
     Call, CallId, Desk, Fill, Input, Outcome, Output, Report, Setup, Stream, Wish, order_id,
     trader_key,
 };
-use veil_market::{OrderId, ToExchange};
+use veil_market::{FundingMove, OrderId, ToExchange};
 use veil_protocol::{Action, Asset, Receipt, Seed};
 
 use super::state::{Answered, Device, HOP, Happening, Host, Made, Trader, World};
@@ -147,6 +147,7 @@ impl World {
                 request_id: request_id.into(),
                 arrived: self.now,
                 patience: None,
+                origin: veil_desk::Origin::Here,
                 wish,
             }),
         );
@@ -243,7 +244,15 @@ impl World {
                 if let ToExchange::Open(open) = &message {
                     self.referee.see_signed(open);
                     self.testimony.see_signed(open, start);
-                    open.funding_move.iter().for_each(|action| self.note_action(device, action));
+                    let is_plain = matches!(open.funding_move, Some(FundingMove::Plain(_)));
+                    assert!(!is_plain, "an exchange was shown a move");
+                    let unsealed =
+                        open.unseal(&self.log.memory.move_key).expect("the seal is good");
+                    if let Some(FundingMove::Plain(action)) =
+                        unsealed.and_then(|open| open.funding_move)
+                    {
+                        self.note_action(device, &action);
+                    }
                 }
                 self.send(device, Happening::AtMember(stream, device, message));
             }
@@ -270,6 +279,9 @@ impl World {
                 let time = host.sync_time;
                 self.after(time, Happening::Sync(device, start, number));
             }
+            Output::Report(Report::Fill(fill)) if fill.voids.is_some() => {
+                host.last_told_fill = fill.sequence
+            }
             Output::Report(Report::Fill(fill)) => {
                 check_fill(
                     &fill,
@@ -286,10 +298,10 @@ impl World {
                 );
                 host.last_told_fill = fill.sequence;
             }
-            Output::Report(Report::Outcome { call, outcome, is_repeat }) => {
+            Output::Report(Report::Outcome { call, outcome, is_repeat, .. }) => {
                 self.take_outcome(call, outcome, is_repeat)
             }
-            Output::Report(Report::Order(..) | Report::Spent(..)) => {}
+            Output::Report(Report::Order(..)) => {}
         }
     }
 

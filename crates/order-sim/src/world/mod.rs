@@ -38,10 +38,13 @@ impl World {
             chain: Chain {
                 charter: charter.into(),
                 height: memory.rollup.height,
+                height_max: None,
                 settled: RollupState::empty(),
                 block_time: BLOCK_TIME,
-                directory: Directory { spread: ids.clone(), chosen: BTreeMap::new() },
+                directory: Directory { spread: ids.clone(), ..Directory::default() },
                 exchanges: ids.clone(),
+                rules: Vec::new(),
+                move_key: Some(memory.move_key.public()),
             },
             log: Sequencers {
                 began: memory.now,
@@ -51,6 +54,8 @@ impl World {
                 parcels: Vec::new(),
                 backup: None,
                 are_gateways_up: true,
+                lookup_max: usize::MAX,
+                fruitful_lookups: 0,
             },
             exchanges: BTreeMap::new(),
             traders: Vec::new(),

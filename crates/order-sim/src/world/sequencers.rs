@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use veil_desk::Input as DeskInput;
-use veil_market::{Era, OperatorCommand, Parcel, SignedRequest};
+use veil_market::{Era, GatewayRequest, OperatorCommand, Parcel};
 use veil_orders::testing::Committed;
 use veil_orders::{Input, Sender, VerifiedParcel, VerifiedRequest};
-use veil_protocol::{Action, Nullifier, Receipt};
+use veil_protocol::{Action, Nullifier, PostedAction, Receipt};
 
 use super::state::{Device, HOP, Happening, World};
 use crate::chain::BLOCK_TIME;
@@ -76,6 +76,11 @@ impl World {
         self.log.memory.rollup.placed().len() - self.trades()
     }
 
+    /// Every action that the log has placed, in order.
+    pub fn actions(&self) -> Vec<PostedAction> {
+        self.log.memory.rollup.placed().iter().map(|(action, _)| *action.posted()).collect()
+    }
+
     pub fn trades(&self) -> usize {
         self.referee.fills.values().map(|fills| fills.len()).sum::<usize>() / 2
     }
@@ -92,13 +97,15 @@ impl World {
 
     pub(super) fn take_parcel(&mut self, parcel: Parcel) {
         let sender = (parcel.exchange, parcel.term);
-        if let Ok(verified) = VerifiedParcel::new(parcel, self.log.memory.rules()) {
+        if let Ok(verified) =
+            VerifiedParcel::new(parcel, self.log.memory.rules(), &self.log.memory.move_key)
+        {
             self.log.parcels.push(sender);
             self.propose(Input::Parcel(verified));
         }
     }
 
-    pub(super) fn take_request(&mut self, signed: Arc<SignedRequest>) {
+    pub(super) fn take_request(&mut self, signed: GatewayRequest) {
         if self.log.are_gateways_up {
             let verified = VerifiedRequest::new(signed, &self.log.memory.chain());
             self.propose(Input::Request(verified.expect("a desk signs its requests")));
@@ -167,11 +174,23 @@ impl World {
         self.send_to_desk(device, input);
     }
 
+    /// Leaves each look-up of more nullifiers unanswered.
+    pub fn limit_lookups(&mut self, most: usize) {
+        self.log.lookup_max = most;
+    }
+
+    /// How many look-ups have found a spend.
+    pub fn fruitful_lookups(&self) -> usize {
+        self.log.fruitful_lookups
+    }
+
     pub(super) fn look_up(&mut self, device: Device, number: u64, nullifiers: &[Nullifier]) {
-        if self.log.is_up && self.log.are_gateways_up {
-            let spends =
-                nullifiers.iter().filter_map(|nullifier| self.log.memory.spender(nullifier));
-            self.send_to_desk(device, DeskInput::LookedUp(number, spends.collect()));
+        if self.log.is_up && self.log.are_gateways_up && nullifiers.len() <= self.log.lookup_max {
+            let spends = Vec::from_iter(
+                nullifiers.iter().filter_map(|nullifier| self.log.memory.spender(nullifier)),
+            );
+            self.log.fruitful_lookups += usize::from(!spends.is_empty());
+            self.send_to_desk(device, DeskInput::LookedUp(number, spends));
         }
     }
 }

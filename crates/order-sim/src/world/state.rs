@@ -8,7 +8,8 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use veil_desk::{CallId, Chain, Desk, Input, Outcome, Stream};
 use veil_market::{
-    Entry, ExchangeId, FromExchange, Open, Parcel, SignedAnswer, SignedRequest, Time, ToExchange,
+    Entry, ExchangeId, FromExchange, GatewayRequest, Open, Parcel, SignedAnswer, SignedRequest,
+    Time, ToExchange,
 };
 use veil_orders::testing::{Backup, MemoryLog};
 use veil_protocol::{Action, Asset, Nullifier, PublicKey, Seed};
@@ -68,6 +69,10 @@ pub(super) struct Sequencers {
     pub parcels: Vec<(ExchangeId, veil_market::Term)>,
     pub backup: Option<Backup>,
     pub are_gateways_up: bool,
+    /// A look-up of more nullifiers gets no answer, as on a slow link.
+    pub lookup_max: usize,
+    /// The look-ups that have found a spend.
+    pub fruitful_lookups: usize,
 }
 
 #[derive(Default)]
@@ -135,7 +140,7 @@ pub(super) enum Happening {
         Arc<(Entry, Vec<SignedAnswer>, veil_market::SignedMoment)>,
     ),
     Parcel(Parcel),
-    Request(Arc<SignedRequest>),
+    Request(GatewayRequest),
     Submit(Device, Box<Action>),
     LookUp(Device, u64, Vec<Nullifier>),
     Commit,

@@ -1,6 +1,6 @@
 //! Cancels, sweeps, the dead man's timer and cancel on disconnect.
 
-use veil_desk::{Input, Outcome, Placement, Status, Wish};
+use veil_desk::{Failure, Input, Outcome, Placement, Status, Wish};
 use veil_market::Side::{Buy, Sell};
 use veil_market::{Cause, Decline};
 use veil_order_sim::wishes::*;
@@ -17,7 +17,7 @@ fn a_sweep_of_one_market_ends_what_came_before_it_and_nothing_else() {
     let sweep =
         world.call(alice, "sweep", Wish::Sweep { market: Some(ETH_USDC.pair()), is_hard: false });
     let later = place(&mut world, alice, "later", limit(Sell, 1, 2002));
-    assert_eq!(refusal(&world.wait(on_its_way).outcome), Decline::Cancelled);
+    assert_eq!(refusal(&world.wait(on_its_way).outcome), Decline::Cancelled.into());
     assert_eq!(swept(world.wait(sweep)).len(), 2);
     assert!(
         world.open_orders(alice).into_keys().eq([other.id.min(later.id), other.id.max(later.id)])
@@ -67,11 +67,15 @@ fn the_timer_sweeps_unless_it_is_set_again() {
 fn guarded_orders_outlast_a_failover_and_end_with_their_program() {
     let (mut world, alice, _) = scene();
     let lasting = place(&mut world, alice, "lasting", limit(Sell, 1, 2000));
+    world.crash(alice);
+    world.start(alice);
+    // The guard covers all that its start has placed, and nothing of an earlier start.
+    place(&mut world, alice, "early", limit(Sell, 1, 2003));
     world.input(alice, Input::Guard(true));
     place(&mut world, alice, "guarded", limit(Sell, 1, 2001));
     world.stop_member(world.leader(world.home(ETH_USDC)));
     world.run(ms(9000));
-    assert_eq!(world.open_orders(alice).len(), 2);
+    assert_eq!(world.open_orders(alice).len(), 3);
     world.crash(alice);
     world.run(ms(5000));
     assert!(world.open_orders(alice).into_keys().eq([lasting.id]));
@@ -117,6 +121,9 @@ fn a_sweep_from_another_device_refuses_an_order_that_was_still_waiting_for_its_n
     swept(world.ask(other, "all", CANCEL_ALL));
     world.run(ms(500));
     world.set_gateways_up(true);
-    assert!(matches!(refusal(&world.wait(waiting).outcome), Decline::Swept | Decline::Cancelled));
+    assert!(matches!(
+        refusal(&world.wait(waiting).outcome),
+        Failure::Declined(Decline::Swept) | Failure::Declined(Decline::Cancelled)
+    ));
     world.settle();
 }

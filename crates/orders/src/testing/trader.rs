@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, ExchangeId, Kind, LimitOrder, Moment, Open, OrderId, Request, SignedRequest,
-    TICKET_LIFETIME, Ticket, Time,
+    Ask, ExchangeId, GatewayRequest, Kind, LimitOrder, Moment, Open, OrderId, Request,
+    SignedRequest, TICKET_LIFETIME, Ticket, Time,
 };
 use veil_protocol::{
-    Action, Asset, Balances, ChainId, Fee, Fill, HEIGHT_LIMIT, HeldNote, KeyKind, Leg, Note,
-    NoteKeys, Nullifier, Price, PublicKey, Rules, STEP_LIMIT, Salt, Seed, SigningKey, SlotIndex,
-    Terms, hash_of,
+    Action, Asset, Balances, ChainId, Deposit, Fee, Fill, HEIGHT_LIMIT, HeldNote, KeyKind, Leg,
+    Note, NoteKeys, Nullifier, Price, PublicKey, Rules, STEP_LIMIT, Salt, Seed, SigningKey,
+    SlotIndex, Terms, hash_of,
 };
 
 pub struct Trader {
@@ -23,18 +23,27 @@ pub struct Trader {
 
 impl Trader {
     pub fn new(number: u64, chain: ChainId) -> Self {
-        let seed = Seed::from_entropy(&number.to_le_bytes());
+        Self::with_seed(Seed::from_entropy(&number.to_le_bytes()), chain)
+    }
+
+    pub fn with_seed(seed: Seed, chain: ChainId) -> Self {
         let signer = seed.account_key();
         Self { seed, key: signer.public(), signer, chain, count: 0 }
     }
 
     /// A new plain note, which the caller must deposit.
     pub fn note(&mut self, balances: Balances) -> HeldNote {
+        self.deposit(balances).1
+    }
+
+    /// [`Self::note`], after the deposit that makes it.
+    pub fn deposit(&mut self, balances: Balances) -> (Deposit, HeldNote) {
         let nonce = self.next();
         let origin = Nullifier::of_deposit(&self.key, nonce, 0);
         let keys = self.seed.deposit_keys(&self.chain, KeyKind::Schnorr, &origin);
         let note = Note { head: keys.head(origin), balances };
-        HeldNote::plain(keys, note)
+        let deposit = Deposit { account: self.key, origin, lock: note.head.lock(), balances };
+        (deposit, HeldNote::plain(keys, note))
     }
 
     /// A ticket with a new id, no options and no deadline. One that may take allows 64 fees of 800.
@@ -86,6 +95,10 @@ impl Trader {
         let (era, as_of, nonce) = (decided.era, decided.time, self.next());
         let request = Request { trader: self.key, era, as_of, nonce, ask };
         Arc::new(request.sign(&self.chain, &self.signer))
+    }
+
+    pub fn for_gateway(&self, signed: Arc<SignedRequest>) -> GatewayRequest {
+        GatewayRequest::new(signed, &self.chain, &self.signer)
     }
 
     /// A move that splits `amount` of `asset`, which is not the fee token, off `held`. Returns it, and

@@ -1,8 +1,8 @@
 //! Fills, and how rows end.
 
 use veil_market::{
-    Answer, Cause, Command, Event, FillFault, Kind, LimitOrder, MakerFill, Market, OperatorCommand,
-    Parcel, Rate, Rules, Side, Ticket,
+    Answer, Ask, Cause, Command, Event, FillFault, Kind, LimitOrder, MakerFill, Market,
+    OperatorCommand, Parcel, Rate, Rules, Side, Ticket,
 };
 use veil_orders::{Input, VerifiedParcel};
 use veil_protocol::{Asset, Balances, Fee, SlotIndex, Unavailable};
@@ -83,7 +83,7 @@ fn m16_m30_nothing_fills_without_admission_or_in_a_halted_market_and_cancels_go_
     let unavailable = Seen::Refused(None, FillFault::Unavailable);
     let close = Command::Close { row: taker.row_id(), cause: Cause::Unavailable };
     let parcel = scene.parcel(HOME, [matching(&taker, &[(&maker, 1)]), close]);
-    let parcel = VerifiedParcel::new(parcel, scene.log.rules()).unwrap();
+    let parcel = VerifiedParcel::new(parcel, scene.log.rules(), &scene.log.move_key).unwrap();
     let parcel = parcel.refusing_trades(Unavailable::NoProvers.retry_after(SECOND));
     let committed = scene.log.commit([Input::Parcel(parcel)]);
     assert_eq!(seen(&committed), [unavailable.clone(), taker.ended(Cause::Unavailable)]);
@@ -276,4 +276,26 @@ fn m14_no_entry_spends_a_nullifier_twice_even_if_two_notes_share_it() {
         seen,
         [twin.beyond_terms(), Seen::Traded, twin.not_open(), twin.ended(Cause::NoteSpent)]
     );
+}
+
+#[test]
+fn a_row_is_dated_by_its_first_fill_even_once_only_its_id_is_remembered() {
+    let mut scene = Scene::new();
+    let maker = scene.maker(|ticket| ticket.order.size = 10);
+    let taker = scene.taker(|ticket| ticket.order.size = 10);
+    scene.send([maker.opening(), taker.opening()]);
+    let times = [4, 6].map(|size| {
+        scene.log.wait(SECOND);
+        scene.send([matching(&taker, &[(&maker, size)])]);
+        scene.log.now
+    });
+    for wait in [SECOND, 90 * SECOND] {
+        scene.log.wait(wait);
+        let trader = &mut scene.traders[maker.who];
+        let read = trader.request(Ask::Read(vec![maker.id()]), scene.log.table.moment());
+        let committed = scene.log.request(trader.for_gateway(read)).unwrap();
+        let answer = committed.answers_for(veil_orders::Sender::Gateway).remove(0).answer;
+        let Answer::Ended(ended) = answer else { panic!("it has not ended") };
+        assert_eq!(ended.dated.unwrap().millis(), times[0].millis());
+    }
 }

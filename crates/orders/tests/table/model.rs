@@ -110,7 +110,7 @@ impl Judge<'_> {
                 let until =
                     if row.ticket().is_quote { ended.ended + TICKET_LIFETIME } else { Time::NEVER };
                 self.model.outcomes.insert(id, (ended.cause, until));
-            } else if ended.opened.is_none() && self.knows(&id) != Some(true) {
+            } else if ended.dated.is_none() && self.knows(&id) != Some(true) {
                 self.model.outcomes.insert(id, (Cause::Cancelled, Time::NEVER));
             } else {
                 assert_eq!(self.model.outcomes[&id].0, ended.cause, "an outcome changed");
@@ -224,7 +224,10 @@ impl Judge<'_> {
             && height <= ticket.order.expiry
             && !self.model.sweeps.iter().any(is_swept)
             && !self.model.used.contains(ticket);
-        let first_leg = open.funding_move.as_ref().map(|action| action.legs()[0].note());
+        let first_leg = open.funding_move.as_ref().map(|funding| match funding {
+            veil_market::FundingMove::Plain(action) => action.legs()[0].note(),
+            veil_market::FundingMove::Sealed(_) => panic!("the model is given no sealed moves"),
+        });
         let note = first_leg.unwrap_or(veil_protocol::Note {
             head: open.signed.order.head,
             balances: open.balances,

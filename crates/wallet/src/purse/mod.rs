@@ -2,7 +2,6 @@
 
 mod draft;
 mod exact;
-mod orders;
 mod outgoing;
 mod pending;
 mod setting_aside;
@@ -15,9 +14,7 @@ use veil_protocol::{
 };
 
 pub use self::draft::{Acceptance, Draft};
-pub use self::exact::slot_for;
 use self::exact::{Drafted, Exact};
-pub(crate) use self::orders::LINKS_FEW;
 pub use self::outgoing::{Outgoing, Prepared, PurseError};
 use self::pending::Ahead;
 pub use self::pending::Ticket;
@@ -120,7 +117,7 @@ impl Purse {
         if offer.nullifier == Nullifier::MIN {
             return Err(PurseError::NamesNoNote);
         }
-        let (expiry, mark) = (expiry.min(offer.expiry), Some(Mark::accepting(offer)));
+        let (expiry, mark) = (expiry.min(offer.expiry), Some(offer.acceptance_mark()));
         let drafted = self.draft_marked_acceptance(rollup, offer.swap, expiry, mark)?;
         Ok(drafted.map(|acceptance| acceptance.sign(rollup, offer.clone())))
     }
@@ -202,10 +199,8 @@ impl Purse {
         let input = self.ahead.only_input(ticket).ok_or(BadAnswer::Contradiction)?;
         let leg = posted.legs().iter().find(|leg| leg.key == input.key());
         let leg = leg.filter(|leg| receipt.promises(&leg.nullifier(), &leg.commitment));
-        let made = leg.and_then(|leg| {
-            OwnedNote::successor(&self.seed, rollup.chain(), &input.balances, &leg.into())
-        });
-        let (successor, _) = made.ok_or(BadAnswer::WrongAction)?;
+        let made = leg.and_then(|leg| input.successor(&self.seed, rollup.chain(), &leg.into()));
+        let (successor, ..) = made.ok_or(BadAnswer::WrongAction)?;
         self.ahead.correct(ticket, input.key(), successor)
     }
 
@@ -334,7 +329,7 @@ fn random_keys(rollup: &Rollup) -> NoteKeys {
 
 /// The note that a split spends. Recovery needs only its posted key, so any secrets will do.
 fn empty_note(keys: NoteKeys) -> OwnedNote {
-    OwnedNote { keys, origin: Nullifier(rand::random()), balances: Balances::EMPTY }
+    OwnedNote::plain(keys, Nullifier(rand::random()), Balances::EMPTY)
 }
 
 impl Swap {

@@ -23,7 +23,7 @@ use crate::recovery::off_thread;
 const MAGIC: &[u8] = b"veilwallet";
 const KEY_VERSION: u8 = 1;
 /// Of every other file.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 const KEY_FILE: &str = "key";
 const LOCK_FILE: &str = "lock";
 /// A damaged header must not make the wallet allocate or hash without bound.
@@ -195,6 +195,15 @@ impl Vault {
         })
     }
 
+    /// Encrypts `bytes`, so that they open only in this `context`.
+    pub(crate) fn seal(&self, context: &impl BorshSerialize, bytes: &[u8]) -> Vec<u8> {
+        self.key.seal(&encode(0, context), bytes)
+    }
+
+    pub(crate) fn unseal(&self, context: &impl BorshSerialize, sealed: &[u8]) -> Option<Vec<u8>> {
+        self.key.open(&encode(0, context), sealed).ok()
+    }
+
     /// Lets others use the directory, until [`Self::take_back`].
     pub(crate) fn release(&mut self) {
         self.lock = None;
@@ -237,28 +246,48 @@ impl Vault {
     }
 
     /// Reads a file whose earlier versions have other layouts.
-    pub(crate) fn load_migrating<T: BorshDeserialize>(
+    pub(crate) fn load_migrating<T: BorshDeserialize, E: From<VaultError>>(
         &self,
         name: &str,
-        migrate: impl FnOnce(Stored) -> Result<T, VaultError>,
-    ) -> Result<Option<T>, VaultError> {
+        migrate: impl FnOnce(Stored) -> Result<T, E>,
+    ) -> Result<Option<T>, E> {
+        self.read_stored(name, |stored| {
+            if stored.version == VERSION { Ok(stored.parse()?) } else { migrate(stored) }
+        })
+    }
+
+    fn read_stored<T, E: From<VaultError>>(
+        &self,
+        name: &str,
+        parse: impl FnOnce(Stored) -> Result<T, E>,
+    ) -> Result<Option<T>, E> {
         let path = self.dir.join(name);
-        let Some(sealed) = read(&path)? else { return Ok(None) };
+        let Some(sealed) = read(&path).map_err(VaultError::from)? else { return Ok(None) };
         let damaged = || VaultError::Damaged(path.clone());
         let bytes = match self.key.open(name.as_bytes(), &sealed) {
             Ok(bytes) => Zeroizing::new(bytes),
             Err(OpenError::UnknownVersion(found)) => {
-                return Err(VaultError::UnknownVersion(path, found));
+                return Err(VaultError::UnknownVersion(path, found).into());
             }
-            Err(OpenError::NotAuthentic) => return Err(damaged()),
+            Err(OpenError::NotAuthentic) => return Err(damaged().into()),
         };
         let (&version, body) = bytes.split_first().ok_or_else(damaged)?;
         let stored = Stored { version, body, path: &path };
         match version {
-            VERSION => stored.parse().map(Some),
-            1..VERSION => migrate(stored).map(Some),
-            _ => Err(VaultError::UnknownVersion(path, version)),
+            1..=VERSION => parse(stored).map(Some),
+            _ => Err(VaultError::UnknownVersion(path, version).into()),
         }
+    }
+
+    /// Reads a file, if it is there and an earlier release wrote it.
+    pub(crate) fn load_earlier<T: BorshDeserialize>(
+        &self,
+        name: &str,
+    ) -> Result<Option<T>, VaultError> {
+        let parsed = self.read_stored(name, |stored| {
+            (stored.version < VERSION).then(|| stored.parse()).transpose()
+        });
+        Ok(parsed?.flatten())
     }
 
     /// Reads a file that must be there.

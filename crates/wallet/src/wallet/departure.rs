@@ -8,6 +8,8 @@ use tokio::time::timeout;
 use veil_protocol::{Asset, DEADLINE_BLOCKS, Height, Refusal, Unavailable};
 
 use super::awaiting::Goal;
+use super::borrowing::spent_by;
+use super::revoke::Orders;
 use super::view::View;
 use super::{Amount, Error, Exited, Wallet, WithdrawRequest};
 use crate::{OwnedNote, totals};
@@ -90,7 +92,7 @@ impl Wallet {
 
     /// Ends every offer and order by spending its note, as no exchange may hold an exit up.
     async fn withdraw_everything(&mut self) -> Result<View, Error> {
-        let mut view = self.sync_without_exchanges().await?;
+        let mut view = self.sync().await?;
         self.require_operator(&mut view)?;
         if let Some(refusal) = view.operator.as_ref().ok().and_then(|it| it.refusing.clone()) {
             return Err(Error::Refused(refusal));
@@ -106,13 +108,13 @@ impl Wallet {
         let mut has_waited = false;
         // A trade during the wait shows a note again.
         loop {
-            self.spend_notes(&mut view, shown).await?;
+            self.spend_notes(&mut view, Orders::End, shown).await?;
             let Some(batch) = self.batch_to_keep_clear_of(&view) else { break };
             // A bot that trades on would never let it end.
             let kept =
                 Vec::from_iter(view.notes().filter(|_| has_waited).map(OwnedNote::nullifier));
             self.keep_distance(batch, &kept).await?;
-            (view, has_waited) = (self.sync_without_exchanges().await?, true);
+            (view, has_waited) = (self.sync().await?, true);
         }
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
         // The fee token last, as it pays for the others.
@@ -123,8 +125,13 @@ impl Wallet {
                 amount: Amount::All,
                 payee: WithdrawRequest::FRESH_ACCOUNT,
             };
-            let notes = self.spendable(&view).await?;
-            match self.plan(&notes, |purse| request.sign(purse, &rollup, None, soon)) {
+            let plan = |wallet: &Self, _: &View, notes| {
+                let actions =
+                    wallet.plan(&notes, |purse| request.sign(purse, &rollup, None, soon))?;
+                let spent = spent_by(&actions);
+                Ok((actions, spent))
+            };
+            match self.plan_on_loan(&mut view, None, plan).await {
                 // Only dust is left of it.
                 Err(Error::NoFunds) if asset == Asset::FEE => {}
                 actions => self.send_payments(&mut view, actions?).await?,

@@ -28,7 +28,7 @@ impl Wallet {
         let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
         let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
         let mut grievances = Vec::from_iter(self.state.grievances.iter().cloned().chain(due));
-        self.vault.release();
+        self.release();
         if let Some(receipt) = receipt {
             grievances.retain(|known| known.receipt == receipt);
             if grievances.is_empty() {
@@ -45,7 +45,6 @@ impl Wallet {
 
     /// Records that `held` will never settle.
     pub(super) fn note_broken(&mut self, held: Receipted) {
-        self.state.orders.iter_mut().for_each(|order| order.forget_fill(&held.receipt));
         self.state.grievances.push(Grievance::of(&held));
         self.state.history.broken(&held);
     }
@@ -64,8 +63,15 @@ impl Wallet {
             let Some(note) = spent.iter().find(|note| note.nullifier() == *nullifier) else {
                 return Ok::<_, Error>(0);
             };
-            let claim = note.keys.claim_compensation(self.rollup().chain(), self.exit_account());
-            Ok(ledger.compensate(claim).await?.map_or(0, |_| amount))
+            let (chain, payee) = (self.rollup().chain(), self.exit_account());
+            let of_line = note.place().and_then(|(line, step)| {
+                note.keys.claim_line_compensation(chain, line.trail, step, payee)
+            });
+            let paid = match of_line {
+                Some(claim) => ledger.compensate_line(claim).await?,
+                None => ledger.compensate(note.keys.claim_compensation(chain, payee)).await?,
+            };
+            Ok(paid.map_or(0, |_| amount))
         };
         let paid = try_join_all(owed.iter().map(collect)).await?.into_iter().sum();
         Ok(Challenged { receipt, verdict, paid })

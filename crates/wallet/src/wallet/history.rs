@@ -1,27 +1,35 @@
 //! Everything that has happened to a wallet, and how far each thing has come.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::pin::pin;
 use std::time::Duration;
 
 use futures::{StreamExt, stream};
 use tokio::time::sleep;
-use veil_api::gateway::Spend;
+use veil_api::gateway;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
-use veil_protocol::Nullifier;
+use veil_desk::Moment;
+use veil_market::{Market, OrderId};
+use veil_protocol::{Nullifier, SpentBy};
 
 use super::entries::{Entry, OrderTag, Status, read_segment};
 use super::state::{State, state_file};
 use super::view::View;
 use super::{Error, Wallet};
-use crate::moment::Moment;
+use crate::recovery::Succession;
 use crate::{Activity, Event, Mark, Swap, VaultError};
 
 /// The operator finds a look-up's settled actions one after another.
 const RECEIPTS_A_LOOKUP: usize = 32;
 const LOOKUPS_AT_ONCE: usize = 8;
 const FETCH_RECEIPTS_FOR: Duration = Duration::from_secs(3);
+
+/// What is known of a fill beyond its leg.
+pub(super) struct Label {
+    pub order: Option<(OrderId, Option<Market>)>,
+    pub unix_ms: Option<u64>,
+}
 
 impl Wallet {
     /// Catches up, and lists all that has happened in the rollup, oldest first.
@@ -35,9 +43,8 @@ impl Wallet {
         last: usize,
         moves: bool,
     ) -> Result<View, Error> {
-        let mut view = self.sync_to_read().await?;
+        let view = self.sync_to_read().await?;
         if view.operator.is_ok() {
-            self.name_fills(&mut view).await?;
             self.fetch_receipts(last, moves).await?;
             self.save_progress()?;
         }
@@ -77,28 +84,41 @@ impl Wallet {
         was_sent_at_once.then(|| Moment::of(&self.seed, key, salt))
     }
 
+    /// Whether `event`, in which the owner has this leg, is a fill of an order that any device signed.
+    pub(super) fn is_fill(
+        &self,
+        event: &Event,
+        Succession { leg, spent_by, .. }: &Succession,
+    ) -> bool {
+        matches!(event.activity, Activity::Trade(_))
+            && (*spent_by != SpentBy::PlainOrder
+                || Mark::is_of_chain(&self.seed, &leg.key, &leg.salt))
+    }
+
     /// The entries of one of the history's files.
     pub(super) fn history_segment(&self, segment: u32) -> Result<Vec<Entry>, VaultError> {
         read_segment(&self.vault, &state_file(self.rollup()), segment)
     }
 
-    /// Records which order each trade filled, for those of `orders` by the note that it spent.
-    pub(super) fn attribute(&mut self, orders: &HashMap<Nullifier, OrderTag>) {
+    /// Gives trades their orders and times, by the notes that they spent.
+    pub(super) fn label_fills(&mut self, fills: &BTreeMap<Nullifier, Label>) {
         let State { receipted, history, .. } = &mut self.state;
-        let receipted = receipted.iter_mut().map(|held| (&held.event, &mut held.order));
-        let closed = history.recent.iter_mut().map(|entry| (&entry.event, &mut entry.order));
-        for (event, order) in receipted.chain(closed).filter(|(_, order)| order.is_none()) {
-            *order = orders.get(&event.id).copied();
-        }
-    }
-
-    /// Records when each of `times` happened, by the note that it spent, unless that is known.
-    pub(super) fn date(&mut self, times: &HashMap<Nullifier, u64>) {
-        let State { receipted, history, .. } = &mut self.state;
-        let receipted = receipted.iter_mut().map(|held| (&held.event, &mut held.unix_ms));
-        let closed = history.recent.iter_mut().map(|entry| (&entry.event, &mut entry.unix_ms));
-        for (event, unix_ms) in receipted.chain(closed).filter(|(_, unix_ms)| unix_ms.is_none()) {
-            *unix_ms = times.get(&event.id).copied();
+        let receipted =
+            receipted.iter_mut().map(|held| (held.event, &mut held.order, &mut held.unix_ms));
+        let closed = history
+            .recent
+            .iter_mut()
+            .map(|entry| (entry.event, &mut entry.order, &mut entry.unix_ms));
+        for (event, order, unix_ms) in receipted.chain(closed) {
+            let (Some(fill), Activity::Trade(swap)) = (fills.get(&event.id), event.activity) else {
+                continue;
+            };
+            let usual = || self.connection.rollup.usual_market([swap.give.asset, swap.get.asset]);
+            let tag = fill
+                .order
+                .map(|(id, market)| OrderTag { id, market: market.unwrap_or_else(usual) });
+            *order = tag.or(*order);
+            *unix_ms = fill.unix_ms.or(*unix_ms);
         }
     }
 
@@ -155,7 +175,7 @@ impl Wallet {
         let mut answers = pin!(answers.take_until(sleep(FETCH_RECEIPTS_FOR)));
         while let Some(Ok(spends)) = answers.next().await {
             for spend in spends.into_iter().flatten() {
-                if let Spend::Action { receipt, .. } = spend {
+                if let gateway::Spend::Action { receipt, .. } = spend {
                     let receipt = self.connection.rollup.verify(receipt)?;
                     self.state.history.attach(&receipt, None, None);
                 }

@@ -7,7 +7,9 @@ mod absence;
 mod accounts;
 mod awaiting;
 mod balance;
+mod borrowing;
 mod claims;
+mod conferring;
 mod connection;
 mod dealings;
 mod departure;
@@ -17,24 +19,21 @@ mod entries;
 mod error;
 mod exit;
 mod exposure;
-mod fill_times;
 mod flight;
 mod funding;
 mod grievances;
 mod history;
-mod intent;
+pub(crate) mod intent;
 mod leaving;
-mod legacy;
+pub(crate) mod legacy;
 mod loading;
 mod notes;
 mod offer_times;
 mod offered_elsewhere;
 mod offers;
 mod openings;
-mod orders;
 mod payouts;
 mod queued;
-mod quoter;
 mod receipts;
 mod recheck;
 mod revoke;
@@ -58,20 +57,12 @@ pub use self::error::Error;
 pub use self::grievances::Challenged;
 use self::intent::Running;
 pub use self::intent::{
-    Amount, BadRequestId, Command, Cost, Effect, Exited, Limit, OfferRequest, OrderRequest,
-    Outcome, ReplaceRequest, Request, RequestId, RevokeRequest, Unfinished, Untold, Verdict,
-    WithdrawRequest, Withdrawn, forget_unreported, may_have_run,
-};
-pub use self::orders::{
-    Cancel, CancelledAhead, Canceller, Order, OrderFill, OrderName, OrderState, Orders,
-};
-use self::quoter::Behind;
-pub use self::quoter::{
-    CancelOnDisconnect, News, Quote, Quoted, Quoter, Reach, RecordedFill, Requote, Requoted,
-    StandingQuote,
+    Amount, BadRequestId, Command, Cost, Effect, Exited, OfferRequest, Outcome, Request, RequestId,
+    RevokeRequest, Unfinished, Untold, Verdict, WithdrawRequest, Withdrawn, may_have_run,
 };
 use self::state::{State, state_file, used_file};
 pub use self::statement::{Happening, Line, Selection};
+use crate::trader::Trader;
 use crate::{Rollup, Scanner, Vault, VaultError};
 
 /// One owner's funds on one chain. It keeps its directory locked until it is dropped, except while a
@@ -80,14 +71,12 @@ pub struct Wallet {
     connection: Connection,
     vault: Vault,
     seed: Seed,
+    trader: Trader,
     /// The notes according to the final ledger.
     settled: Scanner,
     state: State,
     running: Option<Running>,
-    /// The quoter that it runs behind, if it does.
-    quoter: Option<Behind>,
-    /// The orders that the first step of the next cancel has ended.
-    cancelled_ahead: (Vec<veil_api::exchange::OrderId>, orders::Backing),
+    loans: state::Loans,
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
     /// What the running command has warned of.
@@ -112,7 +101,13 @@ impl Wallet {
     /// Lets other commands use the directory until this wallet next needs it. Call it before anything
     /// that may block, such as printing.
     pub fn release(&mut self) {
+        self.trader.release();
         self.vault.release();
+    }
+
+    /// The handle for the owner's orders.
+    pub fn trader(&self) -> &Trader {
+        &self.trader
     }
 
     /// Tells the user now, and a script in the command's outcome.
@@ -132,9 +127,7 @@ impl Wallet {
 
     fn unless_only_reading(&self, written: Result<(), Error>) -> Result<(), Error> {
         match written {
-            Err(Error::Vault(VaultError::Io(cause)))
-                if self.running.is_none() && self.quoter.is_none() =>
-            {
+            Err(Error::Vault(VaultError::Io(cause))) if self.running.is_none() => {
                 self.connection.notify(Notice::Unsaved(cause.to_string()));
                 Ok(())
             }

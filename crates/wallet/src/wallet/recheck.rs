@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::{Header, encode};
+use veil_desk::Sighting;
 use veil_disk::durable;
 
 use super::loading::{first_checkpoint, saved, scanner};
@@ -50,7 +51,14 @@ impl Wallet {
         let state = State { payouts, ..State::default() };
         let settled = scanner(self.rollup(), &self.seed, checkpoint, &state);
         let (vault, connection) = (self.vault.share(), self.connection.clone());
-        let mut truth = Self::with_state(vault, connection, self.seed.clone(), settled, state);
+        let mut truth = Self::with_state(
+            vault,
+            connection,
+            self.trader.clone(),
+            self.seed.clone(),
+            settled,
+            state,
+        );
         truth.is_scratch = true;
         Box::pin(truth.scan(finalized)).await?;
 
@@ -80,6 +88,9 @@ impl Wallet {
     fn adopt_scan(&mut self, truth: Self, from: u64) -> Result<(), Error> {
         let (name, settled) = (state_file(self.rollup()), truth.state.history.recent);
         let claimed = self.state.history.resettle(&self.vault, &name, from, settled)?;
+        let invented = self.settled.nullifiers().filter(|note| !truth.settled.holds(note));
+        self.state.sightings.extend(truth.state.sightings);
+        self.state.sightings.extend(invented.chain(claimed.clone()).map(Sighting::Exited));
         self.settled = truth.settled;
         for note in &claimed {
             self.settled.forget(note);

@@ -1,13 +1,14 @@
 //! What a wallet saves, beside the checkpoint of its scan. Each part has its rules in a file of its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::OrderId;
 use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
+use veil_desk::RequestTag;
+use veil_desk::Sighting;
 use veil_protocol::Height;
 use veil_protocol::Receipt;
 use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
@@ -17,9 +18,8 @@ use super::entries::{History, Receipted};
 use super::exposure::Exposures;
 use super::intent::Intent;
 use super::leaving::Leaving;
-use super::orders::Tracked;
+use super::legacy::remains::Remains;
 use super::signed::Signatures;
-use crate::mark::{ChainTag, RequestTag};
 use crate::{Offer, OwnedNote, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
@@ -38,8 +38,6 @@ pub(super) struct State {
     pub transactions: Vec<Sending>,
     /// Offers whose notes are unspent, until the block at which they expire.
     pub offers: Vec<OpenOffer>,
-    /// The open orders, whose notes are set aside, and those that ended lately.
-    pub orders: Vec<Tracked>,
     pub exposures: Exposures,
     pub intents: Vec<Intent>,
     pub signatures: Signatures,
@@ -51,18 +49,20 @@ pub(super) struct State {
     pub reservations: Vec<Reservation>,
     /// Oldest first.
     pub payouts: Vec<Payout>,
-    /// The number of the last fill that has been taken from a quoter's record.
-    pub fills_taken: u64,
     /// Final deposits and exits that wait in the inbox.
     pub queued: Vec<Sending>,
     /// What the legs of the flight and the doubts have made in final batches.
     pub landed: Vec<Commitment>,
     pub elsewhere: Elsewhere,
-    /// Those of `orders` that have ended, and can fill by no links but those in their `chains`.
-    pub dead_orders: BTreeSet<OrderId>,
+    /// What the desk has yet to be told, oldest first.
+    pub sightings: Vec<Sighting>,
+    /// The number of the last of the desk's spends that is in the history or among the receipts.
+    pub spends_taken: u64,
+    /// What an earlier release has left of its orders, until the desk has taken that over.
+    pub remains: Option<Remains>,
 }
 
-/// What other folders of the phrase have paid or ordered, perhaps under request ids.
+/// What other folders of the phrase have paid, perhaps under request ids.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(super) struct Elsewhere {
     /// For each account, the first nonce that is neither this folder's nor listed, and a block before it.
@@ -70,10 +70,6 @@ pub(super) struct Elsewhere {
     /// The final ones, with their blocks.
     pub transactions: Vec<(Height, Transaction)>,
     pub withdrawals: BTreeMap<Nullifier, WithdrawnElsewhere>,
-    /// Of the orders that have traded.
-    pub chains: BTreeSet<ChainTag>,
-    /// The latest fill that no exchange knew the order of.
-    pub unnamed: Option<Nullifier>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -193,4 +189,19 @@ pub(super) struct Unconfirmed {
     pub(super) attestation: Attestation,
     /// An honest operator has settled the attested batches by this height.
     pub deadline: Height,
+}
+
+/// What a briefing of the desk needs beyond the saved state.
+#[derive(Default)]
+pub(super) struct Loans {
+    /// The notes that the running command is about to spend.
+    pub borrowed: Vec<Nullifier>,
+    /// Whether the desk may have lent that command any, or has yet to hear what it did.
+    pub are_open: bool,
+    /// These three are as in the latest view.
+    pub exiting: Vec<Nullifier>,
+    pub operators_clock: Option<u64>,
+    pub is_frozen: bool,
+    /// Whether the desk has finished a search since the wallet was opened.
+    pub has_searched: bool,
 }

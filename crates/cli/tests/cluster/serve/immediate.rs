@@ -79,7 +79,8 @@ fn an_exit_gets_ahead_of_every_immediate_order_that_could_still_be_filled() {
         || block_on(async { cluster.ledger().status().await.unwrap().head.inbox_entries });
     let before = entries();
     taker.json_from_the_ledger("exit");
-    assert!(entries() > before + 200);
+    // One closure of its line does what a revocation for each fill did.
+    assert!((2..200).contains(&(entries() - before)));
 }
 
 #[test]
@@ -92,28 +93,48 @@ fn an_order_that_sweeps_more_than_it_was_signed_for_is_renewed() {
         ask
     };
     let quoting = Daemon::start(&maker, "");
-    quoting.set(&Vec::from_iter((0..12).map(named)));
-    let (_, order) = settled(&Daemon::start(&taker, ""), buy("deep", 12));
+    // One signature pays for 64 fills.
+    quoting.set(&Vec::from_iter((0..35).map(named)));
+    quoting.set(&Vec::from_iter((35..70).map(named)));
+    let (_, order) = settled(&Daemon::start(&taker, ""), buy("deep", 70));
     assert_eq!(
         (&order["status"], order["fills"].as_array().unwrap().len()),
-        (&"filled".into(), 12)
+        (&"filled".into(), 70)
     );
 }
 
 #[test]
-fn funds_in_a_quotes_note_stay_there_until_it_ends() {
+fn a_quotes_proceeds_can_be_withdrawn_while_it_stands() {
     let cluster = Cluster::up("--block-time 1s");
     let [maker, taker] = traders(&cluster);
     let daemon = Daemon::start(&maker, "");
     daemon.set(&[quote("sell", 10, 100)]);
+    let mut feed = daemon.feed("");
     taker.json("buy 5 T0/T1 --price 100 --ioc");
+    feed.find("fill", |_| true);
     let standing = || daemon.get("/quotes")["quotes"][0]["id"].clone();
-    let withdraw = |id| {
-        let mut all_and_proceeds = json!({ "request_id": id, "amount": "1000500", "asset": "T1" });
-        daemon.decided("POST /withdraw", &mut all_and_proceeds).0
+    let withdraw = |amount, asset| {
+        let mut call = json!({ "request_id": asset, "amount": amount, "asset": asset });
+        daemon.decided("POST /withdraw", &mut call).0
     };
     let before = standing();
-    assert_eq!((withdraw("early"), standing()), (409, before));
-    daemon.done("POST /cancel", json!({ "request_id": "end", "all": true }));
-    assert_eq!(withdraw("late"), 200);
+    assert_eq!(withdraw("9991", "T0"), 409);
+    assert_eq!((withdraw("1000500", "T1"), standing()), (200, before));
+    assert_eq!(taker.json("buy 6 T0/T1 --price 100 --ioc")["filled"], "5");
+}
+
+#[test]
+fn a_call_that_was_done_stays_done_when_its_order_is_later_turned_away() {
+    let cluster = Cluster::up("--block-time 1s");
+    let [maker, _] = traders(&cluster);
+    let daemon = Daemon::start(&maker, "");
+    let mut stop = buy("stop", 1);
+    stop["stop"] = "90".into();
+    let (request_id, first) = settled(&daemon, stop.clone());
+    assert_eq!(first["status"], "open");
+    maker.json("sell 1 T0/T1 --price 95");
+    let order = format!("/orders/{}", first["id"].as_str().unwrap());
+    eventually("its end", || (daemon.get(&order)["cause"] == "self_trade").then_some(()));
+    stop["request_id"] = request_id.into();
+    assert_eq!(daemon.done("POST /orders", stop)["repeated"], true);
 }

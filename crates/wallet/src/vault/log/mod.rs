@@ -81,11 +81,6 @@ impl Log {
         self.take(Step::StartAnew(self.older.clone()))
     }
 
-    /// Keeps the file that grows under `name`, and starts a new one.
-    pub fn put_away(&mut self, name: &str) -> io::Result<()> {
-        self.take(Step::StartAnew(self.older.with_file_name(name)))
-    }
-
     /// Nothing is taken while the disk fails, which bounds the queue.
     fn take(&self, step: Step) -> io::Result<()> {
         match self.failure.lock().clone() {

@@ -3,19 +3,18 @@
 use std::io::{self, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::exchange::OrderId;
+use veil_market::OrderId;
 use veil_protocol::{AccountId, Receipt, Withdrawal};
 
 use super::claim::Claim;
 use crate::wallet::Error;
-use crate::wallet::orders::Order;
 use crate::{Offer, Totals};
 
 /// The result of [`Wallet::run`](crate::Wallet::run).
 #[must_use = "until it is reported, the same request counts as a rerun of this one"]
-pub struct Outcome {
+pub struct Outcome<E = Effect> {
     /// What the command did, or why it did not.
-    pub result: Result<Effect, Error>,
+    pub result: Result<E, Error>,
     /// What a program can conclude from that.
     pub verdict: Verdict,
     /// An earlier run did the work, and this one only finished or reported it.
@@ -34,7 +33,7 @@ pub struct Outcome {
 
 /// An outcome that nobody has been told yet. If it is dropped, the same request counts as a rerun.
 #[derive(Default)]
-pub struct Untold(pub(super) Option<Claim>);
+pub struct Untold(pub(crate) Option<Claim>);
 
 /// Whether a command took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -74,10 +73,6 @@ pub enum Effect {
     Accepted(Receipt),
     /// These of the directory's open offers can never be taken.
     Revoked(Vec<Offer>),
-    /// The order, or the replacement, rests or has ended.
-    Placed(Order),
-    /// The orders have ended, perhaps in another way first. With `hard`, their notes were spent.
-    Cancelled { orders: Vec<Order>, hard: bool },
     /// The demands are in a block.
     Exited(Exited),
     /// The payment is in a block.
@@ -136,20 +131,15 @@ impl Untold {
     }
 }
 
-impl Outcome {
-    /// Of a command that paid for no move.
-    pub(in crate::wallet) fn done(effect: Effect, ended_orders: Vec<OrderId>) -> Self {
-        Self { result: Ok(effect), ended_orders, ..Self::undone(Error::Unknown, Verdict::Done) }
-    }
-
-    /// Of one that paid for no move and ended no order.
-    pub(in crate::wallet) fn undone(error: Error, verdict: Verdict) -> Self {
+impl<E> Outcome<E> {
+    /// Of a command that paid for no move and ended no order.
+    pub(crate) fn undone(error: Error, verdict: Verdict) -> Self {
         let (repeated, usable, cost, ended_orders, warnings, untold) = Default::default();
         Self { result: Err(error), verdict, repeated, usable, cost, ended_orders, warnings, untold }
     }
 
     /// Counts as reporting it, for a caller that keeps nothing across a crash.
-    pub fn into_result(self) -> Result<Effect, Error> {
+    pub fn into_result(self) -> Result<E, Error> {
         self.untold.reported().map_err(crate::VaultError::from)?;
         self.result
     }

@@ -1,0 +1,227 @@
+//! Keeping the wallet and its desk in step.
+//!
+//! What the wallet sees waits in its state until the desk has saved it, and the desk numbers what it
+//! sees. So a crash between the two loses nothing, and a desk that does not answer stops no command.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use veil_api::ledger::{Excerpt, Item, ScanLeg};
+use veil_desk::{Briefing, Exposure, Holding, Holdings, Sighting, Spend};
+use veil_market::Time;
+use veil_protocol::{Nullifier, Receipt};
+
+use super::connection::ask;
+use super::history::Label;
+use super::view::View;
+use super::{Error, Wallet};
+use crate::note::posted;
+use crate::{Activity, Event, OwnedNote};
+
+/// The most sightings in one briefing. A long scan passes them on whenever it has this many.
+const SIGHTINGS_MAX: usize = 4096;
+/// How long the desk may search for the receipts of fills that it has missed, before it takes the scan's word.
+const MISSED_SPEND_PATIENCE: Duration = Duration::from_secs(3);
+
+impl Wallet {
+    /// Tells the desk all that it lacks, and brings `view` up to what it knows. Unless `patience` is
+    /// zero, the desk first searches for what other devices have done.
+    pub(super) async fn confer(&mut self, view: &mut View, patience: Duration) {
+        let exiting = view.notes().filter(|note| self.is_exiting(view, note));
+        self.loans.exiting = exiting.map(OwnedNote::nullifier).collect();
+        self.loans.operators_clock = view.now();
+        self.loans.is_frozen = view.ledger.finalized.frozen && !view.is_behind;
+        // An earlier release's fills must have their numbers before the desk finds any.
+        if self.state.remains.is_some() {
+            return;
+        }
+        let Ok(holdings) = self.brief_desk(patience).await else { return };
+        if !patience.is_zero() {
+            view.knows_orders |= holdings.has_searched;
+            self.loans.has_searched |= holdings.has_searched;
+        }
+        let before = HashSet::<_>::from_iter(view.ahead.nullifiers());
+        view.knows_orders &= self.take_spends(view).await.is_ok();
+        for note in holdings.notes.iter().filter(|note| note.exposure == Exposure::Shown) {
+            self.state.exposures.order_on(note.nullifier);
+        }
+        view.at_desk = holdings.notes.iter().map(|note| (note.nullifier, *note)).collect();
+        // The desk is trading on any note that it has made since it answered.
+        for nullifier in view.ahead.nullifiers().filter(|note| !before.contains(note)) {
+            let busy =
+                Holding { nullifier, exposure: Exposure::Shown, loan: None, is_in_use: true };
+            view.at_desk.entry(nullifier).or_insert(busy);
+        }
+        view.desk_balances = holdings.balances;
+    }
+
+    /// Frees the notes that the running command has borrowed, but for those that it keeps.
+    pub(super) async fn give_back(&mut self) {
+        self.loans.borrowed.clear();
+        if std::mem::take(&mut self.loans.are_open)
+            && !self.vault.is_released()
+            && self.state.remains.is_none()
+        {
+            // If this fails, any later briefing does the same.
+            let _ = self.brief_desk(Duration::ZERO).await;
+        }
+    }
+
+    /// Keeps a long scan's sightings from piling up in the state.
+    pub(super) async fn pass_sightings_on(&mut self) {
+        if self.state.sightings.len() >= SIGHTINGS_MAX
+            && !self.is_scratch
+            && self.state.remains.is_none()
+        {
+            let _ = self.brief_desk(Duration::ZERO).await;
+        }
+    }
+
+    /// Notes for the desk the items of a final `excerpt` that gave the owner these `events`.
+    pub(super) fn sight_settled(&mut self, excerpt: &Excerpt, events: &[Event]) {
+        let own = HashSet::<_>::from_iter(events.iter().map(|event| event.id));
+        for (_, item) in &excerpt.items {
+            let is_own = |leg: &ScanLeg| own.contains(&Nullifier::of_key(&leg.key));
+            let sighting = match item {
+                Item::Deposit { deposit, .. } if own.contains(&deposit.origin) => {
+                    OwnedNote::deposited(&self.seed, self.rollup().chain(), deposit)
+                        .as_ref()
+                        .map(deposited)
+                }
+                _ if item.legs().iter().any(is_own) => Some(spent(item.legs(), None)),
+                _ => None,
+            };
+            self.state.sightings.extend(sighting);
+        }
+        let exits = events
+            .iter()
+            .filter(|event| matches!(event.activity, Activity::Exit(_) | Activity::Foreign(_)));
+        self.state.sightings.extend(exits.map(|exit| Sighting::Exited(exit.id)));
+    }
+
+    /// Notes for the desk that the action with these legs is undone, unless it has another receipt that stands.
+    pub(super) fn sight_broken(&mut self, legs: &[ScanLeg]) {
+        if !self.state.receipted.iter().any(|held| !held.disowned && held.legs == legs) {
+            self.state.sightings.push(Sighting::Broken(legs.iter().map(posted).collect()));
+        }
+    }
+
+    /// Notes for the desk the deposits that the operator has taken in, and no final batch has.
+    pub(super) async fn sight_live_deposits(&mut self, view: &View) -> Result<(), Error> {
+        let queued = Vec::from_iter(view.notes().filter(|note| view.is_queued(note)));
+        if !queued.is_empty() {
+            let opened = Vec::from_iter(queued.iter().map(|note| note.note()));
+            let are_live = ask(self.connection.gateway()?.are_live(&opened)).await?;
+            let live = queued.into_iter().zip(are_live).filter(|(_, is_live)| *is_live);
+            self.state.sightings.extend(live.map(|(note, _)| deposited(note)));
+        }
+        Ok(())
+    }
+
+    async fn brief_desk(&mut self, mut patience: Duration) -> Result<Holdings, Error> {
+        self.trader.follow(&self.connection.rollup);
+        // A desk that follows new notes by itself gets their fills' receipts, which no scan has.
+        let is_found = |sighting: &&Sighting| matches!(sighting, Sighting::Found(..));
+        let mut sightings = Vec::from_iter(
+            self.state.sightings.iter().filter(is_found).take(SIGHTINGS_MAX).cloned(),
+        );
+        let mut told =
+            if sightings.len() == self.state.sightings.len() { sightings.len() } else { 0 };
+        let mut has_searched = false;
+        loop {
+            let is_frozen = self.loans.is_frozen && told == self.state.sightings.len();
+            let holdings = self
+                .trader
+                .confer(Briefing { sightings, is_frozen, ..self.briefing() }, patience)
+                .await?;
+            has_searched |= holdings.has_searched;
+            self.state.sightings.drain(..told);
+            if self.state.sightings.is_empty() {
+                return Ok(Holdings { has_searched, ..holdings });
+            }
+            if patience.is_zero()
+                && told == 0
+                && self.trader.is_daemon()
+                && self.has_missed_a_spend(&holdings)
+            {
+                patience = MISSED_SPEND_PATIENCE;
+                sightings = Vec::new();
+                continue;
+            }
+            told = self.state.sightings.len().min(SIGHTINGS_MAX);
+            sightings = self.state.sightings[..told].to_vec();
+            patience = Duration::ZERO;
+        }
+    }
+
+    /// Whether only the scan has seen one of the desk's notes spent, as after a daemon has slept.
+    fn has_missed_a_spend(&self, holdings: &Holdings) -> bool {
+        let in_use = holdings.notes.iter().filter(|note| note.is_in_use);
+        let in_use = HashSet::<_>::from_iter(in_use.map(|note| note.nullifier));
+        self.state.sightings.iter().any(|sighting| match sighting {
+            Sighting::Spent(legs, None) => legs.iter().any(|leg| in_use.contains(&leg.nullifier())),
+            _ => false,
+        })
+    }
+
+    /// One with no sightings.
+    fn briefing(&self) -> Briefing {
+        let offered = self.offers_open_at(self.loans.operators_clock).map(|offer| offer.nullifier);
+        let exiting = self.loans.exiting.iter().copied();
+        Briefing {
+            sightings: Vec::new(),
+            is_frozen: false,
+            borrowed: self.loans.borrowed.clone(),
+            kept: offered.chain(self.reserved_notes()).chain(exiting).collect(),
+            spared: self.state.exposures.offered_elsewhere().collect(),
+        }
+    }
+
+    /// Adds to `view` and to the history what the desk has followed since the last time.
+    async fn take_spends(&mut self, view: &mut View) -> Result<(), Error> {
+        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let held =
+            HashSet::<_>::from_iter(standing.map(|held| held.receipt.promise.legs[0].commitment));
+        let mut longest = 0;
+        loop {
+            let mut spends = self.trader.spends(self.state.spends_taken).await?;
+            let Some(last) = spends.last().map(|spend| spend.sequence) else { return Ok(()) };
+            // The desk may come to a merge by one of its notes before it has found the other.
+            spends.sort_by_key(|spend| {
+                spend.receipt.as_ref().map(|receipt| (receipt.promise.batch, receipt.promise.index))
+            });
+            for Spend { legs, withdrawal, receipt, .. } in &spends[..] {
+                let is_news =
+                    |receipt: &Receipt| !held.contains(&receipt.promise.legs[0].commitment);
+                if let Some(receipt) = receipt.clone().filter(is_news) {
+                    self.record_from_desk(
+                        view,
+                        receipt,
+                        legs.iter().map(Into::into).collect(),
+                        *withdrawal,
+                    )
+                    .await;
+                }
+            }
+            let label =
+                |spend: &Spend| Label { order: spend.order, unix_ms: spend.time.map(Time::millis) };
+            self.label_fills(
+                &spends.iter().map(|spend| (spend.legs[0].nullifier(), label(spend))).collect(),
+            );
+            self.state.spends_taken = last;
+            // A busy desk always has a few more.
+            if spends.len() < longest {
+                return Ok(());
+            }
+            longest = spends.len();
+        }
+    }
+}
+
+pub(super) fn deposited(note: &OwnedNote) -> Sighting {
+    Sighting::Found(note.held_note().into(), Exposure::Hidden)
+}
+
+pub(super) fn spent(legs: &[ScanLeg], receipt: Option<&Receipt>) -> Sighting {
+    Sighting::Spent(legs.iter().map(posted).collect(), receipt.cloned())
+}

@@ -57,7 +57,7 @@ impl Book {
         match &request.ask {
             Ask::Cancel(ids) => ids.iter().any(|id| is_standing(&RowId::of(&request.trader, *id))),
             Ask::Sweep(scope) => self.swept_by(request, *scope).any(|id| is_standing(&id)),
-            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } => false,
+            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) => false,
         }
     }
 

@@ -34,6 +34,8 @@ pub enum Ask {
     Read(Vec<OrderId>),
     /// Reads a page of the trader's rows, by id.
     List { from: OrderId },
+    /// Reads these orders, and ends none. An id that is not known yet can then never open.
+    Bar(Vec<OrderId>),
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -80,7 +82,7 @@ impl Ask {
     /// The orders that it names.
     pub fn ids(&self) -> &[OrderId] {
         match self {
-            Self::Cancel(ids) | Self::Read(ids) => ids,
+            Self::Cancel(ids) | Self::Read(ids) | Self::Bar(ids) => ids,
             Self::Sweep(_) | Self::Timer { .. } | Self::List { .. } => &[],
         }
     }

@@ -123,7 +123,7 @@ impl Table {
                 let own = self.rows.of_trader(trader, OrderId(0));
                 own.map(|(_, slot)| slot).take(REQUEST_IDS_MAX + 1).collect()
             }
-            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } => Vec::new(),
+            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) => Vec::new(),
         };
         if slots.len() > REQUEST_IDS_MAX {
             return self.leads.keys().copied().collect();

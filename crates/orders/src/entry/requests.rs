@@ -26,6 +26,11 @@ impl<R: Rollup> Entry<'_, R> {
                 named.try_for_each(|(id, row)| self.cancel(row, (trader, *id), sender))?;
                 Some(Reply::Done)
             }
+            Ask::Bar(_) => {
+                named
+                    .try_for_each(|(id, row)| self.bar_unless_known(row, (trader, *id), sender))?;
+                Some(Reply::Done)
+            }
             Ask::Read(_) => {
                 named.try_for_each(|(id, row)| self.read(row, (trader, *id), sender))?;
                 Some(Reply::Done)
@@ -80,10 +85,22 @@ impl<R: Rollup> Entry<'_, R> {
         name: (PublicKey, OrderId),
         sender: Sender,
     ) -> io::Result<()> {
+        let Some(slot) = self.table.rows.find(row) else {
+            return self.bar_unless_known(row, name, sender);
+        };
+        self.end_early(slot, Cause::Cancelled, Some(sender));
+        Ok(())
+    }
+
+    /// Rule M24.
+    fn bar_unless_known(
+        &mut self,
+        row: &RowId,
+        name: (PublicKey, OrderId),
+        sender: Sender,
+    ) -> io::Result<()> {
         let (trader, id) = name;
-        if let Some(slot) = self.table.rows.find(row) {
-            self.end_early(slot, Cause::Cancelled, Some(sender));
-        } else if !self.show_if_known(row, name, sender)? {
+        if !self.show_if_known(row, name, sender)? {
             match self.has_room_for_mark(&trader, sender) {
                 true => self.bar(*row, name, sender),
                 false => self.answer(sender, Answer::Undecided { trader, id }),

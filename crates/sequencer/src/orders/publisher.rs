@@ -219,7 +219,9 @@ fn answers(leaf: &Leaf, request: &Request) -> bool {
         }
     };
     match (&request.ask, &leaf.answer) {
-        (Ask::Cancel(ids) | Ask::Read(ids), _) => leaf.is_for_gateway && ids.contains(&id),
+        (Ask::Cancel(ids) | Ask::Read(ids) | Ask::Bar(ids), _) => {
+            leaf.is_for_gateway && ids.contains(&id)
+        }
         (Ask::List { from }, Answer::Open(_)) => id >= *from,
         (Ask::Sweep(market), Answer::Ended(ended)) => {
             let pair = ended.row.as_ref().map(|row| row.ticket.order.market.pair());

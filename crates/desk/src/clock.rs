@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use veil_market::{Moment, Time};
+use veil_market::{Era, Moment, Time};
 
 /// An order is decided only as of a moment that was heard this lately.
 const FRESH_FOR: Duration = Duration::from_secs(5);
@@ -12,11 +12,16 @@ pub(crate) struct Clock {
     /// The latest moment, and when it was first heard.
     latest: Option<(Moment, Duration)>,
     first_heard: Option<Duration>,
+    /// The era before the latest break, and until when the desk took it for the current one.
+    before_break: Option<(Era, Duration)>,
 }
 
 impl Clock {
     pub fn hear(&mut self, moment: Moment, now: Duration) {
         if self.moment().is_none_or(|latest| latest.time < moment.time) {
+            if let Some((last, heard)) = self.latest.filter(|(last, _)| last.era != moment.era) {
+                self.before_break = Some((last.era, now.min(heard + FRESH_FOR)));
+            }
             self.latest = Some((moment, now));
             self.first_heard.get_or_insert(now);
         }
@@ -28,6 +33,11 @@ impl Clock {
 
     pub fn fresh_moment(&self, now: Duration) -> Option<Moment> {
         self.latest.filter(|(_, heard)| now < *heard + FRESH_FOR).map(|(moment, _)| moment)
+    }
+
+    /// An era that is over, if the desk still took that or an earlier one for current at `local`.
+    pub fn past_era_at(&self, local: Duration) -> Option<Era> {
+        self.before_break.filter(|(_, until)| local < *until).map(|(era, _)| era)
     }
 
     pub fn was_known_at(&self, local: Duration) -> bool {

@@ -43,6 +43,12 @@ pub(crate) struct KnownRow {
     is_suspended: bool,
 }
 
+impl KnownRow {
+    pub fn is_lost(&self) -> bool {
+        self.end == Some(None)
+    }
+}
+
 #[derive(Default)]
 pub(crate) struct KnownOrder {
     pub traded: Traded,

@@ -20,7 +20,7 @@ pub(crate) struct Testimony {
     refused: BTreeSet<Owned>,
     /// What each order had traded when a cancel of it was said to be done.
     cancelled: BTreeMap<Owned, Traded>,
-    /// Those of them that had not opened.
+    /// Those of them that had not opened, or that a restore had lost before any fill.
     barred: BTreeSet<Owned>,
     /// The most base units that any call has asked of each order.
     sizes: BTreeMap<Owned, (Side, u64)>,
@@ -112,7 +112,9 @@ impl Testimony {
                 summary.id
             );
             self.cancelled.insert(order, traded);
-            self.barred.extend(known.is_none().then_some(order));
+            let mut rows = known.into_iter().flat_map(|known| &known.rows);
+            let has_no_trace = traded.fills == 0 && rows.all(|id| referee.rows[id].is_lost());
+            self.barred.extend(has_no_trace.then_some(order));
         }
     }
 
@@ -132,7 +134,7 @@ impl Testimony {
                     "a failed call's ticket opened"
                 );
             }
-            // A restore loses the bar on an id that had not opened, and another folder may then use it.
+            // A restore loses the bar on such an id, and another folder may then use it.
             let then =
                 self.cancelled.get(order).filter(|_| !(is_excused && self.barred.contains(order)));
             assert!(

@@ -153,7 +153,8 @@ impl Desk {
             false => moment.time,
         };
         let wanted = &mut order.wanted;
-        wanted.era = moment.era;
+        // A break may have lost a sweep or a cancel that came after the call.
+        wanted.era = self.clock.past_era_at(call.given()).unwrap_or(moment.era);
         wanted.as_of = as_of;
         wanted.open_by = self.clock.at(gives_up).min(as_of + TICKET_LIFETIME);
         wanted.guard = self.guard.filter(|_| call.origin == Origin::Here).map(|(guard, _)| guard);

@@ -259,7 +259,9 @@ impl Order {
 
     /// What a record keeps of it.
     pub fn saved(&self) -> Self {
-        Self { work: Work::default(), ..self.clone() }
+        // A guard ends with its start, so a later one must not try to put a row under it.
+        let guard = self.row.as_ref().map_or(self.wanted.guard, |row| row.ticket.guard);
+        Self { work: Work::default(), wanted: Ticket { guard, ..self.wanted }, ..self.clone() }
     }
 
     pub fn version(&self) -> Version {

@@ -127,3 +127,64 @@ fn a_sweep_from_another_device_refuses_an_order_that_was_still_waiting_for_its_n
     ));
     world.settle();
 }
+
+#[test]
+fn a_call_that_waited_through_a_restore_does_not_outlive_the_sweep_that_was_lost() {
+    let (mut world, alice, _) = scene();
+    let other = world.restore_phrase(alice);
+    world.run(ms(600));
+    world.back_up();
+    // An order waits for the answer to its own device's sweep before it is signed.
+    world.set_online(alice, false);
+    let all = Wish::Sweep { market: None, is_hard: false };
+    world.call(alice, "earlier", all.clone());
+    world.run(ms(10));
+    let waiting = world.call(alice, "ask", Wish::Place(limit(Sell, 1, 2000)));
+    world.run(ms(10));
+    swept(world.ask(other, "later", all));
+    world.restore();
+    world.set_online(alice, true);
+    assert_eq!(failure(&world.wait(waiting).outcome), Decline::OtherEra.into());
+    world.settle();
+    assert!(world.open_orders(alice).is_empty());
+}
+
+#[test]
+fn an_order_that_was_about_to_be_guarded_at_a_crash_is_left_in_peace() {
+    let (mut world, alice, bob) = scene();
+    let ask = place(&mut world, alice, "ask", limit(Sell, 2, 2000));
+    // The fill has the order saved while the guard waits for the exchange.
+    world.call(bob, "take", Wish::Place(immediate(Buy, 1, 2000)));
+    while world.trades() == 0 {
+        world.step();
+    }
+    world.set_sequencers_up(false);
+    world.input(alice, Input::Guard(true));
+    world.run(ms(50));
+    assert_eq!(world.fills(alice).len(), 1);
+    world.crash(alice);
+    world.set_sequencers_up(true);
+    world.run(ms(6000));
+    world.start(alice);
+    world.run(ms(500));
+    assert!(world.desk(alice).is_guarded());
+    assert_eq!(status(&world, alice, &ask), Status::Open);
+    world.settle();
+}
+
+#[test]
+fn the_rerun_of_a_killed_sweep_lists_the_order_that_has_ended_meanwhile() {
+    let (mut world, alice, _) = scene();
+    place(&mut world, alice, "ask", limit(Sell, 1, 2000));
+    let all = Wish::Sweep { market: None, is_hard: false };
+    world.set_online(alice, false);
+    world.call(alice, "all", all.clone());
+    world.run(ms(50));
+    world.crash(alice);
+    world.set_online(alice, true);
+    world.start(alice);
+    world.run(ms(1000));
+    assert!(world.open_orders(alice).is_empty());
+    assert_eq!(swept(world.ask(alice, "all", all)).len(), 1);
+    world.settle();
+}

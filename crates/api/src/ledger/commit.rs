@@ -59,7 +59,11 @@ impl LedgerClient {
             }
             report(&flight.progress);
 
+            let reorgs = status.reorgs;
             status = self.next_status(&status).await?;
+            if status.reorgs != reorgs {
+                flight.doubt_refused_pieces();
+            }
             let open = flight.select(|progress| {
                 matches!(progress, Progress::Pending | Progress::Included { .. })
             });
@@ -192,6 +196,16 @@ impl Flight<'_> {
             }
             if !matches!(progress, Progress::Refused(_)) {
                 alive.insert((sender, transaction.nonce()));
+            }
+        }
+    }
+
+    /// A piece is refused for what the chain has already, which a reorg can take away. Later
+    /// pieces would then wait for it for ever.
+    fn doubt_refused_pieces(&mut self) {
+        for (transaction, progress) in self.transactions.iter().zip(&mut self.progress) {
+            if transaction.piece().is_some() && matches!(progress, Progress::Refused(_)) {
+                *progress = Progress::Unknown;
             }
         }
     }

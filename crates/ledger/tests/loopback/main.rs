@@ -33,9 +33,13 @@ struct Cluster {
 }
 
 impl Cluster {
-    /// Snapshots are frequent, so that every test crosses some.
     fn start() -> Self {
-        let (dir, genesis) = (tempfile::tempdir().unwrap(), testing::genesis());
+        Self::start_from(testing::genesis())
+    }
+
+    /// Snapshots are frequent, so that every test crosses some.
+    fn start_from(genesis: Genesis) -> Self {
+        let dir = tempfile::tempdir().unwrap();
         let authority = TestAuthority::new(dir.path());
         let mut ledger = TestLedger::stopped(dir.path(), &authority, &genesis, 3);
         for replica in 0..3 {

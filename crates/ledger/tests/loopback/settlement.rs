@@ -87,6 +87,35 @@ async fn batches_settle_once_through_reorgs_and_a_lower_post_limit() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_piece_is_sent_again_once_a_reorg_has_dropped_the_one_that_covered_it() {
+    // The reorg must come before the cover is final.
+    let mut genesis = testing::genesis();
+    genesis.ledger.block_time_ms = 4000;
+    let mut cluster = Cluster::start_from(genesis);
+    let [deposits, ..] = cluster.three_batches(false).await;
+    let group = testing::prove(&deposits);
+    let cover = group.proof_pieces(&cluster.chain, 40_000).remove(0);
+    let small = cluster.pieces(&[group], 4096);
+    let cover_id = [cover.id()];
+    cluster.client.commit(&[cover], Until::Included).await.unwrap();
+
+    let covered = tokio::sync::Notify::new();
+    let commit = cluster.client.commit_reporting(&small, Until::Final, |progress| {
+        if progress.contains(&Progress::Refused(Refusal::AlreadyPosted)) {
+            covered.notify_one();
+        }
+    });
+    let reorg = async {
+        covered.notified().await;
+        cluster.client.reorg(&key("admin"), 3, Fate::Drop).await.unwrap();
+        assert_eq!(cluster.client.progress(&cover_id).await.unwrap(), [Progress::Unknown]);
+    };
+    let (outcomes, ()) = tokio::join!(commit, reorg);
+    assert!(outcomes.unwrap().iter().all(Result::is_ok));
+    assert_eq!(cluster.client.status().await.unwrap().finalized.rollup.batches, 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_challenge_burns_bond_for_a_contradicted_or_overdue_receipt_and_not_for_a_kept_one() {
     let mut cluster = Cluster::start();
     // The ledger stands still while the proofs are made, so the batches cannot be late.

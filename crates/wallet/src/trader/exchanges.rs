@@ -11,6 +11,8 @@ use veil_market::{ExchangeId, FromExchange, Pair, Prices, Term, ToExchange};
 
 /// A leader sends the clock every half second, so one that is silent for this long counts as lost.
 const SILENCE: Duration = Duration::from_secs(2);
+/// What is heard this soon after a silence may have lain unread, as when the program was paused.
+const BACKLOG_TIME: Duration = Duration::from_millis(400);
 /// The owner hears at most this often that exchanges drop its messages.
 const COMPLAINT_PAUSE: Duration = Duration::from_secs(10);
 const HEARD_QUEUED: usize = 1024;
@@ -22,6 +24,9 @@ pub(super) struct Exchanges {
     lines: BTreeMap<Stream, Line>,
     /// Each link has a number of its own, so that none is taken for an earlier one.
     opened: usize,
+    last_event: Instant,
+    /// No prices are given as current before this.
+    backlog_until: Instant,
     /// What the desk has yet to be told.
     pub inputs: Vec<Input>,
     /// The prices that were last announced.
@@ -58,6 +63,8 @@ impl Exchanges {
             heard,
             lines: BTreeMap::new(),
             opened: 0,
+            last_event: Instant::now(),
+            backlog_until: Instant::now(),
             inputs: Vec::new(),
             shown: BTreeMap::new(),
             changed: Vec::new(),
@@ -95,6 +102,10 @@ impl Exchanges {
     }
 
     pub fn hear(&mut self, stream: Stream, event: Event) {
+        let now = Instant::now();
+        if now > std::mem::replace(&mut self.last_event, now) + SILENCE {
+            self.backlog_until = now + BACKLOG_TIME;
+        }
         let leader = self.leader(stream.exchange).map(|(leader, _)| leader);
         let Some(line) = self.lines.get_mut(&stream) else { return };
         line.is_closed = matches!(event, Event::Closed(_));
@@ -137,7 +148,8 @@ impl Exchanges {
 
     /// `None` while its leader is out of reach.
     pub fn prices(&self, exchange: ExchangeId) -> Option<&BTreeMap<Pair, Prices>> {
-        self.leader(exchange).map(|(_, lead)| &lead.prices)
+        let is_current = Instant::now() >= self.backlog_until;
+        self.leader(exchange).filter(|_| is_current).map(|(_, lead)| &lead.prices)
     }
 
     /// Whether the last try to reach each of its members has failed.
@@ -150,7 +162,7 @@ impl Exchanges {
     fn announce(&mut self, exchange: ExchangeId, pairs: Option<Vec<Pair>>) {
         let mut shown = self.shown.remove(&exchange).unwrap_or_default();
         let mut changed = Vec::new();
-        if let Some(latest) = self.prices(exchange) {
+        if let Some((_, Lead { prices: latest, .. })) = self.leader(exchange) {
             for pair in
                 pairs.unwrap_or_else(|| shown.keys().chain(latest.keys()).copied().collect())
             {

@@ -198,9 +198,29 @@ fn a_daemon_follows_an_exchange_whose_members_all_move_even_if_it_sleeps_through
         (daemon.call("POST /orders", &order("moved", 100)).0 == 200).then_some(())
     });
     daemon.done("POST /cancel", json!({ "request_id": "all", "all": true }));
+    // Only the new members know this price. An empty book could also be one from before the sleep.
+    daemon.done("POST /orders", order("latest", 102));
     sleeper.signal("CONT");
-    let shown = eventually("prices", || {
-        Some(sleeper.call("GET /book?market=T0/T1", &Value::Null)).filter(|it| it.0 == 200)
+    eventually("the latest price", || {
+        (sleeper.call("GET /book?market=T0/T1", &Value::Null).1["ask"] == "102").then_some(())
     });
-    assert_eq!(shown.1["ask"], Value::Null);
+}
+
+#[test]
+fn a_daemon_that_wakes_shows_no_price_that_lay_unread() {
+    let cluster = Cluster::up_with("--sequencers 1 --gateways 1", "--block-time 1s");
+    let [maker, taker] = traders(&cluster);
+    let sleeper = Daemon::start(&taker, "");
+    let book = || sleeper.call("GET /book?market=T0/T1", &Value::Null);
+    eventually("prices", || (book().0 == 200).then_some(()));
+    sleeper.signal("STOP");
+    maker.json("sell 1 T0/T1 --price 101");
+    // The daemon takes a silence of two seconds for a loss.
+    std::thread::sleep(std::time::Duration::from_millis(2500));
+    for member in cluster.nodes().iter().filter(|node| node["role"] == "exchange") {
+        cluster.json(&format!("cluster stop {}", member["name"].as_str().unwrap()));
+    }
+    maker.json("cancel --all");
+    sleeper.signal("CONT");
+    assert_ne!(book().1["ask"], "101");
 }

@@ -14,4 +14,4 @@ A model found it by reading [a new fix](copied_folder_orders_again.md), and show
 
 On the new order path an operator's refusal bars the request id in the log, so the standby cannot place that order. The script now checks that, and then loses another order on its way. A model that had not written the change found that weaker, since a killed command saves nothing of such an order.
 
-**The bug is open again by another trigger.** An order that reaches its deadline while the log is away is saved as one to cancel, and the folder's next command sends that cancel. `undecided_order_cancels_standbys.py` shows it.
+The bug came back by [another trigger](undecided_order_cancels_standbys.md), which is now fixed too.

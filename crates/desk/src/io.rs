@@ -59,6 +59,9 @@ pub enum Input {
     /// Turns cancel on disconnect on, for earlier orders too. Turning it off cancels every order that this
     /// start has signed.
     Guard(bool),
+    /// Turns cancel on disconnect off and cancels nothing, as its session was refused. The orders that
+    /// it has covered so far are signed anew without it.
+    WithdrawGuard,
     Exchange(Stream, FromExchange),
     /// The host opens it again by itself.
     Closed(Stream),
@@ -108,8 +111,7 @@ pub struct Legacy {
 /// The host may lose any message, as the desk repeats what gets no answer.
 #[derive(Clone)]
 pub enum Output {
-    /// A `Set`, and the `Open` of a quote, must wait until the records of this poll would outlast the
-    /// program. A later start can then end the quote, and does not carry its call out again.
+    /// One that sets a quote comes only once its call has been synced.
     ToMember(Stream, ToExchange),
     ToAllMembers(ExchangeId, ToExchange),
     ToGateway(GatewayRequest),
@@ -141,4 +143,10 @@ pub enum Report {
     Fill(Box<Fill>),
     /// An order has changed. A quote comes with its name.
     Order(Box<Summary>, Option<String>),
+}
+
+impl From<Report> for Output {
+    fn from(report: Report) -> Self {
+        Self::Report(report)
+    }
 }

@@ -43,7 +43,7 @@
 //!    sign for one request id on one note.
 //! 8. What is available is what the notes hold, less loans and what orders may still give or pay.
 //!
-//! Nothing needs a sync before it is sent, though a quote waits until its call is written.
+//! Only a quote needs a sync before it is sent, as the log does not know its request id.
 //! After a crash the desk is like another device that has
 //! been away: it lists the log's rows and follows its notes.
 
@@ -76,7 +76,7 @@ pub use exact::ExactLeg;
 pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};
 pub use mark::{Mark, RequestTag};
 pub use moment::Moment;
-pub use names::{Exposure, Tag, order_id, trader_key};
+pub use names::{Exposure, Tag, order_id, place_again_id, trader_key};
 pub use order::Run;
 pub use pool::slot_for;
 pub use record::{Fact, History, Past, Record, Subject, Undo};

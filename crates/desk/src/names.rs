@@ -32,6 +32,11 @@ pub fn order_id(seed: &Seed, chain: &ChainId, request_id: &str) -> OrderId {
     OrderId(number("veil/desk/order-id", &(seed, chain, request_id)))
 }
 
+/// The request id that signs the `old` order of an earlier release anew, after so many `refusals`.
+pub fn place_again_id(old: OrderId, refusals: u32) -> String {
+    format!("veil/place-again/{old}/{refusals}")
+}
+
 /// The key under which the log and every exchange know the phrase's owner.
 pub fn trader_key(seed: &Seed, chain: &ChainId) -> SigningKey {
     SigningKey::from_bytes(&hash_of("veil/desk/trader", &(seed, chain)))

@@ -81,7 +81,7 @@ impl Orders {
         let pair = order.is_described.then(|| order.wanted.order.market.pair());
         self.list_pair(&mut order, pair);
         // A later start must end a quote even if that was still on its way.
-        let version = (order.has_opened || order.is_cancelled || order.wanted.is_quote)
+        let version = (order.has_opened || order.is_given_up() || order.wanted.is_quote)
             .then(|| order.version());
         if std::mem::replace(&mut order.work.listing.saved, version) != version {
             self.changed.insert(id);

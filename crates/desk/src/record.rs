@@ -118,6 +118,11 @@ impl Past {
         self.refusal.clone().map_or(done, Outcome::Refused)
     }
 
+    /// Whether it is from release 0.4.0 or earlier, so that the log has never spoken of it.
+    pub(crate) fn is_imported(&self) -> bool {
+        self.seen == Time(0) && self.request_tag.is_none()
+    }
+
     pub(crate) fn take_back(&mut self, fill: &Fill) {
         uncount_fill(&mut self.summary.traded, &mut self.run, fill);
         if self.summary.status == Status::Ended(Some(Cause::Filled)) {
@@ -232,8 +237,8 @@ impl<R> Journal<R> {
     }
 
     /// Holds `report` back until all that has happened so far is on disk.
-    pub fn report(&mut self, report: R) {
-        self.reports.push((u64::MAX, report));
+    pub fn report(&mut self, report: impl Into<R>) {
+        self.reports.push((u64::MAX, report.into()));
     }
 
     /// The record of these changes, and of the fills and facts since the last one.

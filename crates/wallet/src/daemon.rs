@@ -50,6 +50,8 @@ struct Sessions {
     /// When one last showed that it is there. `None` while nothing is guarded.
     heard: Option<Instant>,
     lapsed: Option<Instant>,
+    /// One has been granted since the guard was turned on. Until then, a lapse ends no order.
+    is_granted: bool,
 }
 
 /// Every order and quote that the daemon has sent ends when the last of these is dropped. They also
@@ -150,12 +152,13 @@ impl Daemon {
         self.shared.trader.reconnect(|connection| connection.gateway = Some(gateway));
     }
 
-    /// Returns once the orders that the daemon has sent so far are covered too.
+    /// Returns once the orders that the daemon has sent so far are covered too. A failure ends none of them.
     pub async fn cancel_on_disconnect(&self) -> Result<CancelOnDisconnect, Error> {
         self.shared.sessions.lock().open += 1;
         let session = CancelOnDisconnect(self.shared.clone());
-        session.renew();
+        self.shared.keep_guard(&mut self.shared.sessions.lock());
         self.shared.host.await_guard().await?;
+        session.renew();
         Ok(session)
     }
 
@@ -174,9 +177,8 @@ impl CancelOnDisconnect {
     pub fn renew(&self) {
         let mut sessions = self.0.sessions.lock();
         sessions.lapsed = None;
-        if sessions.heard.replace(Instant::now()).is_none() {
-            self.0.host.set_guard(true);
-        }
+        sessions.is_granted = true;
+        self.0.keep_guard(&mut sessions);
     }
 }
 
@@ -195,11 +197,22 @@ impl Shared {
         }
     }
 
+    fn keep_guard(&self, sessions: &mut Sessions) {
+        if sessions.heard.replace(Instant::now()).is_none() {
+            self.host.set_guard(true);
+        }
+    }
+
     fn notice_lapse(&self) {
-        let Sessions { open, heard, lapsed } = &mut *self.sessions.lock();
-        if heard.take_if(|heard| *open == 0 || heard.elapsed() >= GUARD_LIFETIME).is_some() {
+        let Sessions { open, heard, lapsed, is_granted } = &mut *self.sessions.lock();
+        if heard.take_if(|heard| *open == 0 || heard.elapsed() >= GUARD_LIFETIME).is_none() {
+            return;
+        }
+        if std::mem::take(is_granted) {
             *lapsed = Some(Instant::now());
             self.host.set_guard(false);
+        } else {
+            self.host.withdraw_guard();
         }
     }
 

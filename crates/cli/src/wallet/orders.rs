@@ -145,6 +145,11 @@ async fn place_again(session: &Session, trader: &Trader) -> Ended {
     }
     if lines.is_empty() {
         lines.push("No upgrade has ended an order that had time left.".into());
+    } else {
+        notice!(
+            "this folder cannot know of a cancel on a device that has run no command since the \
+             upgrade; if there is one, check these orders"
+        );
     }
     Ok(session.output.print(&serde_json::json!({ "orders": orders }), lines.join("\n"))?)
 }

@@ -58,7 +58,7 @@ impl Desk {
             Some(_) if self.is_to_go_on(order) => order.go_on_paying(),
             Some(_) => return Life::Over,
         }
-        if !order.is_cancelled {
+        if !order.is_given_up() {
             order.make_up_for_fills();
             self.keep_lifetime(order);
             if order.work.attempt.is_some() {
@@ -70,8 +70,8 @@ impl Desk {
             }
         }
         self.state_quote(order);
-        // Any of the steps above may have cancelled it.
-        if order.is_cancelled {
+        // Any of the steps above may have given it up.
+        if order.is_given_up() {
             self.chase_cancel(order);
         }
         Life::GoesOn
@@ -113,7 +113,7 @@ impl Desk {
         }
         order.work.failure.get_or_insert(Failure::Deadline);
         if order.generation > 0 {
-            order.is_cancelled = true;
+            order.refuse(Failure::Deadline);
             return Life::GoesOn;
         }
         // A break may have lost the row of a ticket that has traded, and only a round finds that.
@@ -186,7 +186,8 @@ impl Desk {
             (0, None) => Route::Gateway,
             _ => Route::Everyone(exchange),
         };
-        let ids = self.asks.entry((Question::Cancel, route)).or_default();
+        let question = if order.is_cancelled { Question::Cancel } else { Question::Bar };
+        let ids = self.asks.entry((question, route)).or_default();
         ids.push(order.log_id());
         if order.row.is_some() && order.work.attempt.is_some() {
             ids.push(order.next_log_id());

@@ -26,6 +26,9 @@ impl Desk {
                         past.summary.status = Status::Ended(Some(Cause::Cancelled));
                         self.journal.put(Subject::Order(id), Fact::Order(past.clone()));
                     }
+                    if past.is_imported() {
+                        self.bar_placing_again(&past.summary);
+                    }
                     let ended = Effect::Order(Box::new(past.summary));
                     return self.answer_part(call, part, Outcome::Done(ended));
                 }

@@ -44,7 +44,7 @@ impl Desk {
     }
 
     pub(super) fn can_sign(&self, order: &Order) -> bool {
-        let is_idle = order.work.attempt.is_none() && order.end.is_none() && !order.is_cancelled;
+        let is_idle = order.work.attempt.is_none() && order.end.is_none() && !order.is_given_up();
         is_idle
             && self.now >= order.work.cools_until
             && self.leader(order.wanted.exchange).is_some()
@@ -60,7 +60,7 @@ impl Desk {
             (None, None) => self.draft_first(order, waiting),
             (None, Some(Replacing { order: old, keeps_size })) => {
                 let is_open =
-                    |old: &&Order| !old.is_cancelled && old.end.is_none_or(|end| !end.is_last);
+                    |old: &&Order| !old.is_given_up() && old.end.is_none_or(|end| !end.is_last);
                 let Some(old) = self.orders.get(old).filter(is_open) else {
                     self.fail_signing(id, Failure::NothingToReplace);
                     return Ok(());

@@ -1,11 +1,12 @@
 //! Puts what a folder of release 0.4.0 knew into the history.
 
-use veil_market::{Cause, Time};
+use veil_market::{Cause, Decline, Time};
 
 use super::state::Desk;
-use crate::call::Status;
+use crate::call::{Status, Summary};
 use crate::io::Legacy;
-use crate::names::{order_id, request_tag};
+use crate::names::{order_id, place_again_id, request_tag};
+use crate::order::Order;
 use crate::record::{Fact, Past, Subject};
 
 impl Desk {
@@ -22,6 +23,13 @@ impl Desk {
                 && known.status != summary.status
             {
                 summary.status = Status::Ended(Some(Cause::Cancelled));
+            }
+            let was_cancelled = matches!(
+                summary.status,
+                Status::Ended(Some(Cause::Cancelled | Cause::Replaced | Cause::TimerFired))
+            );
+            if was_cancelled {
+                self.bar_placing_again(&summary);
             }
             let past = Past {
                 summary,
@@ -40,6 +48,17 @@ impl Desk {
             let id = order_id(&self.seed, self.chain_id(), &request_id);
             let request_tag = request_tag(&self.seed, id, &wish.terms());
             self.journal.put(Subject::Call(id), Fact::Call { request_tag, outcome });
+        }
+    }
+
+    /// The folder that placed `old` may not know of its cancel, and learns of it from the log.
+    pub(super) fn bar_placing_again(&mut self, old: &Summary) {
+        let id = order_id(&self.seed, self.chain_id(), &place_again_id(old.id, 0));
+        let has_time_left = old.terms.is_some_and(|(_, terms)| terms.expiry > self.chain.height);
+        if has_time_left && self.order(id).is_none() {
+            let mut order = Order::undescribed(self.trader.public(), id);
+            order.refuse(Decline::Cancelled.into());
+            self.admit(order);
         }
     }
 }

@@ -63,24 +63,26 @@ impl Desk {
     }
 
     pub(super) fn set_guard(&mut self, is_on: bool) {
-        match (self.guard, is_on) {
-            (None, true) => {
-                let guard = GuardId(self.rng.random());
-                self.guard = Some((guard, self.now));
-                for id in self.own_orders() {
-                    self.orders.stir(id).expect("it was just listed").wanted.guard = Some(guard);
-                }
+        if is_on {
+            let (guard, _) =
+                *self.guard.get_or_insert_with(|| (GuardId(self.rng.random()), self.now));
+            self.cover_orders(Some(guard));
+        } else if let Some(guard) = self.cover.take() {
+            self.guard = None;
+            for exchange in self.chain.exchanges.clone() {
+                self.present(exchange, guard, Time(0));
             }
-            (Some((guard, _)), false) => {
-                self.guard = None;
-                for exchange in self.chain.exchanges.clone() {
-                    self.present(exchange, guard, Time(0));
-                }
-                self.stop(Stopped::All, None, self.now);
-                self.links.values_mut().for_each(|link| link.guarded = None);
-                self.disconnect(None);
+            self.stop(Stopped::All, None, self.now);
+            self.links.values_mut().for_each(|link| link.guarded = None);
+            self.disconnect(None);
+        }
+    }
+
+    pub(super) fn cover_orders(&mut self, guard: Option<GuardId>) {
+        if std::mem::replace(&mut self.cover, guard) != guard {
+            for id in self.own_orders() {
+                self.orders.stir(id).expect("it was just listed").wanted.guard = guard;
             }
-            _ => {}
         }
     }
 
@@ -122,7 +124,7 @@ impl Desk {
             if link.leader.is_some() {
                 link.guarded = Some(self.now);
             }
-            if has_lapsed {
+            if has_lapsed && self.cover.is_some() {
                 self.disconnect(Some(exchange));
             }
             self.present(exchange, guard, self.clock.at(self.now + GUARD_LIFETIME));
@@ -161,7 +163,7 @@ impl Desk {
     /// A new stream or term has heard nothing, and a lost one vouches for nothing.
     fn speak_again(&mut self, exchange: ExchangeId) {
         let concerned = self.orders.iter().filter(|order| order.wanted.exchange == exchange);
-        let unsettled = concerned.filter(|order| order.work.is_own || order.is_cancelled);
+        let unsettled = concerned.filter(|order| order.work.is_own || order.is_given_up());
         for id in Vec::from_iter(unsettled.map(|order| order.id)) {
             let work = &mut self.orders.stir(id).expect("it was just listed").work;
             for chase in [Chase::Open, Chase::Cancel, Chase::Set] {

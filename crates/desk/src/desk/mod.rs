@@ -82,6 +82,7 @@ impl Desk {
             asks: BTreeMap::new(),
             search: Search { is_wanted: true, ..Search::default() },
             guard: None,
+            cover: None,
             // Two devices must not take each other's replies for their own.
             counter: rng.random::<u64>() >> 1,
             rng,
@@ -96,6 +97,7 @@ impl Desk {
         match input {
             Input::Call(call) => self.take_call(call),
             Input::Guard(is_on) => self.set_guard(is_on),
+            Input::WithdrawGuard => self.cover_orders(None),
             Input::Exchange(stream, message) => self.hear(stream, message),
             Input::Closed(stream) => self.lose(stream),
             Input::Answer(answer) => self.take_answer(*answer),
@@ -143,7 +145,7 @@ impl Desk {
         self.pursue_search();
         self.send_requests();
         self.save();
-        self.outputs.extend(self.journal.take_reports().map(Output::Report));
+        self.outputs.extend(self.journal.take_reports());
         std::mem::take(&mut self.outputs)
     }
 

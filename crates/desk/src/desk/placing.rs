@@ -157,7 +157,7 @@ impl Desk {
         wanted.era = self.clock.past_era_at(call.given()).unwrap_or(moment.era);
         wanted.as_of = as_of;
         wanted.open_by = self.clock.at(gives_up).min(as_of + TICKET_LIFETIME);
-        wanted.guard = self.guard.filter(|_| call.origin == Origin::Here).map(|(guard, _)| guard);
+        wanted.guard = self.cover.filter(|_| call.origin == Origin::Here);
         let work = &mut order.work;
         work.is_visit = matches!(call.origin, Origin::Elsewhere { .. });
         work.is_own = true;

@@ -5,10 +5,11 @@ use veil_protocol::{Asset, HeldNote, PublicKey};
 
 use super::state::Desk;
 use crate::call::{Balance, Summary};
-use crate::io::Report;
+use crate::io::{Output, Report};
 use crate::names::Exposure;
 use crate::order::Order;
 use crate::pool::Use;
+use crate::record::Subject;
 
 impl Desk {
     pub fn balance(&self, asset: Asset) -> Balance {
@@ -44,6 +45,11 @@ impl Desk {
         self.orders.get(id).map(Order::summary).or_else(past)
     }
 
+    /// Whether this folder has had a call whose request id gives `id`.
+    pub fn has_call(&self, id: OrderId) -> bool {
+        self.order(id).is_some() || self.journal.get(Subject::Call(id)).is_some()
+    }
+
     pub fn quotes(&self) -> impl Iterator<Item = (&str, Summary)> {
         self.quotes.iter().filter_map(|(name, id)| Some((name.as_str(), self.order(*id)?)))
     }
@@ -60,7 +66,10 @@ impl Desk {
     /// The reports that wait for a sync. A cancel's outcome rests on the log alone, so a host whose
     /// disk fails may pass that on.
     pub fn held_reports(&self) -> impl Iterator<Item = &Report> {
-        self.journal.held_reports()
+        self.journal.held_reports().filter_map(|output| match output {
+            Output::Report(report) => Some(report),
+            _ => None,
+        })
     }
 
     /// Whether the round with this number, from [`Self::search_again`], has ended.

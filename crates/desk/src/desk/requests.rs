@@ -85,8 +85,11 @@ impl Desk {
         }
         for ((question, route), ids) in std::mem::take(&mut self.asks) {
             for ids in ids.chunks(REQUEST_IDS_MAX).map(<[_]>::to_vec) {
-                let ask =
-                    if question == Question::Cancel { Ask::Cancel(ids) } else { Ask::Read(ids) };
+                let ask = match question {
+                    Question::Cancel => Ask::Cancel(ids),
+                    Question::Bar => Ask::Bar(ids),
+                    Question::Read => Ask::Read(ids),
+                };
                 due.push((self.sign_request(ask), route));
             }
         }

@@ -15,7 +15,7 @@ use veil_protocol::{
 
 use crate::call::{Call, CallId, LoanId, Outcome};
 use crate::clock::Clock;
-use crate::io::{Chain, Output, Report, Stream};
+use crate::io::{Chain, Output, Stream};
 use crate::notes::Notes;
 use crate::orders::Orders;
 use crate::pace::Pace;
@@ -37,7 +37,7 @@ pub struct Desk {
     pub(super) notes: Notes,
     pub(super) orders: Orders,
     pub(super) quotes: BTreeMap<String, OrderId>,
-    pub(super) journal: Journal<Report>,
+    pub(super) journal: Journal<Output>,
     pub(super) outputs: Vec<Output>,
     /// These go last in a poll, as a quote that backs away may be making room for them.
     pub(super) advancing: Vec<(ExchangeId, Set)>,
@@ -47,10 +47,13 @@ pub struct Desk {
     pub(super) queues: BTreeMap<Asset, Queue>,
     pub(super) chores: BTreeMap<u64, Chore>,
     pub(super) errands: BTreeMap<u64, Errand>,
-    /// The ids to cancel or read at the end of this poll.
+    /// The ids to cancel, bar or read at the end of this poll.
     pub(super) asks: BTreeMap<(Question, Route), Vec<OrderId>>,
     pub(super) search: Search,
+    /// The guard that the desk keeps present, and when it next says so.
     pub(super) guard: Option<(GuardId, Duration)>,
+    /// The one that its orders are to name. A withdrawn guard stays present for the rows that still do.
+    pub(super) cover: Option<GuardId>,
     /// Numbers requests, chores and look-ups.
     pub(super) counter: u64,
 }
@@ -161,6 +164,7 @@ pub(super) struct Errand {
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Question {
     Cancel,
+    Bar,
     Read,
 }
 
@@ -292,7 +296,21 @@ impl Desk {
     }
 
     pub(super) fn tell_leader(&mut self, exchange: ExchangeId, message: ToExchange) {
-        self.outputs
-            .extend(self.leader(exchange).map(|(stream, _)| Output::ToMember(stream, message)));
+        let Some((stream, _)) = self.leader(exchange) else { return };
+        if sets_quote(&message) {
+            self.journal.report(Output::ToMember(stream, message));
+        } else {
+            self.outputs.push(Output::ToMember(stream, message));
+        }
+    }
+}
+
+/// Only the folder knows a quote's request id. If it lost that of one which has traded, a repeat of
+/// the call would trade the amount again.
+fn sets_quote(message: &ToExchange) -> bool {
+    match message {
+        ToExchange::Open(open) => open.ticket.is_quote,
+        ToExchange::Set(set) => set.total > 0,
+        _ => false,
     }
 }

@@ -161,10 +161,15 @@ impl Order {
         self.end.is_some() || (self.row.is_some() && self.work.is_in_doubt)
     }
 
-    /// Whether its row is from before cancel on disconnect was turned on, and can still trade.
+    /// Whether its row is from before cancel on disconnect was turned on or withdrawn, and can still trade.
     pub fn lacks_guard(&self) -> bool {
         let is_unguarded = |row: &Row| row.ticket.guard != self.wanted.guard && !row.is_suspended;
         !self.is_cancelled && self.open_row().is_some_and(is_unguarded)
+    }
+
+    /// Whether the desk is having the log end it or bar its id.
+    pub fn is_given_up(&self) -> bool {
+        self.is_cancelled || self.refusal.is_some()
     }
 
     pub fn is_suspended(&self) -> bool {
@@ -266,7 +271,8 @@ impl Order {
 
     pub fn version(&self) -> Version {
         let Self { generation, seen, is_cancelled, has_stood, .. } = *self;
-        Version { generation, seen, fills: self.traded.fills, is_cancelled, has_stood }
+        let is_refused = self.refusal.is_some();
+        Version { generation, seen, fills: self.traded.fills, is_cancelled, is_refused, has_stood }
     }
 
     pub fn summary(&self) -> Summary {

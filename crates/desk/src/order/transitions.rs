@@ -54,6 +54,7 @@ impl Order {
             self.add_earlier_rows(row);
         }
         self.has_opened = true;
+        self.refusal = None;
         self.is_described = true;
         self.request_tag = Some(row.ticket.request_tag);
         self.work.rests_at = now + ENTRY_TIME;
@@ -120,6 +121,7 @@ impl Order {
         self.is_described &= self.has_opened || self.request_tag == ended.request_tag;
         self.request_tag = ended.request_tag.or(self.request_tag);
         self.has_opened = true;
+        self.refusal = None;
         self.seen = position;
         let is_last = ended.cause != Cause::Replaced;
         self.set_end(End {
@@ -219,10 +221,11 @@ impl Order {
         None
     }
 
-    /// Has the log bar its id, so that the refusal binds other folders.
+    /// Has the log bar its id, so that the refusal binds other folders. A row that has opened first stays.
     pub fn refuse(&mut self, reason: Failure) {
         self.refusal = Some(reason);
-        self.is_cancelled = true;
+        // A quote's id is random, so any row under it is this start's.
+        self.is_cancelled |= self.wanted.is_quote;
     }
 
     /// Makes up for the checked fills that overtook a quote's `Set`, so that its amount is open.

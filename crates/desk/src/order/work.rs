@@ -98,6 +98,7 @@ pub(crate) struct Version {
     pub seen: Position,
     pub fills: u32,
     pub is_cancelled: bool,
+    pub is_refused: bool,
     pub has_stood: bool,
 }
 

@@ -206,12 +206,14 @@ fn a_start_cancels_the_quotes_of_a_crash_at_once_even_those_that_it_never_saved(
     let other = world.restore_phrase(alice);
     world.ask(other, "theirs", set([("ask", Some(quote(Sell, 1, 2020)))]));
     world.ask(alice, "saved", set([("saved", Some(quote(Sell, 1, 2000)))]));
-    world.call(alice, "unsaved", set([("unsaved", Some(quote(Buy, 1, 1900)))]));
-    world.step();
+    // No crash takes the record of a quote that has been sent, so the folder goes back to a copy.
+    let copy = world.copy_folder(alice);
+    world.crash(copy);
+    world.ask(alice, "unsaved", set([("unsaved", Some(quote(Buy, 1, 1900)))]));
     world.crash(alice);
     world.run(ms(100));
     assert_eq!(world.open_orders(alice).len(), 3);
-    world.start(alice);
+    world.start(copy);
     world.run(ms(20));
     assert_eq!(world.open_orders(alice).len(), 1);
     world.settle();

@@ -2,6 +2,7 @@
 
 mod bugs;
 mod faults;
+mod giving_up;
 mod notes;
 mod placing;
 mod quotes;

@@ -151,3 +151,16 @@ fn the_quote_that_backs_away_goes_first_whatever_the_desk_was_about_to_look_at()
     }
     world.settle();
 }
+
+#[test]
+fn a_setting_trades_only_once_no_loss_of_power_can_take_its_request_id() {
+    let (mut world, alice, bob) = scene();
+    world.set_sync_time(alice, ms(500));
+    for (call, at) in [("new", 2000), ("moved", 1990)] {
+        let setting = world.call(alice, call, set([("ask", Some(quote(Sell, 1, at)))]));
+        world.run(ms(300));
+        assert_eq!(place(&mut world, bob, call, immediate(Buy, 1, at)).traded.fills, 0);
+        assert_eq!(done(&parts(world.wait(setting))[0]).status, Status::Open);
+    }
+    world.settle();
+}

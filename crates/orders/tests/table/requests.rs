@@ -46,6 +46,18 @@ fn m24_a_cancel_works_through_any_exchange_and_changes_no_outcome() {
 }
 
 #[test]
+fn m24_a_bar_ends_no_row_and_keeps_an_unknown_id_from_opening() {
+    let mut scene = Scene::new();
+    let open = scene.open_maker(|_| {});
+    let ids = vec![open.id(), OrderId(99)];
+    let before = scene.ask(ANN, Ask::Read(ids.clone()));
+    let barred = scene.ask(ANN, Ask::Bar(ids.clone()));
+    assert_eq!(barred[0], before[0]);
+    assert_eq!(scene.ask(ANN, Ask::Read(ids)), barred);
+    assert_eq!(scene.ask(ANN, Ask::Cancel(vec![OrderId(99)])), barred[1..]);
+}
+
+#[test]
 fn m25_a_sweep_covers_its_trader_and_market_at_every_exchange_and_a_replay_does_nothing() {
     let mut scene = Scene::new();
     let here = scene.open_maker(|_| {});

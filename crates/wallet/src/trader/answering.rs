@@ -106,6 +106,10 @@ impl Clerk {
                 }
                 engine.handle(Input::Guard(is_on));
             }
+            Event::WithdrawGuard => {
+                self.is_guarded = false;
+                engine.handle(Input::WithdrawGuard);
+            }
             Event::Connection(connection) => {
                 engine.gateways.connection.send_replace(*connection);
                 engine.reroute();
@@ -120,9 +124,6 @@ impl Clerk {
                 engine.reroute();
             }
             Event::Synced(entry) => engine.note_synced(entry),
-            Event::Written(messages) => messages
-                .into_iter()
-                .for_each(|(stream, message)| engine.exchanges.send(stream, message)),
             Event::DiskFailed(cause) => engine.disk.failure = Some(cause),
             Event::GatewayFailed => self.last_failure = Some(Instant::now()),
             Event::LedgerAnswers(ledger) => {
@@ -279,6 +280,7 @@ impl Clerk {
                 Reply::Orders(ended.into_iter().chain(desk.orders()).collect())
             }
             Present::Order(id) => Reply::Orders(desk.order(id).into_iter().collect()),
+            Present::HasCall(id) => Reply::Yes(desk.has_call(id)),
             Present::Upgraded => Reply::Orders(orders(&mut records.index.upgraded.iter())),
             Present::Quotes => {
                 Reply::Quotes(desk.quotes().map(|(name, quote)| (name.into(), quote)).collect())

@@ -10,7 +10,7 @@ use tokio::sync::{broadcast, oneshot, watch};
 use veil_api::trading::Member;
 use veil_chain::FINALITY_DEPTH;
 use veil_desk::{CallId, Chain, Desk, Input, Output, Report};
-use veil_market::{Answer, ExchangeId, FromExchange, Listing, OrderId, SignedAnswer, ToExchange};
+use veil_market::{Answer, ExchangeId, FromExchange, Listing, OrderId, SignedAnswer};
 use veil_protocol::Height;
 
 use super::exchanges::Exchanges;
@@ -101,14 +101,6 @@ pub(super) fn chain_of(rollup: &Rollup, ago: Duration, listing: Option<&Listing>
     }
 }
 
-fn sets_quote(message: &ToExchange) -> bool {
-    match message {
-        ToExchange::Open(open) => open.ticket.is_quote,
-        ToExchange::Set(set) => set.total > 0,
-        ToExchange::Request(_) | ToExchange::Present { .. } => false,
-    }
-}
-
 impl Engine {
     /// The desk's time at `instant`. A call can have arrived before the desk started.
     pub fn time_at(&self, instant: Instant) -> Duration {
@@ -149,19 +141,7 @@ impl Engine {
             if let Some(fault) = fault.filter(|_| self.records.is_saved()) {
                 return Err(fault);
             }
-            let mut settings = Vec::new();
-            for output in outputs {
-                match output {
-                    Output::ToMember(stream, message) if sets_quote(&message) => {
-                        settings.push((stream, message))
-                    }
-                    other => self.perform(other),
-                }
-            }
-            // The desk repeats those that a failing disk makes it lose.
-            if !settings.is_empty() && self.disk_trouble(DISK_PATIENCE).is_none() {
-                self.records.release_when_written(settings);
-            }
+            outputs.into_iter().for_each(|output| self.perform(output));
             let Some(unsaved) = self.disk.syncs.pop_back_if(|_| !self.records.is_saved()) else {
                 break;
             };

@@ -35,7 +35,8 @@ pub enum TradeError {
     StrangeExchange,
 
     #[error(
-        "an exchange has not confirmed cancel on disconnect, so the orders are being cancelled; try again"
+        "an earlier order cannot be signed anew under cancel on disconnect, as its market may be halted \
+         or its exchange away; every order stays, so try again later, or cancel that one"
     )]
     Unguarded,
     #[error("the wallet cannot save its orders: {0}")]

@@ -13,6 +13,7 @@ use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
 use super::records::file_name;
 use super::visiting::{Visit, receive_visits};
 use crate::wallet::legacy::quote_calls::QuoteCalls;
+use crate::wallet::legacy::traded_orders::TradedOrders;
 use crate::{Connection, Error, Rollup, Vault, VaultError};
 
 /// A cancel waits this long for another process or for the disk, and then does without.
@@ -43,6 +44,7 @@ pub(super) struct Shared {
     /// The exchange at the connection's URLs.
     pub pinned: tokio::sync::OnceCell<ExchangeId>,
     pub old_quote_calls: tokio::sync::OnceCell<QuoteCalls>,
+    pub traded_orders: tokio::sync::OnceCell<Arc<TradedOrders>>,
     role: Role,
     seat: Mutex<Option<Seat>>,
     /// It is held while a seat is being found.
@@ -83,6 +85,7 @@ impl Trader {
             connection: Mutex::new(connection.clone().into()),
             pinned: tokio::sync::OnceCell::new(),
             old_quote_calls: tokio::sync::OnceCell::new(),
+            traded_orders: tokio::sync::OnceCell::new(),
             role,
             seat: Mutex::default(),
             finding: tokio::sync::Mutex::default(),

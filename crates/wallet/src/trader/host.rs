@@ -94,6 +94,10 @@ impl Host {
         self.send(Event::Guard(is_on));
     }
 
+    pub fn withdraw_guard(&self) {
+        self.send(Event::WithdrawGuard);
+    }
+
     /// Fails unless the guard soon covers the orders from before it.
     pub async fn await_guard(&self) -> Result<(), TradeError> {
         match self.ask(Question::Present(Present::IsGuarded), Arrival::now()).await? {

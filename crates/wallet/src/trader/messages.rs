@@ -5,10 +5,8 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::oneshot;
-use veil_desk::{
-    Balance, Briefing, Fill, Holdings, Input, Legacy, Outcome, Spend, Stream, Summary, Wish,
-};
-use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices, ToExchange};
+use veil_desk::{Balance, Briefing, Fill, Holdings, Input, Legacy, Outcome, Spend, Summary, Wish};
+use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices};
 use veil_protocol::Receipt;
 
 use super::error::TradeError;
@@ -46,6 +44,8 @@ pub(super) enum Present {
         with_ended: bool,
     },
     Order(OrderId),
+    /// Whether an outcome is kept for the request id that gives this id.
+    HasCall(OrderId),
     Upgraded,
     Quotes,
     /// Waits for the exchange's leader.
@@ -113,11 +113,10 @@ pub(super) enum Event {
     Pinned(ExchangeId),
     /// The log's entries up to this one are on the disk.
     Synced(u64),
-    /// The records that these messages waited for have been written.
-    Written(Vec<(Stream, ToExchange)>),
     DiskFailed(String),
     GatewayFailed,
     Guard(bool),
+    WithdrawGuard,
     LedgerAnswers(bool),
     Stop,
 }

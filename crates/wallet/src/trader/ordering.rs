@@ -24,6 +24,11 @@ impl Trader {
     /// With an `id`, the first outcome is kept for ever. Without, it is kept until it is reported.
     pub async fn place(&self, request: OrderRequest, id: Option<&RequestId>) -> Outcome<Order> {
         let verb = if request.side == Side::Buy { "buy" } else { "sell" };
+        if let Some(id) = id
+            && let Err(error) = self.import_if_traded(id, request).await
+        {
+            return undone(error, true);
+        }
         match self.chosen_exchange(request.exchange).await {
             Ok(exchange) => self.open(verb, OrderRequest { exchange, ..request }.wish(), id).await,
             // Another folder may have placed it, and nobody can be asked.

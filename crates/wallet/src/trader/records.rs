@@ -13,8 +13,8 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::executor::block_on;
 use tokio::sync::mpsc::UnboundedSender;
-use veil_desk::{Fact, Record, Status, Stream};
-use veil_market::{Cause, OrderId, ToExchange};
+use veil_desk::{Fact, Record, Status};
+use veil_market::{Cause, OrderId};
 
 use super::archive::Archive;
 use super::listing::Kept;
@@ -61,7 +61,6 @@ pub(super) struct Records {
 enum Job {
     Append(u64, Entry),
     Sync(u64),
-    Release(Vec<(Stream, ToExchange)>),
     Keep(Box<Kept>),
 }
 
@@ -139,11 +138,6 @@ impl Records {
         self.archive.close_layer();
         self.add(Entry::Checkpoint(record, self.index.clone()));
         self.add(Entry::Continued);
-    }
-
-    /// Gives the `messages` back in an event, once all so far would outlast the process.
-    pub fn release_when_written(&self, messages: Vec<(Stream, ToExchange)>) {
-        self.send(Job::Release(messages));
     }
 
     pub fn keep(&self, kept: Kept) {
@@ -228,19 +222,13 @@ impl Writer {
     /// All of the `jobs` share one sync.
     fn take(&mut self, jobs: Vec<Job>) -> io::Result<()> {
         let mut wanted = None;
-        let mut held = Vec::new();
         for job in jobs {
             match job {
                 Job::Append(number, entry) => self.append(number, &entry)?,
                 Job::Sync(entry) => wanted = Some(entry),
-                Job::Release(messages) => held.extend(messages),
                 // The next start tries again.
                 Job::Keep(kept) => _ = kept.save(&self.vault),
             }
-        }
-        if !held.is_empty() {
-            self.insist(|writer| block_on(writer.log.written()))?;
-            let _ = self.events.send(Event::Written(held));
         }
         if let Some(entry) = wanted {
             self.insist(|writer| block_on(writer.log.sync()))?;

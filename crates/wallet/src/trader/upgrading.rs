@@ -1,7 +1,11 @@
 //! Taking over the orders, fills and outcomes of a folder from release 0.4.0 or earlier.
 
-use veil_desk::{Effect, Failure, Fill, Legacy, Outcome as Ending, Summary, Traded, Wish};
-use veil_market::{Side, Time};
+use std::sync::Arc;
+
+use veil_desk::{
+    Effect, Failure, Fill, Legacy, Outcome as Ending, Summary, Traded, Wish, place_again_id,
+};
+use veil_market::{Decline, Side, Time};
 use veil_protocol::Slot;
 
 use super::claims::Run;
@@ -10,6 +14,8 @@ use super::handle::Trader;
 use super::messages::{Present, Question, ask};
 use super::requests::{Cancel, OrderName, OrderRequest, ReplaceRequest};
 use super::views::{Order, RecordedFill};
+use crate::recovery::off_thread;
+use crate::wallet::legacy::traded_orders::TradedOrders;
 use crate::{Error, Outcome, RequestId};
 
 #[derive(Default)]
@@ -56,6 +62,33 @@ impl Trader {
         self.ask(Question::Import(legacy, order_fills)).await.map(drop)
     }
 
+    /// Imports the order that another folder placed for this request under release 0.4.0, if it traded.
+    pub(super) async fn import_if_traded(
+        &self,
+        id: &RequestId,
+        request: OrderRequest,
+    ) -> Result<(), Error> {
+        let rollup = self.rollup();
+        let read = || {
+            let vault = self.shared.vault.share();
+            let rollup = rollup.clone();
+            off_thread(move || TradedOrders::read(&vault, &rollup).map(Arc::new))
+        };
+        let traded = self.shared.traded_orders.get_or_try_init(read).await?.clone();
+        let Some(old) = traded.find(id, &request) else { return Ok(()) };
+        if ask!(self, Question::Present(Present::HasCall(self.order_id(id.as_str())?)) => Yes)? {
+            return Ok(());
+        }
+        let vault = self.shared.vault.share();
+        let order = off_thread(move || traded.order(&vault, &rollup, old, &request)).await?;
+        let outcome = OldOutcome {
+            id: Some(id.clone()),
+            request: OldRequest::Place(request),
+            result: Ok(vec![order]),
+        };
+        self.import(Imported { outcomes: vec![outcome], ..Imported::default() }).await
+    }
+
     /// Gives a command without a request id the claim by which its rerun finds the outcome.
     fn call_of(&self, outcome: OldOutcome) -> Result<(String, Wish, Ending), Error> {
         let id = outcome.id.clone();
@@ -91,7 +124,13 @@ impl Trader {
                 ..OrderRequest::limit(old.terms.market, old.terms.side, left, old.terms.price)
             };
             let outcome = self.place_once(&old, request).await?;
-            placed.push((old, outcome));
+            let barred = TradeError::Desk(Decline::Cancelled.into());
+            if matches!(&outcome.result, Err(Error::Trade(error)) if *error == barred) {
+                // Another folder knows that the old order was cancelled.
+                self.call(None, Wish::Cancel { order: old.id, is_hard: false }).await?;
+            } else {
+                placed.push((old, outcome));
+            }
         }
         Ok(placed)
     }
@@ -104,7 +143,7 @@ impl Trader {
     ) -> Result<Outcome<Order>, Error> {
         let mut refusals = 0;
         loop {
-            let id = format!("veil/place-again/{}/{refusals}", old.id);
+            let id = place_again_id(old.id, refusals);
             match self.summary(self.order_id(&id)?).await? {
                 None => return Ok(self.place(request, id.parse().ok().as_ref()).await),
                 Some(summary) if summary.has_opened => {

@@ -128,7 +128,7 @@ impl Wallet {
         self.drop_void_doubts(&view)?;
         let concludes_running = view.operator.is_err() && self.conclude_landed();
         let written = self.retire_intents().map_err(Error::from).and_then(|()| self.save());
-        self.unless_only_reading(written)?;
+        self.unless_only_reading(written.and_then(|()| self.list_traded_orders(&view)))?;
         if concludes_running {
             return Err(Error::ConcludedMeanwhile);
         }

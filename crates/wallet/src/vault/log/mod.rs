@@ -59,21 +59,10 @@ impl Vault {
 }
 
 impl Log {
-    /// Once [written](Self::written) the record outlives the process, and once
-    /// [synced](Self::sync) the machine too.
+    /// The record outlives the machine once it is [synced](Self::sync).
     pub fn append(&mut self, record: &impl BorshSerialize) -> io::Result<()> {
         let sealed = self.key.seal(CONTEXT, &encode(VERSION, record));
         self.take(Step::Append([&(sealed.len() as u32).to_le_bytes()[..], &sealed].concat()))
-    }
-
-    /// Waits until other processes see all that came before.
-    pub fn written(&self) -> impl Future<Output = io::Result<()>> + use<> {
-        self.confirm(false)
-    }
-
-    /// Starts at once, and shares the disk's work with every other that is waiting.
-    pub fn sync(&self) -> impl Future<Output = io::Result<()>> + use<> {
-        self.confirm(true)
     }
 
     /// Drops the older file, and starts a new one.
@@ -89,9 +78,10 @@ impl Log {
         }
     }
 
-    fn confirm(&self, durably: bool) -> impl Future<Output = io::Result<()>> + use<> {
+    /// Starts at once, and shares the disk's work with every other that is waiting.
+    pub fn sync(&self) -> impl Future<Output = io::Result<()>> + use<> {
         let (reply, done) = oneshot::channel();
-        let _ = self.jobs.send(Job::Confirm { durably, reply });
+        let _ = self.jobs.send(Job::Sync(reply));
         async { done.await.map_err(io::Error::other)?.map_err(io::Error::other) }
     }
 }

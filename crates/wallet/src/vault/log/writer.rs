@@ -22,7 +22,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) enum Job {
     Step(Step),
-    Confirm { durably: bool, reply: oneshot::Sender<Result<(), String>> },
+    Sync(oneshot::Sender<Result<(), String>>),
     Stop,
 }
 
@@ -78,8 +78,8 @@ impl Writer {
             for job in first.into_iter().chain(jobs.try_iter()) {
                 match job {
                     Job::Step(step) => steps.push_back(step),
-                    Job::Confirm { durably, reply } => {
-                        must_sync |= durably;
+                    Job::Sync(reply) => {
+                        must_sync = true;
                         replies.push(reply);
                     }
                     Job::Stop => is_last = true,

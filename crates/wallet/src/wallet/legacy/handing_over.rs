@@ -148,6 +148,9 @@ impl Wallet {
             } else if order.chains.is_empty() || order.reported.is_some() {
                 // Only the folder that signed it can know what is left.
                 order.state = OrderState::Lost;
+            } else if !order.chains.iter().flatten().any(|note| view.holds(note)) {
+                // Another device has used its note, as after a cancel.
+                order.state = OrderState::Ended(Ending::NoteSpent);
             }
         }
         self.label_fills(&labels);

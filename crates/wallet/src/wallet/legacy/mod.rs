@@ -10,6 +10,7 @@ pub(crate) mod quote_calls;
 pub(super) mod remains;
 mod second;
 mod third;
+pub(crate) mod traded_orders;
 
 use super::intent::Intent;
 use super::state::State;

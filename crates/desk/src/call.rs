@@ -11,6 +11,7 @@ use veil_market::{
 use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, Slot};
 
 use crate::names::Tag;
+use crate::permit::Forbidden;
 
 /// The most quotes that one call may change.
 pub const QUOTE_CHANGES_MAX: usize = 64;
@@ -223,6 +224,8 @@ pub enum Failure {
     /// An earlier release refused the request, in these words.
     #[error("the first run with this request id was refused, and a new try needs a new id: {0}")]
     Earlier(String),
+    #[error(transparent)]
+    Forbidden(#[from] Forbidden),
 }
 
 /// An order as its owner sees it, over all the rows that the desk has signed for it.
@@ -341,6 +344,16 @@ impl Wish {
         }
     }
 
+    /// Whether it spends notes in another way than by trading, which no permit allows.
+    pub(crate) fn needs_owner(&self) -> bool {
+        matches!(
+            self,
+            Self::Cancel { is_hard: true, .. }
+                | Self::Sweep { is_hard: true, .. }
+                | Self::Borrow { .. }
+        )
+    }
+
     /// What a repeat must share with the first call. It may name another exchange.
     pub fn terms(&self) -> Cow<'_, Self> {
         match self {
@@ -362,6 +375,7 @@ impl Failure {
         !matches!(
             self,
             Self::OtherTerms
+                | Self::Forbidden(_)
                 | Self::NoExchange
                 | Self::Deadline
                 | Self::Overloaded

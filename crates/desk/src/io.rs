@@ -15,6 +15,7 @@ use veil_protocol::{
 use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary, Wish};
 use crate::conference::Briefing;
 use crate::names::Exposure;
+use crate::permit::Permit;
 use crate::record::{History, Record};
 
 /// What a desk starts from, beside its records.
@@ -56,6 +57,8 @@ pub struct Stream {
 #[derive(Clone)]
 pub enum Input {
     Call(Call),
+    /// A call that may do only what this permit allows.
+    LimitedCall(Call, Arc<Permit>),
     /// Turns cancel on disconnect on, for earlier orders too. Turning it off cancels every order that this
     /// start has signed.
     Guard(bool),

@@ -14,6 +14,7 @@ use crate::conference::Spend;
 use crate::names::Tag;
 use crate::notes::Kept;
 use crate::order::{Order, Run, uncount_fill};
+use crate::permit::{Charge, Meter};
 use crate::pool::Key;
 
 /// A checkpoint follows once the records have this many more changes than two checkpoints would.
@@ -57,6 +58,8 @@ pub enum Subject {
     Spend(PublicKey),
     /// The moves that a call has paid for, by the id that its request id gives.
     Moves(OrderId),
+    Volume(Meter),
+    Charge(OrderId),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -79,6 +82,10 @@ pub enum Fact {
     },
     /// A sweep has begun to end these orders, and has no outcome yet.
     Sweeping(Vec<OrderId>),
+    /// The base units that a permit has used.
+    Volume(u128),
+    /// `None` once its order has ended.
+    Charge(Option<Charge>),
 }
 
 /// What it takes to undo one leg.

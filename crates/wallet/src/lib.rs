@@ -20,6 +20,7 @@ mod recovery;
 mod rollup;
 #[cfg(test)]
 mod testing;
+mod tokens;
 pub mod trader;
 mod vault;
 mod wallet;
@@ -37,6 +38,7 @@ pub use recovery::{
     Activity, Checkpoint, Cursor, Event, Found, Scanner, exit_key, payout_key, recover_all,
 };
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
+pub use tokens::{LimitedToken, Tokens};
 pub use vault::{Vault, VaultError};
 pub use veil_desk::{Mark, slot_for};
 pub use wallet::{

@@ -21,6 +21,7 @@ mod session;
 mod shown;
 mod swaps;
 mod times;
+mod tokens;
 mod trading;
 
 use std::path::PathBuf;
@@ -91,6 +92,9 @@ enum Verb {
     Exit(funding::Exit),
     /// Challenge broken and overdue receipts, and collect the compensation.
     Challenge(challenge::Command),
+    /// Add, list or revoke tokens for `serve` that only read, or trade within limits.
+    #[command(subcommand)]
+    Token(tokens::Command),
     /// Serve the wallet to programs on this machine, as a JSON API with a WebSocket feed.
     Serve(serve::Command),
 }
@@ -139,6 +143,7 @@ impl Verb {
             Self::Markets => markets::list(session).await?,
             Self::Book(command) => command.run(session).await?,
             Self::History(command) => command.run(session).await?,
+            Self::Token(command) => command.run(session).await?,
             Self::Challenge(command) => command.run(session).await?,
             Self::Serve(command) => command.run(session).await?,
             Self::Exit(command) => command.run(session).await?,

@@ -60,6 +60,7 @@ impl Desk {
         }
         if !order.is_given_up() {
             order.make_up_for_fills();
+            self.keep_within_volume(order);
             self.keep_lifetime(order);
             if order.work.attempt.is_some() {
                 self.chase_attempt(order);
@@ -98,7 +99,12 @@ impl Desk {
             if tries > 0 {
                 self.read(order, open.ticket.id, tries);
             }
-            self.tell_leader(open.ticket.exchange, ToExchange::Open(open));
+            match order.work.charge {
+                Some(_) => {
+                    self.tell_leader_once_synced(open.ticket.exchange, ToExchange::Open(open))
+                }
+                None => self.tell_leader(open.ticket.exchange, ToExchange::Open(open)),
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 //! A call's life: it is taken, decided, gathers the outcomes of its parts, and is answered once.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use veil_market::OrderId;
@@ -10,6 +11,7 @@ use crate::call::{CALLS_MAX, Call, CallId, Effect, Failure, Outcome, Wish};
 use crate::io::Report;
 use crate::names::{order_id, request_tag};
 use crate::notes::Holder;
+use crate::permit::{Forbidden, Permit};
 use crate::planner::Need;
 use crate::record::{Fact, Subject};
 
@@ -19,7 +21,7 @@ pub(super) fn patience_of(call: &Call) -> Duration {
 }
 
 impl Desk {
-    pub(super) fn take_call(&mut self, call: Call) {
+    pub(super) fn take_call(&mut self, call: Call, permit: Option<Arc<Permit>>) {
         if self.calls.pending.len() >= CALLS_MAX * (1 + usize::from(call.wish.only_ends())) {
             let outcome = Outcome::Failed(Failure::Overloaded);
             return self.journal.report(Report::Outcome {
@@ -39,7 +41,13 @@ impl Desk {
         };
         self.calls.deadlines.insert((deadline, call.id));
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
-        self.calls.pending.insert(call.id, Pending { last_deadline, ..Pending::new(id, deadline) });
+        let is_forbidden = permit.is_some() && call.wish.needs_owner();
+        self.calls
+            .pending
+            .insert(call.id, Pending { last_deadline, permit, ..Pending::new(id, deadline) });
+        if is_forbidden {
+            return self.finish(call.id, Outcome::Failed(Forbidden::Call.into()));
+        }
         if self.repeat_call(&call, id) {
             return;
         }

@@ -3,7 +3,7 @@
 //!
 //! | Files | Do |
 //! |---|---|
-//! | `calls`, `placing`, `quoting`, `cancelling` | Turn calls into orders and wishes |
+//! | `calls`, `placing`, `quoting`, `cancelling`, `permitting` | Turn calls into orders and wishes |
 //! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `outcomes`, `accounting` | Take an order's next step, answer its calls, and index it |
 //! | `waiting`, `funding`, `replacing`, `signing`, `chores` | Queue for a note, choose one, sign on it, and make moves |
@@ -22,6 +22,7 @@ mod funding;
 mod importing;
 mod links;
 mod outcomes;
+mod permitting;
 mod placing;
 mod quoting;
 mod reading;
@@ -95,7 +96,8 @@ impl Desk {
     pub fn handle(&mut self, input: Input, now: Duration) {
         self.now = self.now.max(now);
         match input {
-            Input::Call(call) => self.take_call(call),
+            Input::Call(call) => self.take_call(call, None),
+            Input::LimitedCall(call, permit) => self.take_call(call, Some(permit)),
             Input::Guard(is_on) => self.set_guard(is_on),
             Input::WithdrawGuard => self.cover_orders(None),
             Input::Exchange(stream, message) => self.hear(stream, message),

@@ -38,6 +38,7 @@ impl Desk {
         self.notes.release(Holder::Order(order.id));
         self.set_claim(order, None);
         self.orders.forget(order);
+        self.refund(order);
         let cause = match order.end.and_then(|end| end.cause) {
             Some(Cause::Cancelled) if order.work.is_disconnected => Some(Cause::Disconnected),
             cause => cause,

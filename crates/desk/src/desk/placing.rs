@@ -132,6 +132,9 @@ impl Desk {
         if terms.kind == Kind::GoodTillTime && prices.is_none() && can_wait {
             return None;
         }
+        if let Err(forbidden) = self.permit_order(call.id, &mut order) {
+            return Some(Err(forbidden.into()));
+        }
         let shown = prices.and_then(|prices| best(prices, terms.side));
         let crosses = shown.is_some_and(|price| terms.improved_to(price).is_some());
         order.work.pays = terms.kind != Kind::PostOnly

@@ -151,6 +151,7 @@ impl Desk {
         terms.total()?;
         terms.improved_to(price).ok_or(Failure::BadLimit)?.total()?;
         let exchange = self.route(market.pair(), quote.exchange)?;
+        let new_charge = self.check_permit(call.id, &terms)?;
         let (funds, _) = give_and_get(&terms, size);
         let old = self.named_quote(name);
         let freed = old.map_or(0, |old| self.committed_by(old.id, funds.asset));
@@ -164,7 +165,12 @@ impl Desk {
             is_live
                 && (was.order.market, was.order.side, was.exchange) == (market, side, exchange)
                 && old.work.signings < SIGNINGS_MAX
+                && old.work.charge.map(|old| old.meter) == new_charge.map(|new| new.meter)
         });
+        let same = old.filter(|_| goes_on);
+        let charge = same.map_or(new_charge, |same| same.work.charge);
+        let total = size.saturating_add(same.map_or(0, |same| same.traded.filled(side)));
+        charge.map_or(Ok(()), |charge| self.check_volume(charge, total))?;
         let old = old.map(|old| old.id);
         let mut order = match old.filter(|_| goes_on).and_then(|id| self.orders.take(id)) {
             Some(order) => order,
@@ -180,11 +186,12 @@ impl Desk {
         };
         self.take_on(&mut order, call, moment);
         let start = self.clock.at(call.arrived);
-        order.wanted.order =
-            LimitOrder { size: size.saturating_add(order.traded.filled(side)), ..terms };
+        order.wanted.order = LimitOrder { size: total, ..terms };
         order.name = Some(name.to_owned());
         order.fills_max = quote.fills.map(|fills| order.traded.fills + u32::from(fills));
         order.wanted.is_quote = true;
+        order.work.charge = charge;
+        self.keep_within_volume(&mut order);
         order.wanted.exchange = exchange;
         order.wanted.deadline = start + lifetime;
         let before = order.work.quote.take();

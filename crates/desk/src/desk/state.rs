@@ -19,6 +19,7 @@ use crate::io::{Chain, Output, Stream};
 use crate::notes::Notes;
 use crate::orders::Orders;
 use crate::pace::Pace;
+use crate::permit::Permit;
 use crate::planner::{Need, Planner};
 use crate::pool::{Key, Use};
 use crate::record::Journal;
@@ -96,6 +97,7 @@ pub(super) enum Stopped {
 pub(super) struct Pending {
     /// The id that its request id gives.
     pub request: OrderId,
+    pub permit: Option<Arc<Permit>>,
     pub moves: Vec<Receipt>,
     pub took_offered_note: bool,
     pub deadline: Duration,
@@ -228,6 +230,7 @@ impl Pending {
     pub fn new(request: OrderId, deadline: Duration) -> Self {
         Self {
             request,
+            permit: None,
             moves: Vec::new(),
             took_offered_note: false,
             deadline,
@@ -296,11 +299,16 @@ impl Desk {
     }
 
     pub(super) fn tell_leader(&mut self, exchange: ExchangeId, message: ToExchange) {
-        let Some((stream, _)) = self.leader(exchange) else { return };
         if sets_quote(&message) {
-            self.journal.report(Output::ToMember(stream, message));
-        } else {
+            self.tell_leader_once_synced(exchange, message);
+        } else if let Some((stream, _)) = self.leader(exchange) {
             self.outputs.push(Output::ToMember(stream, message));
+        }
+    }
+
+    pub(super) fn tell_leader_once_synced(&mut self, exchange: ExchangeId, message: ToExchange) {
+        if let Some((stream, _)) = self.leader(exchange) {
+            self.journal.report(Output::ToMember(stream, message));
         }
     }
 }

@@ -9,6 +9,7 @@ use veil_protocol::{PublicKey, Salt, Slot, TicketHash};
 
 use crate::call::{CallId, Failure, Summary};
 use crate::pace::Chases;
+use crate::permit::Charge;
 
 #[derive(Clone, Default)]
 pub(crate) struct Work {
@@ -65,6 +66,7 @@ pub(crate) struct Work {
     pub quote: Option<Stating>,
     /// The quote that had its name before.
     pub follows: Option<OrderId>,
+    pub charge: Option<Charge>,
     pub listing: Listing,
 }
 

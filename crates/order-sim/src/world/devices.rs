@@ -4,8 +4,8 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use veil_desk::{
-    Call, CallId, Desk, Fill, Input, Outcome, Output, Report, Setup, Stream, Wish, order_id,
-    trader_key,
+    Call, CallId, Desk, Fill, Input, Outcome, Output, Permit, Report, Setup, Stream, Wish,
+    order_id, trader_key,
 };
 use veil_market::{FundingMove, OrderId, ToExchange};
 use veil_protocol::{Action, Asset, Receipt, Seed};
@@ -124,6 +124,16 @@ impl World {
     }
 
     pub fn call(&mut self, device: Device, request_id: &str, wish: Wish) -> CallId {
+        self.call_under(None, device, request_id, wish)
+    }
+
+    pub fn call_under(
+        &mut self,
+        permit: Option<Permit>,
+        device: Device,
+        request_id: &str,
+        wish: Wish,
+    ) -> CallId {
         let id = CallId(self.next_number());
         let order = (self.trader_of(device).key, self.order_id(device, request_id));
         let is_immediate = matches!(wish, Wish::Place(place) if place.is_immediate());
@@ -140,17 +150,19 @@ impl World {
         trace(self.now, || Some(format!("{device:?} {id:?} {}: {}", order.1, show_wish(&wish))));
         self.testimony.see_call(&asked);
         self.calls.insert(id, Made { device, asked, arrived: self.now, deadline, answered: None });
-        self.input(
-            device,
-            Input::Call(Call {
-                id,
-                request_id: request_id.into(),
-                arrived: self.now,
-                patience: None,
-                origin: veil_desk::Origin::Here,
-                wish,
-            }),
-        );
+        let call = Call {
+            id,
+            request_id: request_id.into(),
+            arrived: self.now,
+            patience: None,
+            origin: veil_desk::Origin::Here,
+            wish,
+        };
+        let input = match permit {
+            Some(permit) => Input::LimitedCall(call, permit.into()),
+            None => Input::Call(call),
+        };
+        self.input(device, input);
         id
     }
 

@@ -148,7 +148,7 @@ impl Clerk {
         let since = Instant::now();
         let mut deadline = since + question.patience();
         let awaited = match question {
-            Question::Call { request_id, patience_ms, wish } => {
+            Question::Call { request_id, patience_ms, wish, permit } => {
                 if let Some(trouble) = self.engine.disk_trouble(DISK_PATIENCE)
                     && !wish.only_ends()
                 {
@@ -165,14 +165,18 @@ impl Clerk {
                 self.engine
                     .callers
                     .insert(id, Caller { reply, is_urgent: wish.only_ends(), came_late });
-                return self.engine.handle(Input::Call(Call {
+                let call = Call {
                     id,
                     request_id,
                     arrived: self.engine.time_at(arrival.at),
                     patience: Some(Duration::from_millis(patience_ms)),
                     origin: self.origin_of(arrival),
                     wish,
-                }));
+                };
+                return self.engine.handle(match permit {
+                    Some(permit) => Input::LimitedCall(call, permit),
+                    None => Input::Call(call),
+                });
             }
             Question::Confer { briefing, patience_ms } => {
                 if patience_ms > 0 {
@@ -281,6 +285,7 @@ impl Clerk {
             }
             Present::Order(id) => Reply::Orders(desk.order(id).into_iter().collect()),
             Present::HasCall(id) => Reply::Yes(desk.has_call(id)),
+            Present::VolumeUsed(meter) => Reply::Units(desk.volume_used(meter)),
             Present::Upgraded => Reply::Orders(orders(&mut records.index.upgraded.iter())),
             Present::Quotes => {
                 Reply::Quotes(desk.quotes().map(|(name, quote)| (name.into(), quote)).collect())

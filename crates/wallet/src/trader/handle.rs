@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
+use veil_desk::Permit;
 use veil_market::ExchangeId;
 
 use super::error::TradeError;
@@ -14,7 +15,7 @@ use super::records::file_name;
 use super::visiting::{Visit, receive_visits};
 use crate::wallet::legacy::quote_calls::QuoteCalls;
 use crate::wallet::legacy::traded_orders::TradedOrders;
-use crate::{Connection, Error, Rollup, Vault, VaultError};
+use crate::{Connection, Error, Rollup, Tokens, Vault, VaultError};
 
 /// A cancel waits this long for another process or for the disk, and then does without.
 const URGENT_PATIENCE: Duration = Duration::from_secs(1);
@@ -36,6 +37,7 @@ pub struct Trader {
     arrival: Option<Arrival>,
     given: Option<Instant>,
     pub(super) patience: Option<Duration>,
+    pub(super) permit: Option<Arc<Permit>>,
 }
 
 pub(super) struct Shared {
@@ -90,7 +92,7 @@ impl Trader {
             seat: Mutex::default(),
             finding: tokio::sync::Mutex::default(),
         };
-        Self { shared: shared.into(), arrival: None, given: None, patience: None }
+        Self { shared: shared.into(), arrival: None, given: None, patience: None, permit: None }
     }
 
     /// A clone for a call that reached this machine when it `arrived`, from a program that has been
@@ -110,6 +112,16 @@ impl Trader {
     /// that is 2 s for an immediate order, and otherwise 10 s.
     pub fn within(&self, patience: Duration) -> Self {
         Self { patience: Some(patience), ..self.clone() }
+    }
+
+    /// A handle whose calls can do only what `permit` allows.
+    pub fn limited_by(self, permit: Arc<Permit>) -> Self {
+        Self { permit: Some(permit), ..self }
+    }
+
+    /// The limited tokens that the folder's daemon takes.
+    pub fn tokens(&self) -> Tokens {
+        Tokens::of(&self.shared.vault, &self.rollup())
     }
 
     /// The chain, as of the last connection that it was given.

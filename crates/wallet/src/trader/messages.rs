@@ -5,7 +5,9 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tokio::sync::oneshot;
-use veil_desk::{Balance, Briefing, Fill, Holdings, Input, Legacy, Outcome, Spend, Summary, Wish};
+use veil_desk::{
+    Balance, Briefing, Fill, Holdings, Input, Legacy, Meter, Outcome, Permit, Spend, Summary, Wish,
+};
 use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices};
 use veil_protocol::Receipt;
 
@@ -20,6 +22,7 @@ pub(super) enum Question {
         request_id: String,
         patience_ms: u64,
         wish: Wish,
+        permit: Option<Arc<Permit>>,
     },
     Confer {
         briefing: Box<Briefing>,
@@ -48,6 +51,7 @@ pub(super) enum Present {
     HasCall(OrderId),
     Upgraded,
     Quotes,
+    VolumeUsed(Meter),
     /// Waits for the exchange's leader.
     Prices(ExchangeId, Option<Pair>),
     /// Waits for a gateway's first.
@@ -66,6 +70,7 @@ pub(super) enum Past {
 pub(super) enum Reply {
     Called(Called),
     Yes(bool),
+    Units(u128),
     Holdings(Holdings),
     Balances(Vec<Balance>),
     Orders(Vec<Summary>),

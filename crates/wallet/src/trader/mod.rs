@@ -33,7 +33,9 @@ mod upgrading;
 mod views;
 mod visiting;
 
-pub use veil_desk::{Balance, Failure, Limit, Quote, Status};
+pub use veil_desk::{
+    Balance, Failure, Forbidden, Limit, MarketPermit, Meter, Permit, Quote, Status,
+};
 
 pub(crate) use self::claims::interrupted;
 pub use self::error::TradeError;

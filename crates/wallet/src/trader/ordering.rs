@@ -119,7 +119,8 @@ impl Trader {
         // It may have thousands of notes to spend.
         let longest = matches!(wish, Wish::Sweep { is_hard: true, .. }).then_some(Duration::MAX);
         let patience_ms = millis(wish.patience(self.patience.or(longest)));
-        match self.deliver(Question::Call { request_id, patience_ms, wish }).await? {
+        let permit = self.permit.clone();
+        match self.deliver(Question::Call { request_id, patience_ms, wish, permit }).await? {
             Ok(Reply::Called(called)) => Ok(called),
             Err(error @ TradeError::Unsaved(_)) => Err(error.into()),
             _ => Ok(Called {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use veil_desk::{Balance, Failure, Summary};
+use veil_desk::{Balance, Failure, Meter, Summary};
 use veil_market::{ExchangeId, Listing, Market, OrderId, Prices, Rules};
 
 use super::error::TradeError;
@@ -78,6 +78,11 @@ impl Trader {
     /// What the desk has of each asset, and how much of that is available. It asks nobody.
     pub async fn balances(&self) -> Result<Vec<Balance>, Error> {
         ask!(self, Question::Present(Present::Balances) => Balances)
+    }
+
+    /// The base units that a permit's orders have traded, or still may.
+    pub async fn volume_used(&self, meter: Meter) -> Result<u128, Error> {
+        ask!(self, Question::Present(Present::VolumeUsed(meter)) => Units)
     }
 
     /// The best prices in `market`, at the [chosen exchange](Self::chosen_exchange) or else at its home.

@@ -195,6 +195,11 @@ impl Vault {
         })
     }
 
+    /// Locks the file `name` once no other process has it.
+    pub(crate) fn lock_in_turn(&self, name: &str) -> Result<File, VaultError> {
+        lock_file(&self.dir, name, Self::PATIENCE)
+    }
+
     /// Encrypts `bytes`, so that they open only in this `context`.
     pub(crate) fn seal(&self, context: &impl BorshSerialize, bytes: &[u8]) -> Vec<u8> {
         self.key.seal(&encode(0, context), bytes)

@@ -4,15 +4,18 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use anyhow::{Context, ensure};
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use subtle::ConstantTimeEq;
+use veil_wallet::Tokens;
 
 use super::answers::Problem;
 use super::connections::Caller;
+use super::limits::Limited;
 
 const TOKEN_VARIABLE: &str = "VEIL_TOKEN";
 const TOKEN_BYTES_MIN: usize = 32;
@@ -47,7 +50,8 @@ pub fn loopback(text: &str) -> anyhow::Result<SocketAddr> {
 
 pub async fn require_token(
     State(token): State<Token>,
-    request: Request,
+    Extension(tokens): Extension<Arc<Tokens>>,
+    mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     let given = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
@@ -56,7 +60,10 @@ pub async fn require_token(
     if !given.is_some_and(|(_, given)| given.trim().as_bytes().ct_eq(token.0.as_bytes()).into()) {
         let message =
             "send the token that `veil wallet serve` printed, as `Authorization: Bearer TOKEN`";
-        return Err(Problem::new(StatusCode::UNAUTHORIZED, message));
+        let limited = Limited::find(&tokens, given.map_or("", |(_, given)| given.trim()))?;
+        let limited = limited.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message))?;
+        limited.check_call(request.method(), request.uri().path())?;
+        request.extensions_mut().insert(limited);
     }
     request.extensions().get().into_iter().for_each(Caller::note_token);
     Ok(next.run(request).await)

@@ -20,6 +20,8 @@ use tokio::time::{sleep, sleep_until};
 use veil_wallet::Daemon;
 use veil_wallet::trader::Trader;
 
+use super::limits::Limited;
+
 /// Well under the usual limit of 1,024 open files. Past it, the oldest is closed.
 const STRANGERS_MAX: usize = 256;
 /// Even then, each has this long to show the token.
@@ -34,7 +36,7 @@ pub struct Caller {
     has_token: Arc<AtomicBool>,
 }
 
-/// The desk, for a call whose deadline counts from its arrival.
+/// The desk, for a call whose deadline counts from its arrival, and which keeps to its token's limits.
 pub struct Arrived(pub Trader);
 
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
@@ -86,6 +88,10 @@ impl FromRequestParts<Daemon> for Arrived {
         daemon: &Daemon,
     ) -> Result<Self, Self::Rejection> {
         let Extension(caller) = Extension::<Caller>::from_request_parts(parts, daemon).await?;
-        Ok(Self(daemon.trader().for_call(caller.arrived, caller.connected)))
+        let trader = daemon.trader().for_call(caller.arrived, caller.connected);
+        Ok(Self(match parts.extensions.get::<Limited>() {
+            Some(limited) => trader.limited_by(limited.permit.clone()),
+            None => trader,
+        }))
     }
 }

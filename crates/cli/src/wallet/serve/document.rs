@@ -45,7 +45,10 @@ pub fn finish(mut document: Value) -> Value {
         }
         for (status, description) in [
             ("401", "The token is missing or wrong"),
-            ("403", "The caller is a web page, or --trade-only forbids the call"),
+            (
+                "403",
+                "The caller is a web page, or --trade-only or the token's limits forbid the call",
+            ),
             ("413", "The body is too large"),
         ] {
             let content = json!({ "application/json": { "schema": failure } });

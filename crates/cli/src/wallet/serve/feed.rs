@@ -20,6 +20,7 @@ use veil_wallet::{CancelOnDisconnect, Daemon, Notice, Rollup};
 
 use super::answers::{Problem, Problems, Query};
 use super::fills::{NumberedFill, check_after};
+use super::limits::Limited;
 use super::quotes::QuoteRow;
 use super::routing::UsualExchange;
 use crate::wallet::markets::PricesRow;
@@ -100,6 +101,7 @@ struct Feed {
     /// Those up to this one come from the record, and later ones from the news.
     last_past_fill: u64,
     session: Option<CancelOnDisconnect>,
+    limited: Option<Limited>,
 }
 
 /// A WebSocket of `Message`s. It is closed if the client falls too far behind to be told everything.
@@ -111,10 +113,15 @@ pub async fn open(
     State(daemon): State<Daemon>,
     Extension(notices): Extension<Notices>,
     Extension(usual): Extension<UsualExchange>,
+    limited: Option<Extension<Limited>>,
     Query(wanted): Query<Subscription>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Problem> {
     let upgrade = upgrade.map_err(|it| Problem::new(it.status(), it.body_text()))?;
+    let limited = limited.map(|Extension(limited)| limited);
+    if wanted.cancel_on_disconnect {
+        limited.iter().try_for_each(Limited::check_trading)?;
+    }
     let (rollup, news, notices) = (daemon.trader().rollup(), daemon.news(), notices.0.subscribe());
     let markets = wanted.markets.split(',').filter(|it| !it.trim().is_empty());
     let markets: Result<BTreeSet<_>, _> = markets.map(|it| rollup.market(it)).collect();
@@ -140,6 +147,7 @@ pub async fn open(
         last_fill,
         last_past_fill,
         session,
+        limited,
     };
     let upgrade = upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX);
     Ok(upgrade.max_write_buffer_size(UNWRITTEN_BYTES_MAX).on_upgrade(async move |mut socket| {
@@ -162,6 +170,9 @@ impl Feed {
         let (mut pings, mut heard) = (interval(PING_EVERY), Instant::now());
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
+            if self.limited.as_ref().is_some_and(Limited::is_revoked) {
+                return Ok("the token has been revoked");
+            }
             for message in unsent {
                 tell(socket, &message).await?;
             }

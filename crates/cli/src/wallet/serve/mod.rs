@@ -2,12 +2,14 @@
 
 mod access;
 mod answers;
+mod batch;
 mod commands;
 mod connections;
 mod document;
 mod feed;
 mod fills;
 mod inputs;
+mod limits;
 mod orders;
 mod quotes;
 mod reading;
@@ -46,7 +48,8 @@ pub struct Command {
     #[arg(long, value_name = "ADDR", default_value = "127.0.0.1:7878", value_parser = access::loopback)]
     listen: SocketAddr,
     /// Allow only reading, and trading on the exchange. The token then cannot withdraw or give funds away
-    /// in an offer. It is off so that the API can fund the wallet; turn it on for a bot.
+    /// in an offer. It is off so that the API can fund the wallet; turn it on for a bot. It limits no price, as
+    /// `veil wallet token add` does.
     #[arg(long)]
     trade_only: bool,
 }
@@ -129,6 +132,7 @@ impl Command {
             .routes(routes!(reading::orders, orders::place))
             .routes(routes!(orders::replace))
             .routes(routes!(orders::cancel))
+            .routes(routes!(batch::batch))
             .routes(routes!(commands::revoke))
             .routes(routes!(quotes::list, quotes::set, quotes::cancel_all))
             .routes(routes!(quotes::cancel_after))
@@ -150,6 +154,7 @@ impl Command {
             .layer(axum::Extension(notices))
             .layer(axum::Extension(exchange))
             .layer(middleware::from_fn_with_state(token, access::require_token))
+            .layer(axum::Extension(Arc::new(daemon.trader().tokens())))
             .route("/openapi.json", get(async move || document))
             .layer(middleware::from_fn(access::refuse_other_origins))
             .layer(DefaultBodyLimit::max(BODY_BYTES_MAX))

@@ -9,6 +9,7 @@ mod record;
 mod routing;
 mod schema;
 mod switches;
+mod tokens;
 
 use serde_json::{Value, json};
 

@@ -1,0 +1,97 @@
+//! Holds calls to their permits.
+//!
+//! A meter counts what a permit's ended orders have traded, and all that its open ones can. An order
+//! is sent only once its charge has been synced, so no crash lets a permit trade more than its volume.
+
+use veil_market::LimitOrder;
+
+use super::state::Desk;
+use crate::call::CallId;
+use crate::order::Order;
+use crate::permit::{Charge, Forbidden, Meter};
+use crate::record::{Fact, Subject};
+
+impl Desk {
+    /// The base units that count against a permit's volume.
+    pub fn volume_used(&self, meter: Meter) -> u128 {
+        if let Some(Fact::Volume(used)) = self.journal.get(Subject::Volume(meter)) {
+            used
+        } else {
+            0
+        }
+    }
+
+    /// Checks all of `terms` but their size. Returns an empty charge if the volume is limited.
+    pub(super) fn check_permit(
+        &self,
+        call: CallId,
+        terms: &LimitOrder,
+    ) -> Result<Option<Charge>, Forbidden> {
+        self.calls.pending[&call].permit.as_ref().map_or(Ok(None), |permit| permit.check(terms))
+    }
+
+    /// Checks a new order against its call's permit, and charges it.
+    pub(super) fn permit_order(
+        &mut self,
+        call: CallId,
+        order: &mut Order,
+    ) -> Result<(), Forbidden> {
+        let Some(charge) = self.check_permit(call, &order.wanted.order)? else { return Ok(()) };
+        let repriced = order.work.replacing.filter(|old| old.keeps_size);
+        let earlier = repriced.and_then(|old| self.charge_of(self.orders.get(old.order)?));
+        // It takes over only what the old order leaves, which has been charged already.
+        if earlier.is_none_or(|earlier| earlier.meter != charge.meter) {
+            self.check_volume(charge, order.wanted.order.size)?;
+        }
+        order.work.charge = Some(charge);
+        self.charge_size(order);
+        Ok(())
+    }
+
+    /// Fails unless `charge` can grow to `size`.
+    pub(super) fn check_volume(&self, charge: Charge, size: u64) -> Result<(), Forbidden> {
+        let more = u128::from(size.saturating_sub(charge.size));
+        let fits = more == 0 || self.volume_used(charge.meter) + more <= charge.volume.into();
+        fits.then_some(()).ok_or(Forbidden::Volume)
+    }
+
+    /// Charges a quote whose size has grown, or else takes the growth back.
+    pub(super) fn keep_within_volume(&mut self, order: &mut Order) {
+        let Some(charge) = order.work.charge.filter(|_| order.wanted.is_quote) else { return };
+        match self.check_volume(charge, order.wanted.order.size) {
+            Ok(()) => self.charge_size(order),
+            Err(_) => order.wanted.order.size = charge.size,
+        }
+    }
+
+    /// Gives back what an order that has ended did not trade.
+    pub(super) fn refund(&mut self, order: &Order) {
+        let Some(Charge { meter, size, .. }) = self.charge_of(order) else { return };
+        let unused = size.saturating_sub(order.traded.filled(order.wanted.order.side));
+        let used = self.volume_used(meter).saturating_sub(unused.into());
+        self.journal.put(Subject::Volume(meter), Fact::Volume(used));
+        self.journal.put(Subject::Charge(order.id), Fact::Charge(None));
+    }
+
+    fn charge_size(&mut self, order: &mut Order) {
+        let size = order.wanted.order.size;
+        let Some(charge) = order.work.charge.as_mut().filter(|charge| charge.size < size) else {
+            return;
+        };
+        let used = self.volume_used(charge.meter) + u128::from(size - charge.size);
+        charge.size = size;
+        self.journal.put(Subject::Volume(charge.meter), Fact::Volume(used));
+        self.journal.put(Subject::Charge(order.id), Fact::Charge(Some(*charge)));
+    }
+
+    fn charge_of(&self, order: &Order) -> Option<Charge> {
+        if order.work.is_own {
+            return order.work.charge;
+        }
+        if let Fact::Charge(charge) = self.journal.get(Subject::Charge(order.id))? {
+            charge
+        } else {
+            None
+        }
+    }
+}

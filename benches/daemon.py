@@ -12,6 +12,7 @@ import http.client
 import json
 import os
 import random
+import signal
 import subprocess
 import tempfile
 import time
@@ -21,12 +22,13 @@ from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
-from typing import Any
+from typing import Any, Self
 
 VEIL = os.environ.get("VEIL", "target/release/veil")
 # Each base asset, with its share of the orders.
 BASES = {"T1": 70, "T2": 20, "T3": 7, "T4": 3}
 PRICES = {"buy": "101", "sell": "99"}
+MIDDLE = "100"
 READS = ["/balance", "/history?last=20", "/orders", "/fills?limit=20", "/book?market=T1/T0"]
 CONNECTIONS = 256
 Json = dict[str, Any]
@@ -61,7 +63,7 @@ class Daemon:
         self.authorization = f"Bearer {served['token']}"
         print(f"start: {time.monotonic() - started:.2f} s")
 
-    def __enter__(self) -> "Daemon":
+    def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
@@ -94,15 +96,16 @@ class Traffic:
         self.outcomes: Counter[str] = Counter()
         self.times: list[float] = []
 
-    async def offer(self, rate: float, seconds: float, batch: int) -> None:
+    async def offer(self, seconds: float, options: argparse.Namespace) -> None:
+        batch = options.batch
         self.outcomes.clear()
         self.times.clear()
         due = time.monotonic()
         end = due + seconds
         while due < end:
             while due < min(end, time.monotonic()):
-                self.waiting.append((due, [immediate_order() for _ in range(batch)]))
-                due += random.expovariate(rate / batch)
+                self.waiting.append((due, [immediate_order(options.missing) for _ in range(batch)]))
+                due += random.expovariate(options.rate / batch)
             self.send()
             await asyncio.sleep(0.0005)
         while len(self.idle) < CONNECTIONS:
@@ -130,7 +133,8 @@ class Traffic:
         assert all(fill["receipt"] for fill in answer["fills"]), answer
         assert bool(answer["fills"]) == bool(filled) and not answer["repeated"], answer
         self.bought[order["market"][:2]] += filled if order["side"] == "buy" else -filled
-        self.outcomes["filled" if answer["filled"] == order["amount"] else "unfilled"] += 1
+        expected = "0" if order["price"] == MIDDLE else order["amount"]
+        self.outcomes["done" if answer["filled"] == expected else "filled otherwise"] += 1
 
 
 class Connection(asyncio.Protocol):
@@ -158,7 +162,7 @@ class Connection(asyncio.Protocol):
         self.traffic.send()
 
 
-def immediate_order() -> Json:
+def immediate_order(missing: float = 0) -> Json:
     (base,) = random.choices(list(BASES), list(BASES.values()))
     side = random.choice(["buy", "sell"])
     return {
@@ -166,7 +170,7 @@ def immediate_order() -> Json:
         "market": f"{base}/T0",
         "side": side,
         "amount": str(random.randint(1, 9)),
-        "price": PRICES[side],
+        "price": MIDDLE if random.random() < missing else PRICES[side],
         "ioc": True,
     }
 
@@ -208,11 +212,11 @@ async def trade(daemon: Daemon, options: argparse.Namespace) -> None:
             reads = reader.submit(keep_reading, daemon.port, daemon.authorization, seconds)
             started = time.monotonic()
             used = daemon.cpu_seconds()
-            await traffic.offer(options.rate, seconds, options.batch)
-            filled = traffic.outcomes["filled"]
-            rate = filled / (time.monotonic() - started)
-            each = (daemon.cpu_seconds() - used) * 1e6 / max(filled, 1)
-            print(f"{label}: {rate:.0f} filled/s, {spread(traffic.times)}, {each:.0f} CPU-us each")
+            await traffic.offer(seconds, options)
+            done = traffic.outcomes["done"]
+            rate = done / (time.monotonic() - started)
+            each = (daemon.cpu_seconds() - used) * 1e6 / max(done, 1)
+            print(f"{label}: {rate:.0f} done/s, {spread(traffic.times)}, {each:.0f} CPU-us each")
             print(f"  {dict(traffic.outcomes)}, peak {daemon.peak_mb():.0f} MB")
         for path, times in reads.result().items():
             print(f"  {path}: {spread(times)}")
@@ -269,6 +273,10 @@ def measure(work: Path, options: argparse.Namespace) -> None:
     for base in BASES:
         maker("sell", 10**8, f"{base}/T0", "--price", PRICES["buy"])
         maker("buy", 10**8, f"{base}/T0", "--price", PRICES["sell"])
+    # Proving 5,000 fills a second takes over 40 cores, so provers get only idle time, and runs are short.
+    for node in veil("cluster", "status", "--dir", work / "cluster")["nodes"]:
+        if node["role"] == "prover":
+            subprocess.run(["chrt", "-aip", "0", str(node["pid"])], check=True)
     with Daemon(taker) as daemon:
         asyncio.run(trade(daemon, options))
         if options.resting is not None:
@@ -285,11 +293,13 @@ def main() -> None:
     parser.add_argument("--seconds", type=float, default=20)
     parser.add_argument("--warm-up", type=float, default=3, help="seconds, reported apart")
     parser.add_argument("--batch", type=int, default=1, help="orders in each call")
+    parser.add_argument("--missing", type=float, default=0, help="the share priced not to fill")
     parser.add_argument("--resting", type=int, help="then rest so many, and time each command")
     options, flags = parser.parse_known_args()
     os.environ["VEIL_PASSPHRASE"] = "benchmark"
     # Its pauses would count as the daemon's.
     gc.disable()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
     with tempfile.TemporaryDirectory() as work:
         cluster = Path(work) / "cluster"
         try:

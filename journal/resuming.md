@@ -54,7 +54,7 @@ The run for five takes minutes, so the tests run it only on request, and otherwi
 
 - After a reboot the old rule holds, and `veil cluster trust-disk` is the way on. It loses nothing if the running members' disks are their latest.
 - After an orderly stop of all three, a missing witness is awaited. The same command is the way on.
-- A memo that shows its disk to be an old copy is only dropped. If every member goes back to a backup without a reboot, the group could notice that, and does not.
+- A memo that showed its disk to be an old copy was at first only dropped, so a whole group could go back to a backup unnoticed. It now [keeps the latest receipt's place](bugs/memos-show-backup.md).
   Counting such disks as lost would make every restore need `trust-disk`, and starting a new reign unasked would give up the latest data if it turned up later.
 - A machine that is put back to a snapshot of its memory brings its memo back too. Members count their resumptions, so any member that has heard from it since will notice. One that has not cannot, just as when the snapshot has the running process in it.
 - A memo stays until its machine reboots, even if its cluster is deleted. It takes one page.

@@ -1,6 +1,6 @@
 # Followers could fill their disks while the leader took trades
 
-Found by a model that stressed real processes. It is fixed in part.
+Found by a model that stressed real processes.
 
 **Cause.** Only the leader's own disk and memory closed admission. A leader with room went on until both followers had stopped, and the group with them.
 
@@ -8,6 +8,9 @@ Found by a model that stressed real processes. It is fixed in part.
 
 **Test.** `a_leader_with_room_refuses_while_both_followers_are_short_of_disk`.
 
-**What remains.** One follower whose disk fills up still stops, cleanly. Refusing trades for it would let one node stop the cluster, and pausing it would not free its disk.
-After a failed write or sync nothing says what the file holds, so it must read its disk afresh, which is what a start does. The group goes on, and a service manager brings it back once there is room.
-`a_follower_waits_for_room_when_its_disk_is_full` is expected to fail.
+**One follower.** One whose disk filled up still exited, and had to be started again. After a failed write or sync nothing says what the file holds, so it must read its disk afresh, which is what a start does.
+So `veil node` now stays up, says that it waits for room, and runs its own command again once there is some. That covers leaders and builders too, and whichever part of the node met the full disk.
+The tests are `a_follower_waits_for_room_when_its_disk_is_full` and `tests/repro/full_follower_waits.py`.
+
+**Weighed and dropped.** Refusing trades for one follower would let one node stop the cluster. Pausing its appends below a reserve would not help when another program fills the disk between two checks.
+Starting again inside the old process would keep whatever threads and locks the failure left behind.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tonic::Status;
 use veil_chain::encode;
 use veil_protocol::{Approval, ChainId, Charter, SigningKey};
-use veil_rpc::{Channel, Failover, Identity, NodeUrl};
+use veil_rpc::{Channel, Directory, Failover, Identity, NodeUrl};
 
 pub use crate::generated::custody as proto;
 
@@ -49,7 +49,7 @@ pub struct CustodyClient(Failover<proto::custody_client::CustodyClient<Channel>>
 impl CustodyClient {
     pub fn new(url: &NodeUrl, admin: &Identity) -> Result<Self, veil_rpc::Error> {
         let stub = proto::custody_client::CustodyClient::new;
-        Failover::new(std::slice::from_ref(url), Some(admin), stub).map(Self)
+        Failover::over(Directory::fixed(std::slice::from_ref(url)), Some(admin), stub).map(Self)
     }
 
     pub async fn deliver(&self, delivery: &Delivery, approval: &Approval) -> Result<(), Status> {

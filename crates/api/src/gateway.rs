@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 use veil_market::{GatewayRequest, SignedAnswer, SignedListing};
 use veil_protocol::{Encoded, Note, Nullifier, Receipt, Refusal, Submission};
-use veil_rpc::{AuthorityKey, Failover, NodeUrl};
+use veil_rpc::{AuthorityKey, Directory, Failover, NodeUrl};
 
 use self::proto::{GuideRequest, ListingRequest, Packed};
 pub use crate::generated::gateway as proto;
@@ -58,8 +58,13 @@ pub struct GatewayClient {
 impl GatewayClient {
     /// Starts connecting. Must be called inside a Tokio runtime.
     pub fn new(urls: &[NodeUrl]) -> Result<Self, veil_rpc::Error> {
-        let gateways = Failover::new(urls, None, Stub::new)?;
-        let authority = urls.first().expect("a failover has a node").authority();
+        Self::over(Directory::fixed(urls))
+    }
+
+    /// Like [`Self::new`], for the gateways that `directory` has at any time.
+    pub fn over(directory: Directory) -> Result<Self, veil_rpc::Error> {
+        let gateways = Failover::over(directory, None, Stub::new)?;
+        let authority = gateways.directory().routes()[0].url().authority();
         Ok(Self { relay: Relay::start(gateways.clone()), gateways, authority })
     }
 

@@ -16,6 +16,10 @@ pub mod ledger {
     tonic::include_proto!("veil.v1.ledger");
 }
 
+pub mod nodes {
+    tonic::include_proto!("veil.v1.nodes");
+}
+
 pub mod orders {
     tonic::include_proto!("veil.v1.orders");
 }

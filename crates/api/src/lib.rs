@@ -23,4 +23,5 @@ mod relay;
 pub mod sequencer;
 pub mod trading;
 
+pub use generated::nodes;
 pub use genesis::{GenesisFileError, read_genesis};

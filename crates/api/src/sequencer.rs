@@ -166,8 +166,9 @@ impl SequencerClient {
             let reply = reply.map_err(|_| Status::unavailable("the sequencer does not answer"))?;
             SequencerStatus::try_from(reply?.into_inner())
         };
-        let mut answers: FuturesUnordered<_> =
-            self.replicas.nodes().iter().map(|(_, replica)| ask(replica.clone())).collect();
+        let ask_at = |position: usize| ask(self.replicas.clients()[position].clone());
+        let mut answers =
+            FuturesUnordered::from_iter(self.replicas.positions().into_iter().map(ask_at));
         let mut fallback = Err(Status::unavailable("no sequencer answers"));
         while let Some(answer) = answers.next().await {
             match answer {

@@ -22,7 +22,7 @@ const FOLLOWER_INTERVAL: Duration = Duration::from_millis(400);
 const BEHIND_BATCHES_MAX: u64 = 128;
 
 pub struct Sequencers {
-    _directory: Directory,
+    directory: Directory,
     control: Vec<FeedStub>,
     /// Connections of their own, so that no report waits behind megabytes.
     bulk: Vec<FeedStub>,
@@ -52,9 +52,9 @@ impl Sequencers {
         Ok(Self {
             control: connect_all()?,
             bulk: connect_all()?,
-            _directory: directory,
+            heard: watch::Sender::new(vec![None; directory.routes().len()]),
+            directory,
             own,
-            heard: watch::Sender::new(vec![None; urls.len()]),
             mandate: Mutex::new(Mandate::new(deadline)),
             leads_until: watch::Sender::new(None),
             rebuilt_at: AtomicU64::new(0),
@@ -106,6 +106,10 @@ impl Sequencers {
     /// Which to take batches from: one with the fewest `failures`, and not the leader, whose cores and
     /// link are for receipts. A builder inside a sequencer keeps to that one, and off the links of the log.
     pub fn source(&self, lane: usize, failures: impl Fn(usize) -> usize) -> usize {
+        let failures = |member: usize| match self.directory.routes()[member].is_vacant() {
+            true => usize::MAX,
+            false => failures(member),
+        };
         self.own.unwrap_or_else(|| best_source(&self.heard.borrow(), lane, failures))
     }
 
@@ -119,6 +123,10 @@ impl Sequencers {
         join_all(self.control.iter().cloned().enumerate().map(|(member, mut stub)| async move {
             let mut stamp = None;
             loop {
+                // A member that has left is asked once more, so that its last answer is forgotten.
+                if stamp.is_none() {
+                    self.directory.routes()[member].until_taken().await;
+                }
                 let asked_at = Instant::now();
                 let reply = timeout(LEASE, stub.report(BuilderReport { stamp, ..report() })).await;
                 let reply = reply.ok().and_then(Result::ok).map(|reply| reply.into_inner());

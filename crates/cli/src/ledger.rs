@@ -218,7 +218,7 @@ async fn import(file: &Path, config: &Path, output: Output) -> anyhow::Result<()
         bail!("{} is not a ledger replica's; name one that is", config.display());
     };
     std::env::set_current_dir(folder)?;
-    let is_alone = replica.replication.members.len() == 1;
+    let is_alone = replica.replication.is_alone();
     let imported = veil_ledger::import(replica, export).await.context("nothing was imported")?;
     let Imported { before, after } = imported;
     let next_step = match is_alone {

@@ -15,6 +15,7 @@ pub mod cluster;
 pub mod cpu;
 pub mod demo;
 pub mod flags;
+mod known_nodes;
 pub mod ledger;
 pub mod load;
 mod market_rules;

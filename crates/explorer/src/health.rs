@@ -15,6 +15,8 @@ use crate::listing::Listed;
 
 const PATIENCE: Duration = Duration::from_secs(1);
 const SILENT: &str = "it does not answer yet";
+/// What a node that a full disk has stopped waits for.
+pub const ROOM: &str = "room on its disk, which is full";
 
 /// The default is a node that is down.
 #[derive(Clone, Default)]
@@ -25,6 +27,8 @@ pub struct Health {
     pub waiting_for: Option<String>,
     /// What a replica lacks to lead well.
     pub lacks: Lacks,
+    /// How many members of a replica's group vote.
+    pub voters: Option<usize>,
 }
 
 impl Health {
@@ -36,14 +40,19 @@ impl Health {
             Some(is_running) => is_running,
             None => matches!(timeout(PATIENCE, TcpStream::connect(address)).await, Ok(Ok(_))),
         };
-        match (&node.url, node.role) {
+        let health = match (&node.url, node.role) {
             _ if !up => Self::default(),
             (Some(url), Role::Ledger | Role::Sequencer) => replica(url, identity).await,
             (Some(url), Role::Exchange) => member(url, identity).await,
             (Some(url), Role::Builder) => builder(url, identity).await,
             (Some(url), Role::Gateway) => Self::needing(gateway_need(url).await),
             _ => Self::needing(prover_need(&node.monitor).await),
+        };
+        let stores = matches!(node.role, Role::Ledger | Role::Sequencer | Role::Builder);
+        if stores && (!health.up || health.is_silent()) && waits_for_room(&node.monitor).await {
+            return Self::needing(Some(ROOM.into()));
         }
+        health
     }
 
     /// Whether it takes connections and answers nothing, as a paused process does.
@@ -65,7 +74,7 @@ async fn replica(url: &NodeUrl, identity: &Identity) -> Health {
         waiting_for = sequencer_need(url, identity).await;
     }
     let leader = status.leadership.leading.is_some();
-    Health { leader, lacks: status.lacks, ..Health::needing(waiting_for) }
+    Health { leader, lacks: status.lacks, voters: status.voters, ..Health::needing(waiting_for) }
 }
 
 /// Beyond its log, as for the builder inside it.
@@ -105,6 +114,18 @@ async fn gateway_need(url: &NodeUrl) -> Option<String> {
         },
         _ => Some(SILENT.into()),
     }
+}
+
+/// Such a node has only its HTTP port open.
+async fn waits_for_room(monitor: &str) -> bool {
+    let mut reply = String::new();
+    let ask = async {
+        let mut stream = TcpStream::connect(monitor).await?;
+        stream.write_all(b"GET /ready HTTP/1.0\r\n\r\n").await?;
+        stream.take(1024).read_to_string(&mut reply).await
+    };
+    let _ = timeout(PATIENCE / 4, ask).await;
+    reply.contains(ROOM)
 }
 
 /// A prover has only its HTTP port, and works on if it cannot get that. A paused one takes the call, and is silent.

@@ -32,7 +32,7 @@ use veil_api::sequencer::SequencerClient;
 use veil_protocol::Genesis;
 use veil_rpc::{Identity, NodeUrl};
 
-pub use crate::health::Health;
+pub use crate::health::{Health, ROOM};
 pub use crate::listing::{LISTING_FILE, Listed, Listing};
 use crate::nodes::Nodes;
 pub use crate::state::{Answers, Refused};
@@ -86,6 +86,17 @@ pub fn routes(
         routes = routes.route(path, get(([(CONTENT_TYPE, kind)], contents)));
     }
     routes.layer(map_response(harden)).with_state(explorer)
+}
+
+/// The page from which Prometheus learns of the nodes in the file `listing`.
+pub fn targets(listing: PathBuf) -> Router {
+    let answer = async move || {
+        let read = veil_host::blocking(move || Listing::parse(&std::fs::read(listing)?)).await;
+        // Prometheus then keeps the targets that it has.
+        let listing = read.ok().and_then(Result::ok).ok_or(StatusCode::SERVICE_UNAVAILABLE);
+        listing.map(|listing| Json(listing.targets()))
+    };
+    Router::new().route("/targets", get(answer))
 }
 
 async fn state(State(explorer): State<Arc<Explorer>>) -> Response {

@@ -1,9 +1,12 @@
 //! The cluster's list of nodes, of which each gateway has a copy for its page.
 
+use std::collections::BTreeSet;
+use std::io;
+
 use serde::{Deserialize, Serialize};
 use veil_market::Directory;
 use veil_protocol::Charter;
-use veil_rpc::{Fingerprint, NodeUrl, Role};
+use veil_rpc::{Fingerprint, Member, NodeUrl, Role, Stage};
 
 /// Its file is beside the gateway's genesis file.
 pub const LISTING_FILE: &str = "nodes.json";
@@ -13,6 +16,9 @@ pub struct Listing {
     pub nodes: Vec<Listed>,
     /// The names of retired nodes.
     pub removed: Vec<String>,
+    /// A gateway's address for each time that one was added or removed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateway_changes: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -30,6 +36,33 @@ pub struct Listed {
 }
 
 impl Listing {
+    pub fn parse(json: &[u8]) -> io::Result<Self> {
+        Ok(serde_json::from_slice(json)?)
+    }
+
+    /// The gateways that have come or gone, as a wallet's directory takes them. Each change counts as
+    /// a move, so that the later of two lists wins.
+    pub fn changed_gateways(&self) -> Vec<Member> {
+        let member = |address: &String| {
+            let mut urls = self.nodes.iter().flat_map(|node| &node.url);
+            let is_listed = urls.any(|url| url.role() == Role::Gateway && url.address() == address);
+            let changes = self.gateway_changes.iter().filter(|changed| *changed == address);
+            let stage = if is_listed { Stage::Joined } else { Stage::Left };
+            Member {
+                address: address.clone(),
+                former: changes.cloned().collect(),
+                stage: stage.into(),
+            }
+        };
+        BTreeSet::from_iter(&self.gateway_changes).into_iter().map(member).collect()
+    }
+
+    /// The nodes' monitors, in the form of Prometheus's HTTP service discovery.
+    pub(crate) fn targets(&self) -> serde_json::Value {
+        let monitors = Vec::from_iter(self.nodes.iter().map(|node| &node.monitor));
+        serde_json::json!([{ "targets": monitors }])
+    }
+
     /// For a gateway that has no copy. It knows only the replicas that it calls.
     pub(crate) fn of_replicas(urls: &[NodeUrl]) -> Self {
         let listed = |(position, url): (usize, &NodeUrl)| {
@@ -44,7 +77,7 @@ impl Listing {
                 certificate: None,
             }
         };
-        Self { nodes: urls.iter().enumerate().map(listed).collect(), removed: Vec::new() }
+        Self { nodes: urls.iter().enumerate().map(listed).collect(), ..Self::default() }
     }
 
     /// The log knows where the exchanges' members are now, so the list need not be copied for a move.

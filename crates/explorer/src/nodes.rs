@@ -137,7 +137,7 @@ impl Nodes {
         let path = self.path.clone();
         let read = timeout(DISK_PATIENCE, veil_host::blocking(move || std::fs::read(path))).await;
         let Ok(Ok(bytes)) = read else { return };
-        let listing = match bytes.and_then(|bytes| Ok(serde_json::from_slice(&bytes)?)) {
+        let listing = match bytes.and_then(|bytes| Listing::parse(&bytes)) {
             Ok(listing) => listing,
             Err(error) => {
                 if !std::mem::replace(&mut self.has_warned, true) {

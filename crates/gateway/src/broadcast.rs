@@ -8,6 +8,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use veil_api::limits::{CREDIT_MAX, DIAL_PAUSE, PARCEL_ACTIONS_MAX};
 use veil_api::sequencer::proto::{Contents, ParcelCopy};
 use veil_api::sequencer::{SequencerClient, Stub};
+use veil_rpc::Route;
 
 /// Twice the widest credit, in full parcels. A follower that is further behind is passed over.
 const QUEUED_PARCELS: usize = 2 * CREDIT_MAX / PARCEL_ACTIONS_MAX;
@@ -23,11 +24,13 @@ pub struct Broadcast {
 impl Broadcast {
     pub fn start(sequencer: &SequencerClient) -> Self {
         let mut _dialling = JoinSet::new();
-        let lines = sequencer.replicas().nodes().iter().map(|(_, replica)| {
-            let (opened, line) = watch::channel(None);
-            _dialling.spawn(keep_open(replica.clone(), opened));
-            line
-        });
+        let replicas = sequencer.replicas();
+        let lines =
+            replicas.directory().routes().iter().zip(replicas.clients()).map(|(route, replica)| {
+                let (opened, line) = watch::channel(None);
+                _dialling.spawn(keep_open(route.clone(), replica.clone(), opened));
+                line
+            });
         Self { lines: lines.collect(), _dialling }
     }
 
@@ -43,8 +46,9 @@ impl Broadcast {
     }
 }
 
-async fn keep_open(mut replica: Stub, opened: watch::Sender<Line>) {
+async fn keep_open(route: Route, mut replica: Stub, opened: watch::Sender<Line>) {
     loop {
+        route.until_taken().await;
         let (line, parcels) = mpsc::channel(QUEUED_PARCELS);
         if let Ok(mut end) = replica.shelve(ReceiverStream::new(parcels)).await {
             opened.send_replace(Some(line));

@@ -91,7 +91,7 @@ impl Forwarder {
         mut arrivals: mpsc::Receiver<Arrivals>,
     ) -> Infallible {
         let (links, mut new_links) = mpsc::channel(1);
-        let members = 0..sequencer.replicas().nodes().len();
+        let members = 0..sequencer.replicas().clients().len();
         let stand_by = |member| stand_by(sequencer.clone(), member, links.clone(), shown.clone());
         let _standing_by: JoinSet<_> = members.map(stand_by).collect();
         let mut broadcast = Broadcast::start(&sequencer);

@@ -17,6 +17,7 @@ mod credit;
 mod forwarder;
 mod last_receipt;
 mod link;
+mod node_list;
 mod order_requests;
 mod outstanding;
 mod pauses;
@@ -27,6 +28,7 @@ mod tally;
 mod waiting_line;
 
 use std::convert::Infallible;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -87,7 +89,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let monitor = start_monitor(&config, genesis, &service);
     let readiness = become_ready(&monitor, service.sequencer.clone(), service.outage.clone());
     tracing::info!(listen = %config.listen, chain = %rules.chain, "gateway started");
-    let routes = custody.add_routes(service.routes());
+    let routes = node_list::add_routes(listing_path(&config), custody.add_routes(service.routes()));
     let serving = veil_rpc::serve_on(port, &config.identity, routes, shutdown);
     tokio::select! {
         served = serving => Ok(served?),
@@ -97,21 +99,26 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     }
 }
 
+fn listing_path(config: &Config) -> PathBuf {
+    config.genesis.with_file_name(veil_explorer::LISTING_FILE)
+}
+
 fn start_monitor(config: &Config, genesis: Genesis, service: &Service) -> Monitor {
     let (replicas, tally) =
         ([&config.sequencers[..], &config.ledgers].concat(), service.tally.clone());
-    let listing = config.genesis.with_file_name(veil_explorer::LISTING_FILE);
     let answers = move || tally.answers();
     let page = veil_explorer::routes(
         genesis,
-        listing,
+        listing_path(config),
         &replicas,
         service.sequencer.clone(),
         service.orders.sequencers.clone(),
         &config.identity,
         answers,
     );
-    let monitor = Monitor::start_with(config.monitor.clone(), &service.shutdown, page);
+    let targets = veil_explorer::targets(listing_path(config));
+    let monitor =
+        Monitor::start_with_private(config.monitor.clone(), &service.shutdown, page, targets);
     service.tally.report_to(&monitor);
     monitor
 }

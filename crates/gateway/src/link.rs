@@ -71,6 +71,7 @@ pub async fn stand_by(
     last_receipt: LastReceipt,
 ) {
     loop {
+        sequencer.replicas().directory().routes()[member].until_taken().await;
         if let Err(status) = lend(&sequencer, member, &links, last_receipt.clone()).await {
             tracing::debug!(member, "cannot submit to a sequencer: {}", status.message());
         }
@@ -86,7 +87,7 @@ async fn lend(
     last_receipt: LastReceipt,
 ) -> Result<(), Status> {
     let (outbound, parcels) = mpsc::unbounded_channel();
-    let mut replica = sequencer.replicas().nodes()[member].1.clone();
+    let mut replica = sequencer.replicas().clients()[member].clone();
     let mut request = Request::new(UnboundedReceiverStream::new(parcels));
     last_receipt.show_in(request.metadata_mut());
     let response = replica.order(request).await?;

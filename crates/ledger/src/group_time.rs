@@ -16,6 +16,11 @@ impl GroupTime {
         self.0.lock().insert(member, (unix_ms, Instant::now()));
     }
 
+    /// Forgets the clocks of members that have been removed.
+    pub fn retain(&self, is_member: impl Fn(usize) -> bool) {
+        self.0.lock().retain(|member, _| is_member(*member));
+    }
+
     /// A member that has stopped still counts, as its last reading runs on. The time that is
     /// `expected` breaks a tie.
     pub fn unix_ms(&self, expected: Option<u64>) -> u64 {

@@ -81,9 +81,12 @@ impl Room {
             set_lacking(Need::Room, own < TRADES_PERCENT);
             set_lacking(Need::RoomForPosts, own < POSTS_PERCENT);
 
-            let members = peers.others().enumerate().map(|it| self.ask(it, &peers.time));
-            let members = join_all(members).await;
-            let (was_short, group) = (self.is_short(), of_group(members, peers.leader()));
+            let members = peers.members();
+            peers.time.retain(|seat| members.iter().any(|(member, _)| *member == seat));
+            let leader = members.iter().position(|(member, _)| Some(*member) == peers.leader());
+            let answers =
+                join_all(members.into_iter().map(|peer| self.ask(peer, &peers.time))).await;
+            let (was_short, group) = (self.is_short(), of_group(answers, leader));
             self.group.store(group, Relaxed);
             match (was_short, self.is_short()) {
                 (false, true) => tracing::warn!("short of disk: trades stop, and posts will soon"),

@@ -70,6 +70,16 @@ impl Monitor {
 
     /// Like [`Self::start`], with further pages on the same port and under the same limits.
     pub fn start_with(config: Option<Config>, shutdown: &CancellationToken, pages: Router) -> Self {
+        Self::start_with_private(config, shutdown, pages, Router::new())
+    }
+
+    /// Like [`Self::start_with`], with `private` pages that only the scrapers can read.
+    pub fn start_with_private(
+        config: Option<Config>,
+        shutdown: &CancellationToken,
+        pages: Router,
+        private: Router,
+    ) -> Self {
         let mut registry = Registry::with_prefix("veil");
         registry.register_collector(Box::new(stages::Stages));
         registry.register_collector(Box::new(threads::Threads));
@@ -83,8 +93,9 @@ impl Monitor {
             .route("/health", get(health).with_state(warnings.clone()))
             .route("/ready", get(ready).with_state(readiness.clone()));
         let metrics = get(metrics).with_state((registry.clone(), disks.clone()));
+        let private = private.route("/metrics", metrics);
         let serve =
-            |config| AbortOnDropHandle::new(tokio::spawn(server::serve(config, routes, metrics)));
+            |config| AbortOnDropHandle::new(tokio::spawn(server::serve(config, routes, private)));
         let monitor = Self {
             registry,
             readiness: readiness.clone(),

@@ -10,7 +10,7 @@ use axum::extract::DefaultBodyLimit;
 use axum::http::StatusCode;
 use axum::http::header::RETRY_AFTER;
 use axum::response::IntoResponse;
-use axum::routing::{MethodRouter, any};
+use axum::routing::any;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -32,9 +32,9 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const NOT_A_SCRAPER: &str =
     "add your address to `monitor.scrapers` in this node's node.toml, and ask through no proxy\n";
 
-pub async fn serve(config: Config, pages: Router, metrics: MethodRouter) {
+pub async fn serve(config: Config, pages: Router, private: Router) {
     let pages = pages.layer(DefaultBodyLimit::max(BODY_BYTES_MAX));
-    let for_scrapers = pages.clone().route("/metrics", metrics);
+    let for_scrapers = pages.clone().merge(private);
     let for_others = match config.is_public {
         true => for_scrapers.clone(),
         false => pages.route("/metrics", any((StatusCode::FORBIDDEN, NOT_A_SCRAPER))),

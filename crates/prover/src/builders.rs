@@ -69,6 +69,11 @@ impl Builders {
         join_all(self.sequencers.iter().cloned().enumerate().map(
             |(at, mut sequencer)| async move {
                 loop {
+                    let route = &self.directory.routes()[at];
+                    if route.is_vacant() {
+                        self.take_list(at, BuilderList::default());
+                        route.until_taken().await;
+                    }
                     let list = within(LEASE, sequencer.list_builders(Nothing {})).await;
                     self.take_list(at, list.map(|it| it.into_inner()).unwrap_or_default());
                     let pause =

@@ -9,8 +9,9 @@ use std::time::SystemTime;
 use crate::disk::Disk;
 use crate::growth::Growth;
 use crate::log::READ_BYTES;
+use crate::membership::{Membership, Seats};
 use crate::survey::next_reign;
-use crate::types::{Position, to_entry};
+use crate::types::{Lineup, Position, to_entry};
 use crate::{Config, Error, StateMachine};
 
 /// A stopped member's directory, with its machine at the end of its log.
@@ -19,6 +20,7 @@ use crate::{Config, Error, StateMachine};
 pub struct Amendment {
     disk: Disk,
     member: usize,
+    founders: Seats,
 }
 
 impl Amendment {
@@ -29,7 +31,11 @@ impl Amendment {
         machine: impl StateMachine,
     ) -> Result<Self, Error> {
         config.check()?;
-        let amendment = Self { disk: Disk::lock(config, group, machine)?, member: config.member };
+        let amendment = Self {
+            disk: Disk::lock(config, group, machine)?,
+            member: config.member,
+            founders: config.founders(),
+        };
         match amendment.replay().await {
             Ok(()) => Ok(amendment),
             Err(error) => {
@@ -41,7 +47,9 @@ impl Amendment {
 
     async fn replay(&self) -> Result<(), Error> {
         let disk = &self.disk;
-        disk.open().await?.map_err(|_| Error::Damaged("its log or its snapshot".into()))?;
+        disk.open(self.founders.len() == 1)
+            .await?
+            .map_err(|_| Error::Damaged("its log or its snapshot".into()))?;
         let (log, end) = (disk.log()?, disk.last().index + 1);
         let mut next = disk.snapshots.last().map_or(0, |last| last.index + 1);
         while next < end {
@@ -63,11 +71,14 @@ impl Amendment {
         let last =
             Position { term: ballot.term, leader: self.member, index: disk.last().index + 1 };
         // First, so that no crash leaves a changed state that looks like an ordinary one.
-        disk.set_amended(true).await?;
+        // A lone member has nobody to disagree with, so it is never marked.
+        disk.set_amended(self.founders.len() > 1).await?;
         disk.promise(ballot).await?;
         disk.mark_whole().await?;
         let (job, snapshots) = (disk.machine.snapshot().await?, disk.snapshots.clone());
-        let build = async move { snapshots.build(last, job, &Growth::new(1)).await.map(drop) };
+        let lineup = Lineup::founding(self.founders).after((last, Membership::of(self.founders)));
+        let build =
+            async move { snapshots.build(last, lineup, job, &Growth::new(1)).await.map(drop) };
         Ok(veil_host::thread("snapshot", build)?.await??)
     }
 

@@ -19,7 +19,7 @@ use crate::log::{Log, READ_BYTES};
 use crate::machine_thread::MachineThread;
 use crate::snapshot::{Snapshot, Snapshots};
 use crate::timing::Timers;
-use crate::types::{LogId, Position, Types, membership, to_entry};
+use crate::types::{Lineup, LogId, Position, Types, to_entry, to_raft};
 
 pub(crate) type Raft = openraft::Raft<Types, Applier>;
 pub(crate) type RaftSnapshot = SnapshotOf<Types, Arc<Snapshot>>;
@@ -28,7 +28,7 @@ pub(crate) struct Applier {
     machine: MachineThread,
     log: Log,
     snapshots: Arc<Snapshots>,
-    size: usize,
+    lineup: Lineup,
     applied: Option<Position>,
     applied_index: Arc<AtomicU64>,
     growth: Arc<Growth>,
@@ -42,7 +42,6 @@ impl Applier {
         disk: &Disk,
         growth: Arc<Growth>,
         applied_index: Arc<AtomicU64>,
-        size: usize,
     ) -> io::Result<Self> {
         let applied = disk.snapshots.last();
         applied_index.store(applied.map_or(0, |it| it.index), Relaxed);
@@ -50,7 +49,11 @@ impl Applier {
             machine: disk.machine.clone(),
             log: disk.log()?,
             snapshots: disk.snapshots.clone(),
-            size,
+            lineup: disk
+                .snapshots
+                .current()
+                .map(|snapshot| snapshot.manifest.lineup)
+                .unwrap_or_default(),
             applied,
             applied_index,
             growth,
@@ -65,14 +68,14 @@ impl Applier {
     }
 }
 
-/// The members never change, so they are always those of the first entry.
-fn stored_membership(size: usize) -> StoredMembershipOf<Types> {
-    StoredMembership::new(Some(Position::default().into()), membership(size))
+fn stored_membership(lineup: Lineup) -> StoredMembershipOf<Types> {
+    StoredMembership::new(Some(lineup.since.into()), to_raft(lineup.latest))
 }
 
-pub(crate) fn for_raft(snapshot: Arc<Snapshot>, size: usize) -> RaftSnapshot {
+pub(crate) fn for_raft(snapshot: Arc<Snapshot>) -> RaftSnapshot {
     let last_log_id = Some(snapshot.manifest.last.into());
-    let meta = SnapshotMeta { last_log_id, last_membership: stored_membership(size) };
+    let meta =
+        SnapshotMeta { last_log_id, last_membership: stored_membership(snapshot.manifest.lineup) };
     RaftSnapshot { meta, snapshot }
 }
 
@@ -81,7 +84,7 @@ impl RaftStateMachine<Types> for Applier {
     type SnapshotBuilder = Builder;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
-        let members = self.applied.map(|_| stored_membership(self.size)).unwrap_or_default();
+        let members = self.applied.map(|_| stored_membership(self.lineup)).unwrap_or_default();
         Ok((self.applied.map(Into::into), members))
     }
 
@@ -97,6 +100,8 @@ impl RaftStateMachine<Types> for Applier {
         let mut proposers = stubs.into_iter().map(|(_, proposer)| proposer);
         let mut run = self.log.read(first..end, READ_BYTES).await?;
         while let Some(&(last, _)) = run.last() {
+            let changes = run.iter().filter_map(|(at, payload)| Some((*at, payload.membership()?)));
+            self.lineup = changes.fold(self.lineup, Lineup::after);
             let entries = run.into_iter().map(to_entry).zip(&mut proposers).collect();
             let (started, next) = (Instant::now(), self.log.read(last.index + 1..end, READ_BYTES));
             let bytes;
@@ -118,7 +123,7 @@ impl RaftStateMachine<Types> for Applier {
             job: Some(self.machine.snapshot().await).into(),
             last: self.applied.unwrap_or_default(),
             snapshots: self.snapshots.clone(),
-            size: self.size,
+            lineup: self.lineup,
             growth: self.growth.clone(),
             timers: self.timers.clone(),
             snapshotting: Arc::new(guard),
@@ -136,13 +141,14 @@ impl RaftStateMachine<Types> for Applier {
         let adopted = blocking(move || snapshots.adopt(&staged)).await?;
         self.machine.restore(Some(adopted.dir.clone())).await?;
         self.set_applied(last);
+        self.lineup = adopted.manifest.lineup;
         self.growth.reset();
         tracing::info!(index = last.index, "installed a snapshot from the leader");
         Ok(())
     }
 
     async fn get_current_snapshot(&mut self) -> io::Result<Option<RaftSnapshot>> {
-        Ok(self.snapshots.current().map(|snapshot| for_raft(snapshot, self.size)))
+        Ok(self.snapshots.current().map(for_raft))
     }
 }
 
@@ -152,7 +158,7 @@ pub(crate) struct Builder {
     job: parking_lot::Mutex<Option<io::Result<SnapshotJob>>>,
     last: Position,
     snapshots: Arc<Snapshots>,
-    size: usize,
+    lineup: Lineup,
     growth: Arc<Growth>,
     timers: Arc<Timers>,
     snapshotting: Arc<OwnedMutexGuard<()>>,
@@ -165,14 +171,14 @@ impl RaftSnapshotBuilder<Types> for Builder {
         let job = self.job.lock().take().expect("a builder is used once")?;
         let (snapshots, growth, last) = (self.snapshots.clone(), self.growth.clone(), self.last);
         let started = Instant::now();
-        let snapshotting = self.snapshotting.clone();
+        let (lineup, snapshotting) = (self.lineup, self.snapshotting.clone());
         let build = async move {
             // The thread goes on even if Raft stops.
             let _held = snapshotting;
-            snapshots.build(last, job, &growth).await
+            snapshots.build(last, lineup, job, &growth).await
         };
         let snapshot = veil_host::thread("snapshot", build)?.await??;
         self.timers.snapshot.record_since(started);
-        Ok(for_raft(snapshot, self.size))
+        Ok(for_raft(snapshot))
     }
 }

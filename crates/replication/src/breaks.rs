@@ -5,20 +5,28 @@
 //! others did. So a rolling restart is no break. Nothing of this is stored, and one member's word is
 //! never enough: it may have hung while the others were restored.
 
-use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use tokio::time::timeout;
 
+use crate::membership::{Membership, Seats};
 use crate::node::Node;
-use crate::survey::{ANSWER_TIMEOUT, Report};
+use crate::survey::{ANSWER_TIMEOUT, Report, reporting};
 
 /// The entry since which a majority has run, by the `reports` that a starting member has gathered.
 /// Its own has none yet, so it does not count itself.
-pub(crate) fn majority_running_since(reports: &[Option<Report>]) -> Option<u64> {
-    let answers = reports.iter().flatten();
-    let mut entries = Vec::from_iter(answers.filter_map(|report| report.running_since));
-    entries.sort_unstable();
-    entries.get(reports.len() / 2).copied()
+pub(crate) fn majority_running_since(
+    reports: &[Option<Report>],
+    voters: Membership,
+) -> Option<u64> {
+    let entries = reports.iter().flatten().filter_map(|report| report.running_since);
+    entries
+        .filter(|index| voters.is_quorum(reporting(reports, |report| has_run(report, *index))))
+        .min()
+}
+
+fn has_run(report: &Report, index: u64) -> bool {
+    report.running_since.is_some_and(|since| since <= index)
 }
 
 /// See [`crate::Replica::is_unbroken_since`].
@@ -27,11 +35,16 @@ pub(crate) async fn is_unbroken_since(node: &Node, index: u64) -> bool {
         true => Some(node.report()),
         false => timeout(ANSWER_TIMEOUT, node.peers[member].report()).await.ok()?.ok(),
     };
-    let has_run = |report: &Option<Report>| {
-        let since = report.and_then(|report| report.running_since);
-        std::future::ready(since.is_some_and(|since| since <= index))
-    };
-    let majority = node.size() / 2 + 1;
-    let reports = FuturesUnordered::from_iter((0..node.size()).map(ask));
-    reports.filter(has_run).take(majority).count().await == majority
+    let asked =
+        node.seating().taken.iter().map(|member| ask(member).map(move |report| (member, report)));
+    let (mut reports, mut running) = (FuturesUnordered::from_iter(asked), Seats::default());
+    while let Some((member, report)) = reports.next().await {
+        if report.is_some_and(|report| has_run(&report, index)) {
+            running = running | Seats::only(member);
+        }
+        if node.membership().is_quorum(running) {
+            return true;
+        }
+    }
+    false
 }

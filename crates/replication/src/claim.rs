@@ -23,6 +23,7 @@ pub(crate) struct Seat {
     authority: [u8; 32],
     role: String,
     member: usize,
+    /// The number of seats when the directory was first used.
     pub size: usize,
 }
 
@@ -37,7 +38,7 @@ impl Claim {
     pub fn new(config: &Config, group: &str, growing_dir: &Path) -> Result<Self, Error> {
         let (url, member, data_dir) = (config.own_url(), config.member, &config.data_dir);
         let (authority, role) = (url.authority().to_bytes(), url.role().to_string());
-        let claim = Self {
+        let mut claim = Self {
             owner: format!("{role} {member} of {group}"),
             seat: Seat { authority, role, member, size: config.members.len() },
             dirs: [lock(data_dir)?, lock(growing_dir)?],
@@ -47,6 +48,7 @@ impl Claim {
             Err(error) if is_damage(&error) => None,
             seat => seat?,
         };
+        claim.seat.size = seat.as_ref().map_or(claim.seat.size, |stored| stored.size);
         if seat.is_some_and(|seat| seat != claim.seat) {
             return Err(unknown_data(data_dir));
         }

@@ -35,7 +35,7 @@ async fn take_snapshots(node: &Node, raft: &Raft) -> Result<(), Error> {
 /// can still catch up from it if the leader changes. A log that is very long, as after a replay, is not.
 async fn purge(node: &Node, raft: &Raft) -> Result<(), Error> {
     let (mut previous, mut latest) = (None, None);
-    let mut given_up = vec![false; node.size()];
+    let mut given_up = vec![false; node.peers.len()];
     loop {
         sleep(PURGE_INTERVAL).await;
         let metrics = metrics(raft);

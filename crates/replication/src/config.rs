@@ -3,9 +3,10 @@ use std::{collections::HashSet, path::PathBuf, time::Duration};
 use openraft::SnapshotPolicy;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
-use veil_rpc::{Member, NodeUrl};
+use veil_rpc::{MEMBERS_MAX, Member, NodeUrl, Stage};
 
 use crate::Error;
+use crate::membership::Seats;
 
 /// Checking and restoring a large state can take very long, and shows no progress.
 pub(crate) const INSTALL_TIME_MAX: Duration = Duration::from_hours(24);
@@ -16,11 +17,14 @@ pub(crate) const INSTALL_TIME_MAX: Duration = Duration::from_hours(24);
 pub struct Config {
     /// Holds the log and the snapshots, and nothing else.
     pub data_dir: PathBuf,
-    /// Every member, in the same order on each. Addresses may change, but their number may not.
+    /// The member in each seat, in the same order on each. Seats are only ever added.
     pub members: Vec<NodeUrl>,
     /// For each member, the addresses that it has moved from, oldest first. It may be empty if none has.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub former_addresses: Vec<Vec<String>>,
+    /// How each member stands. It may be empty if none has been added or removed.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub stages: Vec<Stage>,
     /// This member's position in `members`.
     pub member: usize,
     /// Releases up to 0.4.0 wrote this key into every file. It has no effect, because a setting
@@ -34,6 +38,10 @@ pub struct Config {
     /// member whose process restarts needs only a majority. Without, it needs every member of three.
     #[serde(skip)]
     pub memo_dir: Option<PathBuf>,
+    /// A file outside the data for a second copy of who the members are. Without it, a member that has
+    /// lost its disk knows only these settings, which may be from when it was alone.
+    #[serde(skip)]
+    pub roster_copy: Option<PathBuf>,
     /// Cancelled once the group has taken this member in, and it has caught up.
     #[serde(skip)]
     pub caught_up: CancellationToken,
@@ -92,6 +100,8 @@ impl Config {
             data_dir,
             members,
             former_addresses,
+            stages: Vec::new(),
+            roster_copy: None,
             member,
             former_trust_disk,
             tuning,
@@ -105,8 +115,31 @@ impl Config {
         let member = |(position, url): (usize, &NodeUrl)| Member {
             address: url.address().into(),
             former: self.former_addresses.get(position).cloned().unwrap_or_default(),
+            stage: self.stages.get(position).copied().unwrap_or_default().into(),
         };
         self.members.iter().enumerate().map(member).collect()
+    }
+
+    /// Makes `roster` the group. A new seat's URL names the same authority as the first one's.
+    pub fn set_roster(&mut self, roster: &[Member]) -> Result<(), veil_rpc::Error> {
+        let url = |(seat, member): (usize, &Member)| {
+            let like = self.members.get(seat).unwrap_or(&self.members[0]);
+            NodeUrl::new(like.role(), &member.address, like.authority())
+        };
+        self.members = roster.iter().enumerate().map(url).collect::<Result<_, _>>()?;
+        self.former_addresses = roster.iter().map(|member| member.former.clone()).collect();
+        self.stages = roster.iter().map(Member::stage).collect();
+        Ok(())
+    }
+
+    /// The voters of a group that starts afresh from these settings.
+    pub(crate) fn founders(&self) -> Seats {
+        Seats::at(&self.roster(), Stage::is_staying)
+    }
+
+    /// Whether these settings name no other member.
+    pub fn is_alone(&self) -> bool {
+        self.founders().len() == 1
     }
 
     /// Notes that `member` is at `url` from now on.
@@ -131,7 +164,11 @@ impl Config {
         let addresses: HashSet<_> = self.members.iter().map(NodeUrl::address).collect();
         let leases = Duration::from_millis(40)..=Duration::from_secs(60);
         let rules = [
-            (matches!(size, 1 | 3 | 5 | 7), "`members` must list 1, 3, 5 or 7 URLs"),
+            (
+                size <= MEMBERS_MAX && (size % 2 == 1 || !self.stages.is_empty()),
+                "`members` must list 1, 3, 5 or 7 URLs",
+            ),
+            ([0, size].contains(&self.stages.len()), "`stages` must have one for each member"),
             (addresses.len() == size, "`members` must not list an address twice"),
             (
                 [0, size].contains(&self.former_addresses.len()),

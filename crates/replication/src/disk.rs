@@ -14,10 +14,11 @@ use crate::error::{damage, is_damage};
 use crate::files::{blocking, remove_tree};
 use crate::log::{Extent, Log};
 use crate::machine_thread::MachineThread;
+use crate::membership::{Membership, Seats};
 use crate::snapshot::Snapshots;
 use crate::survey::{Condition, next_reign};
 use crate::timing::Timers;
-use crate::types::{Ballot, Payload, Position};
+use crate::types::{Ballot, Lineup, Payload, Position};
 use crate::{Config, Error, Inspector, StateMachine, record};
 
 /// Exists from an [amendment](crate::Amendment) until the operator has trusted the result.
@@ -34,6 +35,8 @@ pub(crate) enum Damage {
 pub(crate) struct Disk {
     dir: PathBuf,
     claim: Claim,
+    /// Whom an empty log names, until the other members have said who founded the group.
+    founders: Seats,
     log_file_bytes: u64,
     pub machine: MachineThread,
     pub inspector: Option<Arc<dyn Inspector>>,
@@ -57,6 +60,7 @@ impl Disk {
         Ok(Self {
             dir,
             claim,
+            founders: config.founders(),
             log_file_bytes: config.tuning.log_file_bytes(),
             inspector: machine.inspector(),
             machine: MachineThread::spawn(machine, era.clone())?,
@@ -69,19 +73,29 @@ impl Disk {
     }
 
     /// Opens the log and restores the machine. A damaged directory is left as it is, because it
-    /// may yet turn out to be the best copy.
-    pub async fn open(&self) -> Result<Result<Condition, Damage>, Error> {
+    /// may yet turn out to be the best copy. For a member that `is_alone`, it is an error.
+    pub async fn open(&self, is_alone: bool) -> Result<Result<Condition, Damage>, Error> {
+        let damaged = |damage, error: io::Error| {
+            if !is_damage(&error) {
+                return Err(error.into());
+            }
+            if is_alone {
+                return Err(Error::Damaged(error.to_string()));
+            }
+            tracing::warn!(%error, "the data is damaged, and will be copied from the other members");
+            Ok(Err(damage))
+        };
         let seated = match record::read::<Seat>(&self.dir.join(SEAT)) {
             Ok(seat) => seat.is_some(),
-            Err(error) => return self.damaged(Damage::State, error),
+            Err(error) => return damaged(Damage::State, error),
         };
         if let Err(error) = self.load_snapshot().await {
-            return self.damaged(Damage::State, error);
+            return damaged(Damage::State, error);
         }
         // Restoring cuts the growing files, so the log must first prove able to bring the rest back.
         let log = match self.read_log(seated).await {
             Ok(log) => log,
-            Err(error) => return self.damaged(Damage::Log, error),
+            Err(error) => return damaged(Damage::Log, error),
         };
         if let Err(error) = async {
             self.check_start(&log)?;
@@ -90,7 +104,7 @@ impl Disk {
         .await
         {
             log.close().await;
-            return self.damaged(Damage::State, error);
+            return damaged(Damage::State, error);
         }
         self.claim.mark()?;
         self.use_log(log).await?;
@@ -104,19 +118,9 @@ impl Disk {
         }))
     }
 
-    fn damaged<T>(&self, damage: Damage, error: io::Error) -> Result<Result<T, Damage>, Error> {
-        if !is_damage(&error) {
-            return Err(error.into());
-        }
-        if self.claim.seat.size == 1 {
-            return Err(Error::Damaged(error.to_string()));
-        }
-        tracing::warn!(%error, "the data is damaged, and will be copied from the other members");
-        Ok(Err(damage))
-    }
-
     async fn load_snapshot(&self) -> io::Result<()> {
         let (snapshots, era, log) = (self.snapshots.clone(), self.era.clone(), self.dir.join(LOG));
+        let founding = Lineup::founding(Seats::first(self.claim.seat.size));
         blocking(move || {
             era.load()?;
             if !log.exists() && snapshots.has_loose_files()? {
@@ -125,7 +129,7 @@ impl Disk {
                     log.display()
                 )));
             }
-            snapshots.load()
+            snapshots.load(founding)
         })
         .await
     }
@@ -154,7 +158,7 @@ impl Disk {
 
     async fn use_log(&self, log: Log) -> io::Result<()> {
         if log.extent().last.is_none() {
-            let members = (Position::default(), Payload::Members(self.claim.seat.size as u8));
+            let members = (Position::default(), Membership::of(self.founders).into());
             log.append_synced(vec![members]).await?;
         }
         *self.log.lock() = Some(log);
@@ -215,9 +219,8 @@ impl Disk {
         self.promise(next_reign(self.extent().ballot.unwrap_or_default(), member, unix_time)).await
     }
 
-    /// A lone member has nobody to disagree with, so it is never marked.
     pub async fn set_amended(&self, is_amended: bool) -> io::Result<()> {
-        let (path, is_amended) = (self.dir.join(AMENDED), is_amended && self.claim.seat.size > 1);
+        let path = self.dir.join(AMENDED);
         blocking(move || match is_amended {
             true => durable::write(&path, &[]),
             false => durable::remove(&path),
@@ -243,6 +246,33 @@ impl Disk {
     /// The last entry held, in the log or in a snapshot.
     pub fn last(&self) -> Position {
         self.extent().last.max(self.snapshots.last()).unwrap_or_default()
+    }
+
+    /// The members according to the last entry held, which may not be committed.
+    pub fn lineup(&self) -> Lineup {
+        // The log comes first, as it drops an entry only once a snapshot has it.
+        let logged = self.log().map(|log| log.memberships()).unwrap_or_default();
+        let snapshot = self.snapshots.current();
+        let manifest = snapshot.as_ref().map(|snapshot| &snapshot.manifest);
+        let (covered, base) = manifest.map(|manifest| (manifest.last, manifest.lineup)).unzip();
+        let later = logged.into_iter().filter(|(at, _)| Some(*at) > covered);
+        later.fold(base.unwrap_or(Lineup::founding(self.founders)), Lineup::after)
+    }
+
+    /// Gives a log that has only its first entry the same one as the rest of its group.
+    pub async fn adopt_founders(&self, founders: Seats) -> io::Result<()> {
+        if self.last() != Position::default() || self.lineup().founders == founders {
+            return Ok(());
+        }
+        self.log()?.refound(Membership::of(founders)).await
+    }
+
+    /// Makes `voters` the group without the earlier voters' consent, as the first entry of a new reign.
+    pub async fn impose(&self, voters: Seats, member: usize) -> io::Result<()> {
+        self.begin_reign(member).await?;
+        let term = self.extent().ballot.unwrap_or_default().term;
+        let at = Position { term, leader: member, index: self.last().index + 1 };
+        self.log()?.append_synced(vec![(at, Membership::of(voters).into())]).await
     }
 
     pub async fn free_bytes(&self) -> io::Result<u64> {

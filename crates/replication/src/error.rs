@@ -20,6 +20,13 @@ pub enum Error {
          run `veil cluster replace` with this machine's address, copy the whole folder here, and start that"
     )]
     Replaced(String),
+    #[error("this member has been removed from its group; delete its folder")]
+    Removed,
+    #[error(
+        "this member has gone on from data that is older than its group's last change of members; \
+         empty its data directory, and start it again"
+    )]
+    LeftBehind,
     /// Another machine may have voted in its place meanwhile, so it must rejoin as at any start.
     #[error("this member has moved away and back, so it must rejoin its group")]
     MovedBack,
@@ -69,6 +76,18 @@ pub enum ProposeError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this replica cannot confirm that it is up to date; try another")]
 pub struct ReadError;
+
+/// Whether `error` comes of a disk or a quota that is full. It goes by the words, as openraft keeps no
+/// more of a cause than those.
+pub fn is_full_disk(error: &(dyn std::error::Error + 'static)) -> bool {
+    const ENOSPC: i32 = 28;
+    const EDQUOT: i32 = 122;
+    let signs = [ENOSPC, EDQUOT].map(io::Error::from_raw_os_error);
+    let signs = signs.into_iter().chain([io::ErrorKind::StorageFull.into()]);
+    let causes = std::iter::successors(Some(error), |cause| cause.source());
+    let text = String::from_iter(causes.map(ToString::to_string));
+    signs.into_iter().any(|sign| text.contains(&sign.to_string()))
+}
 
 /// An error that says stored bytes are wrong, as opposed to out of reach.
 pub(crate) fn damage(message: impl Into<String>) -> io::Error {

@@ -11,13 +11,14 @@ use crate::Error;
 use crate::applier::{Applier, Raft};
 use crate::breaks::majority_running_since;
 use crate::disk::Damage;
+use crate::membership::{Membership, Seating, Seats};
 use crate::network::Network;
 use crate::node::Node;
 use crate::parting::Parting;
-use crate::resumption;
 use crate::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide};
 use crate::testimony::Run;
 use crate::types::Position;
+use crate::{port, resumption};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 const AMENDED: &str = "the operator, as its data was imported; start the other members on empty \
@@ -50,6 +51,7 @@ impl<'a> Join<'a> {
     /// only for complete logs and does not stand itself.
     pub async fn start_raft(&self, mut damage: Option<Damage>) -> Result<&'a Raft, Error> {
         let Node { config, disk, growth, applied_index, .. } = self.node;
+        self.listen_if_alone().await;
         let floor = loop {
             let answers = self.ask_all().await;
             // A group that stops as an era begins has its command in most logs, and applied in few.
@@ -80,17 +82,40 @@ impl<'a> Join<'a> {
             disk.discard(damage).await?;
         }
         disk.log()?.note_syncs_in(self.node.memo.clone());
+        disk.adopt_founders(floor.lineup.founders).await?;
         disk.promise(floor.ballot).await?;
+        self.regroup(&floor).await?;
         self.node.standing.lock().floor = Some(floor.last);
         // Before the first vote, or a power cut just after founding would look like lost disks.
         self.reach(floor.last).await?;
 
-        let applier = Applier::new(disk, growth.clone(), applied_index.clone(), self.node.size())?;
+        let applier = Applier::new(disk, growth.clone(), applied_index.clone())?;
         let network = Network::new(self.node);
         let settings = Arc::new(config.for_raft().validate().map_err(Error::halted)?);
         let raft = Raft::new(config.member, settings, network, disk.log()?, applier).await;
         let raft = raft.map_err(Error::halted)?;
         Ok(self.node.raft.get_or_init(|| raft))
+    }
+
+    /// A lone member whose memo does not vouch for its disk may have had its whole folder restored from
+    /// before the group grew. The others then call it.
+    async fn listen_if_alone(&self) {
+        let is_in_doubt = self.node.standing.lock().condition == Condition::Restarted;
+        if is_in_doubt && self.node.others().is_empty() && self.node.config.roster_copy.is_some() {
+            sleep(port::INTERVAL).await;
+        }
+    }
+
+    /// A disk that the operator trusts may be from before the last change of members.
+    async fn regroup(&self, floor: &Floor) -> io::Result<()> {
+        let (disk, own) = (&self.node.disk, self.node.config.member);
+        let voters = self.node.seating().voters(floor.lineup.latest) | Seats::only(own);
+        let is_vouched = self.node.standing.lock().condition == Condition::Vouched;
+        if is_vouched && disk.last() >= floor.last && floor.lineup.latest != Membership::of(voters)
+        {
+            disk.impose(voters, own).await?;
+        }
+        Ok(())
     }
 
     /// For `reports` that give a floor. False if the member must ask again, as the others have not heard
@@ -115,7 +140,12 @@ impl<'a> Join<'a> {
     }
 
     fn resumed_floor(&self, reports: &[Option<Report>]) -> Option<Floor> {
-        resumption::decide(reports, self.node.config.member, self.node.memo.witness())
+        resumption::decide(
+            reports,
+            self.node.seating(),
+            self.node.config.member,
+            self.node.memo.witness(),
+        )
     }
 
     /// Waits for the log to reach the floor, and then for the machine to reach the leader's state.
@@ -132,7 +162,7 @@ impl<'a> Join<'a> {
             self.node.standing.lock().floor = Some(last.min(newer));
         }
         raft.runtime_config().elect(true);
-        if self.node.size() == 1 {
+        if self.node.is_only_voter() {
             raft.trigger().elect(false).await.map_err(Error::halted)?;
         }
 
@@ -170,7 +200,7 @@ impl<'a> Join<'a> {
     /// Also returns for how long the member had been up when it asked.
     async fn ask_all(&self) -> (Duration, Vec<Answer>) {
         let uptime = self.started.elapsed();
-        (uptime, join_all((0..self.node.size()).map(|member| self.ask(member))).await)
+        (uptime, join_all((0..self.node.peers.len()).map(|member| self.ask(member))).await)
     }
 
     /// Returns the floor, or what it waits for.
@@ -183,15 +213,23 @@ impl<'a> Join<'a> {
             return Err("the news of a member's move to spread".into());
         }
         let reports = reports_in(&answers);
-        let is_witnessed = self.parting.is_some_and(|Parting { run, witness, .. }| {
-            matches!(answers.get(witness), Some(Ok((_, parted))) if *parted == Some(run))
-        });
+        let members = self.node.roster.members.borrow().clone();
+        let is_witnessed =
+            self.parting.as_ref().is_some_and(|Parting { run, witness, roster, .. }| {
+                matches!(answers.get(*witness), Some(Ok((_, parted))) if *parted == Some(*run))
+                    && *roster == members
+            });
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
-        let floor = decide(&reports, uptime, is_witnessed);
+        let floor = decide(&reports, Seating::of(&members), uptime, is_witnessed);
         let floor = floor.or_else(|waiting| self.resumed_floor(&reports).ok_or(waiting));
-        if floor.is_ok() {
+        if let Ok(Floor { lineup, .. }) = floor {
+            // Until then its log could show it as the voter that once had its seat.
+            let is_vouched = self.node.standing.lock().condition == Condition::Vouched;
+            if !lineup.latest.members().has(self.node.config.member) && !is_vouched {
+                return Err("the group's leader to take it in".into());
+            }
             let is_unbroken = reports.iter().flatten().any(|report| report.is_unbroken);
-            let running_since = majority_running_since(&reports);
+            let running_since = majority_running_since(&reports, lineup.latest);
             *self.past.lock() = Past { is_unbroken, running_since };
         }
         floor.map_err(|waiting| match failures.find(|status| !veil_rpc::is_transient(status)) {
@@ -203,6 +241,9 @@ impl<'a> Join<'a> {
     async fn ask(&self, member: usize) -> Answer {
         if member == self.node.config.member {
             return Ok((self.node.report(), None));
+        }
+        if !self.node.others().has(member) {
+            return Err(Status::unavailable("the seat is vacant"));
         }
         let reply = timeout(ANSWER_TIMEOUT, self.node.peers[member].survey()).await;
         reply.map_err(|_| Status::deadline_exceeded("no answer"))?

@@ -18,10 +18,11 @@ pub(crate) async fn keep_knocking(node: &Node, identity: &Identity) -> Infallibl
     let others = roster.routes.iter().enumerate().filter(|(at, _)| *at != own);
     join_all(others.map(|(_, route)| async move {
         loop {
+            route.until_taken().await;
             sleep(INTERVAL).await;
             if let Ok(channel) = veil_rpc::channel(&route.url(), Some(identity)) {
                 let mut client = ReplicationClient::with_interceptor(channel, roster.stamp());
-                let news = Frame::of(&node.memo.introduction());
+                let news = Frame::of(&(node.memo.introduction(), node.memo.milestone()));
                 let _ = timeout(PATIENCE, client.knock(news)).await;
             }
         }

@@ -1,4 +1,4 @@
-//! A durable, replicated log on Raft, for a group with a fixed number of members.
+//! A durable, replicated log on Raft, for a group that can grow and shrink.
 //!
 //! Give [`Replica::start`] a [`StateMachine`], serve [`Replica::add_routes`], and [`Replica::propose`]
 //! commands on the leader. A command is applied once a majority has synced it to disk.
@@ -31,6 +31,7 @@ mod life;
 mod log;
 mod machine;
 mod machine_thread;
+mod membership;
 mod memo;
 mod monitor;
 mod needs;
@@ -43,6 +44,7 @@ mod port;
 mod proposal;
 mod record;
 mod replica;
+mod resizing;
 mod resumption;
 mod roster;
 mod service;
@@ -61,7 +63,7 @@ mod wire;
 
 pub use amendment::Amendment;
 pub use config::{Config, Tuning};
-pub use error::{Error, ProposeError, ReadError};
+pub use error::{Error, ProposeError, ReadError, is_full_disk};
 pub use inspector::{Finding, GrowingFiles, Inspector};
 pub use machine::{
     EntryShortener, GrowingFile, HashedFile, Saved, SnapshotJob, StateMachine, snapshot_job,
@@ -70,6 +72,7 @@ pub use needs::{Lacks, Need};
 pub use old_keys::erase_old_keys;
 pub use proposal::Proposal;
 pub use replica::Replica;
+pub use resizing::remove_members;
 pub use snapshot::receive::arriving_files;
 pub use status::{Leadership, Status, status_of};
 pub use trust::trust_disk;

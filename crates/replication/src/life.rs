@@ -11,11 +11,12 @@ use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 use veil_rpc::Identity;
 
-use crate::compaction;
 use crate::disk::{Damage, Disk};
+use crate::error::is_full_disk;
 use crate::growth::Growth;
 use crate::join::Join;
 use crate::knocking::keep_knocking;
+use crate::membership::Seating;
 use crate::memo::Memo;
 use crate::monitor::Monitor;
 use crate::node::{Node, Standing};
@@ -25,7 +26,7 @@ use crate::proposal::{self, Proposer, Queued};
 use crate::roster::Roster;
 use crate::succession::Succession;
 use crate::survey::Condition;
-use crate::{Config, EntryShortener, Error, Leadership, peers, takeover};
+use crate::{Config, EntryShortener, Error, Leadership, compaction, peers, resizing, takeover};
 
 /// How long a stopping replica waits for the machine, a snapshot and the log.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -53,6 +54,10 @@ impl Life {
             never = keep_calling_the_leader(&node) => match never {},
             never = keep_knocking(&node, &self.identity) => match never {},
         };
+        let is_full = outcome.as_ref().is_err_and(|error| is_full_disk(error));
+        let awaited =
+            if is_full { "room on its disk" } else { "a restart, as this replica has stopped" };
+        node.standing.lock().waiting_for = Some(awaited.into());
         stop(&node, outcome.is_ok() && !self.dropped.is_cancelled()).await;
         outcome.inspect_err(|error| tracing::error!(%error, "the replica stopped"))
     }
@@ -64,9 +69,14 @@ impl Life {
         let roster = Arc::new(Roster::open(&self.config, &self.group).await?);
         let memo = Arc::new(Memo::new(&self.config, &self.group, roster.run));
         let peers = peers::connect(&self.config, &roster, &memo, &self.identity)?;
-        let found = disk.open().await?;
+        let members = roster.members.borrow().clone();
+        let found = disk.open(Seating::of(&members).taken.len() == 1).await?;
         let mut condition = found.unwrap_or(Condition::Lost);
         let ballot = disk.extent().ballot.unwrap_or_default();
+        // Emptying every disk is the operator's way to give up all that the group has promised.
+        if condition != Condition::Blank {
+            memo.recall_milestone();
+        }
         match condition == Condition::Restarted && memo.claim(ballot, disk.last()) {
             true => condition = Condition::Resuming,
             false => memo.renounce(),
@@ -89,6 +99,7 @@ impl Life {
             proposer,
             raft: Default::default(),
             is_surveying: true.into(),
+            resizing: Default::default(),
             standing: Mutex::new(Standing {
                 condition,
                 floor: None,
@@ -126,7 +137,13 @@ impl Life {
         let background = async {
             let (monitor, forwarding) = (Monitor::new(node, raft), proposal::forward(queued, raft));
             let compaction = compaction::run(node, raft);
-            tokio::try_join!(monitor.run(), join.catch_up(raft), forwarding, compaction)
+            tokio::try_join!(
+                monitor.run(),
+                join.catch_up(raft),
+                forwarding,
+                compaction,
+                resizing::run(node, raft)
+            )
         };
         tokio::select! {
             outcome = serving => outcome,
@@ -135,14 +152,13 @@ impl Life {
     }
 }
 
-/// A member that hears from no leader may have missed a move: that of the leader, or its own.
+/// A member that hears from no leader may have missed a change: a new leader's address, or its own removal.
 async fn ask_around_while_leaderless(node: &Node) -> Infallible {
     loop {
         sleep(ASK_AROUND_INTERVAL).await;
         if node.leadership.borrow().leader.is_none() {
-            let others = node.peers.iter().enumerate().filter(|(at, _)| *at != node.config.member);
-            let _ =
-                timeout(ASK_AROUND_INTERVAL, join_all(others.map(|(_, peer)| peer.report()))).await;
+            let others = node.others().iter().map(|seat| node.peers[seat].report());
+            let _ = timeout(ASK_AROUND_INTERVAL, join_all(others)).await;
         }
     }
 }
@@ -161,7 +177,6 @@ async fn keep_calling_the_leader(node: &Node) -> Infallible {
 async fn stop(node: &Node, is_orderly: bool) {
     node.proposer.admit(None);
     node.leadership.send_replace(Leadership::default());
-    node.standing.lock().waiting_for = Some("a restart, as this replica has stopped".into());
     let stopped = async {
         if let Some(raft) = node.raft.get() {
             let has_stopped = raft.shutdown().await.is_ok();

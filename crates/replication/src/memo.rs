@@ -12,7 +12,7 @@ use veil_disk::durable::at;
 
 use crate::files::blocking;
 use crate::testimony::Run;
-use crate::types::{Ballot, Incarnation, Incarnations, Position};
+use crate::types::{Ballot, Incarnation, Incarnations, Milestone, Position};
 use crate::{Config, record};
 
 /// In the data directory: the id of the incarnation that the data belongs to.
@@ -29,6 +29,8 @@ struct Note {
     incarnations: Incarnations,
     /// Of the last [parting](crate::parting), until a later run has heard from it.
     witness: Option<usize>,
+    /// It is a fact about the group, so it outlasts a [renunciation](Memo::renounce).
+    milestone: Option<Milestone>,
 }
 
 pub(crate) struct Memo {
@@ -54,9 +56,12 @@ impl Memo {
     /// It must be [claimed](Self::claim) or [renounced](Self::renounce) before it is used.
     pub fn new(config: &Config, group: &str, run: Run) -> Self {
         let (member, fresh) = (config.member, Incarnation { id: run as u64, resumptions: 0 });
-        let name = blake3::hash(format!("{group} {member} {}", config.own_url()).as_bytes());
-        let dir = config.memo_dir.as_ref().filter(|_| config.members.len() > 1);
-        let path = dir.map(|dir| dir.join(format!("veil-{}", &name.to_hex()[..32])));
+        // A copy of a whole cluster in another directory has a history of its own.
+        let data_dir = std::path::absolute(&config.data_dir).unwrap_or_default();
+        let name = format!("{group} {member} {} {}", config.own_url(), data_dir.display());
+        let name = blake3::hash(name.as_bytes());
+        let path =
+            config.memo_dir.as_ref().map(|dir| dir.join(format!("veil-{}", &name.to_hex()[..32])));
         let incarnation_path = config.data_dir.join(INCARNATION);
         Self { member, fresh, path, incarnation_path, state: Mutex::default() }
     }
@@ -74,6 +79,11 @@ impl Memo {
             *self.state.lock() = State { note, file: Some(file), is_claim: true };
         }
         fits
+    }
+
+    /// Takes up the last run's milestone, whichever disk this is.
+    pub fn recall_milestone(&self) {
+        self.state.lock().note.milestone = self.read().and_then(|(_, note)| note.milestone);
     }
 
     /// Other users can write to the directory, so only a file of the data's own user counts.
@@ -103,10 +113,11 @@ impl Memo {
     /// the memo said of them may be from before it ran on another machine.
     pub fn renounce(&self) {
         let mut state = self.state.lock();
-        *state = State::default();
+        let note = Note { milestone: state.note.milestone, ..Note::default() };
+        *state = State { note, ..State::default() };
         state.note.incarnations[self.member] = Some(self.fresh);
         // One that is left names an incarnation that the others will not confirm.
-        let _ = self.path.as_deref().map(remove);
+        let _ = self.path.as_deref().map(|path| create(path, &note));
     }
 
     /// Starts the memo, for a member that has caught up and whose log is synced.
@@ -131,6 +142,17 @@ impl Memo {
     /// The member must not answer for a sync before this has returned.
     pub fn note_sync(&self, ballot: Ballot, last: Position) -> io::Result<()> {
         self.change(|note| (note.ballot, note.last) = (ballot, last))
+    }
+
+    /// A failure to write it shows at the next sync.
+    pub fn note_milestone(&self, milestone: Option<Milestone>) {
+        if milestone > self.milestone() {
+            let _ = self.change(|note| note.milestone = note.milestone.max(milestone));
+        }
+    }
+
+    pub fn milestone(&self) -> Option<Milestone> {
+        self.state.lock().note.milestone
     }
 
     pub fn note_witness(&self, witness: usize) -> io::Result<()> {

@@ -68,7 +68,7 @@ impl<'a> Monitor<'a> {
     fn epoch(&mut self, metrics: &Metrics, idle: bool) -> Option<Epoch> {
         let leader = metrics.vote.leader_id;
         let heard = self.is_recent(metrics.last_quorum_acked.map(|at| at.into_inner()));
-        if !metrics.state.is_leader() || !(heard || self.node.size() == 1) {
+        if !metrics.state.is_leader() || !(heard || self.node.is_only_voter()) {
             return None;
         }
         if self.node.leadership.borrow().leading.is_some() {
@@ -123,7 +123,7 @@ impl<'a> Monitor<'a> {
 
     /// A leader's own calls keep it in the lead, even if nobody can call it. So its followers do.
     fn judge_port(&self) {
-        let leads = self.node.size() > 1 && self.node.leadership.borrow().leading.is_some();
+        let leads = self.node.leadership.borrow().leading.is_some() && !self.node.is_only_voter();
         let called_at = self.node.fitness.lock().called_at;
         let patience = self.node.config.tuning.lease * UNCALLED_LEASES;
         self.node.set_lacking(
@@ -139,7 +139,7 @@ impl<'a> Monitor<'a> {
             (&self.node.peers, metrics.local_committed.map_or(0, |it| it.index));
         let proposed = metrics.last_log_index.unwrap_or(0);
         let is_due = metrics.state.is_leader()
-            && self.node.size() > 1
+            && !self.node.is_only_voter()
             && proposed > committed
             // A member that the majority needs may be getting a snapshot.
             && peers.iter().all(|peer| peer.needs_log_after.load(Relaxed) == 0);

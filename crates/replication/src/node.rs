@@ -1,6 +1,5 @@
 //! What the tasks of one replica share.
 
-use std::future::ready;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -16,6 +15,7 @@ use crate::applier::Raft;
 use crate::disk::Disk;
 use crate::fitness::{Fitness, Prospect};
 use crate::growth::Growth;
+use crate::membership::{Membership, Seating, Seats};
 use crate::memo::Memo;
 use crate::peers::Peer;
 use crate::proposal::Proposer;
@@ -41,6 +41,7 @@ pub(crate) struct Node {
     pub disk: Disk,
     pub roster: Arc<Roster>,
     pub memo: Arc<Memo>,
+    /// One for each seat that a group can have.
     pub peers: Arc<[Arc<Peer>]>,
     pub shortener: Option<Arc<dyn EntryShortener>>,
     pub proposer: Proposer,
@@ -48,6 +49,8 @@ pub(crate) struct Node {
     pub raft: OnceLock<Raft>,
     /// Locked while the operator's trust takes effect, as that writes to the log beside Raft.
     pub is_surveying: tokio::sync::Mutex<bool>,
+    /// Locked while the operator's order to remove members is judged.
+    pub resizing: tokio::sync::Mutex<()>,
     pub standing: Mutex<Standing>,
     pub leadership: watch::Sender<Leadership>,
     /// Raft learns it only at the end of each run of entries, which may be long.
@@ -69,14 +72,30 @@ pub(crate) struct Standing {
 }
 
 impl Node {
-    pub fn size(&self) -> usize {
-        self.config.members.len()
+    pub fn seating(&self) -> Seating {
+        Seating::of(&self.roster.members.borrow())
+    }
+
+    /// The other members, whether they vote or not.
+    pub fn others(&self) -> Seats {
+        self.seating().taken - Seats::only(self.config.member)
+    }
+
+    pub fn membership(&self) -> Membership {
+        self.disk.lineup().latest
+    }
+
+    pub fn is_only_voter(&self) -> bool {
+        self.membership().all_voters() == Seats::only(self.config.member)
     }
 
     pub fn report(&self) -> Report {
         let Standing { condition, is_unbroken, running_since, .. } = *self.standing.lock();
         let ballot = self.disk.extent().ballot.unwrap_or_default();
-        let (last, fitness) = (self.disk.last(), self.fitness.lock());
+        // The lineup is read second, so that it is never the older of the two.
+        let (last, lineup) = (self.disk.last(), self.disk.lineup());
+        let is_ready = self.leadership.borrow().ready;
+        let fitness = self.fitness.lock();
         let fit = fitness.lacks.is_empty() && fitness.delay() < self.config.tuning.lease;
         let (era, origin) = self.disk.era.get();
         let (lacks, incarnations) = (fitness.lacks, self.memo.incarnations());
@@ -84,6 +103,8 @@ impl Node {
             condition,
             ballot,
             last,
+            lineup,
+            is_ready,
             era,
             origin,
             fit,
@@ -117,14 +138,20 @@ impl Node {
     /// The round trip to a majority, if that answers within two leases.
     async fn time_echo(&self) -> Option<Duration> {
         let (started, padding) = (Instant::now(), Frame { body: vec![0; ECHO_BYTES].into() });
-        let others = self.peers.iter().enumerate().filter(|(at, _)| *at != self.config.member);
-        let echoes: FuturesUnordered<_> = others
-            .map(|(_, peer)| (peer.control.clone(), padding.clone()))
-            .map(|(mut client, padding)| async move { client.echo(padding).await.is_ok() })
-            .collect();
-        let (needed, patience) = (self.size() / 2, 2 * self.config.tuning.lease);
-        let heard = echoes.filter(|heard| ready(*heard)).take(needed).count();
-        (tokio::time::timeout(patience, heard).await == Ok(needed)).then(|| started.elapsed())
+        let voters = self.membership();
+        let echo = |seat: usize| {
+            let (mut client, padding) = (self.peers[seat].control.clone(), padding.clone());
+            async move { client.echo(padding).await.is_ok().then(|| Seats::only(seat)) }
+        };
+        let mut echoes = FuturesUnordered::from_iter(self.others().iter().map(echo));
+        let hearing = async {
+            let mut heard = Seats::only(self.config.member);
+            while !voters.is_quorum(heard) {
+                heard = heard | echoes.next().await?.unwrap_or_default();
+            }
+            Some(started.elapsed())
+        };
+        tokio::time::timeout(2 * self.config.tuning.lease, hearing).await.ok()?
     }
 
     /// The log that is committed here and not yet applied.
@@ -153,11 +180,13 @@ impl Node {
         }
         let snapshot_index = self.disk.snapshots.last().map_or(0, |last| last.index);
         let waiting_for = waiting_for.or_else(|| leadership.leader.is_none().then(leaderless));
+        let logged = self.membership();
         Status {
             leadership,
             waiting_for: waiting_for.or_else(|| self.holdup()),
             is_disk_trusted,
             lacks: self.fitness.lock().lacks,
+            voters: logged.outgoing.is_empty().then_some(logged.voters.len()),
             last_index: self.disk.last().index,
             applied_index: self.applied_index.load(Relaxed).max(snapshot_index),
             snapshot_index,
@@ -166,6 +195,13 @@ impl Node {
 
     /// What keeps a member that has caught up once from doing its part.
     fn holdup(&self) -> Option<String> {
+        let logged = self.membership();
+        let voters = if logged.outgoing.is_empty() { logged.voters } else { logged.outgoing };
+        if !voters.has(self.config.member) {
+            return Some(
+                "a vote, which new members get in pairs; start the others that were added".into(),
+            );
+        }
         let fitness = self.fitness.lock();
         let behind = fitness.behind().max(fitness.stalled_for(Instant::now()));
         if behind > self.config.tuning.hung_after() / 2 {

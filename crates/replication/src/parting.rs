@@ -11,8 +11,10 @@ use std::time::Duration;
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::future::select_ok;
 use tokio::time::timeout;
+use veil_rpc::Member;
 
 use crate::files::blocking;
+use crate::membership::Membership;
 use crate::node::Node;
 use crate::peers::Client;
 use crate::record;
@@ -24,24 +26,29 @@ const FILE: &str = "parting";
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// What a member's disk says of its last orderly stop.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Parting {
     pub run: Run,
     pub witness: usize,
     ballot: Ballot,
     last: Position,
+    /// With other members, a later run need not have asked the witness.
+    pub roster: Vec<Member>,
 }
 
 impl Parting {
     /// For a member whose Raft has stopped. Without this, a start after a reboot waits for everyone.
     pub async fn leave(node: &Node) -> io::Result<()> {
         let Report { condition, ballot, last, .. } = node.report();
-        if node.size() != 3 || condition != Condition::Current {
+        let roster = node.roster.members.borrow().clone();
+        let taken = node.seating().taken;
+        let is_one_of_three = taken.len() == 3 && node.membership() == Membership::of(taken);
+        if !is_one_of_three || condition != Condition::Current {
             return Ok(());
         }
-        let (run, own) = (node.roster.run, node.config.member);
+        let run = node.roster.run;
         let call = |mut client: Client, request| async move { client.part(request).await };
-        let asked = node.peers.iter().filter(|peer| peer.member != own).map(|peer| {
+        let asked = node.others().iter().map(|seat| &node.peers[seat]).map(|peer| {
             Box::pin(async move { peer.ask::<(), _>(&run, call).await.map(|()| peer.member) })
         });
         let Ok(Ok((witness, _))) = timeout(WITNESS_TIMEOUT, select_ok(asked)).await else {
@@ -49,7 +56,7 @@ impl Parting {
         };
         node.memo.note_witness(witness)?;
         node.disk.log()?.sync().await?;
-        let (path, parting) = (path(node), Self { run, witness, ballot, last });
+        let (path, parting) = (path(node), Self { run, witness, ballot, last, roster });
         blocking(move || record::write(&path, &parting)).await
     }
 

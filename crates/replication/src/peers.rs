@@ -45,7 +45,7 @@ pub(crate) struct Peer {
     whole_until: Mutex<Option<Instant>>,
 }
 
-/// Every member, this one included, by position.
+/// Every seat, this member's included.
 pub(crate) fn connect(
     config: &Config,
     roster: &Arc<Roster>,
@@ -104,14 +104,16 @@ impl Peer {
         Ok(self.survey().await?.0)
     }
 
-    /// Also returns [`SurveyReply::parted`]. Both ends learn of the moves that the other knows of.
+    /// Also returns [`SurveyReply::parted`]. Both ends learn of the changes that the other knows of.
     pub async fn survey(&self) -> Result<(Report, Option<Run>), Status> {
         let (roster, run) = (self.roster.members.borrow().clone(), self.roster.run);
         let introduction = self.memo.introduction();
         let request = SurveyRequest { member: self.member, roster, run, introduction };
         let call = |mut client: Client, request| async move { client.survey(request).await };
-        let SurveyReply { report, parted, roster, introduction } = self.ask(&request, call).await?;
+        let SurveyReply { report, parted, roster, introduction, milestone } =
+            self.ask(&request, call).await?;
         self.roster.learn(roster).await?;
+        self.memo.note_milestone(milestone);
         let report = report.filter(|_| self.roster.is_settled());
         self.hear(introduction.filter(|_| report.is_some()))?;
         Ok((

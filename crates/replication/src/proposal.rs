@@ -7,14 +7,16 @@ use std::task::{Context, Poll};
 use std::time::Instant;
 
 use futures::future::BoxFuture;
+use openraft::EntryPayload;
 use openraft::errors::ClientWriteError;
-use openraft::raft::{ClientWriteResult, WriteOption};
+use openraft::raft::{ClientWriteResult, Precondition, WriteOption};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, oneshot, watch};
 
 use crate::applier::Raft;
+use crate::membership::Membership;
 use crate::timing::Timer;
-use crate::types::{Command, LeaderId, LogId, Reply, Types};
+use crate::types::{Command, LeaderId, LogId, Reply, Types, to_raft};
 use crate::{COMMAND_BYTES_MAX, Error, Leadership, ProposeError};
 
 const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
@@ -42,6 +44,15 @@ pub(crate) struct Epoch {
 pub(crate) enum Queued {
     Command { command: Command, after: LogId, reply: Reply<ClientWriteResult<Types>> },
     Blank { _room: OwnedSemaphorePermit },
+    Membership(Change),
+}
+
+pub(crate) struct Change {
+    membership: Membership,
+    after: LogId,
+    failed: Arc<AtomicBool>,
+    _room: OwnedSemaphorePermit,
+    _done: oneshot::Sender<()>,
 }
 
 #[derive(Default)]
@@ -100,6 +111,24 @@ impl Proposer {
         if let Ok(_room) = self.room.clone().try_acquire_owned() {
             let _ = self.queue.send(Queued::Blank { _room });
         }
+    }
+
+    /// Gives `membership` its place among the commands of `epoch`, which so goes on. Returns once it is
+    /// committed or has failed.
+    pub async fn change_membership(&self, epoch: u64, membership: Membership) {
+        let (_done, done) = oneshot::channel();
+        {
+            let mut gate = self.gate.lock();
+            let open = gate.epoch.filter(|open| open.number == epoch && !gate.paused);
+            let (Some(open), Ok(_room)) = (open, self.room.clone().try_acquire_owned()) else {
+                return;
+            };
+            let after = LogId::new(open.leader, epoch + gate.queued);
+            let change = Change { membership, after, failed: gate.failed.clone(), _room, _done };
+            let _ = self.queue.send(Queued::Membership(change));
+            gate.queued += 1;
+        }
+        let _ = done.await;
     }
 
     pub fn is_idle(&self) -> bool {
@@ -188,6 +217,13 @@ pub(crate) async fn forward(
             }
             // The monitor asks again if it fails.
             Queued::Blank { _room } => drop(raft.write_blank().await),
+            // openraft does not say when it has appended this, so later commands wait for its commit.
+            Queued::Membership(change) => {
+                let place = [Precondition::LastLogId { last_log_id: Some(change.after) }];
+                let membership = to_raft(change.membership);
+                let outcome = raft.append_membership(membership, EntryPayload::Blank, place).await;
+                change.failed.fetch_or(outcome.is_err(), Relaxed);
+            }
         }
     }
     Ok(())

@@ -7,11 +7,17 @@ use veil_disk::durable::{self, at};
 
 use crate::error::damage;
 
-/// The version of everything in the data directory, the log included.
+/// The version of everything in the data directory, the log included, but for two files.
 const FORMAT_VERSION: u16 = 1;
+/// The version of the roster and of a snapshot's manifest, since groups can change their members.
+const SECOND_VERSION: u16 = 2;
 
 pub(crate) fn encode(value: &impl BorshSerialize) -> io::Result<Vec<u8>> {
-    let body = borsh::to_vec(&(FORMAT_VERSION, value))?;
+    encode_as(FORMAT_VERSION, value)
+}
+
+fn encode_as(version: u16, value: &impl BorshSerialize) -> io::Result<Vec<u8>> {
+    let body = borsh::to_vec(&(version, value))?;
     Ok([blake3::hash(&body).as_slice(), &body].concat())
 }
 
@@ -21,19 +27,42 @@ pub(crate) fn write(path: &Path, value: &impl BorshSerialize) -> io::Result<()> 
 
 /// `None` if there is no such file.
 pub(crate) fn read<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
+    read_with(path, decode)
+}
+
+pub(crate) fn write_second(path: &Path, value: &impl BorshSerialize) -> io::Result<()> {
+    durable::write(path, &encode_as(SECOND_VERSION, value)?)
+}
+
+/// Like [`read`], for a file that has a second version. One of the first is put through `migrate`.
+pub(crate) fn read_either<First: BorshDeserialize, T: BorshDeserialize>(
+    path: &Path,
+    migrate: impl FnOnce(First) -> T,
+) -> io::Result<Option<T>> {
+    read_with(path, |bytes| match version_and_body(bytes)? {
+        (SECOND_VERSION, body) => borsh::from_slice(body),
+        _ => decode(bytes).map(migrate),
+    })
+}
+
+fn read_with<T>(path: &Path, decode: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<Option<T>> {
     match fs::read(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         bytes => bytes.and_then(|bytes| decode(&bytes)).map(Some).map_err(at(path)),
     }
 }
 
-pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
+fn version_and_body(bytes: &[u8]) -> io::Result<(u16, &[u8])> {
     let parts = bytes.split_first_chunk::<32>();
     let checked = parts.filter(|(checksum, body)| blake3::hash(body) == **checksum);
     let (_, mut body) = checked.ok_or_else(|| damage("wrong checksum"))?;
-    match u16::deserialize(&mut body)? {
-        FORMAT_VERSION => borsh::from_slice(body),
-        other => Err(io::Error::new(
+    Ok((u16::deserialize(&mut body)?, body))
+}
+
+pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
+    match version_and_body(bytes)? {
+        (FORMAT_VERSION, body) => borsh::from_slice(body),
+        (other, _) => Err(io::Error::new(
             io::ErrorKind::Unsupported,
             format!(
                 "the file has format version {other}, and this release reads version \

@@ -18,11 +18,12 @@ use crate::breaks;
 use crate::disk::Disk;
 use crate::life::Life;
 use crate::log::Log;
+use crate::membership::Seats;
 use crate::node::Node;
 use crate::service::Service;
 use crate::snapshot::excerpt;
 use crate::survey::reign_of;
-use crate::types::Command;
+use crate::types::{Command, Milestone};
 use crate::{Config, Error, Leadership, Need, Proposal, ReadError, StateMachine, Status};
 
 /// Consensus has threads of its own, so that the caller's tasks cannot delay its timers.
@@ -115,16 +116,18 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.set_lacking(need, is_lacking);
     }
 
-    /// Whether a majority of the members are followers that say that they lack `need`. No hand-over
+    /// Whether every majority includes a follower that says that it lacks `need`. No hand-over
     /// cures that. False on a member that does not lead.
     pub async fn most_followers_lack(&self, need: Need) -> bool {
         let node = &self.shared.node;
         let leads = node.leadership.borrow().leading.is_some();
         let asked = self.others().into_iter().filter(|_| leads).map(async |member| {
             let report = timeout(PROBE_INTERVAL, node.peers[member].report()).await;
-            matches!(report, Ok(Ok(report)) if report.lacks.contains(need))
+            matches!(report, Ok(Ok(report)) if report.lacks.contains(need)).then_some(member)
         });
-        join_all(asked).await.into_iter().filter(|lacks| *lacks).count() > node.size() / 2
+        let lacking = Seats::from_iter(join_all(asked).await.into_iter().flatten());
+        let voters = node.membership();
+        !voters.is_quorum(voters.all_voters() - lacking)
     }
 
     /// Keeps trying a link with `answers`, and lacks `need` while that has long been false or silent.
@@ -174,13 +177,13 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.growth.intervals()
     }
 
-    /// The positions of the other members.
+    /// The seats of the other voters.
     pub fn others(&self) -> Vec<usize> {
         let node = &self.shared.node;
-        (0..node.size()).filter(|member| *member != node.config.member).collect()
+        (node.others() & node.membership().all_voters()).iter().collect()
     }
 
-    /// The way to every member, this one included, wherever it has moved.
+    /// The way to every seat, this one's included, wherever its member has moved. Some are vacant.
     pub fn members(&self) -> &[Route] {
         &self.shared.node.roster.routes
     }
@@ -216,6 +219,24 @@ impl<O: Send + Sync + 'static> Replica<O> {
     /// [epoch](Leadership)'s leader asks about that before it proposes anything else.
     pub async fn is_unbroken_since(&self, index: u64) -> bool {
         breaks::is_unbroken_since(&self.shared.node, index).await
+    }
+
+    /// Keeps `milestone` in the machine's memory, where no backup reaches it. Call it before anyone is
+    /// told of what it stands for. The other members learn of it within seconds.
+    pub fn note_milestone(&self, milestone: [u64; 2]) {
+        self.shared.node.memo.note_milestone(Some(self.dated(milestone)));
+    }
+
+    /// The greatest that any member is known to have noted since data was last given up. A state that
+    /// lacks it has gone back to a backup.
+    pub fn milestone(&self) -> Option<[u64; 2]> {
+        let noted = self.shared.node.memo.milestone()?;
+        let now = self.dated(noted.value);
+        (noted.era >= now.era && noted.reign >= now.reign).then_some(noted.value)
+    }
+
+    fn dated(&self, value: [u64; 2]) -> Milestone {
+        Milestone { era: self.shared.node.disk.era.get().0, reign: self.reign(), value }
     }
 
     /// Rises each time that a disk is [trusted](crate::trust_disk), when the group may have lost commands. It has

@@ -10,17 +10,19 @@ mod model;
 
 use std::time::Duration;
 
+use crate::membership::{Seating, Seats};
 use crate::survey::{self, Condition, Floor, Report};
 
 /// The floor of the member `own`, if it can resume. The majority must include its `witness`, which
 /// would otherwise still [speak for](crate::parting) a copy of its disk.
 pub(crate) fn decide(
     reports: &[Option<Report>],
+    seating: Seating,
     own: usize,
     witness: Option<usize>,
 ) -> Option<Floor> {
     reports[own].filter(|report| report.condition == Condition::Resuming)?;
-    let floor = survey::decide(reports, Duration::ZERO, true).ok()?;
+    let floor = survey::decide(reports, seating, Duration::ZERO, true).ok()?;
     let has_forgotten_nothing = |member: usize| {
         reports[member].filter(|report| {
             matches!(report.condition, Condition::Resuming | Condition::Current)
@@ -34,17 +36,13 @@ pub(crate) fn decide(
             known.id == stated.id && known.resumptions <= stated.resumptions
         })
     };
-    let agree = |members: &Vec<usize>| {
-        members.iter().all(|hearer| members.iter().all(|member| confirms(*hearer, *member)))
+    let agree = |members: &Seats| {
+        members.iter().all(|hearer| members.iter().all(|member| confirms(hearer, member)))
     };
-    let includes_both = |members: &Vec<usize>| {
-        members.contains(&own) && witness.is_none_or(|witness| members.contains(&witness))
+    let is_enough = |members: &Seats| {
+        survey::is_quorum(*members, seating, floor.lineup.latest)
+            && members.has(own)
+            && witness.is_none_or(|witness| members.has(witness) || !seating.taken.has(witness))
     };
-    majorities(reports.len()).filter(includes_both).find(agree).map(|_| floor)
-}
-
-/// Every smallest majority of a group of `size`.
-fn majorities(size: usize) -> impl Iterator<Item = Vec<usize>> {
-    let sets = (0_u32..1 << size).filter(move |set| set.count_ones() as usize == size / 2 + 1);
-    sets.map(move |set| (0..size).filter(|member| set >> member & 1 == 1).collect())
+    seating.taken.subsets().filter(is_enough).find(agree).map(|_| floor)
 }

@@ -1,10 +1,11 @@
-//! Where each member is, and which of the machines that have had its place counts.
+//! Who is in each seat, and which of the machines that have had it counts.
 //!
-//! A member that has moved brings the news itself, in its survey. The others store it, and from then
+//! A member that is new or has moved brings the news itself, in its survey. The others store it, and from then
 //! on neither call its old machine nor answer that. So the two never act as one member at once.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -12,10 +13,11 @@ use tokio::sync::watch;
 use tonic::metadata::{AsciiMetadataValue, MetadataMap};
 use tonic::service::Interceptor;
 use tonic::{Request, Status};
-use veil_rpc::{Member, Route};
+use veil_rpc::{MEMBERS_MAX, Member, NodeUrl, Route, Stage};
 
 use crate::error::is_damage;
 use crate::files::blocking;
+use crate::membership::Seats;
 use crate::testimony::Run;
 use crate::{Config, Error, record};
 
@@ -26,15 +28,16 @@ const GROUP_HEADER: &str = "veil-group";
 const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Roster {
-    path: PathBuf,
+    paths: Vec<PathBuf>,
     pub own: Caller,
     pub run: Run,
     /// Groups of one role, as two exchanges, have certificates that are alike.
     group: AsciiMetadataValue,
+    /// One for each seat that a group can have.
     pub routes: Vec<Route>,
     pub members: watch::Sender<Vec<Member>>,
     /// Held while the file is written.
-    learning: tokio::sync::Mutex<()>,
+    learning: Arc<tokio::sync::Mutex<()>>,
     changed_at: Mutex<Option<Instant>>,
 }
 
@@ -46,57 +49,90 @@ pub(crate) struct Caller {
 }
 
 impl Roster {
-    /// The configured members, and the later moves that are on record.
+    /// The configured members, and the later changes that are on record.
     pub async fn open(config: &Config, group: &str) -> Result<Self, Error> {
-        let (path, members) = (config.data_dir.join(FILE), config.roster());
-        let stored = match record::read::<Vec<Member>>(&path) {
-            // The others tell it again before it takes part.
-            Err(error) if is_damage(&error) => None,
-            stored => stored?,
-        };
+        let members = config.roster();
+        let route = |seat| Route::new(config.members.get(seat).unwrap_or(config.own_url()));
         let mut roster = Self {
-            path,
+            paths: config.roster_copy.iter().cloned().chain([config.data_dir.join(FILE)]).collect(),
             own: Caller { member: config.member, moves: members[config.member].former.len() },
             run: rand::random(),
             group: blake3::hash(group.as_bytes()).to_hex()[..16].try_into().expect("it is hex"),
-            routes: config.members.iter().map(Route::new).collect(),
+            routes: (0..MEMBERS_MAX).map(route).collect(),
             members: watch::Sender::new(members),
             learning: Default::default(),
             changed_at: Mutex::default(),
         };
-        if let Some(members) = roster.merged(stored.unwrap_or_default()) {
-            let Member { address, former } = &members[config.member];
-            if address == config.own_url().address() {
-                roster.own.moves = former.len();
+        for path in &roster.paths {
+            if let Some(members) = roster.merged(read(path)?) {
+                roster.members.send_replace(members);
             }
-            roster.adopt(members)?;
         }
+        let members = roster.members.borrow().clone();
+        let Member { address, former, .. } = &members[config.member];
+        if address == config.own_url().address() {
+            roster.own.moves = former.len();
+        }
+        roster.adopt(members)?;
         Ok(roster)
     }
 
-    /// Takes in the moves that another member knows of.
+    /// Takes in the changes that another member knows of.
     pub async fn learn(&self, heard: Vec<Member>) -> io::Result<()> {
         if self.merged(heard.clone()).is_none() {
             return Ok(());
         }
-        let _learning = self.learning.lock().await;
+        let writing = self.learning.clone().lock_owned().await;
         let Some(members) = self.merged(heard) else { return Ok(()) };
-        let (path, stored) = (self.path.clone(), members.clone());
-        blocking(move || record::write(&path, &stored)).await?;
-        *self.changed_at.lock() = Some(Instant::now());
+        let (paths, stored) = (self.paths.clone(), members.clone());
+        let write = move || paths.iter().try_for_each(|path| record::write_second(path, &stored));
+        // The write goes on even if the caller gives up, so it holds the lock.
+        let _writing = blocking(move || write().map(|()| writing)).await?;
+        let has_moved = |(old, new): (&Member, &Member)| {
+            old.former.len() < new.former.len() && old.stage() != Stage::Left
+        };
+        if self.members.borrow().iter().zip(&members).any(has_moved) {
+            *self.changed_at.lock() = Some(Instant::now());
+        }
         self.adopt(members).map_err(io::Error::other)
+    }
+
+    /// Brings those of `members` that are in `seats` to `stage`, unless there is later news of them.
+    pub async fn advance(&self, members: &[Member], seats: Seats, stage: Stage) -> io::Result<()> {
+        let mut members = members.to_vec();
+        seats.iter().for_each(|seat| members[seat].set_stage(stage));
+        self.learn(members).await
+    }
+
+    /// Whether `heard` could be of the same group. Only a member that was added can be news.
+    pub fn fits(&self, heard: &[Member]) -> bool {
+        let own = self.members.borrow();
+        let mut extra = own.iter().skip(heard.len()).chain(heard.iter().skip(own.len()));
+        extra.all(|member| member.stage() != Stage::Founding)
     }
 
     /// `None` if `heard` has nothing new.
     fn merged(&self, heard: Vec<Member>) -> Option<Vec<Member>> {
-        let mut members = self.members.borrow().clone();
-        let pairs = members.iter_mut().zip(heard);
-        let later = pairs.filter(|(known, heard)| heard.former.len() > known.former.len());
-        (later.map(|(known, heard)| *known = heard).count() > 0).then_some(members)
+        let (known, url) = (self.members.borrow(), self.routes[0].url());
+        let is_valid =
+            |member: &Member| NodeUrl::new(url.role(), &member.address, url.authority()).is_ok();
+        let mut members = known.clone();
+        for (seat, heard) in heard.into_iter().take(MEMBERS_MAX).take_while(is_valid).enumerate() {
+            match members.get_mut(seat) {
+                Some(member) if heard.is_later_than(member) => *member = heard,
+                Some(_) => {}
+                None => members.push(heard),
+            }
+        }
+        (members != *known).then_some(members)
     }
 
     fn adopt(&self, members: Vec<Member>) -> Result<(), veil_rpc::Error> {
-        self.routes.iter().zip(&members).try_for_each(|(route, it)| route.move_to(&it.address))?;
+        for (seat, route) in self.routes.iter().enumerate() {
+            let member = members.get(seat).filter(|member| member.stage() != Stage::Left);
+            member.map(|member| route.move_to(&member.address)).transpose()?;
+            route.set_vacant(member.is_none());
+        }
         self.members.send_replace(members);
         Ok(())
     }
@@ -117,19 +153,34 @@ impl Roster {
         self.changed_at.lock().is_none_or(|at| at.elapsed() > SETTLING_TIME)
     }
 
-    /// Whether no other machine is known to have taken the caller's place.
+    /// Whether the caller is not known to have left, or to have lost its place to another machine.
     pub fn counts(&self, Caller { member, moves }: Caller) -> bool {
-        self.members.borrow().get(member).is_some_and(|known| known.former.len() <= moves)
+        self.members
+            .borrow()
+            .get(member)
+            .is_some_and(|known| known.former.len() <= moves && known.stage() != Stage::Left)
     }
 
-    /// Returns once the member is known to have moved since this machine, at `address`, started.
+    /// Returns once the member is known to have moved or left since this machine, at `address`, started.
     pub async fn replaced(&self, address: &str) -> Error {
         let (Caller { member, moves }, mut members) = (self.own, self.members.subscribe());
-        let moved = members.wait_for(|members| members[member].former.len() > moves).await;
-        match &moved.expect("the roster outlives this call")[member].address {
-            now if now == address => Error::MovedBack,
-            now => Error::Replaced(now.clone()),
+        let is_gone = |own: &Member| own.former.len() > moves || own.stage() == Stage::Left;
+        let gone = members.wait_for(|members| is_gone(&members[member])).await;
+        match &gone.expect("the roster outlives this call")[member] {
+            now if now.stage() == Stage::Left => Error::Removed,
+            now if now.address == address => Error::MovedBack,
+            now => Error::Replaced(now.address.clone()),
         }
+    }
+}
+
+fn read(path: &Path) -> io::Result<Vec<Member>> {
+    let founder = |(address, former)| Member { address, former, ..Member::default() };
+    let migrate = |members: Vec<(String, Vec<String>)>| members.into_iter().map(founder).collect();
+    match record::read_either(path, migrate) {
+        // The others tell it again before it takes part.
+        Err(error) if is_damage(&error) => Ok(Vec::new()),
+        stored => Ok(stored?.unwrap_or_default()),
     }
 }
 

@@ -25,7 +25,7 @@ use crate::wire::{
     Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Piece,
     SurveyReply, SurveyRequest, VoteReply, VoteRequest,
 };
-use crate::{append, takeover, trust};
+use crate::{append, resizing, takeover, trust};
 
 type Answer = Result<Response<Frame>, Status>;
 
@@ -86,7 +86,7 @@ impl Service {
         let met_damage =
             check_received(&self.node, staged.clone()).await.map_err(transfer_failed)?;
 
-        let snapshot = for_raft(staged, self.node.size());
+        let snapshot = for_raft(staged);
         let response = self.raft()?.install_full_snapshot(install.ballot.into(), snapshot).await;
         let ballot = Ballot::from(response.map_err(unavailable)?.vote);
         // If the sender has been outvoted, its successor will want what was staged.
@@ -133,11 +133,16 @@ impl Replication for Service {
         answer(&obeyed.await.map_err(unavailable)??)
     }
 
+    async fn remove_members(&self, request: Request<Frame>) -> Answer {
+        veil_rpc::require_role(&request, &[veil_rpc::Role::Admin])?;
+        answer(&resizing::remove(&self.node, request.get_ref().open()?).await?)
+    }
+
     async fn survey(&self, request: Request<Frame>) -> Answer {
         self.require_role(&request)?;
         let (SurveyRequest { member, roster, run, introduction }, own) =
             (request.get_ref().open()?, &self.node.roster);
-        if (member, roster.len()) != (self.node.config.member, self.node.size()) {
+        if member != self.node.config.member || !own.fits(&roster) {
             return Err(Status::failed_precondition("give every member the same `members` list"));
         }
         own.learn(roster).await?;
@@ -147,7 +152,13 @@ impl Replication for Service {
         let caller = Caller::of(request.metadata()).and_then(|it| self.node.peers.get(it.member));
         let parted = caller.and_then(|caller| caller.testimony.lock().before(run));
         let (roster, introduction) = (own.members.borrow().clone(), self.node.memo.introduction());
-        answer(&SurveyReply { report, parted, roster, introduction })
+        answer(&SurveyReply {
+            report,
+            parted,
+            roster,
+            introduction,
+            milestone: self.node.memo.milestone(),
+        })
     }
 
     async fn part(&self, request: Request<Frame>) -> Answer {
@@ -214,7 +225,9 @@ impl Replication for Service {
 
     async fn knock(&self, request: Request<Frame>) -> Answer {
         self.require_role(&request)?;
-        self.hear(&request, request.get_ref().open()?)?;
+        let (introduction, milestone) = request.get_ref().open()?;
+        self.hear(&request, introduction)?;
+        self.node.memo.note_milestone(milestone);
         self.node.fitness.lock().port.note_knock();
         answer(&())
     }

@@ -45,6 +45,8 @@ pub struct Status {
     pub is_disk_trusted: bool,
     /// What it lacks to lead well. A leader hands over to a member that lacks less.
     pub lacks: Lacks,
+    /// How many members vote, by its log. `None` while that is changing.
+    pub voters: Option<usize>,
     /// The last entry in its log.
     pub last_index: u64,
     /// The last entry that it has applied.
@@ -70,6 +72,9 @@ impl Status {
         samples.flag("replica_trust_disk", help, self.is_disk_trusted);
         let lacks = Need::ALL.map(|need| (need.name(), self.lacks.contains(need).into()));
         samples.gauges("replica_lacks", "What this replica lacks to lead well", "need", lacks);
+        if let Some(voters) = self.voters {
+            samples.gauge("replica_voters", "How many members of its group vote", voters as u64);
+        }
         samples.gauge("replica_last_index", "The last entry in the log", self.last_index);
         samples.gauge("replica_applied_index", "The last entry applied", self.applied_index);
         samples.gauge("replica_snapshot_index", "The last in a snapshot", self.snapshot_index);

@@ -1,14 +1,16 @@
-//! A leader's part in handing over: when it stops, lacks what another has, or is much slower than another.
+//! A leader's part in handing over: when it stops or is to be removed, lacks what another has, or is much slower than another.
 
 use std::time::Duration;
 
 use futures::future::join_all;
 use openraft::Instant as _;
 use tokio::time::{Instant, sleep, timeout};
+use veil_rpc::Stage;
 
 use crate::Error;
 use crate::applier::Raft;
 use crate::fitness::{Prospect, is_outdone};
+use crate::membership::Seats;
 use crate::needs::{Lacks, Outdone};
 use crate::node::{Metrics, Node, metrics};
 use crate::wire::Frame;
@@ -48,6 +50,9 @@ impl<'a> Succession<'a> {
             } else {
                 outdone = Outdone::default();
             }
+            if leads && !self.staying().has(self.node.config.member) {
+                successor = self.candidates().await.and_then(|best| best.first().copied());
+            }
             if successor.is_none() && slow_for >= SLOW_FOR {
                 slow_for = SLOW_FOR / 2;
                 successor = self.quicker().await;
@@ -59,6 +64,12 @@ impl<'a> Succession<'a> {
                 sleep(self.lease).await;
             }
         }
+    }
+
+    /// The voters that are not to be removed.
+    fn staying(&self) -> Seats {
+        let voters = self.node.membership().voters;
+        voters & Seats::at(&self.node.roster.members.borrow(), Stage::is_staying)
     }
 
     fn lacks(&self) -> Lacks {
@@ -103,7 +114,8 @@ impl<'a> Succession<'a> {
         let candidates = heard.into_iter().filter_map(|(member, heard)| {
             let lag = log.bytes_of(matched.get(&member)?.as_ref()?.index + 1..end);
             let near = heard?.into_inner().elapsed() < self.lease && lag <= SUCCESSOR_LAG_BYTES_MAX;
-            (near && member != self.node.config.member).then_some((member, lag))
+            (near && member != self.node.config.member && self.staying().has(member))
+                .then_some((member, lag))
         });
         let ranked = candidates.map(|(member, lag)| async move {
             let report = timeout(self.lease, self.node.peers[member].report()).await.ok()?.ok()?;

@@ -11,8 +11,9 @@ use std::time::{Duration, Instant};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::era::Origin;
+use crate::membership::{Membership, Seating, Seats};
 use crate::needs::Lacks;
-use crate::types::{Ballot, Incarnations, Position};
+use crate::types::{Ballot, Incarnations, Lineup, Position};
 
 /// A candidate ignores votes that arrive later than this after it first asked. So once a member has
 /// been up for this long, every election in which it voted before its restart is over.
@@ -58,6 +59,9 @@ pub(crate) struct Report {
     pub condition: Condition,
     pub ballot: Ballot,
     pub last: Position,
+    pub lineup: Lineup,
+    /// See [`crate::Leadership::ready`].
+    pub is_ready: bool,
     /// See [`crate::StateMachine::era`].
     pub era: u64,
     pub origin: Option<Origin>,
@@ -72,6 +76,24 @@ pub(crate) struct Report {
 }
 
 impl Report {
+    #[cfg(test)]
+    pub fn of(condition: Condition, ballot: Ballot, last: Position) -> Self {
+        Self {
+            condition,
+            ballot,
+            last,
+            lineup: Lineup::default(),
+            is_ready: false,
+            era: 0,
+            origin: None,
+            fit: true,
+            lacks: Lacks::default(),
+            is_unbroken: false,
+            running_since: None,
+            incarnations: Incarnations::default(),
+        }
+    }
+
     /// Whether the member votes like any other.
     pub fn has_joined(&self) -> bool {
         matches!(self.condition, Condition::Current | Condition::Vouched)
@@ -84,6 +106,11 @@ impl Report {
         (self.era < floor.era || (own[0] < reign && own[1] != reign))
             && !matches!(self.condition, Condition::Blank | Condition::Current)
     }
+}
+
+/// The seats that have given a report that is `wanted`.
+pub(crate) fn reporting(reports: &[Option<Report>], wanted: impl Fn(&Report) -> bool) -> Seats {
+    Seats::first(reports.len()).filter(|seat| reports[seat].as_ref().is_some_and(&wanted))
 }
 
 /// The upper half of a term. It rises only when the operator vouches for a disk, as the disks that
@@ -106,6 +133,8 @@ pub(crate) struct Floor {
     /// A log that reaches this holds every committed entry. The member votes for no other.
     pub last: Position,
     pub era: u64,
+    /// The members according to the log that ends at `last`.
+    pub lineup: Lineup,
 }
 
 /// Why the answers are not enough.
@@ -134,19 +163,22 @@ impl fmt::Display for Waiting {
     }
 }
 
-/// Decides from one report or silence per member, the asker's own included, all gathered after the
+/// Decides from one report or silence per seat, the asker's own included, all gathered after the
 /// asker had been up for `uptime`. One that `is_witnessed`, as by a [parting](crate::parting), has
 /// forgotten nothing.
+///
+/// Majorities are those of the newest log that is heard of. A change that it lacks was committed by a
+/// majority of its voters, so each rule would have heard of that change like any other commit.
 pub(crate) fn decide(
     reports: &[Option<Report>],
+    seating: Seating,
     uptime: Duration,
     is_witnessed: bool,
 ) -> Result<Floor, Waiting> {
-    let majority = reports.len() / 2 + 1;
     let era = reports.iter().flatten().map(|report| report.era).max().unwrap_or_default();
     let of_this_era = reports.iter().flatten().filter(|report| report.era == era);
     let last = of_this_era.map(|report| report.last).max().unwrap_or_default();
-    let newest = Floor { era, last, ballot: Ballot::default() };
+    let newest = Floor { era, last, ballot: Ballot::default(), lineup: Lineup::default() };
     let weigh = |report: Report| match report.is_before(&newest) {
         true => {
             let (ballot, last) = Default::default();
@@ -156,41 +188,58 @@ pub(crate) fn decide(
     };
     let reports = Vec::from_iter(reports.iter().map(|report| report.map(weigh)));
     let answers = || reports.iter().flatten();
+    let is_empty = |report: &Report| matches!(report.condition, Condition::Blank | Condition::Lost);
+    // A log that has only its first entry names the members by a guess, until it has joined.
+    let used = answers().filter(|report| !is_empty(report) || report.last != Position::default());
+    let lineup = used.max_by_key(|report| report.last).map(|report| report.lineup);
     let floor = Floor {
         era,
         ballot: answers().map(|report| report.ballot).max().unwrap_or_default(),
         last: answers().map(|report| report.last).max().unwrap_or_default(),
+        lineup: lineup.unwrap_or(Lineup::founding(seating.taken)),
     };
-    let members = |wanted: &[Option<Condition>]| -> Vec<usize> {
-        let condition = |member: &usize| reports[*member].map(|report| report.condition);
-        (0..reports.len()).filter(|member| wanted.contains(&condition(member))).collect()
-    };
+    let members = |wanted| reporting(&reports, |report| report.condition == wanted);
+    let (logged, answering) = (floor.lineup.latest, reporting(&reports, |_| true));
 
-    let vouched = !members(&[Some(Condition::Vouched)]).is_empty();
-    if (vouched || is_witnessed) && answers().count() >= majority {
+    let vouched = members(Condition::Vouched);
+    if !vouched.is_empty() && answering.has_majority_of(seating.voters(logged) | vouched) {
+        return Ok(floor);
+    }
+    if is_witnessed && is_quorum(answering, seating, logged) {
         return Ok(floor);
     }
     // A majority that has forgotten nothing knows of every finished election, and its leader knows
     // of every entry that the asker may have acknowledged.
-    let current = members(&[Some(Condition::Current)]);
+    let current = members(Condition::Current);
     // So a greater ballot of any other member is that of a candidate that was never elected.
-    let latest = current.iter().filter_map(|member| Some(reports[*member]?.ballot)).max();
-    let led = latest.is_some_and(|it| it.elected && current.contains(&it.candidate));
-    if led && current.len() >= majority && uptime >= ELECTION_TIME_MAX {
+    let latest = current.iter().filter_map(|member| Some(reports[member]?.ballot)).max();
+    let led = latest.is_some_and(|ballot| ballot.elected && current.has(ballot.candidate));
+    if led && logged.is_quorum(current) && uptime >= ELECTION_TIME_MAX {
         return Ok(floor);
     }
     // Otherwise any one member may be the only one to remember a commit.
-    let silent = members(&[None]);
+    let silent = seating.taken - answering;
     if !silent.is_empty() {
-        return Err(Waiting::Silent(silent));
+        return Err(Waiting::Silent(silent.iter().collect()));
     }
-    let never_used =
-        floor.last == Position::default() && members(&[Some(Condition::Lost)]).is_empty();
-    let lost = members(&[Some(Condition::Blank), Some(Condition::Lost)]);
-    if lost.len() >= majority && !never_used {
-        return Err(Waiting::TooManyLost(lost));
+    let never_used = floor.last == Position::default() && members(Condition::Lost).is_empty();
+    let intact = reporting(&reports, |report| !is_empty(report));
+    if !has_every_commit(intact, seating, logged) && !never_used {
+        let lost = (seating.voters(logged) | logged.all_voters()) - intact;
+        return Err(Waiting::TooManyLost(lost.iter().collect()));
     }
     Ok(floor)
+}
+
+/// Whether `seats` are a majority by the log, and also by the roster, which may be later.
+pub(crate) fn is_quorum(seats: Seats, seating: Seating, logged: Membership) -> bool {
+    logged.is_quorum(seats) && seats.has_majority_of(seating.voters(logged))
+}
+
+/// Whether every majority includes one of `seats`.
+fn has_every_commit(seats: Seats, seating: Seating, logged: Membership) -> bool {
+    let groups = [logged.voters, logged.outgoing, seating.voters(logged) - logged.learners];
+    !groups.into_iter().any(|voters| (voters - seats).has_majority_of(voters))
 }
 
 #[cfg(test)]
@@ -204,18 +253,19 @@ mod tests {
     fn at(condition: Condition, index: u64) -> Option<Report> {
         let term = index.min(1);
         let ballot = Ballot { term, candidate: 0, elected: term > 0 };
-        Some(Report {
-            condition,
-            ballot,
-            last: Position { term, leader: 0, index },
-            era: 0,
-            origin: None,
-            fit: true,
-            lacks: Lacks::default(),
-            is_unbroken: false,
-            running_since: None,
-            incarnations: Incarnations::default(),
-        })
+        Some(Report::of(condition, ballot, Position { term, leader: 0, index }))
+    }
+
+    /// The rule for a group that has never changed.
+    fn decide(
+        reports: &[Option<Report>],
+        uptime: Duration,
+        is_witnessed: bool,
+    ) -> Result<Floor, Waiting> {
+        let seating = Seating::founding(reports.len());
+        let founded = |report: Report| Report { lineup: Lineup::founding(seating.taken), ..report };
+        let reports = Vec::from_iter(reports.iter().map(|report| report.map(founded)));
+        super::decide(&reports, seating, uptime, is_witnessed)
     }
 
     fn floor_index(reports: &[Option<Report>], uptime: Duration) -> Result<u64, Waiting> {

@@ -6,6 +6,7 @@ use openraft::Instant as _;
 use openraft::raft::TransferLeaderRequest;
 use openraft::type_config::alias::InstantOf;
 use tokio::time::{sleep, timeout};
+use veil_rpc::MEMBERS_MAX;
 
 use crate::Error;
 use crate::applier::Raft;
@@ -65,7 +66,8 @@ async fn stand(node: &Node, raft: &Raft, leader: Vote) -> Result<(), Error> {
     let release = TransferLeaderRequest::new(leader, dead, None);
     let _ = raft.handle_transfer_leader(release).await.map_err(Error::halted)?;
     // The members take turns, so that their campaigns rarely cross, and one that is behind goes last.
-    let turn = (own + node.size() - dead) % node.size();
+    let distance = |seat: usize| (seat + MEMBERS_MAX - dead) % MEMBERS_MAX;
+    let turn = node.membership().all_voters().filter(|seat| distance(seat) < distance(own)).len();
     let delay = node.fitness.lock().delay().min(lease / 8);
     sleep(lease / 40 * turn as u32 + delay).await;
     let may_stand = node.standing.lock().floor.is_none();

@@ -55,7 +55,7 @@ pub(crate) async fn obey(node: &Node) -> Result<(), Status> {
 }
 
 async fn are_others_empty(node: &Node) -> bool {
-    let others = node.peers.iter().filter(|peer| peer.member != node.config.member);
+    let others = node.others().iter().map(|seat| &node.peers[seat]);
     let reports = join_all(others.map(|peer| timeout(ANSWER_TIMEOUT, peer.report()))).await;
     reports
         .iter()

@@ -8,7 +8,9 @@ use openraft::raft::responder::Responder;
 use openraft::type_config::alias::{EntryOf, LeaderIdOf, LogIdOf, MembershipOf, VoteOf};
 use openraft::{EmptyNode, EntryPayload};
 use tokio::sync::{OwnedSemaphorePermit, oneshot};
+use veil_rpc::MEMBERS_MAX;
 
+use crate::membership::{Membership, Seats};
 use crate::{ENTRY_OVERHEAD_BYTES, timing::Timer};
 
 openraft::declare_raft_types!(
@@ -117,7 +119,27 @@ impl From<Ballot> for Vote {
     }
 }
 
-const MEMBERS_MAX: usize = 7;
+/// What a log says of its group's members.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Lineup {
+    /// The voters of the first entry, which no leader sends, as each member writes its own.
+    pub founders: Seats,
+    pub latest: Membership,
+    /// The entry that holds the latest.
+    pub since: Position,
+}
+
+impl Lineup {
+    pub fn founding(founders: Seats) -> Self {
+        Self { founders, latest: Membership::of(founders), since: Position::default() }
+    }
+
+    /// With the entry at `since`, which holds `latest`.
+    pub fn after(self, (since, latest): (Position, Membership)) -> Self {
+        let founders = if since.index == 0 { latest.voters } else { self.founders };
+        Self { founders, latest, since }
+    }
+}
 
 /// A series of one member's runs, each of which resumed the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -130,23 +152,62 @@ pub(crate) struct Incarnation {
 /// The latest that one member knows of each, its own included.
 pub(crate) type Incarnations = [Option<Incarnation>; MEMBERS_MAX];
 
+/// How far a group has been. See [`crate::Replica::note_milestone`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Milestone {
+    pub era: u64,
+    pub reign: u64,
+    pub value: [u64; 2],
+}
+
 /// What an entry holds.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Payload {
-    /// The size of the group, whose members are numbered from 0.
+    /// A membership in which just this many of the first seats vote.
     Members(u8),
     /// A new leader's first entry.
     Blank,
     Command(Command),
+    /// Any other membership.
+    Membership(Membership),
 }
 
-pub(crate) fn membership(size: usize) -> MembershipOf<Types> {
-    openraft::Membership::new_with_defaults(vec![(0..size).collect()], [])
+impl Payload {
+    pub fn membership(&self) -> Option<Membership> {
+        match self {
+            Self::Members(size) => Some(Membership::of(Seats::first((*size).into()))),
+            Self::Membership(membership) => Some(*membership),
+            Self::Blank | Self::Command(_) => None,
+        }
+    }
+}
+
+impl From<Membership> for Payload {
+    fn from(membership: Membership) -> Self {
+        let short = Self::Members(membership.voters.len() as u8);
+        if short.membership() == Some(membership) { short } else { Self::Membership(membership) }
+    }
+}
+
+pub(crate) fn to_raft(membership: Membership) -> MembershipOf<Types> {
+    let halves = [membership.outgoing, membership.voters].into_iter();
+    let halves = halves.filter(|half| !half.is_empty()).map(|half| half.iter().collect());
+    openraft::Membership::new_with_defaults(halves.collect(), membership.learners.iter())
+}
+
+fn from_raft(membership: &MembershipOf<Types>) -> Membership {
+    let halves = membership.get_joint_config().iter().rev();
+    let mut halves = halves.map(|half| half.iter().copied().collect());
+    Membership {
+        voters: halves.next().unwrap_or_default(),
+        outgoing: halves.next().unwrap_or_default(),
+        learners: membership.non_write_voter_ids().collect(),
+    }
 }
 
 pub(crate) fn from_entry(entry: Entry) -> (Position, Payload) {
     let payload = match entry.payload {
-        EntryPayload::Membership(members) => Payload::Members(members.voter_ids().count() as u8),
+        EntryPayload::Membership(members) => from_raft(&members).into(),
         EntryPayload::Blank => Payload::Blank,
         EntryPayload::Normal(command) => Payload::Command(command),
     };
@@ -155,9 +216,10 @@ pub(crate) fn from_entry(entry: Entry) -> (Position, Payload) {
 
 pub(crate) fn to_entry((at, payload): (Position, Payload)) -> Entry {
     let payload = match payload {
-        Payload::Members(size) => EntryPayload::Membership(membership(size.into())),
-        Payload::Blank => EntryPayload::Blank,
         Payload::Command(command) => EntryPayload::Normal(command),
+        other => {
+            other.membership().map(to_raft).map_or(EntryPayload::Blank, EntryPayload::Membership)
+        }
     };
     Entry { log_id: at.into(), payload }
 }

@@ -11,7 +11,9 @@ use veil_rpc::Member;
 
 use crate::survey::Report;
 use crate::testimony::Run;
-use crate::types::{Ballot, Command, Incarnation, Payload, Position, Types, from_entry, to_entry};
+use crate::types::{
+    Ballot, Command, Incarnation, Milestone, Payload, Position, Types, from_entry, to_entry,
+};
 use crate::{COMMAND_BYTES_MAX, EntryShortener};
 
 pub(crate) mod proto {
@@ -55,6 +57,7 @@ pub(crate) struct SurveyReply {
     pub parted: Option<Run>,
     pub roster: Vec<Member>,
     pub introduction: Option<Incarnation>,
+    pub milestone: Option<Milestone>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

@@ -57,7 +57,9 @@ pub(crate) fn counted_channel(
     let url = route.url();
     let own = identity.map(TlsFiles::of).transpose()?;
     // Only to fail early. Each connection reads the files again, as they may have been renewed.
-    tls::connector(url.authority(), own.as_ref().map(|files| files.latest().chain_and_key()))?;
+    if !route.is_vacant() {
+        tls::connector(url.authority(), own.as_ref().map(|files| files.latest().chain_and_key()))?;
+    }
     let node = route.clone();
     let connector = tower::service_fn(move |_| {
         connect(node.clone(), own.clone(), traffic.clone()).map_ok(|(connection, _)| connection)
@@ -82,6 +84,9 @@ async fn connect(
     traffic: Arc<Traffic>,
 ) -> io::Result<(TokioIo<Connection>, Handshake)> {
     let mut moves = route.url.subscribe();
+    if route.is_vacant() {
+        return Err(io::Error::other("its group has no such member"));
+    }
     let url = moves.borrow().clone();
     let socket = tokio::select! {
         socket = timeout(CONNECT_TIMEOUT, veil_host::connect(url.address())) => socket,

@@ -10,7 +10,7 @@ use tonic::{Code, Status, transport::Channel};
 use crate::client::counted_channel;
 use crate::liveness::BULK_BYTES;
 use crate::traffic::Traffic;
-use crate::{Directory, Error, Identity, NodeUrl, Route};
+use crate::{Directory, Error, Identity, NodeUrl, Role};
 
 /// A node whose disk hangs keeps its connection alive, so a call ends after this long with no data.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);
@@ -38,63 +38,105 @@ pub fn is_transient(status: &Status) -> bool {
 /// Clients for several nodes of one service, which stays with a node until it fails. Clones share that choice.
 #[derive(Clone, Debug)]
 pub struct Failover<C> {
-    nodes: Arc<[(NodeUrl, C)]>,
+    /// One for each route of the directory.
+    clients: Arc<[C]>,
     traffic: Arc<[Arc<Traffic>]>,
     directory: Directory,
     current: Arc<AtomicUsize>,
 }
 
 impl<C: Clone> Failover<C> {
-    /// Makes a client for each URL with `client`, such as a generated `FooClient::new`.
+    /// Makes a client for each URL with `client`, such as a generated `FooClient::new`. A replicated
+    /// group is [followed](Directory::follow).
     pub fn new(
         urls: &[NodeUrl],
         identity: Option<&Identity>,
         client: impl Fn(Channel) -> C,
     ) -> Result<Self, Error> {
-        if urls.is_empty() {
-            return Err(Error::NoUrls);
-        }
-        let traffic: Arc<[Arc<Traffic>]> = urls.iter().map(|_| Arc::default()).collect();
-        let directory = Directory::follow(urls, identity)?;
-        let nodes = directory.routes().iter().zip(&*traffic).map(|(route, traffic)| {
-            Ok((route.url(), client(counted_channel(route, identity, traffic.clone())?)))
-        });
-        let nodes = nodes.collect::<Result<_, Error>>()?;
-        Ok(Self { nodes, traffic, directory, current: Arc::default() })
+        let directory = match urls.iter().all(|url| url.role() == Role::Gateway) {
+            true => Directory::fixed(urls),
+            false => Directory::follow(urls, identity)?,
+        };
+        Self::over(directory, identity, client)
     }
 
-    /// Every node, in the order given and under the URL given, though it may have moved since.
-    pub fn nodes(&self) -> &[(NodeUrl, C)] {
-        &self.nodes
+    /// Like [`Self::new`], for the nodes of `directory`.
+    pub fn over(
+        directory: Directory,
+        identity: Option<&Identity>,
+        client: impl Fn(Channel) -> C,
+    ) -> Result<Self, Error> {
+        let routes = directory.routes();
+        if routes.is_empty() {
+            return Err(Error::NoUrls);
+        }
+        let traffic: Arc<[Arc<Traffic>]> = routes.iter().map(|_| Arc::default()).collect();
+        let clients = routes
+            .iter()
+            .zip(&*traffic)
+            .map(|(route, traffic)| counted_channel(route, identity, traffic.clone()).map(&client));
+        let clients = clients.collect::<Result<_, Error>>()?;
+        Ok(Self { clients, traffic, directory, current: Arc::default() })
+    }
+
+    pub fn directory(&self) -> &Directory {
+        &self.directory
+    }
+
+    /// The client at each position of the directory's routes, vacant or not.
+    pub fn clients(&self) -> &[C] {
+        &self.clients
+    }
+
+    /// The positions of the nodes that there are now.
+    pub fn positions(&self) -> Vec<usize> {
+        self.positions_from(0).collect()
+    }
+
+    /// Goes once round.
+    fn positions_from(&self, first: usize) -> impl Iterator<Item = usize> {
+        let routes = self.directory.routes();
+        (first..routes.len()).chain(0..first).filter(|position| !routes[*position].is_vacant())
+    }
+
+    /// The positions of the nodes, starting with the one in use.
+    fn round(&self) -> Vec<usize> {
+        self.positions_from(self.current.load(Relaxed)).collect()
     }
 
     /// Where each node is now, as far as this client has had reason to follow it.
     pub fn urls(&self) -> Vec<NodeUrl> {
-        self.directory.routes().iter().map(Route::url).collect()
+        self.directory.urls().borrow().clone()
     }
 
     /// The position and client of the node in use, for callers that manage a stream themselves.
     pub fn current(&self) -> (usize, C) {
+        let chosen = self.current.load(Relaxed);
+        if self.directory.routes()[chosen].is_vacant() {
+            self.failed(chosen);
+        }
         let position = self.current.load(Relaxed);
-        (position, self.nodes[position].1.clone())
+        (position, self.clients[position].clone())
     }
 
     /// Moves on from the node at `position`, unless another caller already has.
     pub fn failed(&self, position: usize) {
-        let next = (position + 1) % self.nodes.len();
+        let next = self.positions_from(position + 1).next().unwrap_or(position);
         let _ = self.current.compare_exchange(position, next, Relaxed, Relaxed);
     }
 
     /// Uses the node at `position` from now on, if there is one.
     pub fn prefer(&self, position: usize) {
-        if position < self.nodes.len() {
+        if position < self.clients.len() {
             self.current.store(position, Relaxed);
         }
     }
 
     /// A clone that makes its own choice, and starts at the `nth` node, counting round.
     pub fn starting_at(&self, nth: usize) -> Self {
-        Self { current: Arc::new((nth % self.nodes.len()).into()), ..self.clone() }
+        let positions = self.positions();
+        let first = nth.checked_rem(positions.len()).map_or(0, |nth| positions[nth]);
+        Self { current: Arc::new(first.into()), ..self.clone() }
     }
 
     /// Runs `attempt` on one node after another until one gives an answer that is not [transient](is_transient).
@@ -111,10 +153,9 @@ impl<C: Clone> Failover<C> {
     {
         let started = Instant::now();
         loop {
-            let first = self.current.load(Relaxed);
             let mut failures = Vec::new();
-            for position in (first..self.nodes.len()).chain(0..first) {
-                let (_, client) = &self.nodes[position];
+            for position in self.round() {
+                let client = &self.clients[position];
                 let answer = tokio::select! {
                     biased;
                     answer = attempt(client.clone()) => answer,
@@ -155,13 +196,14 @@ impl<C: Clone> Failover<C> {
     {
         let hedging = async {
             loop {
-                let (first, attempt) = (self.current.load(Relaxed), &attempt);
+                let (round, attempt) = (&self.round(), &attempt);
+                let [first, _, ..] = round[..] else { return std::future::pending().await };
                 // Twice round, as a node may have been waiting for a hung leader that is replaced by then.
-                let hedges = (1..2 * self.nodes.len()).map(|step| {
+                let hedges = (1..2 * round.len()).map(|step| {
                     Box::pin(async move {
                         sleep(HEDGE_DELAY * step as u32).await;
-                        let position = (first + step) % self.nodes.len();
-                        attempt(self.nodes[position].1.clone())
+                        let position = round[step % round.len()];
+                        attempt(self.clients[position].clone())
                             .await
                             .inspect(|_| self.prefer(position))
                     })
@@ -179,7 +221,7 @@ impl<C: Clone> Failover<C> {
         tokio::select! {
             biased;
             answer = self.call(patience, &attempt) => answer,
-            answer = hedging, if self.nodes.len() > 1 => Ok(answer),
+            answer = hedging => Ok(answer),
         }
     }
 }

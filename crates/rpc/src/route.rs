@@ -12,6 +12,7 @@ use crate::{Error, NodeUrl};
 pub struct Route {
     pub(crate) url: watch::Sender<NodeUrl>,
     is_broken: Arc<AtomicBool>,
+    is_vacant: watch::Sender<bool>,
     /// Told of each failure to connect.
     alarm: Arc<Notify>,
 }
@@ -22,7 +23,25 @@ impl Route {
     }
 
     pub(crate) fn with_alarm(url: &NodeUrl, alarm: Arc<Notify>) -> Self {
-        Self { url: watch::Sender::new(url.clone()), is_broken: Arc::default(), alarm }
+        let (is_broken, is_vacant) = Default::default();
+        Self { url: watch::Sender::new(url.clone()), is_broken, is_vacant, alarm }
+    }
+
+    /// Whether it is kept for a member that its group may get later. Every call on it fails meanwhile.
+    pub fn is_vacant(&self) -> bool {
+        *self.is_vacant.borrow()
+    }
+
+    /// A route that falls vacant closes its connections.
+    pub fn set_vacant(&self, is_vacant: bool) {
+        if !self.is_vacant.send_replace(is_vacant) && is_vacant {
+            self.url.send_modify(|_| ());
+        }
+    }
+
+    /// Returns once it is not vacant.
+    pub async fn until_taken(&self) {
+        let _ = self.is_vacant.subscribe().wait_for(|is_vacant| !is_vacant).await;
     }
 
     pub fn url(&self) -> NodeUrl {
@@ -34,7 +53,10 @@ impl Route {
         let old = self.url();
         let new = NodeUrl::new(old.role(), address, old.authority())?;
         if new != old {
-            tracing::info!("{old:?} has moved to {address}");
+            match self.is_vacant() {
+                true => tracing::info!("{new:?} is a new member"),
+                false => tracing::info!("{old:?} has moved to {address}"),
+            }
             self.url.send_replace(new);
         }
         Ok(())

@@ -15,7 +15,7 @@ use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
 use crate::builders::Builders;
-use crate::core::{FinalBlocks, Input, Surroundings, Testimony};
+use crate::core::{FinalBlocks, Input, ShownReceipt, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
 use crate::log::Codec;
 use crate::ordering::OrderingState;
@@ -39,6 +39,16 @@ pub struct Senses {
 }
 
 impl Senses {
+    /// The latest receipt that the group is known to have given, until the log has been found whole.
+    /// After that, it would only make a follower doubt each time that it is a moment behind.
+    fn receipt_in_memos(&self, ledger: Option<&LedgerTip>) -> Option<ShownReceipt> {
+        let [height, position] =
+            self.replica.milestone().filter(|_| !self.replica.is_unbroken())?;
+        // No fence could give up a receipt of a height that is still to come.
+        let height = height.try_into().ok()?;
+        (height <= ledger?.status.head.height).then_some(ShownReceipt { height, position })
+    }
+
     pub async fn tick(mut self, core: CoreHandle) -> Infallible {
         let mut led = false;
         loop {
@@ -47,6 +57,8 @@ impl Senses {
                 tracing::info!(leading, "the lead has changed");
             }
             let (ledger, final_blocks) = self.ledger.borrow_and_update().clone();
+            let mut testimony = *self.testimony.borrow_and_update();
+            testimony.latest = testimony.latest.max(self.receipt_in_memos(ledger.as_ref()));
             let surroundings = Surroundings {
                 leading,
                 ledger,
@@ -54,7 +66,7 @@ impl Senses {
                 reign: self.replica.reign(),
                 is_unbroken: self.replica.is_unbroken(),
                 holdings: self.builders.holdings.at(std::time::Instant::now()),
-                testimony: *self.testimony.borrow_and_update(),
+                testimony,
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
                 unix_time: unix_time(),

@@ -20,8 +20,8 @@ const REPLY_BYTES_MAX: usize = SealedBatch::FORMAT.bytes_max + 1024;
 /// Clones share one connection to each, which is kept open. So a leader that takes no new ones still answers.
 #[derive(Clone)]
 pub struct Peers {
-    /// By position, with none for this replica.
-    members: Vec<Option<Stub>>,
+    /// By seat, with none for this replica.
+    members: Vec<Option<(Route, Stub)>>,
 }
 
 impl Peers {
@@ -32,7 +32,7 @@ impl Peers {
     ) -> Result<Self, veil_rpc::Error> {
         let connect = |route: &Route| {
             let channel = route.channel(Some(identity))?;
-            Ok(Stub::new(channel).max_decoding_message_size(REPLY_BYTES_MAX))
+            Ok((route.clone(), Stub::new(channel).max_decoding_message_size(REPLY_BYTES_MAX)))
         };
         let members = members.iter().enumerate();
         let members = members.map(|(member, route)| (member != own).then(|| connect(route)));
@@ -52,7 +52,7 @@ impl Peers {
 
     /// Fails if `leader` is another replica, and doubts its log or does not answer.
     pub async fn confirm_log(&self, leader: usize) -> Result<(), Status> {
-        let Some(mut leader) = self.members[leader].clone() else { return Ok(()) };
+        let Some((_, mut leader)) = self.members[leader].clone() else { return Ok(()) };
         match timeout(PATIENCE, leader.confirm_log(Nothing {})).await {
             Ok(answer) => answer.map(drop).map_err(|status| Status::unavailable(status.message())),
             Err(_) => Err(Status::unavailable("the sequencers' leader does not answer")),
@@ -72,8 +72,14 @@ impl Peers {
         Ok(reply.into_inner().batch)
     }
 
-    /// Each with its position.
-    pub fn others(&self) -> impl Iterator<Item = (usize, Stub)> {
-        self.members.iter().enumerate().filter_map(|(member, peer)| Some((member, peer.clone()?)))
+    /// Each with its seat.
+    fn others(&self) -> impl Iterator<Item = (usize, Stub)> {
+        let taken = self.other_seats().filter(|(_, (route, _))| !route.is_vacant());
+        taken.map(|(member, (_, stub))| (member, stub.clone()))
+    }
+
+    /// The vacant ones too.
+    pub fn other_seats(&self) -> impl Iterator<Item = (usize, &(Route, Stub))> {
+        self.members.iter().enumerate().filter_map(|(member, peer)| Some((member, peer.as_ref()?)))
     }
 }

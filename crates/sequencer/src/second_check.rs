@@ -20,6 +20,7 @@ use veil_api::limits::{DIAL_PAUSE, FOLLOWER_PATIENCE};
 use veil_api::sequencer::Stub;
 use veil_api::sequencer::proto::{Report, Reports, ReportsRequest};
 use veil_protocol::Breach;
+use veil_rpc::Route;
 
 use crate::holders::Members;
 use crate::parcel::{BadParcel, Contents, Parcel};
@@ -52,9 +53,10 @@ struct Sample {
 impl SecondCheck {
     pub fn start(parcel_cache: Arc<ParcelCache>, peers: &Peers, own: usize) -> Self {
         let (heard, mut _listening) = (Arc::new(AtomicU8::new(0)), JoinSet::new());
-        for (member, client) in peers.others() {
+        for (member, seat) in peers.other_seats() {
+            let (route, client) = seat.clone();
             let (parcel_cache, heard) = (parcel_cache.clone(), heard.clone());
-            _listening.spawn(Listener { client, own, member, parcel_cache, heard }.run());
+            _listening.spawn(Listener { client, own, member, parcel_cache, heard }.run(route));
         }
         let reports = broadcast::Sender::new(UNREAD_REPORTS_MAX);
         Self { parcel_cache, reports, heard, _listening }
@@ -123,8 +125,9 @@ struct Listener {
 }
 
 impl Listener {
-    async fn run(mut self) -> Infallible {
+    async fn run(mut self, route: Route) -> Infallible {
         loop {
+            route.until_taken().await;
             let _ = self.listen().await;
             self.heard.fetch_and(!(1 << self.member), Relaxed);
             sleep(10 * DIAL_PAUSE).await;

@@ -140,7 +140,7 @@ pub async fn start(
     let (leadership, (traced, ledger_tip)) =
         (replica.leadership(), watch::channel(Default::default()));
     shells.spawn(final_blocks::follow(ledger.clone(), tip.clone(), core.summary.clone(), traced));
-    let witnesses = Witnesses::default();
+    let witnesses = Witnesses::new(replica.clone());
     let rules_file = RulesFile::beside(&config.genesis, genesis_rules.chain);
     let saved_rules = Arc::new(rules_file.read());
     shells.spawn(io_requests::save_rules(core.clone(), rules_file, saved_rules.set_at));

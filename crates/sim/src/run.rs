@@ -43,7 +43,7 @@ pub async fn run(schedule: Schedule, dir: PathBuf) -> Result<Outcome> {
         if schedule.plants(Defect::UncheckedProofs) { proofs.unchecked() } else { proofs };
     world::network::set_latency(schedule.latency);
     let cluster = Cluster::create(&schedule, in_nodes, &dir)?;
-    for node in &cluster.nodes {
+    for node in cluster.nodes.iter().filter(|node| *node.is_member.lock()) {
         node.start().await;
     }
     let (genesis, ledger) = (cluster.genesis.clone(), cluster.ledger.clone());

@@ -25,6 +25,8 @@ const SLOW_LEADER_TIME: Duration = Duration::from_secs(15);
 const FAULTS_MAX: usize = 5;
 /// From this seed on, every other one has builders on their own, and most of those a fault of theirs.
 const FIRST_SEED_WITH_BUILDERS: u64 = 100;
+/// From this seed on, one in four also resizes a group.
+const FIRST_SEED_THAT_RESIZES: u64 = 10_000;
 
 /// One way to break a cluster.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
@@ -100,6 +102,8 @@ pub enum Fault {
     SlowBuilder,
     /// A gateway is paused, and no trade may wait over a second. It is played only when named.
     HangGateway,
+    /// A group grows by two members, and then loses any two.
+    Resize,
 }
 
 /// A mistake that the checks must notice.
@@ -121,6 +125,9 @@ pub struct Options {
     /// Run this many builders on their own, in place of the number that the seed draws.
     #[arg(long, value_name = "N")]
     pub builders: Option<usize>,
+    /// Start with this many sequencers, in place of the number that the seed draws.
+    #[arg(long, value_name = "N")]
+    pub sequencers: Option<usize>,
     /// Trades a second, apart from a burst and the few that come with each fault.
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(2..))]
     pub rate: u32,
@@ -179,6 +186,7 @@ impl Schedule {
     pub fn new(seed: u64, options: Options) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let sequencers = if rng.random_ratio(1, 6) { 5 } else { 3 };
+        let sequencers = options.sequencers.unwrap_or(sequencers);
         let latency =
             Duration::from_micros(*[50, 250, 1000, 10_000].choose(&mut rng).unwrap_or(&0));
         let snapshot_every_bytes = (16 << 10) << rng.random_range(0..6);
@@ -186,6 +194,7 @@ impl Schedule {
         let mut drawn = draw_faults(&mut rng);
         let (builders, their_fault) = draw_builders(seed);
         drawn.extend(their_fault);
+        drawn.extend((seed >= FIRST_SEED_THAT_RESIZES && seed % 4 == 2).then_some(Fault::Resize));
         let faults = if options.faults.is_empty() { &drawn } else { &options.faults };
         let least = if faults.iter().any(|it| Fault::OF_BUILDERS.contains(it)) { 1 } else { 0 };
         let builders = options.builders.unwrap_or(builders).max(least);

@@ -114,6 +114,21 @@ fn a_burst_on_a_slow_link_is_served_at_its_pace_whatever_else_fails() {
 }
 
 #[test]
+fn no_trade_is_refused_while_a_group_grows_and_shrinks() {
+    for (seed, sequencers) in (0..12).zip([1, 3, 5].into_iter().cycle()) {
+        let verdict = passes(&format!("play {seed} --faults resize --sequencers {sequencers}"));
+        assert_eq!(after("ms,", &verdict), "0", "seed {seed}: {verdict}");
+    }
+}
+
+#[test]
+fn a_group_is_resized_beside_lost_power_links_and_disks() {
+    for others in ["power-cut-all", "old-disk,cut-links", "wipe-disk,kill"] {
+        passes(&format!("run --seeds 0..6 -- --faults resize,{others}"));
+    }
+}
+
+#[test]
 fn a_schedule_passes_with_real_proofs() {
     passes("play 0 --faults power-cut-all,reorgs --real-proofs");
 }

@@ -105,7 +105,7 @@ impl LedgerClient {
             let reply = client.call_one(|mut stub| {
                 let attempt = attempts.fetch_add(1, Relaxed);
                 let is_barred =
-                    attempt >= self.replicas.nodes().len() && has_missed_one.load(Relaxed);
+                    attempt >= self.replicas.positions().len() && has_missed_one.load(Relaxed);
                 let is_copy = attempt > 0 && request.transactions.len() > HEDGED_BYTES_MAX;
                 let request = self.detour.request(request.clone(), is_barred);
                 async move {

@@ -122,13 +122,17 @@ impl LedgerClient {
 
     /// A client that puts every read to a vote of the replicas, for a caller that cannot check the chain itself.
     pub fn voting(self) -> Self {
-        let replicas = self.replicas.nodes().len();
-        Self { voters: (replicas > 1).then(|| vote::Voters::new(replicas)), ..self }
+        Self { voters: Some(vote::Voters::new(self.replicas.positions().len())), ..self }
+    }
+
+    /// The replicas, as this client knows them.
+    pub fn directory(&self) -> &veil_rpc::Directory {
+        self.replicas.directory()
     }
 
     /// Whether no single replica can decide an answer. That takes [`Self::voting`] and three of them.
     pub fn outvotes_a_liar(&self) -> bool {
-        self.voters.is_some() && self.replicas.nodes().len() >= vote::VOTERS_MIN
+        self.voters.is_some() && self.replicas.positions().len() >= vote::VOTERS_MIN
     }
 
     /// For spreading long reads: a client that keeps to the `nth` replica until that fails.
@@ -254,10 +258,23 @@ impl LedgerClient {
         F: Future<Output = Result<Response<T>, Status>>,
     {
         let Some(voters) = &self.voters else { return self.call_one(attempt).await };
-        let ask = |voter: usize| {
-            attempt(self.replicas.nodes()[voter].1.clone()).map_ok(Response::into_inner)
-        };
-        Ok(voters.decide(self.patience, ask, agree).await?)
+        loop {
+            let mut changes = self.replicas.directory().urls();
+            let positions = self.replicas.positions();
+            if positions.len() <= 1 {
+                return self.call_one(attempt).await;
+            }
+            let ask = |voter: usize| {
+                attempt(self.replicas.clients()[voter].clone()).map_ok(Response::into_inner)
+            };
+            voters.seat(&positions);
+            // A vote starts again when a replica comes or goes, as a majority is then another number.
+            tokio::select! {
+                biased;
+                answer = voters.decide(self.patience, ask, &agree) => return Ok(answer?),
+                _ = changes.changed() => {}
+            }
+        }
     }
 
     /// Takes the word of whichever replica answers.

@@ -128,7 +128,8 @@ impl LedgerClient {
                 timeout(GREETING_PATIENCE, self.ask_blend(&replica, 0..0, Choice::default()));
             Some((reply.await.ok()?.ok()?.member, replica))
         };
-        let replicas = self.replicas.nodes().iter().map(|(_, replica)| replica.clone());
+        let positions = self.replicas.positions().into_iter();
+        let replicas = positions.map(|position| self.replicas.clients()[position].clone());
         let mut answers: FuturesUnordered<_> = replicas.map(greet).collect();
         let mut first = None;
         while let Some(answer) = answers.next().await {

@@ -34,6 +34,13 @@ impl Voters {
         Self(Arc::new(Mutex::new(Vec::from_iter(0..replicas))))
     }
 
+    /// Makes the replicas at `positions` the voters. Those that stay keep their order.
+    pub fn seat(&self, positions: &[usize]) {
+        let (mut order, mut seated) = (self.0.lock(), positions.to_vec());
+        seated.sort_by_key(|new| order.iter().position(|old| old == new).unwrap_or(usize::MAX));
+        *order = seated;
+    }
+
     /// The answer to `ask` on which a majority agrees. Of only two replicas, one that is silent disputes nothing.
     ///
     /// It asks a bare majority first, and one more for each that fails, differs or is slow. Those that
@@ -55,9 +62,10 @@ impl Voters {
             }
             (voter, ask(voter).await)
         };
+        let positions = order.iter().max().map_or(0, |last| last + 1);
         let mut unasked = order.into_iter().map(|voter| ask_after(Duration::ZERO, voter));
         let mut asked = FuturesUnordered::from_iter(unasked.by_ref().take(majority));
-        let mut ballots = Ballots(Vec::from_iter((0..count).map(|_| None)));
+        let mut ballots = Ballots(Vec::from_iter((0..positions).map(|_| None)));
         // Those that have answered, and have not been asked again.
         let mut idle = Vec::new();
         let (mut deadline, mut have_differed) = (None, false);
@@ -102,7 +110,7 @@ impl Voters {
             );
             if is_disputed && Instant::now() < end {
                 asked.extend(idle.drain(..).map(|voter| ask_after(PAUSE, voter)));
-            } else if is_enough && ballots.0.iter().all(Option::is_some) && !have_differed {
+            } else if is_enough && ballots.0.iter().flatten().count() == count && !have_differed {
                 break;
             }
         }

@@ -14,6 +14,7 @@ use veil_rpc::{Authority, NodeUrl, Role, keyfile};
 
 use super::dir::{ClusterDir, GENESIS, Manifest, Node};
 use super::node_files::{self, DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
+use super::seats;
 use super::terms::Terms;
 
 const OPERATOR_FUNDS: u64 = 10_000_000_000;
@@ -130,7 +131,7 @@ pub fn create(
     ensure!(empty, "{} is not empty; a new cluster needs an empty directory", path.display());
     let proof_cost = options.proof_cost.unwrap_or(PROOF_COST);
     let scrapers = options.scrapers.clone();
-    let manifest = Manifest { local, proof_cost, scrapers, removed: Vec::new(), nodes: Vec::new() };
+    let manifest = Manifest { local, proof_cost, scrapers, ..Manifest::default() };
     let mut cluster = ClusterDir { path: std::path::absolute(path)?, manifest };
 
     let genesis = new_genesis(&cluster, options, block_time_ms, tokens)?;
@@ -161,9 +162,20 @@ pub fn add_nodes(
         added.push(Node { name, role: *role, url, monitor: monitor.clone(), joins });
         cluster.manifest.nodes.extend(added.last().cloned());
     }
+    if cluster.nodes().len() > added.len() {
+        cluster.note_changed_gateways(&added);
+    }
+    let mut rosters = Vec::new();
+    for role in seats::REPLICATED {
+        let newcomers = added.iter().filter(|node| node.role == role).count();
+        if (1..cluster.with_role(role).count()).contains(&newcomers) {
+            rosters.push((role, seats::roster(cluster, role, &added)?));
+        }
+    }
     for (node, placement) in added.iter().zip(&placements) {
         node_files::write(cluster, &authority, node, placement.slots)?;
     }
+    rosters.iter().try_for_each(|(role, roster)| seats::write(cluster, *role, roster))?;
     cluster.save()?;
     Ok(added)
 }

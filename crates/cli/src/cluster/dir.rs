@@ -55,7 +55,7 @@ impl Node {
     }
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Manifest {
     /// Whether the nodes run on this machine, from this directory.
@@ -68,6 +68,9 @@ pub(super) struct Manifest {
     /// The names of retired nodes, which are never used again.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub removed: Vec<String>,
+    /// See [`veil_explorer::Listing::gateway_changes`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub gateway_changes: Vec<String>,
     pub nodes: Vec<Node>,
 }
 

@@ -108,7 +108,8 @@ impl ClusterDir {
             false => Vault::create(&dir, &passphrase, &Phrase::generate().to_string())?,
         };
         let ledger = LedgerClient::new(&self.urls(Role::Ledger), None)?;
-        let gateway = GatewayClient::new(&self.urls(Role::Gateway))?;
+        let gateway =
+            GatewayClient::over(veil_rpc::Directory::follow(&self.urls(Role::Gateway), None)?)?;
         let connection = Connection::open(ledger, Some(gateway), |it| notice!("{it}")).await?;
         Ok(Wallet::open(vault, connection).await?)
     }

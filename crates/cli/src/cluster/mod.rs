@@ -16,6 +16,7 @@ mod rebuild;
 mod remove;
 mod replace;
 mod restart;
+mod seats;
 mod secrets;
 mod status;
 pub(crate) mod terms;
@@ -81,7 +82,8 @@ pub enum Command {
     },
     /// Rewrite the folders of a stopped cluster that an earlier release made. `up` does so too.
     Upgrade(Dir),
-    /// Tell the sequencers of the exchanges and the markets' rules in the cluster's directory.
+    /// Tell the sequencers of the exchanges and the markets' rules in the cluster's directory, and the
+    /// gateways of its nodes.
     Publish(Dir),
     /// Move a replica or an exchange's member to a new address, while the cluster goes on trading.
     Replace {
@@ -113,7 +115,7 @@ pub enum Command {
         #[arg(long)]
         yes: bool,
     },
-    /// Write folders for more provers, gateways or exchanges, which can join while the cluster runs.
+    /// Write folders for more nodes of any role, which can join while the cluster runs.
     Add {
         #[command(flatten)]
         dir: Dir,
@@ -121,7 +123,7 @@ pub enum Command {
         #[arg(long, value_name = "FILE")]
         hosts: PathBuf,
     },
-    /// Retire provers, gateways or a whole exchange, and revoke their certificates.
+    /// Retire nodes or a whole exchange while the cluster runs, and revoke their certificates.
     Remove {
         #[command(flatten)]
         dir: Dir,
@@ -215,6 +217,7 @@ impl Command {
             Self::Publish(dir) => {
                 let cluster = dir.open()?;
                 cluster.update_directory()?;
+                cluster.send_listing(&[]).await?;
                 OrderTable::of(&cluster)?.publish().await?;
                 let text = "The sequencers have the exchanges and the markets' rules.";
                 output.print(&serde_json::json!({ "published": true }), text)
@@ -254,6 +257,7 @@ impl Command {
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;
                 let added = add(&mut cluster, &hosts)?;
+                cluster.send_listing(&added).await?;
                 if added.iter().any(|node| node.role == Role::Exchange) {
                     OrderTable::of(&cluster)?.announce_exchanges().await;
                 }
@@ -284,8 +288,6 @@ fn add(cluster: &mut ClusterDir, hosts: &Path) -> anyhow::Result<Vec<Node>> {
     cluster.ensure_upgraded()?;
     let _lock = cluster.lock_keys()?;
     let nodes = hosts::read(hosts, cluster.nodes().iter().flat_map(Node::addresses).collect())?;
-    let replicas = nodes.iter().any(|node| matches!(node.role, Role::Ledger | Role::Sequencer));
-    ensure!(!replicas, "the number of replicas is fixed; to move one, use `veil cluster replace`");
     create::add_nodes(cluster, nodes)
 }
 

@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail, ensure};
+use toml::{Table, Value};
 use veil_disk::durable;
 use veil_rpc::{Authority, Identity, Role, keyfile};
 
@@ -180,6 +181,30 @@ impl NodeFiles<'_> {
         let members = self.cluster.member_urls(self.node);
         veil_replication::Config::new(Path::new(DATA).join("raft"), members, before.count())
     }
+}
+
+pub(super) fn group_of(
+    cluster: &ClusterDir,
+    node: &Node,
+) -> anyhow::Result<veil_replication::Config> {
+    let file = read_config(cluster, node)?;
+    let group = file.get(node.role.name()).and_then(|config| config.get("replication"));
+    Ok(group.context("it has no group")?.clone().try_into()?)
+}
+
+pub(super) fn read_config(cluster: &ClusterDir, node: &Node) -> anyhow::Result<Table> {
+    settings::read(&cluster.node_dir(node).join(CONFIG))
+}
+
+pub(super) fn set(
+    config: &mut Value,
+    table: &str,
+    key: &str,
+    value: impl Into<Value>,
+) -> anyhow::Result<()> {
+    let found = config.get_mut(table).and_then(Value::as_table_mut);
+    found.with_context(|| format!("a {CONFIG} has no `{table}`"))?.insert(key.into(), value.into());
+    Ok(())
 }
 
 /// Loopback for a local cluster. Elsewhere a host's address may not be that of an interface, and a

@@ -8,12 +8,13 @@ use veil_rpc::Role;
 
 use super::dir::{ClusterDir, Node};
 use super::order_table::OrderTable;
+use super::seats;
 use crate::Output;
 use crate::operator::{Courier, GovernorKeys};
 
 /// The list of nodes changes last, so a run that is interrupted can be repeated.
 pub(super) async fn remove(
-    mut cluster: ClusterDir,
+    cluster: ClusterDir,
     names: &[String],
     governor: &GovernorKeys,
     output: Output,
@@ -28,6 +29,17 @@ pub(super) async fn remove(
 
     let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
     let quorum = governor.convene(&ledger, Some(cluster.path())).await?;
+    let mut rest = cluster.clone();
+    rest.manifest.nodes.retain(|node| !is_leaving(node));
+    rest.manifest.removed.extend(nodes.iter().map(|node| node.name.clone()));
+    rest.note_changed_gateways(&nodes);
+    for role in seats::REPLICATED {
+        if cluster.with_role(role).any(is_leaving) {
+            let roster = seats::roster(&rest, role, &[])?;
+            seats::vacate(&cluster, role, &roster).await?;
+            seats::write(&rest, role, &roster)?;
+        }
+    }
     for node in &nodes {
         let charter = quorum.charter().await?;
         let fingerprints = cluster.fingerprints(node, &charter)?;
@@ -40,11 +52,10 @@ pub(super) async fn remove(
             }
         }
     }
-    cluster.manifest.nodes.retain(|node| !is_leaving(node));
-    cluster.manifest.removed.extend(nodes.iter().map(|node| node.name.clone()));
-    let courier = Courier { cluster, quorum, skipped: Vec::new() };
+    let courier = Courier { cluster: rest, quorum, skipped: Vec::new() };
     courier.spread_trust().await?;
     courier.cluster.save()?;
+    courier.cluster.send_listing(&[]).await?;
     if nodes.iter().any(|node| node.role == Role::Exchange) {
         OrderTable::of(&courier.cluster)?.announce_exchanges().await;
     }
@@ -58,6 +69,10 @@ pub(super) async fn remove(
     if nodes.iter().any(|node| node.role == Role::Builder) {
         text += " A builder also holds the operator's key: if its machine is in other hands, run \
                  `veil operator rotate-key operator`.";
+    }
+    if nodes.iter().any(|node| node.role == Role::Sequencer) {
+        text += " A sequencer also holds other keys: if its machine is in other hands, replace \
+                 them with `veil operator rotate-key`.";
     }
     output.print(&json!({ "removed": names }), text)
 }
@@ -79,14 +94,11 @@ fn check_spare(
                 format!("{name} is the last builder; first add one with `veil cluster add`");
             ensure!(!cluster.building_nodes()?.into_iter().all(is_leaving), advice);
         }
-        Role::Gateway | Role::Prover => {
+        _ => {
             let advice =
                 format!("{name} is the last {role}; first add one with `veil cluster add`");
             ensure!(!cluster.with_role(*role).all(is_leaving), advice);
         }
-        _ => anyhow::bail!(
-            "the number of replicas is fixed; `veil cluster replace` moves {name} to another machine"
-        ),
     }
     Ok(())
 }

@@ -10,14 +10,14 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::future::join_all;
-use toml::{Table, Value};
+use toml::Value;
 use veil_chain::Decree;
 use veil_protocol::{Charter, SigningKey};
 use veil_replication::Status;
 use veil_rpc::{Authority, NodeUrl, Role};
 
 use super::dir::{ClusterDir, Node};
-use super::node_files::interface_for;
+use super::node_files::{group_of, interface_for, read_config, set};
 use super::order_table::OrderTable;
 use super::up::{POLL, START_PATIENCE};
 use super::{hosts, restart};
@@ -44,7 +44,8 @@ pub async fn replace(
     ensure!(old.group().is_some(), "{name} is not a replica; use `veil cluster add` for a new one");
     ensure!(
         cluster.members(&old).count() > 1 || old.role == Role::Exchange,
-        "{name} has no other member to copy its data from, or to tell of its new address"
+        "{name} has no other member to copy its data from, or to tell of its new address; \
+         add a second with `veil cluster add`, and then remove this one"
     );
     let others = cluster.nodes().iter().filter(|node| node.name != name);
     let place = hosts::one(old.role, host, others.flat_map(Node::addresses).collect())?;
@@ -68,6 +69,7 @@ pub async fn replace(
     rewrite_configs(cluster, old_url, &new, &url)?;
     cluster.manifest.nodes.iter_mut().filter(|it| it.name == name).for_each(|it| *it = new.clone());
     cluster.save()?;
+    cluster.send_listing(&[]).await?;
     if new.role == Role::Exchange {
         OrderTable::of(cluster)?.announce_exchanges().await;
     }
@@ -103,9 +105,11 @@ async fn ensure_moves_finished(
 ) -> anyhow::Result<()> {
     lost.iter().try_for_each(|name| cluster.node(name).map(drop))?;
     let roster = group_of(cluster, moving)?.roster();
-    let others = Vec::from_iter(
-        cluster.members(moving).zip(roster).filter(|(it, _)| it.name != moving.name),
-    );
+    let mut others = Vec::new();
+    for other in cluster.members(moving).filter(|other| other.name != moving.name) {
+        let seat = roster.get(group_of(cluster, other)?.member);
+        others.push((other, seat.context("its `member` is wrong")?));
+    }
     if lost.is_empty() && others.iter().all(|(_, member)| member.former.is_empty()) {
         return Ok(());
     }
@@ -127,7 +131,7 @@ async fn ensure_moves_finished(
         let ready =
             join_all(others.iter().map(|(it, _)| shows(cluster, it, is_ready, MEMBER_PATIENCE)));
         ensure!(
-            ready.await.into_iter().filter(|it| *it).count() > others.len() / 2,
+            ready.await.into_iter().filter(|it| *it).count() > cluster.members(moving).count() / 2,
             "{} is working, and its group would have no majority while it moves; bring the others \
              back first, and run this again once they are ready",
             moving.name
@@ -216,22 +220,6 @@ fn former_addresses(
         group.move_member(group.member, new.clone());
     }
     Ok(group.former_addresses)
-}
-
-fn group_of(cluster: &ClusterDir, node: &Node) -> anyhow::Result<veil_replication::Config> {
-    let file = read_config(cluster, node)?;
-    let group = file.get(node.role.name()).and_then(|config| config.get("replication"));
-    Ok(group.context("it has no group")?.clone().try_into()?)
-}
-
-fn read_config(cluster: &ClusterDir, node: &Node) -> anyhow::Result<Table> {
-    settings::read(&cluster.node_dir(node).join(CONFIG))
-}
-
-fn set(config: &mut Value, table: &str, key: &str, value: impl Into<Value>) -> anyhow::Result<()> {
-    let found = config.get_mut(table).and_then(Value::as_table_mut);
-    found.with_context(|| format!("a {CONFIG} has no `{table}`"))?.insert(key.into(), value.into());
-    Ok(())
 }
 
 /// Each URL keeps its authority, which is an earlier one if that has been replaced.

@@ -48,6 +48,8 @@ pub struct NodeStatus {
     /// What a replica lacks to lead well.
     #[serde(serialize_with = "by_name")]
     pub lacks: Lacks,
+    /// How many members of a replica's group vote, unless that is changing.
+    pub voters: Option<usize>,
     pub data_dir: PathBuf,
     pub url: Option<NodeUrl>,
     /// The base of `health`, `ready` and `metrics`.
@@ -129,11 +131,24 @@ impl Status {
 
 impl NodeStatus {
     fn new(cluster: &ClusterDir, node: &Node, pid: Option<u32>, health: Health) -> Self {
-        let Health { up, leader, waiting_for, lacks } = health;
+        let Health { up, leader, waiting_for, lacks, voters } = health;
         let (data_dir, monitor) = (cluster.data_dir(node), node.monitor_url());
         let Node { name, role, url, .. } = node.clone();
         let group = node.group().map(String::from);
-        Self { name, role, pid, up, leader, group, waiting_for, lacks, data_dir, url, monitor }
+        Self {
+            name,
+            role,
+            pid,
+            up,
+            leader,
+            group,
+            waiting_for,
+            lacks,
+            voters,
+            data_dir,
+            url,
+            monitor,
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! `veil node`: runs one node of any role.
 
+mod full_disk;
 pub(crate) mod pid_file;
 pub(crate) mod succession;
 
@@ -16,11 +17,14 @@ use veil_rpc::{Identity, NodeUrl};
 use crate::allocator::{
     keep_freed_memory, release_freed_memory_below, reuse_memory_between_proofs, touch_ahead,
 };
+use crate::known_nodes::KnownNodes;
 
 /// The name of the configuration file in a node's folder.
 pub(crate) const CONFIG: &str = "node.toml";
 /// See [`veil_replication::Config::memo_dir`].
 const MEMO_DIR: &str = "/dev/shm";
+/// See [`veil_replication::Config::roster_copy`].
+const ROSTER_COPY: &str = "known-members";
 /// With less than this available above its reserve, a node stops keeping freed memory.
 const LOW_MEMORY_MIB: u64 = 256;
 /// The Raft library reports every election and retry, which buries what an operator can act on.
@@ -100,6 +104,7 @@ impl Command {
             reserve_mib.saturating_add(LOW_MEMORY_MIB).saturating_mul(1 << 20),
         );
         // The allocator's settings above run the program again, which needs its first directory.
+        let started_in = std::env::current_dir().unwrap_or_else(|_| folder.clone());
         std::env::set_current_dir(&folder)?;
         let shutdown = crate::signal::on_interrupt()?;
         pid_file::hold(&folder).await?;
@@ -114,6 +119,13 @@ impl Command {
         }
         if let Some(group) = config.group_mut() {
             group.memo_dir = memo_dir();
+            group.roster_copy = Some(folder.join(ROSTER_COPY));
+        }
+        let (identity, lists) = config.replica_lists();
+        for urls in lists {
+            let known = KnownNodes::recall(&folder, urls.clone());
+            urls.clone_from(&known.latest);
+            known.follow(identity);
         }
         let (tell, mut revoked) = tokio::sync::oneshot::channel();
         if let Some((identity, ledgers, group)) = config.as_replica() {
@@ -127,9 +139,23 @@ impl Command {
                 shutdown.cancel();
             });
         }
-        let mut outcome = config.clone().run(shutdown.clone()).await;
+        // The ports of a run that has failed must be free for what follows it.
+        let run = async || {
+            let stop = shutdown.child_token();
+            let _stop_all = stop.clone().drop_guard();
+            config.clone().run(stop).await
+        };
+        let mut outcome = run().await;
         while outcome.as_ref().is_err_and(has_moved_back) && !shutdown.is_cancelled() {
-            outcome = config.clone().run(shutdown.clone()).await;
+            outcome = run().await;
+        }
+        if let Err(error) = &outcome
+            && veil_replication::is_full_disk(error.as_ref())
+            && let Some((dirs, monitor)) = config.disks_and_monitor()
+        {
+            tracing::error!("waiting for room, after: {error:#}");
+            let restart = full_disk::restart_with_room(dirs, monitor, &started_in);
+            shutdown.run_until_cancelled(restart).await.transpose()?;
         }
         revoked.try_recv().map_or(outcome, Err).inspect(|()| tracing::info!("stopped"))
     }
@@ -162,6 +188,34 @@ impl NodeConfig {
             }
             Self::Sequencer(it) => Some((&it.identity, &it.ledgers, Some(&it.replication))),
             Self::Exchange(it) => Some((&it.identity, &it.ledgers, None)),
+            _ => None,
+        }
+    }
+
+    /// Its identity, and its lists of the members of groups that it does not belong to.
+    fn replica_lists(&mut self) -> (&Identity, Vec<&mut Vec<NodeUrl>>) {
+        match self {
+            Self::Ledger(node) => (&node.identity, Vec::new()),
+            Self::Sequencer(node) => (&node.identity, vec![&mut node.ledgers]),
+            Self::Builder(veil_builder::Config { identity, sequencers, ledgers, .. })
+            | Self::Gateway(veil_gateway::Config { identity, sequencers, ledgers, .. })
+            | Self::Prover(veil_prover::Config { identity, sequencers, ledgers, .. })
+            | Self::Exchange(veil_exchange::Config { identity, sequencers, ledgers, .. }) => {
+                (identity, vec![sequencers, ledgers])
+            }
+        }
+    }
+
+    /// Where it stores its data and shows its health, if it is of a role that stores any.
+    fn disks_and_monitor(self) -> Option<(Vec<PathBuf>, Option<veil_monitor::Config>)> {
+        match self {
+            Self::Ledger(node) => {
+                Some((vec![node.archive_dir, node.replication.data_dir], node.monitor))
+            }
+            Self::Sequencer(node) => {
+                Some((vec![node.data_dir, node.replication.data_dir], node.monitor))
+            }
+            Self::Builder(node) => Some((vec![node.data_dir], node.monitor)),
             _ => None,
         }
     }

@@ -12,11 +12,13 @@ use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_disk::durable;
 use veil_protocol::{Asset, Slot};
+use veil_rpc::Directory;
 use veil_wallet::trader::Trader;
 use veil_wallet::{Amount, Connection, Error, Notice, Rollup, Totals, Vault, VaultError, Wallet};
 use zeroize::Zeroizing;
 
 use super::remembered;
+use crate::known_nodes::KnownNodes;
 use crate::{Output, Target, describe};
 
 const PASSPHRASE_VARIABLE: &str = "VEIL_PASSPHRASE";
@@ -188,12 +190,21 @@ impl Session {
     }
 
     pub fn ledger(&self) -> anyhow::Result<LedgerClient> {
-        Ok(LedgerClient::new(&self.target.ledger_urls()?, None)?.with_patience(LEDGER_PATIENCE))
+        let known = KnownNodes::recall(&self.dir, self.target.ledger_urls()?);
+        let ledger = LedgerClient::new(&known.latest, None)?;
+        known.keep_newcomers(ledger.directory());
+        Ok(ledger.with_patience(LEDGER_PATIENCE))
     }
 
     pub fn gateway(&self) -> anyhow::Result<Option<GatewayClient>> {
         let is_named = self.target.cluster.is_some() || !self.target.gateway.is_empty();
-        is_named.then(|| Ok(GatewayClient::new(&self.target.gateway_urls()?)?)).transpose()
+        let connect = || {
+            let known = KnownNodes::recall(&self.dir, self.target.gateway_urls()?);
+            let directory = Directory::follow(&known.latest, None)?;
+            known.keep_newcomers(&directory);
+            Ok(GatewayClient::over(directory)?)
+        };
+        is_named.then(connect).transpose()
     }
 
     fn with_other_nodes(&self, mut connection: Connection) -> anyhow::Result<Connection> {

@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use super::format::{Checkpoint, Record};
 use crate::error::damage;
+use crate::membership::Membership;
 use crate::types::{Ballot, Payload, Position};
 
 /// Where the log stands.
@@ -27,6 +28,8 @@ pub(super) struct Index {
     places: VecDeque<Range<u64>>,
     /// The latest entries, ending with `last`. Every entry that is not on disk is among them.
     cached: VecDeque<(Position, Payload)>,
+    /// Those among the entries that are kept.
+    pub memberships: Vec<(Position, Membership)>,
     /// Where each file starts.
     files: VecDeque<u64>,
     end: u64,
@@ -84,6 +87,7 @@ impl Index {
                 }
                 self.places.push_back(place.clone());
                 self.cached.push_back((*at, payload.clone()));
+                self.memberships.extend(payload.membership().map(|membership| (*at, membership)));
                 self.last = Some(*at);
             }
             Record::TruncateAfter(last) => self.truncate_after(*last),
@@ -102,6 +106,7 @@ impl Index {
         self.cached.truncate(self.cached.len().saturating_sub(dropped as usize));
         if dropped > 0 {
             self.last = last;
+            self.memberships.retain(|(at, _)| Some(at.index) <= last.map(|last| last.index));
         }
     }
 
@@ -109,6 +114,7 @@ impl Index {
         let kept = self.next_index().saturating_sub(through.index + 1) as usize;
         self.places.drain(..self.places.len().saturating_sub(kept));
         self.cached.drain(..self.cached.len().saturating_sub(kept));
+        self.memberships.retain(|(at, _)| at.index > through.index);
         self.purged = self.purged.max(Some(through));
         if kept == 0 {
             self.last = self.purged;

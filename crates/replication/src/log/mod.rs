@@ -33,6 +33,7 @@ use self::recovery::{Recovered, recover};
 use self::writer::{OnSynced, Step, Writer};
 use crate::error::damage;
 use crate::files::blocking;
+use crate::membership::Membership;
 use crate::memo::Memo;
 use crate::timing::Timer;
 use crate::types::{Ballot, Payload, Position};
@@ -108,6 +109,17 @@ impl Log {
     /// Where the log stands, counting what is not synced yet.
     pub fn extent(&self) -> Extent {
         self.0.state.lock().index.extent()
+    }
+
+    /// The memberships among its entries, in order.
+    pub fn memberships(&self) -> Vec<(Position, Membership)> {
+        self.0.state.lock().index.memberships.clone()
+    }
+
+    /// Replaces the whole log with a first entry that holds `founding`.
+    pub async fn refound(&self, founding: Membership) -> io::Result<()> {
+        let first = Record::Entry(Position::default(), founding.into());
+        self.write_synced([Record::TruncateAfter(None), first]).await
     }
 
     /// The offsets that the disk has yet to sync.

@@ -10,10 +10,11 @@
 use std::collections::HashSet;
 use std::time::Duration;
 
-use super::{decide, majorities};
+use super::decide;
+use crate::membership::{Seating, Seats};
 use crate::survey::Condition::{self, Blank, Current, Restarted, Resuming};
 use crate::survey::{self, Report};
-use crate::types::{Ballot, Incarnation, Position};
+use crate::types::{Ballot, Incarnation, Lineup, Position};
 
 const SIZE_MAX: usize = 5;
 const MINORITY_MAX: usize = SIZE_MAX / 2;
@@ -179,8 +180,9 @@ impl Model {
         let report = |member| answers(&member).then(|| self.report(&world, member, own, leader));
         let reports = Vec::from_iter((0..self.size).map(report));
         let witness = world[own].note.witness.filter(|_| self.omitted != Omitted::TheWitness);
-        let resumed = decide(&reports, own, witness.map(usize::from));
-        let surveyed = || survey::decide(&reports, Duration::MAX, is_witnessed).ok();
+        let seating = Seating::founding(self.size);
+        let resumed = decide(&reports, seating, own, witness.map(usize::from));
+        let surveyed = || survey::decide(&reports, seating, Duration::MAX, is_witnessed).ok();
         let Some(floor) = resumed.or_else(surveyed) else { return world };
         if world[own].condition == Resuming && resumed.is_none() {
             return self.take_new_incarnation(world, own);
@@ -205,6 +207,8 @@ impl Model {
             condition,
             ballot: Ballot { term: 1, candidate: leader.unwrap_or(0), elected: true },
             last: Position { index: log as u64, ..Position::default() },
+            lineup: Lineup::founding(Seats::first(self.size)),
+            is_ready: false,
             era: 0,
             origin: None,
             fit: true,
@@ -214,6 +218,12 @@ impl Model {
             incarnations: std::array::from_fn(incarnation),
         }
     }
+}
+
+/// Every smallest majority of a group of `size`.
+fn majorities(size: usize) -> impl Iterator<Item = Vec<usize>> {
+    let sets = Seats::first(size).subsets().filter(move |set| set.len() == size / 2 + 1);
+    sets.map(|set| set.iter().collect())
 }
 
 fn commit(mut world: World, majority: &[usize]) -> World {

@@ -50,7 +50,7 @@ impl Inspection {
             return Ok(step);
         }
         let mut have_all_answered = true;
-        for member in (0..node.size()).filter(|member| *member != node.config.member) {
+        for member in node.others().iter() {
             let Some(patched) = self.patched_by(node, member, &suspects).await? else {
                 have_all_answered = false;
                 continue;

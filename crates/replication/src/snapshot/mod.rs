@@ -33,7 +33,7 @@ use self::pace::{Pace, length_of};
 use crate::error::damage;
 use crate::files::{holds_data, remove_tree};
 use crate::growth::Growth;
-use crate::types::Position;
+use crate::types::{Lineup, Position};
 use crate::{GrowingFile, HashedFile, Saved, SnapshotJob, record};
 
 const CURRENT: &str = "current";
@@ -50,6 +50,7 @@ pub(crate) struct Manifest {
     pub last: Position,
     fixed: Vec<HashedFile>,
     growing: Vec<GrowingFile>,
+    pub lineup: Lineup,
 }
 
 impl HashedFile {
@@ -191,11 +192,13 @@ impl Snapshots {
         Ok(!self.root.join(CURRENT).exists() && holds_data(&self.growing_dir)?)
     }
 
-    /// Finds and checks the current snapshot.
-    pub fn load(&self) -> io::Result<()> {
+    /// Finds and checks the current snapshot. One from release 0.4.0 or earlier has the `founding` members.
+    pub fn load(&self, founding: Lineup) -> io::Result<()> {
         durable::create_dir(&self.root)?;
         durable::create_dir(&self.growing_dir)?;
-        let manifest = record::read::<Manifest>(&self.root.join(CURRENT))?;
+        let migrate =
+            |(id, last, fixed, growing)| Manifest { id, last, fixed, growing, lineup: founding };
+        let manifest = record::read_either(&self.root.join(CURRENT), migrate)?;
         let current = manifest.map(|manifest| Snapshot::new(manifest, &self.root));
         if let Some(snapshot) = &current {
             snapshot.manifest.check_fixed(&snapshot.dir, self.self_checked_prefix)?;
@@ -221,10 +224,12 @@ impl Snapshots {
     pub async fn build(
         &self,
         last: Position,
+        lineup: Lineup,
         job: SnapshotJob,
         growth: &Growth,
     ) -> io::Result<Arc<Snapshot>> {
-        let mut manifest = Manifest { id: rand::random(), last, fixed: vec![], growing: vec![] };
+        let mut manifest =
+            Manifest { id: rand::random(), last, fixed: vec![], growing: vec![], lineup };
         let dir = manifest.dir_in(&self.root);
         durable::create_dir(&dir)?;
         let Saved { growing, hashed } = job(dir.clone()).await?;
@@ -259,7 +264,7 @@ impl Snapshots {
     fn publish(&self, manifest: Manifest) -> io::Result<Arc<Snapshot>> {
         manifest.check_growing(&self.growing_dir)?;
         durable::sync_dir(&self.growing_dir)?;
-        record::write(&self.root.join(CURRENT), &manifest)?;
+        record::write_second(&self.root.join(CURRENT), &manifest)?;
 
         let snapshot = Snapshot::new(manifest, &self.root);
         let previous = self.current.lock().replace(snapshot.clone());
@@ -279,7 +284,7 @@ impl Snapshots {
             }
         }
         remove_tree(&self.root)?;
-        self.load()
+        self.load(Lineup::default())
     }
 
     pub fn clear_incoming(&self) -> io::Result<()> {

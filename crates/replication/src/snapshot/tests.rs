@@ -13,7 +13,7 @@ impl Fixture {
         fs::write(dir.path().join("kept"), vec![7; (2 << 20) + 1]).unwrap();
         let snapshots =
             Snapshots::new(dir.path().join("snapshots"), dir.path().join("growing"), None);
-        snapshots.load().unwrap();
+        snapshots.load(Lineup::default()).unwrap();
         Self { dir, snapshots }
     }
 
@@ -24,8 +24,13 @@ impl Fixture {
             fs::write(dir.join("state"), state).map(|()| Saved::default())
         };
         let (job, growth) = (crate::snapshot_job(job), Growth::new(1));
-        futures::executor::block_on(self.snapshots.build(Position::default(), job, &growth))
-            .unwrap()
+        futures::executor::block_on(self.snapshots.build(
+            Position::default(),
+            Lineup::default(),
+            job,
+            &growth,
+        ))
+        .unwrap()
     }
 }
 
@@ -34,7 +39,7 @@ fn a_file_with_the_name_and_length_of_an_earlier_one_gets_its_own_hash() {
     let fixture = Fixture::new();
     fixture.build("one");
     fixture.build("two");
-    fixture.snapshots.load().unwrap();
+    fixture.snapshots.load(Lineup::default()).unwrap();
 }
 
 #[test]
@@ -43,7 +48,7 @@ fn a_linked_file_that_rots_between_two_snapshots_is_not_given_a_new_hash() {
     fixture.build("one");
     fs::write(fixture.dir.path().join("kept"), vec![8; (2 << 20) + 1]).unwrap();
     fixture.build("two");
-    assert!(is_damage(&fixture.snapshots.load().unwrap_err()));
+    assert!(is_damage(&fixture.snapshots.load(Lineup::default()).unwrap_err()));
 }
 
 #[test]
@@ -63,7 +68,7 @@ fn a_start_checks_only_the_length_of_a_file_that_the_machine_checks_itself() {
     fixture.snapshots.self_checked_prefix = Some("ke");
     fixture.build("one");
     fs::write(fixture.dir.path().join("kept"), vec![8; (2 << 20) + 1]).unwrap();
-    fixture.snapshots.load().unwrap();
+    fixture.snapshots.load(Lineup::default()).unwrap();
     fs::write(fixture.dir.path().join("kept"), [8]).unwrap();
-    assert!(is_damage(&fixture.snapshots.load().unwrap_err()));
+    assert!(is_damage(&fixture.snapshots.load(Lineup::default()).unwrap_err()));
 }

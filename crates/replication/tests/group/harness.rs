@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_replication::{Config, Error, Replica, Tuning};
-use veil_rpc::Role;
+use veil_rpc::{Role, Stage};
 use veil_testkit::{TestAuthority, free_address};
 
 use super::machine::Recorder;
@@ -83,6 +83,25 @@ impl Group {
         let mut group = Self::plan(size, tuning);
         group.start_all();
         group
+    }
+
+    /// Makes the settings of new members. Those of the others stay as they are.
+    pub fn add_seats(&mut self, count: usize) -> std::ops::Range<usize> {
+        let mut config = self.configs.last().unwrap().clone();
+        let (mut roster, seats) = (config.roster(), self.configs.len()..self.configs.len() + count);
+        for seat in seats.clone() {
+            self.addresses.push(free_address());
+            roster.push(veil_rpc::Member::at(&self.addresses[seat].to_string()));
+            roster[seat].set_stage(Stage::Joining);
+        }
+        config.set_roster(&roster).unwrap();
+        for member in seats.clone() {
+            let data_dir = self.disk(0).with_file_name(format!("{member}/raft"));
+            self.configs.push(Config { member, data_dir, roster_copy: None, ..config.clone() });
+            self.members.push(None);
+            self.reboot(member);
+        }
+        seats
     }
 
     /// Gives each member's machine a memory that outlasts its process.

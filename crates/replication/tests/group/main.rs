@@ -10,6 +10,7 @@ mod leadership;
 mod machine;
 mod moving;
 mod rejoining;
+mod resizing;
 mod resuming;
 mod schedules;
 mod snapshots;

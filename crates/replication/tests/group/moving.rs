@@ -27,7 +27,7 @@ fn every_member_moves_in_turn_and_a_caller_that_knew_only_the_first_addresses_fo
     for member in 0..3 {
         client.write(&group, 20);
         // What its operator would know by now.
-        group.configs[member].members = caller.routes().iter().map(|route| route.url()).collect();
+        group.configs[member].members = caller.urls().borrow().clone();
         group.kill(member);
         move_member(&mut group, member);
         let (route, address) = (&caller.routes()[member], group.addresses[member].to_string());
@@ -89,8 +89,8 @@ fn an_idle_public_client_finds_its_group_after_every_member_has_moved_twice() {
         now = group.configs[member].members.clone();
     }
     eventually("the client to follow", || {
-        let reached = |(_, channel): &(_, Channel)| block_on(veil_rpc::answers(channel.clone()));
-        let reached = client.nodes().iter().filter(|node| reached(node)).count();
+        let reached = |channel: &Channel| block_on(veil_rpc::answers(channel.clone()));
+        let reached = client.clients().iter().filter(|node| reached(node)).count();
         (reached == 3 && client.urls() == now).then_some(())
     });
 }

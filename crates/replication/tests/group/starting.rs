@@ -134,9 +134,7 @@ fn a_failed_write_stops_the_replica() {
     assert_eq!(refusal, Err(ProposeError::NotLeader { leader: None }));
 }
 
-/// A known limit, see journal/bugs/known-42-followers-fill-up.md.
 #[test]
-#[should_panic(expected = "the follower has stopped")]
 fn a_follower_waits_for_room_when_its_disk_is_full() {
     let group = Group::running(3, Tuning::default());
     let follower = group.roles().1[0];

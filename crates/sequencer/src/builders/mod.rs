@@ -29,7 +29,7 @@ pub struct Builders {
     /// The one that runs inside this sequencer.
     own: Option<BuilderStub>,
     /// If so, those that may run inside the others.
-    siblings: Vec<BuilderStub>,
+    siblings: Vec<(Route, BuilderStub)>,
     /// Each with the way to it, unless it runs inside a sequencer.
     roster: Mutex<Roster<Option<(String, BuilderStub)>>>,
 }
@@ -42,9 +42,11 @@ impl Builders {
         own: Option<usize>,
     ) -> Result<Self, veil_rpc::Error> {
         let inside = members.iter().filter(|_| own.is_some());
-        let inside = inside.map(|route| route.channel(Some(&identity)).map(BuilderStub::new));
+        let inside = inside.map(|route| {
+            route.channel(Some(&identity)).map(|channel| (route.clone(), BuilderStub::new(channel)))
+        });
         let mut siblings = inside.collect::<Result<Vec<_>, _>>()?;
-        let own = own.map(|own| siblings.remove(own));
+        let own = own.map(|own| siblings.remove(own).1);
         Ok(Self {
             identity,
             stamps: Stamps::new(Instant::now()),
@@ -94,8 +96,10 @@ impl Builders {
             .flatten()
             .map(|it| it.1.clone())
             .collect();
+        let siblings = self.siblings.iter().filter(|(route, _)| !route.is_vacant());
+        let siblings = Vec::from_iter(siblings.map(|(_, builder)| builder.clone()));
         let mut failure = Status::unavailable("no builder answers");
-        for builder in self.own.clone().into_iter().chain(others).chain(self.siblings.clone()) {
+        for builder in self.own.clone().into_iter().chain(others).chain(siblings) {
             match tokio::time::timeout(ANSWER_PATIENCE, call(builder)).await {
                 Ok(Ok(answer)) => return Ok(answer.into_inner()),
                 Ok(Err(status)) if status.code() == tonic::Code::InvalidArgument => {

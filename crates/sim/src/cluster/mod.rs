@@ -13,13 +13,15 @@ use veil_api::building::proto::BuilderStatus;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::{Aged, Encoded, Genesis, RulesVersion, SigningKey};
 use veil_replication::{Leadership, Tuning};
-use veil_rpc::{Authority, Identity, NodeUrl, Role, keyfile};
+use veil_rpc::{Authority, Identity, Member, NodeUrl, Role, Stage, keyfile};
 
 pub use self::node::{Config, Node, Stop};
 use crate::proofs::Proofs;
-use crate::schedule::{BLOCK_TIME, Defect, Schedule};
+use crate::schedule::{BLOCK_TIME, Defect, Fault, Schedule};
 use crate::world::{Machine, Syncing};
 
+/// Of each group, in a schedule that resizes one.
+pub const NEWCOMERS: usize = 2;
 const PORT: u16 = 7000;
 const AGED: Aged = Aged { seed: [3; 32], count: 100 };
 const TOKENS: usize = 3;
@@ -78,8 +80,14 @@ impl Cluster {
         let node = |((machine, member), url): ((Machine, usize), &NodeUrl)| {
             Ok(Node::new(machine, url.clone(), plan.config(machine, url.role(), member)?))
         };
+        let mut nodes: Vec<_> =
+            machines.into_iter().zip(&plan.urls).map(node).collect::<Result<_>>()?;
+        if schedule.episodes.iter().any(|episode| episode.fault == Fault::Resize) {
+            nodes.extend(plan.newcomers(Role::Ledger)?);
+            nodes.extend(plan.newcomers(Role::Sequencer)?);
+        }
         Ok(Self {
-            nodes: machines.into_iter().zip(&plan.urls).map(node).collect::<Result<_>>()?,
+            nodes,
             ledger: LedgerClient::new(&plan.urls(Role::Ledger), None)?.with_patience(patience()),
             ledger_admin: SigningKey::from_bytes(&veil_sample::SECRET),
             genesis,
@@ -88,7 +96,7 @@ impl Cluster {
     }
 
     pub fn with_role(&self, role: Role) -> Vec<&Arc<Node>> {
-        self.nodes.iter().filter(|node| node.role() == role).collect()
+        self.nodes.iter().filter(|node| node.role() == role && *node.is_member.lock()).collect()
     }
 
     pub fn urls(&self, role: Role) -> Vec<NodeUrl> {
@@ -101,6 +109,26 @@ impl Cluster {
             veil_replication::status_of(&url, &self.admin).await.ok().map(|it| it.leadership)
         };
         join_all(self.urls(role).into_iter().map(ask)).await
+    }
+
+    /// Whether a leader of the group has all of its members as voters.
+    pub async fn all_vote(&self, role: Role) -> bool {
+        let urls = self.urls(role);
+        let asked = urls.iter().map(|url| veil_replication::status_of(url, &self.admin));
+        let mut statuses = join_all(asked).await.into_iter().flatten();
+        statuses
+            .any(|status| status.leadership.leading.is_some() && status.voters == Some(urls.len()))
+    }
+
+    /// Orders the group to remove those that have left in `roster`, and returns whether it has.
+    pub async fn remove_members(&self, role: Role, roster: &[Member]) -> bool {
+        let order = async |node: &Arc<Node>| {
+            veil_replication::remove_members(&node.url(), &self.admin, roster)
+                .await
+                .unwrap_or(false)
+        };
+        let replicas = self.nodes.iter().filter(|node| node.role() == role);
+        join_all(replicas.map(order)).await.contains(&true)
     }
 
     /// Orders a replica that has just started to trust its disk. One that is not waiting refuses.
@@ -134,6 +162,24 @@ impl Plan<'_> {
 
     fn urls(&self, role: Role) -> Vec<NodeUrl> {
         self.urls.iter().filter(|url| url.role() == role).cloned().collect()
+    }
+
+    /// Replicas that a group can be given later.
+    fn newcomers(&self, role: Role) -> Result<Vec<Arc<Node>>> {
+        let mut roster =
+            Vec::from_iter(self.urls(role).iter().map(|url| Member::at(url.address())));
+        let mut nodes = Vec::new();
+        for seat in roster.len()..roster.len() + NEWCOMERS {
+            let machine = Machine::new(&self.dir.join(format!("{role}-{seat}")));
+            let url = self.authority.url(role, SocketAddr::new(machine.ip(), PORT))?;
+            roster.push(Member { stage: Stage::Joining.into(), ..Member::at(url.address()) });
+            nodes.push(Node::new(machine, url, self.config(machine, role, seat)?));
+        }
+        for node in &nodes {
+            *node.is_member.lock() = false;
+            node.config.lock().replica().map(|(_, group)| group.set_roster(&roster)).transpose()?;
+        }
+        Ok(nodes)
     }
 
     fn config(&self, machine: Machine, role: Role, member: usize) -> Result<Config> {

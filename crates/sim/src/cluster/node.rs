@@ -45,6 +45,8 @@ pub struct Node {
     pub troubles: Mutex<Vec<String>>,
     /// Set while a fault gives it cause to exit.
     pub may_exit: Mutex<bool>,
+    /// False for a replica that has yet to be added, or is being removed.
+    pub is_member: Mutex<bool>,
     holds: tokio::sync::Mutex<Holds>,
     failed: Notify,
 }
@@ -95,6 +97,7 @@ impl Node {
             config,
             troubles,
             may_exit,
+            is_member: true.into(),
             holds,
             failed,
         });
@@ -162,7 +165,9 @@ impl Node {
         self.machine.start(async move {
             if let Err(error) = config.run(shutdown).await {
                 tracing::error!("exited: {error:#}");
-                if !*node.may_exit.lock() {
+                let removal = veil_replication::Error::Removed.to_string();
+                let is_removed = !*node.is_member.lock() && format!("{error:#}").contains(&removal);
+                if !*node.may_exit.lock() && !is_removed {
                     node.troubles.lock().push(format!("exited: {error:#}"));
                 }
                 node.failed.notify_one();

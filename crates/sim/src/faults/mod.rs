@@ -5,6 +5,7 @@ mod disks;
 mod ledger;
 mod links;
 mod processes;
+mod resizing;
 mod slow_leader;
 
 use std::sync::Arc;
@@ -109,6 +110,7 @@ impl<'a> Stage<'a> {
             Fault::FailingDisk | Fault::SlowDisk => self.hamper_disk().await,
             Fault::NoRoom => self.take_room().await,
             Fault::Move => self.move_replica().await,
+            Fault::Resize => self.resize().await,
             Fault::Reorgs => self.reorganize().await,
             Fault::StallLedger => self.stall_ledger().await,
             Fault::SmallPosts => self.shrink_posts().await,
@@ -141,9 +143,10 @@ impl<'a> Stage<'a> {
 
     /// Any replica stands in if the group has no leader.
     async fn leader(&mut self, role: Role) -> &'a Arc<Node> {
+        let replicas = self.cluster.with_role(role);
         let (stand_in, answers) = (self.any(role), self.cluster.leaderships(role).await);
         let leader = answers.iter().position(|it| it.is_some_and(|it| it.leading.is_some()));
-        leader.map_or(stand_in, |leader| self.cluster.with_role(role)[leader])
+        leader.map_or(stand_in, |leader| replicas[leader])
     }
 
     /// A leader more often than not, and otherwise any node.

@@ -1,0 +1,68 @@
+//! Keeps what a node or a wallet has learned of the nodes of one role, so that it finds them after a
+//! restart even if none of those that it was given is left.
+
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use veil_rpc::{Directory, Identity, MEMBERS_MAX, NodeUrl};
+
+use crate::settings;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct KnownNodes {
+    #[serde(skip)]
+    path: PathBuf,
+    /// The list that was given. If its owner gives another, what was learned no longer counts.
+    given: Vec<NodeUrl>,
+    pub latest: Vec<NodeUrl>,
+}
+
+impl KnownNodes {
+    /// What `folder` knows of the nodes that were `given`.
+    pub fn recall(folder: &Path, given: Vec<NodeUrl>) -> Self {
+        let role = given.first().map_or("node", |url| url.role().name());
+        let path = folder.join(format!("known-{role}s.toml"));
+        let stored = settings::read::<Self>(&path).ok().filter(|stored| stored.given == given);
+        Self { path, latest: stored.map_or_else(|| given.clone(), |stored| stored.latest), given }
+    }
+
+    /// For a node, which believes whatever a member of the group says.
+    pub fn follow(self, identity: &Identity) {
+        // The node itself reports URLs and keys that are of no use.
+        let Ok(directory) = Directory::follow(&self.latest, Some(identity)) else { return };
+        tokio::spawn(async move { self.store(directory.urls(), <[NodeUrl]>::to_vec).await });
+    }
+
+    /// For a wallet. It keeps only the new nodes, because one replica's false word that another has
+    /// moved or left must not outlast this process.
+    pub fn keep_newcomers(self, directory: &Directory) {
+        let earlier = self.latest.clone();
+        let with_earlier = move |found: &[NodeUrl]| {
+            let rest = earlier.iter().filter(|url| !found.contains(url));
+            let room = earlier.len().max(2 * MEMBERS_MAX);
+            found.iter().chain(rest).take(room).cloned().collect()
+        };
+        tokio::spawn(self.store(directory.newcomers(), with_earlier));
+    }
+
+    async fn store(
+        mut self,
+        mut news: watch::Receiver<Vec<NodeUrl>>,
+        listed: impl Fn(&[NodeUrl]) -> Vec<NodeUrl>,
+    ) {
+        news.mark_changed();
+        while news.changed().await.is_ok() {
+            let latest = listed(&news.borrow_and_update());
+            if std::mem::replace(&mut self.latest, latest) == self.latest {
+                continue;
+            }
+            let known = self.clone();
+            if let Ok(Err(error)) =
+                veil_host::blocking(move || settings::write(&known.path, &known)).await
+            {
+                tracing::warn!("after a restart, new nodes may not be found: {error:#}");
+            }
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Groups that grow and shrink while they take commands.
+
+use std::fs;
+
+use veil_replication::{Error, Tuning};
+use veil_rpc::{Role, Stage};
+
+use crate::client::{Client, assert_waits};
+use crate::disks::copy_tree;
+use crate::harness::{Group, block_on, eventually};
+
+/// Asks whoever leads to remove `members`, once.
+fn ask_to_remove(group: &Group, members: &[usize]) -> Result<bool, tonic::Status> {
+    let mut roster = group.configs.last().unwrap().roster();
+    members.iter().for_each(|member| roster[*member].set_stage(Stage::Left));
+    let url = group.authority.url(Role::Sequencer, group.addresses[group.roles().0]);
+    block_on(veil_replication::remove_members(
+        &url,
+        &group.authority.identity(Role::Admin),
+        &roster,
+    ))
+}
+
+fn remove(group: &mut Group, client: &mut Client, members: &[usize]) {
+    eventually("the removal", || {
+        client.write(group, 5);
+        ask_to_remove(group, members).ok().filter(|is_done| *is_done)
+    });
+    for member in Vec::from_iter(group.up().filter(|member| members.contains(member))) {
+        assert!(matches!(block_on(group.replica(member).failed()), Error::Removed));
+        group.kill(member);
+    }
+}
+
+fn await_voters(group: &Group, client: &mut Client, count: usize) {
+    eventually("the new members to vote", || {
+        client.write(group, 5);
+        group.up().all(|member| group.replica(member).status().voters == Some(count)).then_some(())
+    });
+}
+
+fn grow(group: &mut Group, client: &mut Client, count: usize) {
+    for member in group.add_seats(count) {
+        group.start(member).unwrap();
+    }
+    await_voters(group, client, group.up().count());
+}
+
+fn running(size: usize, tuning: Tuning) -> (Group, Client) {
+    let (mut group, mut client) = (Group::plan(size, tuning).with_memos(), Client::new(100));
+    group.start_all();
+    client.write(&group, 200);
+    (group, client)
+}
+
+#[test]
+fn a_group_grows_from_one_to_five_in_one_epoch_and_shrinks_to_a_newcomer() {
+    let with_snapshots = Tuning { snapshot_every_bytes: 20_000, ..Tuning::default() };
+    for tuning in [Tuning::default(), with_snapshots] {
+        // With a long lease, only the changes could end the epoch.
+        let lease = std::time::Duration::from_secs(2);
+        let (mut group, mut client) = running(1, Tuning { lease, ..tuning });
+        let epoch = group.replica(0).leadership().borrow().leading;
+        grow(&mut group, &mut client, 2);
+        grow(&mut group, &mut client, 2);
+        assert_eq!(group.replica(0).leadership().borrow().leading, epoch);
+        client.check(&group);
+
+        remove(&mut group, &mut client, &[0, 1]);
+        remove(&mut group, &mut client, &[2, 3]);
+        group.kill(4);
+        group.reboot(4);
+        group.start(4).unwrap();
+        client.write(&group, 10);
+        client.check(&group);
+    }
+}
+
+#[test]
+fn five_lose_two_restart_a_third_and_go_on_as_three() {
+    let (mut group, mut client) = running(3, Tuning::default());
+    grow(&mut group, &mut client, 2);
+    [0, 1, 3].into_iter().for_each(|member| group.kill(member));
+    group.start(3).unwrap();
+    group.wait_ready(3);
+    let refusal = eventually("a refusal", || {
+        let refusal = ask_to_remove(&group, &[2]).unwrap_err();
+        (refusal.code() == tonic::Code::FailedPrecondition).then_some(refusal)
+    });
+    assert!(refusal.message().contains("of the 4 voters"), "{refusal}");
+
+    remove(&mut group, &mut client, &[0, 1]);
+    group.kill(2);
+    client.write(&group, 10);
+    client.check(&group);
+    group.start(0).unwrap();
+    assert!(matches!(block_on(group.replica(0).failed()), Error::Removed));
+}
+
+#[test]
+fn a_change_is_finished_whichever_leaders_die_during_it() {
+    let (mut group, mut client) = running(3, Tuning::default());
+    let kill_leaders = |group: &mut Group, client: &mut Client| {
+        for round in 0..5 {
+            std::thread::sleep(std::time::Duration::from_millis(120 * round));
+            let (leader, _) = group.roles();
+            group.kill(leader);
+            group.start(leader).unwrap();
+            client.write(group, 5);
+        }
+    };
+    group.add_seats(2).for_each(|member| group.start(member).unwrap());
+    kill_leaders(&mut group, &mut client);
+    await_voters(&group, &mut client, 5);
+    eventually("the order to be taken", || ask_to_remove(&group, &[0, 1]).ok());
+    kill_leaders(&mut group, &mut client);
+    remove(&mut group, &mut client, &[0, 1]);
+    await_voters(&group, &mut client, 3);
+    client.check(&group);
+}
+
+#[test]
+fn a_founder_on_an_empty_disk_or_one_from_when_it_was_alone_waits_for_the_newcomers() {
+    for has_copy in [false, true] {
+        let mut group = Group::plan(1, Tuning::default());
+        let (disk, copy) = (group.disk(0), group.disk(0).with_extension("copy"));
+        group.configs[0].roster_copy = Some(disk.with_extension("roster"));
+        group.start_all();
+        let mut client = Client::new(100);
+        client.write(&group, 10);
+        group.kill(0);
+        copy_tree(&disk, &copy);
+        group.start_all();
+        grow(&mut group, &mut client, 2);
+
+        (0..3).for_each(|member| group.kill(member));
+        group.wipe(0);
+        if has_copy {
+            fs::rename(copy, disk).unwrap();
+        }
+        group.start(0).unwrap();
+        assert_waits(&group, 0, "members [1, 2]");
+        group.start_all();
+        client.write(&group, 10);
+        client.check(&group);
+    }
+}
+
+#[test]
+fn a_trusted_backup_from_before_a_removal_goes_on_without_those_that_have_left() {
+    let (mut group, mut client) = running(3, Tuning::default());
+    let (disk, copy) = (group.disk(0), group.disk(0).with_extension("copy"));
+    client.check(&group);
+    group.kill(0);
+    copy_tree(&disk, &copy);
+    group.configs[0].roster_copy = Some(disk.with_extension("roster"));
+    group.start_all();
+    eventually("the removal", || ask_to_remove(&group, &[1, 2]).ok().filter(|is_done| *is_done));
+
+    (0..3).for_each(|member| group.kill(member));
+    group.wipe(0);
+    fs::rename(copy, disk).unwrap();
+    group.start(0).unwrap();
+    assert_waits(&group, 0, "veil cluster trust-disk");
+    group.trust_disk(0).unwrap();
+    client.write(&group, 10);
+    client.check(&group);
+}

@@ -1,0 +1,30 @@
+"""A sequencer's and a ledger replica's disks fill up. Each must say that it waits for room, and catch up by itself once it has some."""
+
+from contextlib import ExitStack
+
+from fleet import *
+
+
+def scenario():
+    with fleet(ledger=3) as c, ExitStack() as mounts:
+        (alice,) = c.funded(alice="100 USDC 1 FEE")
+        for role in "sequencer", "ledger":
+            name = next(node["name"] for node in c.nodes(role) if not node["leader"])
+            data = c.home(name) / "data"
+            c.stop(name)
+            subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", data], check=True)
+            mounts.callback(subprocess.run, ["umount", "--lazy", data])
+            c.start(name)
+            c.ready(name)
+            subprocess.run(["dd", "if=/dev/zero", f"of={data}/ballast", "bs=1M"], capture_output=True)
+            alice("withdraw", 1, "USDC")
+            waits = within(90, lambda: "waiting for room" in c.http(name, "/ready")[1])
+            check(waits and c.running[name].poll() is None, f"{name} does not wait for room")
+            shown = next(node for node in c.nodes(role) if node["name"] == name)
+            check("room" in (shown["waiting_for"] or ""), f"the status shows {shown}")
+            (data / "ballast").unlink()
+            check(within(60, lambda: c.http(name, "/ready")[0] == 200), f"{name} stays down")
+        return "both waited for room, and came back"
+
+
+main(scenario)

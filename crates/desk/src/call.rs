@@ -229,9 +229,14 @@ pub enum Failure {
 }
 
 /// An order as its owner sees it, over all the rows that the desk has signed for it.
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub struct Summary {
     pub id: OrderId,
+    /// That of the call that placed it, if this folder took the call. A quote has none.
+    pub request_id: Option<String>,
+    /// The time of the first of its tickets that this folder has seen.
+    pub placed: Option<Time>,
+    pub is_fill_or_kill: bool,
     /// `None` if only its id is known. A quote has the price and the total last asked for.
     pub terms: Option<(ExchangeId, LimitOrder)>,
     pub status: Status,

@@ -121,7 +121,7 @@ pub struct Past {
 impl Past {
     /// That of the call that placed it.
     pub(crate) fn outcome(&self) -> Outcome {
-        let done = Outcome::Done(Effect::Order(Box::new(self.summary)));
+        let done = Outcome::Done(Effect::Order(Box::new(self.summary.clone())));
         self.refusal.clone().map_or(done, Outcome::Refused)
     }
 
@@ -141,6 +141,8 @@ impl Past {
     pub(crate) fn hand_down(&self, order: &mut Order) {
         order.has_opened = self.refusal.is_none();
         order.has_stood = self.summary.has_stood;
+        order.request_id = self.summary.request_id.clone();
+        order.placed = self.summary.placed;
         order.traded = self.summary.traded;
         order.run = self.run;
         order.signed_on = self.signed_on.clone();

@@ -4,8 +4,8 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
-use veil_market::{Market, Rate, Side};
-use veil_protocol::Height;
+use veil_market::{Kind, Market, Rate, Side};
+use veil_protocol::{Asset, Height};
 use veil_wallet::Rollup;
 use veil_wallet::trader::{Order, OrderFill, Orders};
 
@@ -18,6 +18,10 @@ const FILLS_SHOWN: usize = 10;
 #[derive(Serialize, ToSchema)]
 pub struct OrderRow {
     id: String,
+    /// That of the call that placed it. Only the wallet directory that took the call knows it.
+    request_id: Option<String>,
+    /// In RFC 3339. An order from release 0.4.0 has none.
+    created_at: Option<String>,
     exchange: String,
     market: String,
     side: SideName,
@@ -32,13 +36,18 @@ pub struct OrderRow {
     filled: String,
     /// What the filled part was traded for, in the quote asset.
     value: String,
+    /// What its fills have cost the owner.
+    fill_fees: Funds,
     #[serde(flatten)]
     standing: Standing,
     expires_at_height: Height,
     /// In RFC 3339.
     expires_at: Option<String>,
-    #[serde(skip)]
+    /// It was placed with a slippage, and no price.
     at_market: bool,
+    ioc: bool,
+    fok: bool,
+    post_only: bool,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize, ToSchema)]
@@ -126,6 +135,8 @@ impl OrderRow {
         let average_price = average.map(|price| rollup.show_price(price, market));
         Self {
             id: order.id.to_string(),
+            request_id: order.request_id.clone(),
+            created_at: order.unix_ms.map(super::times::shown_exactly),
             exchange: order.exchange.to_string(),
             market: rollup.show_market(market),
             side: terms.side.into(),
@@ -136,10 +147,14 @@ impl OrderRow {
             average_price,
             filled: rollup.decimal(market.base, order.filled),
             value: rollup.decimal(market.quote, order.value),
+            fill_fees: Funds::new(rollup, Asset::FEE, order.fees.into()),
             standing: Standing::of(order.status),
             expires_at_height: terms.expiry,
             expires_at: super::times::expires_at(rollup, terms.expiry),
             at_market: order.at_market,
+            ioc: terms.kind == Kind::ImmediateOrCancel,
+            fok: order.is_fill_or_kill,
+            post_only: terms.kind == Kind::PostOnly,
         }
     }
 }

@@ -1,6 +1,6 @@
 //! Dates and times as people type and read them.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
 use jiff::civil::{Date, DateTime};
@@ -12,6 +12,12 @@ use veil_wallet::Rollup;
 /// In RFC 3339, to the second.
 pub fn shown(time: SystemTime) -> String {
     humantime::format_rfc3339_seconds(time).to_string()
+}
+
+/// In RFC 3339, to the millisecond.
+pub fn shown_exactly(unix_ms: u64) -> String {
+    humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms))
+        .to_string()
 }
 
 /// `None` only while the ledger has made no block.

@@ -32,7 +32,7 @@ impl Desk {
                 self.bar_placing_again(&summary);
             }
             let past = Past {
-                summary,
+                summary: summary.clone(),
                 request_tag: None,
                 generation: 0,
                 run: None,

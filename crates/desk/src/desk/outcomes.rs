@@ -55,7 +55,7 @@ impl Desk {
         if !has_failed {
             let unsettled = order.work.quote.as_ref().filter(|quote| !quote.is_settled);
             let past = Past {
-                summary,
+                summary: summary.clone(),
                 request_tag: order.request_tag.filter(|_| order.has_opened || order.work.is_own),
                 generation: order.generation,
                 run: order.run,
@@ -66,7 +66,7 @@ impl Desk {
                 signed_on: std::mem::take(&mut order.signed_on),
             };
             self.journal.put(Subject::Order(order.id), Fact::Order(Box::new(past)));
-            self.report_order(order, Some(summary));
+            self.report_order(order, Some(summary.clone()));
         }
         let name = order.name.as_ref();
         if let Some(name) = name.filter(|name| self.quotes.get(*name) == Some(&order.id)) {
@@ -80,7 +80,7 @@ impl Desk {
                 (Awaits::Placed(_) | Awaits::Stated, _, Some(reason)) => {
                     Outcome::Refused(reason.clone())
                 }
-                _ => Outcome::Done(Effect::Order(Box::new(summary))),
+                _ => Outcome::Done(Effect::Order(Box::new(summary.clone()))),
             };
             self.answer_caller(caller, order, outcome);
         }
@@ -106,11 +106,12 @@ impl Desk {
 
     /// Reports it if it has changed. Its `last` summary is the one with which it ends.
     pub(super) fn report_order(&mut self, order: &mut Order, last: Option<Summary>) {
-        let summary = last.unwrap_or_else(|| order.summary());
         // An immediate order's end follows at once.
         let is_news = order.has_opened
             && (last.is_some() || (order.open_row().is_some() && !order.is_immediate()));
-        if is_news && order.work.listing.reported.replace(summary) != Some(summary) {
+        let summary = last.unwrap_or_else(|| order.summary());
+        if is_news && order.work.listing.reported.as_ref() != Some(&summary) {
+            order.work.listing.reported = Some(summary.clone());
             self.journal.report(Report::Order(Box::new(summary), order.name.clone()));
         }
     }

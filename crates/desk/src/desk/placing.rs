@@ -75,6 +75,7 @@ impl Desk {
                 Some(Ok(mut order)) => {
                     order.wanted.request_tag = tag;
                     order.request_tag = Some(tag);
+                    order.request_id = Some(call.request_id.clone());
                     order.work.callers.push(caller);
                     self.admit(order);
                 }
@@ -155,6 +156,7 @@ impl Desk {
             true => self.clock.at(call.given()).max(self.calls.swept),
             false => moment.time,
         };
+        order.placed.get_or_insert(as_of);
         let wanted = &mut order.wanted;
         // A break may have lost a sweep or a cancel that came after the call.
         wanted.era = self.clock.past_era_at(call.given()).unwrap_or(moment.era);

@@ -64,7 +64,7 @@ impl Desk {
             order.work.is_in_doubt = true;
         } else if let Some(mut past) = id.and_then(|id| self.journal.past(id)) {
             past.take_back(&fill);
-            self.journal.report(Report::Order(Box::new(past.summary), fill.quote.clone()));
+            self.journal.report(Report::Order(Box::new(past.summary.clone()), fill.quote.clone()));
             self.journal.put(Subject::Order(past.summary.id), Fact::Order(past));
         } else if let Some(tag) = fill.tag {
             let (mut traded, mut run) = self.journal.found(tag);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, Ticket};
+use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, Ticket, Time};
 use veil_protocol::{Asset, PublicKey, Salt};
 
 use super::tickets::{LIMITED, NONCE_BITS, generation_of, plain_ticket, root_of};
@@ -19,6 +19,8 @@ pub(crate) struct Order {
     /// If not, only its id is known, and `wanted` means nothing.
     pub is_described: bool,
     pub request_tag: Option<u32>,
+    pub request_id: Option<String>,
+    pub placed: Option<Time>,
     /// That of a quote of this folder.
     pub name: Option<String>,
     pub is_at_market: bool,
@@ -95,6 +97,8 @@ impl Order {
             wanted,
             is_described: true,
             request_tag: Some(wanted.request_tag),
+            request_id: None,
+            placed: None,
             name: None,
             is_at_market: false,
             fills_max: None,
@@ -292,6 +296,9 @@ impl Order {
         let terms = (self.wanted.exchange, LimitOrder { price, ..self.wanted.order });
         Summary {
             id: self.id,
+            request_id: self.request_id.clone(),
+            placed: self.placed,
+            is_fill_or_kill: self.wanted.is_fill_or_kill,
             terms: self.is_described.then_some(terms),
             status,
             traded: self.traded,

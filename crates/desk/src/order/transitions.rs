@@ -56,6 +56,7 @@ impl Order {
         self.has_opened = true;
         self.refusal = None;
         self.is_described = true;
+        self.placed.get_or_insert(row.ticket.as_of);
         self.request_tag = Some(row.ticket.request_tag);
         self.work.rests_at = now + ENTRY_TIME;
         self.work.rumoured_fills = 0;

@@ -32,7 +32,7 @@ pub fn place(world: &mut World, device: Device, request_id: &str, place: Placeme
 #[track_caller]
 pub fn done(outcome: &Outcome) -> Summary {
     match outcome {
-        Outcome::Done(Effect::Order(order)) => **order,
+        Outcome::Done(Effect::Order(order)) => Summary::clone(order),
         other => panic!("no order is done: {}", show_outcome(other)),
     }
 }

@@ -89,6 +89,11 @@ pub(crate) fn interrupted(
     Ok(found)
 }
 
+/// Whether this is the id that a run was given because its owner had named none.
+pub(super) fn is_made_up(request_id: &str) -> bool {
+    request_id.starts_with(UNREPORTED)
+}
+
 /// It holds the id. Its name shows a command which cannot open the folder that the id has been used.
 fn id_file(id: &RequestId) -> String {
     request_prefix(id) + "order"

@@ -113,6 +113,14 @@ impl Trader {
         Ok(order_id(&seed, self.rollup().chain(), request_id))
     }
 
+    /// The order that a call with this request id has placed, if one has.
+    pub async fn order_placed_as(&self, request_id: &RequestId) -> Result<Option<Order>, Error> {
+        match self.order(&self.order_id(request_id.as_str())?.into()).await {
+            Err(Error::Trade(TradeError::NoSuchOrder)) => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
     /// After an error, this call has had no effect.
     pub(super) async fn call(&self, request_id: Option<&str>, wish: Wish) -> Result<Called, Error> {
         let request_id = request_id.map_or_else(random_name, str::to_owned);
@@ -164,7 +172,7 @@ impl Trader {
         is_untold: bool,
     ) -> Result<Order, Error> {
         let mut summary = match &called.outcome {
-            Ending::Done(Effect::Order(summary)) => **summary,
+            Ending::Done(Effect::Order(summary)) => Summary::clone(summary),
             Ending::Unknown => Err(TradeError::OrderUnknown(self.order_id(request_id)?))?,
             other => Err(error_of(other))?,
         };

@@ -160,7 +160,7 @@ impl Trader {
         let mut order = Order::of(summary).ok_or(TradeError::PlacedElsewhere(summary.id))?;
         if summary.traded.fills > 0 {
             order.fills =
-                ask!(self, Question::Past(Past::FillsOf(Box::new(*summary))) => OrderFills)?;
+                ask!(self, Question::Past(Past::FillsOf(Box::new(summary.clone()))) => OrderFills)?;
         }
         Ok(order)
     }

@@ -195,6 +195,9 @@ fn summary_of(order: &Order) -> Summary {
     );
     Summary {
         id: order.id,
+        request_id: None,
+        placed: None,
+        is_fill_or_kill: false,
         terms: Some((order.exchange, order.terms)),
         status: order.status,
         traded: Traded { fills: order.fills.len() as u32, gave, got, fees: 0 },

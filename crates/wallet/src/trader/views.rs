@@ -2,20 +2,26 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_desk::{Fill, Status, Summary};
-use veil_market::{Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side};
+use veil_market::{Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side, Time};
 use veil_protocol::{Height, Nullifier, Receipt};
 
+use super::claims::is_made_up;
 use crate::Rollup;
 
 /// An order or a quote, and how far it has come.
 #[derive(Clone)]
 pub struct Order {
     pub id: OrderId,
+    /// The owner's name for the call that placed it. Only the folder that took the call knows it.
+    pub request_id: Option<String>,
+    /// When it was placed. An order from before the fifth rules has no time.
+    pub unix_ms: Option<u64>,
     pub exchange: ExchangeId,
     /// A quote has the price at which it stands, and a size that includes what it has traded.
     pub terms: LimitOrder,
     /// Its price is a bound that the wallet worked out, and not one that the owner named.
     pub at_market: bool,
+    pub is_fill_or_kill: bool,
     /// The worst price that a quote has signed. Other orders have none.
     pub quote_limit: Option<Rate>,
     /// The price that it waits for, off the book.
@@ -25,6 +31,8 @@ pub struct Order {
     pub filled: u64,
     /// The quote units that they were traded for.
     pub value: u64,
+    /// The base units of the fee token that the owner paid for the fills.
+    pub fees: u64,
     /// Lists of orders, and the news, leave these out.
     pub fills: Vec<OrderFill>,
 }
@@ -122,14 +130,18 @@ impl Order {
         let is_sold_out = summary.quote_limit.is_some() && filled >= terms.size;
         Some(Self {
             id: summary.id,
+            request_id: summary.request_id.clone().filter(|id| !is_made_up(id)),
+            unix_ms: summary.placed.map(Time::millis),
             exchange,
             terms,
             at_market: summary.is_at_market,
+            is_fill_or_kill: summary.is_fill_or_kill,
             quote_limit: summary.quote_limit,
             stop: summary.stop,
             status: if is_sold_out { Status::Ended(Some(Cause::Filled)) } else { summary.status },
             filled,
             value,
+            fees: traded.fees,
             fills: Vec::new(),
         })
     }

@@ -1,7 +1,5 @@
 //! The record of fills.
 
-use std::time::{Duration, SystemTime};
-
 use anyhow::ensure;
 use axum::Json;
 use axum::extract::State;
@@ -14,6 +12,7 @@ use veil_wallet::{Daemon, Rollup};
 use super::answers::{Answer, Problems, Query};
 use crate::wallet::order_rows::{FillRow, SideName};
 use crate::wallet::session::Funds;
+use crate::wallet::times::shown_exactly;
 
 const PAGE_MAX: u64 = 1000;
 
@@ -108,10 +107,9 @@ impl NumberedFill {
             voids,
             ..
         } = recorded;
-        let time = SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms);
         Self {
             sequence,
-            time: humantime::format_rfc3339_millis(time).to_string(),
+            time: shown_exactly(unix_ms),
             approximate_time: !is_time_exact,
             order: order.map(|order| order.to_string()),
             exchange: exchange.map(|exchange| exchange.to_string()),

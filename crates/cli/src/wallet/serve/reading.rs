@@ -1,10 +1,11 @@
 //! The calls that change nothing.
 
+use anyhow::Context;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
 use serde::Deserialize;
 use utoipa::IntoParams;
-use veil_wallet::trader::OrderName;
+use veil_wallet::trader::{OrderName, Orders, Status};
 use veil_wallet::{Daemon, Selection};
 
 use super::answers::{Answer, Problems, Query};
@@ -31,6 +32,8 @@ pub struct Which {
     /// Also list the quotes, and all that ended lately.
     #[serde(default)]
     all: bool,
+    /// List only the order that the call with this id has placed, even if it has ended.
+    request_id: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -123,8 +126,15 @@ pub async fn orders(
     State(daemon): State<Daemon>,
     Query(which): Query<Which>,
 ) -> Answer<OrdersReport> {
-    let mut found = daemon.trader().orders(which.all).await?;
-    found.orders.retain(|order| which.all || order.quote_limit.is_none());
+    let found = if let Some(id) = which.request_id {
+        let order = daemon.trader().order_placed_as(&id.parse().context("request_id")?).await?;
+        let up_to_date = order.as_ref().is_none_or(|order| order.status != Status::Unknown);
+        Orders { orders: Vec::from_iter(order), up_to_date }
+    } else {
+        let mut found = daemon.trader().orders(which.all).await?;
+        found.orders.retain(|order| which.all || order.quote_limit.is_none());
+        found
+    };
     Ok(Json(order_rows::found(&daemon.trader().rollup(), &found).value))
 }
 

@@ -279,6 +279,10 @@ impl From<Order> for trader::Order {
         let filled = fills.iter().map(|fill| fill.size).fold(0, u64::saturating_add);
         let cause = if filled >= terms.size { Some(Cause::Filled) } else { state.cause() };
         Self {
+            request_id: None,
+            unix_ms: None,
+            is_fill_or_kill: false,
+            fees: 0,
             id,
             // Exchanges had no numbers then.
             exchange: ExchangeId(0),

@@ -4,6 +4,7 @@
 //! anyway, counts, and the state of nodes. `veil cluster status` shares its list of nodes, its questions
 //! to each, and its [`Verdict`].
 
+mod files;
 mod health;
 mod listing;
 mod nodes;
@@ -17,11 +18,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::extract::State;
-use axum::http::header::{
-    CACHE_CONTROL, CONTENT_SECURITY_POLICY, CONTENT_TYPE, X_CONTENT_TYPE_OPTIONS,
-};
-use axum::http::{HeaderValue, StatusCode};
-use axum::middleware::map_response;
+use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
@@ -32,6 +29,7 @@ use veil_api::sequencer::SequencerClient;
 use veil_protocol::Genesis;
 use veil_rpc::{Identity, NodeUrl};
 
+pub use crate::files::{PageFile, with_page};
 pub use crate::health::{Health, ROOM};
 pub use crate::listing::{LISTING_FILE, Listed, Listing};
 use crate::nodes::Nodes;
@@ -43,22 +41,8 @@ use crate::view::Explorer;
 const LOOKUPS_MAX: usize = 4;
 /// How long a look-up waits for its turn.
 const TURN_PATIENCE: Duration = Duration::from_secs(8);
-/// The browser runs and loads nothing but these files, even if some text were taken for markup.
-const POLICY: &str = "default-src 'self'; base-uri 'none'; frame-ancestors 'none'";
-
-/// The path, the media type and the contents of each file.
-const FILES: [(&str, &str, &str); 10] = [
-    ("/", "text/html; charset=utf-8", include_str!("../web/index.html")),
-    ("/icon.svg", "image/svg+xml", include_str!("../web/icon.svg")),
-    ("/style.css", "text/css", include_str!("../web/style.css")),
-    ("/main.js", "text/javascript", include_str!("../web/main.js")),
-    ("/dom.js", "text/javascript", include_str!("../web/dom.js")),
-    ("/batch.js", "text/javascript", include_str!("../web/batch.js")),
-    ("/deadlines.js", "text/javascript", include_str!("../web/deadlines.js")),
-    ("/summary.js", "text/javascript", include_str!("../web/summary.js")),
-    ("/panels.js", "text/javascript", include_str!("../web/panels.js")),
-    ("/receipt.js", "text/javascript", include_str!("../web/receipt.js")),
-];
+const FILES: &[PageFile] = page_files!("cluster": "index.html", "style.css", "batch.js", "deadlines.js",
+    "main.js", "panels.js", "receipt.js", "summary.js");
 
 /// The page's routes. `identity` must have the gateway role, and `answers` counts that gateway's.
 /// Until it can read the file `listing`, it shows only the `replicas`.
@@ -80,12 +64,8 @@ pub fn routes(
         latest: Mutex::default(),
         lookups: Semaphore::new(LOOKUPS_MAX),
     });
-    let mut routes = Router::new().route("/api/state", get(state));
-    routes = routes.route("/api/receipt", post(look_up));
-    for (path, kind, contents) in FILES {
-        routes = routes.route(path, get(([(CONTENT_TYPE, kind)], contents)));
-    }
-    routes.layer(map_response(harden)).with_state(explorer)
+    let routes = Router::new().route("/api/state", get(state));
+    with_page(routes.route("/api/receipt", post(look_up)).with_state(explorer), FILES)
 }
 
 /// The page from which Prometheus learns of the nodes in the file `listing`.
@@ -111,17 +91,6 @@ async fn look_up(State(explorer): State<Arc<Explorer>>, text: String) -> Respons
     receipt::look_up(&explorer, &text).await.map(Json).into_response()
 }
 
-async fn harden(mut response: Response) -> Response {
-    let headers = [
-        (CONTENT_SECURITY_POLICY, POLICY),
-        (X_CONTENT_TYPE_OPTIONS, "nosniff"),
-        (CACHE_CONTROL, "no-store"),
-    ];
-    let headers = headers.map(|(name, value)| (name, HeaderValue::from_static(value)));
-    response.headers_mut().extend(headers);
-    response
-}
-
 #[cfg(test)]
 mod tests {
     use veil_protocol::Unavailable;
@@ -131,8 +100,9 @@ mod tests {
         let causes = (0..=u8::MAX).filter_map(|tag| borsh::from_slice::<Unavailable>(&[tag]).ok());
         let kinds = Vec::from_iter(causes.map(|it| it.retry_after(super::Duration::ZERO).kind()));
         assert!(kinds.contains(&"no_builder"));
+        let words = include_str!("../../../web/cluster/summary.js");
         for kind in kinds {
-            assert!(include_str!("../web/summary.js").contains(&format!("  {kind}:")), "{kind}");
+            assert!(words.contains(&format!("  {kind}:")), "{kind}");
         }
     }
 }

@@ -1,7 +1,7 @@
 // The warnings and the four figures at the top of the page.
 
 import { blocksUsed, finalBlock } from "./deadlines.js";
-import { count, counted, duration, el, fill, note } from "./dom.js";
+import { count, counted, duration, el, fill, note } from "../shared/dom.js";
 
 /** The ledger's price for a public swap. */
 const SWAP_GAS = 120_000;

@@ -1,7 +1,7 @@
 // Receipt look-up. The answer follows the receipt until it can no longer change.
 
 import { STAGE_PHRASES } from "./batch.js";
-import { count, el, note, show } from "./dom.js";
+import { count, el, note, show } from "../shared/dom.js";
 
 const PATIENCE_MS = 12_000;
 const REPEAT_MS = 2000;

@@ -1,7 +1,7 @@
 // One batch: its button, and the details that pressing it shows.
 
 import { finalBlock } from "./deadlines.js";
-import { count, counted, duration, el, fill, note } from "./dom.js";
+import { count, counted, duration, el, fill, note } from "../shared/dom.js";
 
 /** @type {Record<Stage, string>} */
 export const STAGE_PHRASES = {

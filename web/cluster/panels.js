@@ -2,7 +2,7 @@
 
 import { batchChip } from "./batch.js";
 import { finalBlock } from "./deadlines.js";
-import { count, counted, duration, el, note, size } from "./dom.js";
+import { count, counted, duration, el, note, size } from "../shared/dom.js";
 import { reason } from "./summary.js";
 
 const CHIPS_MAX = 39;

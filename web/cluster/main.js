@@ -1,7 +1,7 @@
 // Polls the gateway and redraws the page. When the gateway falls silent, it says how old the data is.
 
 import { batchDetails } from "./batch.js";
-import { byId, duration, el, show } from "./dom.js";
+import { byId, duration, el, show } from "../shared/dom.js";
 import * as panels from "./panels.js";
 import { follow, forget } from "./receipt.js";
 import * as summary from "./summary.js";

@@ -1,20 +1,16 @@
 // The page in Chromium, against one real cluster. The tests run in order, and each adds a fault.
 
 import assert from "node:assert/strict";
-import { execSync } from "node:child_process";
 import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
 
-import { chromium } from "playwright-core";
-
-import { removeCluster, root, veil } from "./cluster.js";
+import { launchBrowser, removeCluster, root, veil } from "./cluster.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
 const PLANTED_AMOUNT = "7391825463";
 
-const executablePath = process.env.CHROMIUM ?? execSync("command -v chromium").toString().trim();
-const browser = await chromium.launch({ executablePath });
+const browser = await launchBrowser();
 const page = await browser.newPage();
 page.setDefaultTimeout(120_000);
 

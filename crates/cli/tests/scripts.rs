@@ -22,6 +22,8 @@ fn trials() -> Vec<Trial> {
         trial("promises", promises),
         trial("demo", demo()),
         trial("bot", command("bash .ci/bot")),
+        trial("python_client", command("bash .ci/python-client")),
+        trial("trading_page", command("node --test web/tests/trading.test.js")),
         trial("operators", command("bash .ci/operators")),
         trial("old_cpu", command("bash .ci/old-cpu")),
     ];

@@ -97,7 +97,7 @@ pub struct Exit {
 impl Fund {
     pub async fn run(self, session: &Session) -> Ended {
         let mut wallet = self.naming.open(session, "fund").await?;
-        let request = Request::Fund(minted(wallet.rollup(), &self.funds)?);
+        let request = fund(wallet.rollup(), &self.funds)?;
         outcome::run(session, &mut wallet, self.naming.command(request, true)).await
     }
 }
@@ -151,6 +151,10 @@ impl Exit {
         };
         outcome::run_and(session, &mut wallet, command, advise).await
     }
+}
+
+pub fn fund(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {
+    minted(rollup, words).map(Request::Fund)
 }
 
 pub fn faucet(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {

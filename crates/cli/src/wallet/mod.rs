@@ -97,6 +97,8 @@ enum Verb {
     Token(tokens::Command),
     /// Serve the wallet to programs on this machine, as a JSON API with a WebSocket feed.
     Serve(serve::Command),
+    /// Serve a page on which to trade in a browser, and the API with it.
+    App(serve::Command),
 }
 
 impl Command {
@@ -146,6 +148,7 @@ impl Verb {
             Self::Token(command) => command.run(session).await?,
             Self::Challenge(command) => command.run(session).await?,
             Self::Serve(command) => command.run(session).await?,
+            Self::App(command) => command.with_page().run(session).await?,
             Self::Exit(command) => command.run(session).await?,
         }
         Ok(())

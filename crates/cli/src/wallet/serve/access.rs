@@ -1,4 +1,4 @@
-//! Who may call: a program on this machine that has the token, and no web page.
+//! Who may call: a program on this machine that has the token, and no page but the wallet's own.
 
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
@@ -7,7 +7,7 @@ use anyhow::{Context, ensure};
 use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
-use axum::http::{HeaderValue, StatusCode, header};
+use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::Response;
 use subtle::ConstantTimeEq;
@@ -17,6 +17,7 @@ use super::answers::Problem;
 use super::connections::Caller;
 use super::limits::Limited;
 
+pub const TOKEN_SCHEME: &str = "bearer";
 const TOKEN_VARIABLE: &str = "VEIL_TOKEN";
 const TOKEN_BYTES_MIN: usize = 32;
 
@@ -54,19 +55,25 @@ pub async fn require_token(
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let given = request.headers().get(header::AUTHORIZATION).and_then(|it| it.to_str().ok());
-    let given =
-        given.and_then(|it| it.split_once(' ')).filter(|it| it.0.eq_ignore_ascii_case("bearer"));
-    if !given.is_some_and(|(_, given)| given.trim().as_bytes().ct_eq(token.0.as_bytes()).into()) {
+    let given = given_token(request.headers());
+    if !given.is_some_and(|given| given.as_bytes().ct_eq(token.0.as_bytes()).into()) {
         let message =
             "send the token that `veil wallet serve` printed, as `Authorization: Bearer TOKEN`";
-        let limited = Limited::find(&tokens, given.map_or("", |(_, given)| given.trim()))?;
+        let limited = Limited::find(&tokens, given.unwrap_or_default())?;
         let limited = limited.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message))?;
         limited.check_call(request.method(), request.uri().path())?;
         request.extensions_mut().insert(limited);
     }
     request.extensions().get().into_iter().for_each(Caller::note_token);
     Ok(next.run(request).await)
+}
+
+/// A browser can give a WebSocket no header but its list of protocols, so the token may come there.
+fn given_token(headers: &HeaderMap) -> Option<&str> {
+    let given =
+        headers.get(header::AUTHORIZATION).or(headers.get(header::SEC_WEBSOCKET_PROTOCOL))?;
+    let (scheme, token) = given.to_str().ok()?.split_once([' ', ','])?;
+    scheme.eq_ignore_ascii_case(TOKEN_SCHEME).then_some(token.trim())
 }
 
 /// A browser names the page behind a call in `Origin`. A page whose name has been pointed at this

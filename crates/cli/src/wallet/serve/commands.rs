@@ -84,6 +84,16 @@ pub struct RevokeCall {
     all: bool,
 }
 
+/// Mint test tokens, and deposit them with enough FEE.
+#[utoipa::path(
+    post, path = "/fund", request_body = FundsCall,
+    responses((status = 200, description = "Done", body = Done<Funded>), Problems)
+)]
+pub async fn fund(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -> Ended {
+    let request = funding::fund(&daemon.trader().rollup(), &call.words()?)?;
+    run(&daemon, &call.request_id, call.wait, |_| Ok(request)).await
+}
+
 /// Mint test tokens in the ledger account.
 #[utoipa::path(
     post, path = "/faucet", request_body = FundsCall,

@@ -18,6 +18,7 @@ use veil_protocol::Height;
 use veil_wallet::trader::{News, Reach};
 use veil_wallet::{CancelOnDisconnect, Daemon, Notice, Rollup};
 
+use super::access::TOKEN_SCHEME;
 use super::answers::{Problem, Problems, Query};
 use super::fills::{NumberedFill, check_after};
 use super::limits::Limited;
@@ -149,6 +150,7 @@ pub async fn open(
         session,
         limited,
     };
+    let upgrade = upgrade.protocols([TOKEN_SCHEME]);
     let upgrade = upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX);
     Ok(upgrade.max_write_buffer_size(UNWRITTEN_BYTES_MAX).on_upgrade(async move |mut socket| {
         if let Ok(reason) = feed.run(&mut socket, first).await {

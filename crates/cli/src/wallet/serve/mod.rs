@@ -1,4 +1,4 @@
-//! `veil wallet serve`: the wallet as a local JSON API.
+//! `veil wallet serve` and `app`: the wallet as a local JSON API, and the page that trades through it.
 
 mod access;
 mod answers;
@@ -11,6 +11,7 @@ mod fills;
 mod inputs;
 mod limits;
 mod orders;
+mod page;
 mod quotes;
 mod reading;
 mod routing;
@@ -52,6 +53,8 @@ pub struct Command {
     /// `veil wallet token add` does.
     #[arg(long)]
     trade_only: bool,
+    #[arg(skip)]
+    has_page: bool,
 }
 
 #[derive(OpenApi)]
@@ -74,6 +77,10 @@ struct Nodes {
 }
 
 impl Command {
+    pub fn with_page(self) -> Self {
+        Self { has_page: true, ..self }
+    }
+
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let token = Token::from_environment()?;
         let listener = tokio::net::TcpListener::bind(self.listen).await;
@@ -89,9 +96,15 @@ impl Command {
         let (url, stopped) =
             (format!("http://{}", listener.local_addr()?), crate::signal::on_interrupt()?);
         let hung_up = crate::signal::on_hangup()?;
-        let text = format!("Serving {url}\nToken: {}", token.as_str());
-        session.output.print(&json!({ "url": url, "token": token.as_str() }), text)?;
-        let routes = self.routes(daemon.clone(), exchange, notices, token)?;
+        let mut routes = self.routes(daemon.clone(), exchange, notices, token.clone())?;
+        if self.has_page {
+            routes = veil_explorer::with_page(routes, page::FILES);
+            let address = page::address(&url, token.as_str());
+            session.output.print(&address.value, address.text)?;
+        } else {
+            let text = format!("Serving {url}\nToken: {}", token.as_str());
+            session.output.print(&json!({ "url": url, "token": token.as_str() }), text)?;
+        }
         tokio::select! {
             () = stopped.cancelled() => {}
             () = hung_up => {}
@@ -115,6 +128,7 @@ impl Command {
         token: Token,
     ) -> anyhow::Result<Router> {
         let mut beyond_trading = OpenApiRouter::new()
+            .routes(routes!(commands::fund))
             .routes(routes!(commands::faucet))
             .routes(routes!(commands::deposit))
             .routes(routes!(commands::withdraw))

@@ -1,0 +1,81 @@
+// The wallet's API, and the token that opens it.
+
+/** @import { Body, Done, Failure, GetPath, PostPath, Query, Report } from "./types.js" */
+
+/** The wallet ends an order's call sooner. A call that moves funds is simply repeated. */
+const PATIENCE_MS = 30_000;
+
+// A cookie would go to every port of this machine, and with other sites' requests. The token comes
+// in the address's fragment, which no request carries, and stays with this tab.
+function takeToken() {
+  const given = new URLSearchParams(location.hash.slice(1)).get("token");
+  if (!given) return false;
+  sessionStorage.setItem("token", given);
+  history.replaceState(null, "", location.pathname);
+  return true;
+}
+takeToken();
+addEventListener("hashchange", () => takeToken() && location.reload());
+const token = sessionStorage.getItem("token") ?? "none";
+
+/** The wallet has answered, and not with a result. */
+export class Problem extends Error {
+  /**
+   * @param {number} status
+   * @param {Failure} failure
+   */
+  constructor(status, failure) {
+    super(failure.error.message);
+    this.status = status;
+    this.warnings = failure.error.warnings;
+  }
+}
+
+/** @param {unknown} error */
+export const causeOf = (error) =>
+  error instanceof Problem ? error.message : "the wallet did not answer";
+
+/** @param {Record<string, unknown> | undefined} query */
+function search(query = {}) {
+  const pairs = Object.entries(query).map(([name, value]) => [name, String(value)]);
+  return pairs.length ? `?${new URLSearchParams(pairs)}` : "";
+}
+
+/**
+ * @param {string} target
+ * @param {RequestInit} options
+ */
+async function request(target, options) {
+  const headers = { Authorization: `Bearer ${token}` };
+  const response = await fetch(target, {
+    headers,
+    signal: AbortSignal.timeout(PATIENCE_MS),
+    ...options,
+  });
+  const answer = await response.json();
+  if (!response.ok) throw new Problem(response.status, answer);
+  return answer;
+}
+
+/**
+ * @template {GetPath} Path
+ * @param {Path} path
+ * @param {Query<Path>} [query]
+ * @returns {Promise<Report<Path>>}
+ */
+export const get = (path, query) => request(path + search(query), {});
+
+/**
+ * @template {PostPath} Path
+ * @param {Path} path
+ * @param {Body<Path>} body
+ * @returns {Promise<Done<Path>>}
+ */
+export const post = (path, body) => request(path, { method: "POST", body: JSON.stringify(body) });
+
+/**
+ * A browser can add no header to a WebSocket but its list of protocols.
+ * @param {Query<"/feed">} query
+ */
+export const openFeed = (query) =>
+  new WebSocket(`ws://${location.host}/feed${search(query)}`, ["bearer", token]);

@@ -1,0 +1,43 @@
+// What the wallet holds.
+
+import { el, note, show } from "../shared/dom.js";
+import { table } from "./controls.js";
+import { amountOf, assetsOf, decimal, estimate, funds } from "./format.js";
+import { hasPrices, state } from "./state.js";
+
+/** @import { Funds } from "./types.js" */
+
+/**
+ * What the funds would fetch at the best bids, in the chosen market's quote asset.
+ * @param {Funds[]} held
+ */
+function worth(held) {
+  const { quote } = assetsOf(state.market);
+  /** @param {string} asset */
+  const bid = (asset) =>
+    asset === quote ? 1 : Number(state.prices.get(`${asset}/${quote}`)?.bid ?? 0);
+  const total = held.reduce((sum, { asset, amount }) => sum + Number(amount) * bid(asset), 0);
+  if (!total || !hasPrices()) return [];
+  const unpriced = held.map(({ asset }) => asset).filter((asset) => !bid(asset));
+  const without = unpriced.length ? `, without ${unpriced.join(", ")}` : "";
+  return [el("p.figure", `${estimate(total)} ${quote}`), note(`At the best bids${without}`)];
+}
+
+export function paintBalances() {
+  if (!state.balance) return show("balances", [note("Reading…")]);
+  const { balances, available, arriving } = state.balance;
+  const rows = balances.map(({ asset, amount }) => [
+    el("b", asset),
+    decimal(amount),
+    decimal(amountOf(available, asset)),
+  ]);
+  const parts = rows.length
+    ? [...worth(balances), table(["Token", "Total", "Available"], rows)]
+    : [];
+  if (arriving.length)
+    parts.push(el("p.alert.calm", `Arriving: ${arriving.map(funds).join(", ")}`));
+  show(
+    "balances",
+    parts.length ? parts : [note("The wallet is empty. Make a deposit, or request a payment.")],
+  );
+}

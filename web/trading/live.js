@@ -1,0 +1,183 @@
+// Keeps the state up to date. The feed says when something has changed, and a call then reads it.
+
+import { Problem, causeOf, get, openFeed } from "./api.js";
+import { sentence } from "./format.js";
+import { tell } from "./outcomes.js";
+import { sample } from "./samples.js";
+import { changed, hasPrices, state } from "./state.js";
+
+/** @import { Message, Prices } from "./types.js" */
+
+export const ROWS_MAX = 200;
+const PULSE_MS = 1000;
+const STALE_AFTER_MS = 5000;
+/** Some changes are not in the feed, such as a payment made on the command line. */
+const READ_ALL_EVERY_MS = 10_000;
+/** However busy the wallet is, a part is read no more often than this. */
+const REST_MS = 400;
+
+/** @type {WebSocket | undefined} */
+let feed;
+let feedMarkets = "";
+let readAllAt = 0;
+
+/** @param {number} ms */
+export const sleep = (ms) => new Promise((wake) => setTimeout(wake, ms));
+
+/**
+ * Makes a function that asks for a fresh reading. Readings of one part never overlap.
+ * @param {string} part
+ * @param {() => Promise<boolean>} read Returns whether the wallet is sure of what it said.
+ */
+function reader(part, read) {
+  let isWanted = false;
+  let isRunning = false;
+  return async () => {
+    isWanted = true;
+    if (isRunning) return;
+    isRunning = true;
+    while (isWanted) {
+      isWanted = false;
+      const late = setTimeout(
+        () => state.doubts.set(part, "the wallet is busy"),
+        2 * STALE_AFTER_MS,
+      );
+      try {
+        if (await read()) state.doubts.delete(part);
+        else state.doubts.set(part, "the wallet could not confirm them with the network");
+      } catch (error) {
+        state.doubts.set(part, causeOf(error));
+      }
+      clearTimeout(late);
+      changed();
+      await sleep(REST_MS);
+    }
+    isRunning = false;
+  };
+}
+
+const readOrders = reader("orders", async () => {
+  const report = await get("/orders");
+  state.orders = report.orders;
+  return report.up_to_date;
+});
+
+const readFunds = reader("balances and history", async () => {
+  const balance = await get("/balance");
+  state.balance = balance;
+  changed();
+  state.history = (await get("/history", { last: ROWS_MAX })).history;
+  return balance.up_to_date;
+});
+
+const readRules = reader("market's rules", async () => {
+  if (state.market) state.book = await get("/book", { market: state.market });
+  return true;
+});
+
+export function readAll() {
+  readAllAt = Date.now();
+  for (const read of [readOrders, readFunds, readRules]) void read();
+}
+
+/** @param {Prices} prices */
+export function chooseMarket(prices) {
+  state.market = prices.market;
+  state.prices.set(prices.market, prices);
+  sessionStorage.setItem("market", prices.market);
+  void readRules();
+  changed();
+}
+
+/** @param {Message} message */
+function hear(message) {
+  switch (message.type) {
+    case "status":
+      state.reach = message;
+      state.link = "live";
+      readAll();
+      break;
+    case "prices":
+      state.prices.set(message.market, message);
+      break;
+    case "fill":
+      state.fills = [...(state.fills ?? []), message].slice(-ROWS_MAX);
+      void readFunds();
+      break;
+    case "order":
+      void readOrders();
+      void readFunds();
+      break;
+    case "final":
+      state.finalBatches = message.batches;
+      void readFunds();
+      break;
+    case "notice":
+      // The alerts say this for just as long as it is true.
+      if (message.message.endsWith("is out of reach")) break;
+      tell(message.message, {
+        tone: "warn",
+        title: "From your wallet",
+        lines: [sentence(message.message)],
+      });
+  }
+  changed();
+}
+
+/** @param {string} markets */
+async function listen(markets) {
+  const { last } = await get("/fills", { limit: 0 });
+  const after = Math.max(last - ROWS_MAX, 0);
+  const { fills } = await get("/fills", { after, limit: ROWS_MAX });
+  feed?.close();
+  state.fills = fills;
+  const socket = openFeed({ markets, quiet: true, after: after + fills.length });
+  socket.onmessage = (event) => hear(JSON.parse(event.data));
+  socket.onclose = () => {
+    if (feed === socket && state.link === "live") state.link = "stale";
+    changed();
+  };
+  feed = socket;
+  feedMarkets = markets;
+}
+
+/** Shows that the wallet still answers, finds new markets, and mends the feed. */
+async function pulse() {
+  const { tokens, markets } = await get("/markets");
+  state.heardAt = Date.now();
+  state.tokens = tokens.map((token) => token.symbol);
+  for (const prices of markets ?? []) {
+    if (!state.prices.has(prices.market)) state.prices.set(prices.market, prices);
+  }
+  const usual = state.prices.get(sessionStorage.getItem("market") ?? "") ?? markets?.[0];
+  if (!state.market && usual) chooseMarket(usual);
+
+  // A feed of prices cannot be opened while the exchange is out of reach.
+  const wanted = markets ? [...state.prices.keys()].join(",") : "";
+  const isClosed = !feed || feed.readyState === WebSocket.CLOSED;
+  if (isClosed || (markets && wanted !== feedMarkets)) await listen(wanted);
+  else if (feed?.readyState === WebSocket.OPEN && state.link === "stale") {
+    state.link = "live";
+    readAll();
+  }
+  if (Date.now() - readAllAt > READ_ALL_EVERY_MS) readAll();
+  if (hasPrices()) sample(state.prices.values());
+}
+
+export async function stayLive() {
+  for (;;) {
+    const silence = setTimeout(() => {
+      state.link = "stale";
+      changed();
+    }, STALE_AFTER_MS);
+    try {
+      await pulse();
+    } catch (error) {
+      state.link = error instanceof Problem && error.status === 401 ? "locked" : "stale";
+    }
+    clearTimeout(silence);
+    changed();
+    if (state.link === "locked") return;
+    await sleep(PULSE_MS);
+  }
+}

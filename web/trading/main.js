@@ -1,0 +1,33 @@
+// The trading page. docs/app.md says what it promises.
+
+import "./payments.js";
+import "./transfers.js";
+
+import { paintBalances } from "./balances.js";
+import { paintChart } from "./chart.js";
+import { paintLists } from "./lists.js";
+import { stayLive } from "./live.js";
+import { paintMarkets } from "./markets.js";
+import { paintOrderForm } from "./order-form.js";
+import { changed, onChange } from "./state.js";
+import { paintStatus } from "./status.js";
+
+// The first half of a double click may have moved another button under the pointer, such as the
+// one that cancels the next order.
+document.addEventListener(
+  "click",
+  (event) => {
+    if (event.detail < 2 || !(event.target instanceof HTMLButtonElement)) return;
+    event.preventDefault();
+    event.stopPropagation();
+  },
+  { capture: true },
+);
+
+[paintStatus, paintMarkets, paintOrderForm, paintBalances, paintLists, paintChart].forEach(
+  onChange,
+);
+document.addEventListener("input", changed);
+addEventListener("resize", changed);
+changed();
+void stayLive();

@@ -1,0 +1,46 @@
+// The list of markets, and the chosen one's best prices.
+
+import { byId, el, note, show } from "../shared/dom.js";
+import { causeOf, get } from "./api.js";
+import { button, formById, onPress, onSubmit, table, term, valueOf } from "./controls.js";
+import { decimal, sentence } from "./format.js";
+import { chooseMarket } from "./live.js";
+import { hasPrices, state } from "./state.js";
+
+/** @import { Prices } from "./types.js" */
+
+/** @param {Prices} prices */
+function row({ market, bid, ask }) {
+  const name = button("market", market, market);
+  name.ariaCurrent = String(market === state.market);
+  return [name, el("span.good", decimal(bid)), el("span.bad", decimal(ask))];
+}
+
+export function paintMarkets() {
+  const rows = [...state.prices.values()].map(row);
+  const none = hasPrices() ? "No order rests in any market. Any two tokens make one." : "";
+  show("markets", [rows.length ? table(["Market", "Bid", "Ask"], rows) : note(none)]);
+
+  const { bid, ask } = state.prices.get(state.market) ?? {};
+  const spread = bid && ask ? `${(100 * (1 - Number(bid) / Number(ask))).toFixed(2)}%` : "–";
+  show("market-name", [new Text(state.market || "No market")]);
+  show("best", [
+    term("Best bid", el("span.good", decimal(bid))),
+    term("Best ask", el("span.bad", decimal(ask))),
+    term("Spread", spread),
+  ]);
+  for (const id of ["markets", "best"]) byId(id).classList.toggle("dimmed", !state.reach.exchange);
+}
+
+onPress("market", (market) => chooseMarket(state.prices.get(market) ?? { market }));
+
+const other = formById("other-market");
+onSubmit(other, async () => {
+  try {
+    chooseMarket(await get("/book", { market: valueOf(other, "market") }));
+    other.reset();
+    show("other-market-error", []);
+  } catch (error) {
+    show("other-market-error", [new Text(sentence(causeOf(error)))]);
+  }
+});

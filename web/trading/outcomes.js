@@ -1,0 +1,42 @@
+// What has become of the owner's calls. The tab remembers it, so that a reload hides no outcome.
+
+import { changed } from "./state.js";
+
+/**
+ * @typedef {object} Outcome
+ * @property {"good" | "warn" | "bad"} tone
+ * @property {string} title
+ * @property {string[]} lines
+ * @property {string} [text] Something to copy, such as an invoice.
+ */
+
+const KEPT_MAX = 4;
+const GOOD_NEWS_MS = 12_000;
+
+/** @type {Map<string, Outcome>} */
+export const outcomes = new Map();
+
+function save() {
+  sessionStorage.setItem("outcomes", JSON.stringify([...outcomes]));
+  changed();
+}
+
+/**
+ * @param {string} key
+ * @param {Outcome} outcome
+ */
+export function tell(key, outcome) {
+  outcomes.set(key, outcome);
+  for (const old of [...outcomes.keys()].slice(0, -KEPT_MAX)) outcomes.delete(old);
+  if (outcome.tone === "good" && !outcome.text) setTimeout(() => dismiss(key), GOOD_NEWS_MS);
+  save();
+}
+
+/** @param {string} key */
+export function dismiss(key) {
+  outcomes.delete(key);
+  save();
+}
+
+for (const [key, outcome] of JSON.parse(sessionStorage.getItem("outcomes") ?? "[]"))
+  tell(key, outcome);

@@ -1,0 +1,69 @@
+// The dialogs that move funds, and those among them that deposit and withdraw.
+
+import { show } from "../shared/dom.js";
+import { send } from "./calls.js";
+import { all, field, formById, onSubmit, term, valueOf } from "./controls.js";
+import { funds } from "./format.js";
+import { state } from "./state.js";
+
+/** @import { Call } from "./types.js" */
+
+/** @param {HTMLFormElement} form */
+function open(form) {
+  form.reset();
+  const held = state.balance?.available ?? [];
+  const lists = { tokens: state.tokens, held: held.map(({ asset }) => asset) };
+  for (const [name, assets] of Object.entries(lists)) {
+    // Few want FEE, so it is not the first choice.
+    const sorted = assets.toSorted((one, other) => Number(one === "FEE") - Number(other === "FEE"));
+    form
+      .querySelector(`[data-lists=${name}]`)
+      ?.replaceChildren(...sorted.map((asset) => new Option(asset)));
+  }
+  if (form.id === "deposit" && state.balance) {
+    const { account, ledger_balances } = state.balance;
+    field(form, "source").value = ledger_balances.some(({ asset }) => asset !== "FEE")
+      ? "ledger"
+      : "faucet";
+    show("ledger-account", [
+      term("Ledger account", account),
+      term("It holds", ledger_balances.map(funds).join(", ") || "nothing"),
+    ]);
+  }
+  form.closest("dialog")?.showModal();
+}
+
+/**
+ * @param {string} id
+ * @param {(form: HTMLFormElement) => { title: string, call: Call } | undefined} read
+ */
+export function sendsCall(id, read) {
+  const form = formById(id);
+  onSubmit(form, () => {
+    const wanted = read(form);
+    if (wanted && send(id, wanted.title, wanted.call)) form.closest("dialog")?.close();
+  });
+}
+
+/** @param {HTMLFormElement} form */
+export const fundsIn = (form) => ({
+  amount: valueOf(form, "amount"),
+  asset: valueOf(form, "asset"),
+});
+
+sendsCall("deposit", (form) => ({
+  title: `Deposit ${funds(fundsIn(form))}`,
+  call: {
+    path: valueOf(form, "source") === "faucet" ? "/fund" : "/deposit",
+    body: { funds: [fundsIn(form)] },
+  },
+}));
+
+sendsCall("withdraw", (form) => ({
+  title: `Withdraw ${funds(fundsIn(form))}`,
+  call: { path: "/withdraw", body: { ...fundsIn(form), to: valueOf(form, "to") || undefined } },
+}));
+
+for (const opener of all("[data-opens]"))
+  opener.onclick = () => open(formById(opener.dataset.opens ?? ""));
+for (const closer of all("[data-closes]")) closer.onclick = () => closer.closest("dialog")?.close();

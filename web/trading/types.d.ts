@@ -1,0 +1,47 @@
+// Short names for the types that `npm run types` generates from the wallet's OpenAPI document.
+
+import type { components, paths } from "./openapi.js";
+
+type Schemas = components["schemas"];
+type Json<T> = { content: { "application/json": T } };
+
+export type Balance = Schemas["BalanceReport"];
+export type Book = Schemas["BookReport"];
+export type Failure = Schemas["FailureReport"];
+export type Fill = Schemas["NumberedFill"];
+export type Funds = Schemas["Funds"];
+export type HistoryRow = Schemas["HistoryRow"];
+export type Message = Schemas["Message"];
+export type Order = Schemas["OrderRow"];
+export type Prices = Schemas["PricesRow"];
+
+type PathWith<Method extends "get" | "post"> = {
+  [Path in keyof paths]: paths[Path][Method] extends object ? Path : never;
+}[keyof paths];
+type Result<Call> = Call extends { responses: { 200: Json<infer T> } } ? T : never;
+
+export type GetPath = PathWith<"get">;
+export type PostPath = PathWith<"post">;
+export type Query<Path extends GetPath> = paths[Path]["get"]["parameters"]["query"];
+export type Report<Path extends GetPath> = Result<paths[Path]["get"]>;
+export type Done<Path extends PostPath> = Result<paths[Path]["post"]>;
+export type Body<Path extends PostPath> = paths[Path]["post"] extends { requestBody: Json<infer T> }
+  ? T
+  : never;
+
+/** A call that moves money, before it has its request id. */
+export type Call = {
+  [Path in PostPath]: { path: Path; body: Omit<Body<Path>, "request_id"> };
+}[PostPath];
+export type Answer = { [Path in PostPath]: { path: Path; done: Done<Path> } }[PostPath];
+
+/** A call as it is saved, from before it is sent until its outcome is known. */
+export interface Saved {
+  id: string;
+  /** The form or button that made it, which makes no other meanwhile. */
+  source: string;
+  title: string;
+  call: Call;
+  /** It is repeated without asking until this time. */
+  repeatUntil: number;
+}

@@ -1,7 +1,7 @@
 """Quotes both sides of two markets, leans against its position, and outlasts its daemon.
 
-Start `veil wallet serve --trade-only` on a wallet with ETH, BTC, USDC and FEE. Give both the same
-token, so that the bot can come back after the daemon has restarted:
+Install `clients/python` with pip, and start `veil wallet serve --trade-only` on a wallet with ETH,
+BTC, USDC and FEE. Give both the same token, so that the bot can come back after a restart:
 
     VEIL_TOKEN=... python bot.py http://127.0.0.1:7878
 """
@@ -9,22 +9,23 @@ token, so that the bot can come back after the daemon has restarted:
 import asyncio
 import os
 import sys
-import uuid
+from collections.abc import AsyncIterator
 from decimal import Decimal
-from typing import Any
 
-import aiohttp
+from veilmarket import Wallet, WalletError
+from veilmarket.schemas import Message, NewQuote, SideName
 
 # The middle price and the size of a quote.
 MARKETS = {"ETH/USDC": (Decimal(2000), Decimal(1)), "BTC/USDC": (Decimal(60000), Decimal("0.1"))}
 SPREAD = Decimal("0.005")
 # A quote can move this far towards the other side without a new signature.
 BAND = Decimal("0.002")
+SIGNS: dict[SideName, int] = {"buy": -1, "sell": 1}
 ROUND_SECONDS = 0.2
 RECONNECT_SECONDS = 1
 
 
-def quotes(market: str, bought: Decimal) -> list[dict[str, str]]:
+def quotes(market: str, bought: Decimal) -> list[NewQuote]:
     middle, size = MARKETS[market]
     middle *= 1 - SPREAD * bought / size
     return [
@@ -36,7 +37,7 @@ def quotes(market: str, bought: Decimal) -> list[dict[str, str]]:
             "price": f"{middle * (1 + sign * SPREAD):.2f}",
             "limit": f"{middle * (1 + sign * (SPREAD - BAND)):.2f}",
         }
-        for side, sign in (("buy", -1), ("sell", 1))
+        for side, sign in SIGNS.items()
     ]
 
 
@@ -47,10 +48,9 @@ class Position:
         self.sequence = sequence
         self.bought = dict.fromkeys(MARKETS, Decimal(0))
 
-    async def follow(self, feed: aiohttp.ClientWebSocketResponse) -> None:
+    async def follow(self, feed: AsyncIterator[Message]) -> None:
         # Reading also answers the daemon's pings, so nothing else may hold this loop up.
-        async for message in feed:
-            news = message.json()
+        async for news in feed:
             if news["type"] == "notice":
                 print(news["message"], file=sys.stderr)
             elif news["type"] == "fill":
@@ -61,42 +61,40 @@ class Position:
                     print(news["side"], amount, news["market"], "at", news["price"], flush=True)
 
 
-async def read(wallet: aiohttp.ClientSession, path: str) -> Any:
-    async with wallet.get(path, raise_for_status=True) as response:
-        return await response.json()
-
-
-async def trade(wallet: aiohttp.ClientSession, position: Position) -> None:
+async def trade(wallet: Wallet, position: Position) -> None:
     """Quotes until the feed closes. The quotes go with it, also if this program dies or hangs."""
-    query = f"quiet=true&cancel_on_disconnect=true&after={position.sequence}"
-    async with wallet.ws_connect(f"/feed?{query}") as feed, asyncio.TaskGroup() as tasks:
-        following = tasks.create_task(position.follow(feed))
+    opening = wallet.feed(after=position.sequence, quiet=True, cancel_on_disconnect=True)
+    async with opening as feed, asyncio.TaskGroup() as tasks:
+        tasks.create_task(position.follow(feed))
         # The feed starts with the fills that were missed. Prices must wait for the last of them.
-        while not following.done():
-            missed = await read(wallet, f"/fills?after={position.sequence}&limit=0")
+        while True:
+            missed = await wallet.fills(after=position.sequence, limit=0)
             if missed["up_to_date"] and not missed["more"]:
                 break
             await asyncio.sleep(ROUND_SECONDS)
-        while not following.done():
-            wanted = [it for market in MARKETS for it in quotes(market, position.bought[market])]
-            call = {"request_id": str(uuid.uuid4()), "set": wanted}
-            async with wallet.post("/quotes", json=call) as response:
-                answer = await response.json()
-            # The next round sets every quote again, so a failure needs no more than a mention.
-            for result in answer.get("results") or [answer["error"]]:
-                if result["message"]:
-                    print(result["message"], file=sys.stderr)
+        while True:
+            await requote(wallet, position)
             await asyncio.sleep(ROUND_SECONDS)
 
 
+async def requote(wallet: Wallet, position: Position) -> None:
+    """The next round sets every quote again, so a failure needs no more than a mention."""
+    wanted = [quote for market in MARKETS for quote in quotes(market, position.bought[market])]
+    try:
+        for result in (await wallet.set_quotes(wanted))["results"]:
+            if result["message"]:
+                print(result["message"], file=sys.stderr)
+    except WalletError as error:
+        print(error, file=sys.stderr)
+
+
 async def main(url: str) -> None:
-    headers = {"Authorization": f"Bearer {os.environ['VEIL_TOKEN']}"}
-    async with aiohttp.ClientSession(url, headers=headers) as wallet:
-        position = Position((await read(wallet, "/fills?limit=0"))["last"])
+    async with Wallet(url, os.environ["VEIL_TOKEN"]) as wallet:
+        position = Position((await wallet.fills(limit=0))["last"])
         while True:
             try:
                 await trade(wallet, position)
-            except* (aiohttp.ClientError, TimeoutError) as errors:
+            except* WalletError as errors:
                 print("connecting again:", errors.exceptions[0], file=sys.stderr)
             await asyncio.sleep(RECONNECT_SECONDS)
 

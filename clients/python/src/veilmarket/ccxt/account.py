@@ -1,0 +1,102 @@
+"""Reading the wallet's balance, orders and trades."""
+
+from collections.abc import Callable
+
+import ccxt
+
+from . import structures
+from .base import Base, Params, Structure, read_params
+from .markets import load
+
+FILLS_IN_PAGE = 1000
+
+
+async def fetch_balance(exchange: Base, params: Params = None) -> Structure:
+    read_params(params)
+    await load(exchange)
+    return structures.balance(exchange, await exchange.wallet().balance())
+
+
+async def listed(exchange: Base, all: bool, request_id: str | None = None) -> list[Structure]:
+    report = await exchange.wallet().orders(all, request_id)
+    # A bot would take an order that is missing from a stale list for one that has ended.
+    if not report["up_to_date"]:
+        raise ccxt.ExchangeNotAvailable("veilmarket: the sequencers have not listed the orders")
+    return [structures.order(exchange, row) for row in report["orders"]]
+
+
+async def id_of(exchange: Base, id: str | None, params: Structure) -> str:
+    """The order that a call means, by its id or else by its `clientOrderId`."""
+    if id:
+        return id
+    if "clientOrderId" not in params:
+        raise ccxt.ArgumentsRequired("veilmarket: give an order's id or its clientOrderId")
+    for order in await listed(exchange, False, str(params["clientOrderId"])):
+        return str(order["id"])
+    raise ccxt.OrderNotFound("veilmarket: no order has that clientOrderId")
+
+
+async def fetch_order(exchange: Base, id: str | None, symbol: str | None = None, params: Params = None) -> Structure:
+    id = await id_of(exchange, id, read_params(params, "clientOrderId"))
+    return structures.order(exchange, await exchange.wallet().order(id))
+
+
+async def fetch_open_orders(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+    read_params(params)
+    await load(exchange, symbol)
+    return structures.select(await listed(exchange, all=False), symbol, since, limit)
+
+
+async def fetch_orders(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+    status = read_params(params, "status").get("status")
+    await load(exchange, symbol)
+    orders = [order for order in await listed(exchange, all=True) if status in (None, order["status"])]
+    return structures.select(orders, symbol, since, limit)
+
+
+async def fetch_closed_orders(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+    return await fetch_orders(exchange, symbol, since, limit, {**read_params(params), "status": "closed"})
+
+
+async def fetch_canceled_orders(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+    return await fetch_orders(exchange, symbol, since, limit, {**read_params(params), "status": "canceled"})
+
+
+async def latest_trades(
+    exchange: Base, is_wanted: Callable[[Structure], bool], enough: int | None, since: int = 0
+) -> list[Structure]:
+    """Reads the record of fills back from its end, until it has `enough` wanted ones."""
+    last = (await exchange.wallet().fills(limit=0))["last"]
+    found: list[Structure] = []
+    for after in reversed(range(0, last, FILLS_IN_PAGE)):
+        if enough is not None and len(found) >= enough:
+            break
+        # A fill can be found late, so times do not rise with the numbers. But a full page is fixed.
+        if exchange.page_times.get(after, since) < since:
+            continue
+        page = await exchange.wallet().fills(after, FILLS_IN_PAGE)
+        trades = [structures.trade(exchange, fill) for fill in page["fills"]]
+        if len(trades) == FILLS_IN_PAGE:
+            exchange.page_times[after] = max(trade["timestamp"] for trade in trades)
+        found[:0] = filter(is_wanted, trades)
+    return found
+
+
+async def fetch_my_trades(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+    read_params(params)
+    await load(exchange, symbol)
+    limit = FILLS_IN_PAGE if limit is None and since is None else limit
+    trades = await latest_trades(
+        exchange,
+        lambda trade: symbol in (None, trade["symbol"]) and trade["timestamp"] >= (since or 0),
+        enough=limit if since is None else None,
+        since=since or 0,
+    )
+    return structures.select(trades, symbol, since, limit)
+
+
+async def fetch_order_trades(exchange: Base, id: str, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+    order = await fetch_order(exchange, id, symbol, params)
+    count = len(order["info"]["fills"])
+    trades = await latest_trades(exchange, lambda trade: trade["order"] == order["id"], count)
+    return structures.select(trades, symbol, since, limit)

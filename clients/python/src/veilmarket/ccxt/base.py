@@ -1,0 +1,135 @@
+"""What the blocking and the asynchronous exchange have in common."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from decimal import Decimal
+from typing import Any
+
+import ccxt
+from ccxt.base.exchange import BaseExchange
+
+from ..client import REPEAT_FOR_SECONDS, Client
+from ..errors import Denied, Malformed, OutcomeUnknown, Refused, WalletError
+
+Structure = dict[str, Any]
+Params = dict[str, Any] | None
+Number = float | Decimal | str
+
+SUPPORTED = """
+    spot cancelAllOrders cancelAllOrdersAfter cancelOrder cancelOrderWithClientOrderId
+    createLimitOrder createMarketOrder createOrder createPostOnlyOrder createStopLimitOrder
+    createStopLossOrder createStopOrder createTriggerOrder editOrder editOrderWithClientOrderId
+    fetchBalance fetchBidsAsks fetchCanceledOrders fetchClosedOrders fetchCurrencies fetchMarkets
+    fetchMyTrades fetchOpenOrders fetchOrder fetchOrderBook fetchOrders fetchOrderTrades
+    fetchOrderWithClientOrderId fetchTicker fetchTickers
+"""
+
+# By the `code` of the wallet's error.
+CAUSES = {
+    "unauthorized": ccxt.AuthenticationError,
+    "forbidden": ccxt.PermissionDenied,
+    "watch_only": ccxt.PermissionDenied,
+    "invalid_order": ccxt.InvalidOrder,
+    "request_id_reused": ccxt.DuplicateOrderId,
+    "insufficient_funds": ccxt.InsufficientFunds,
+    "insufficient_fee": ccxt.InsufficientFunds,
+    "funds_locked": ccxt.InsufficientFunds,
+    "fee_locked": ccxt.InsufficientFunds,
+    "deposit_pending": ccxt.InsufficientFunds,
+    "order_not_found": ccxt.OrderNotFound,
+    "order_ended": ccxt.OrderNotFound,
+    "unmatched": ccxt.OrderNotFillable,
+    "would_take": ccxt.OrderImmediatelyFillable,
+    "market_halted": ccxt.MarketClosed,
+}
+
+
+class Base(BaseExchange):
+    def __init__(self, config: Structure | None = None) -> None:
+        super().__init__(config or {})
+        # The latest time in each full page of fills that has been read, by the number before it.
+        self.page_times: dict[int, int] = {}
+
+    def wallet(self) -> Client:
+        """CCXT reads every attribute as it makes an exchange, so this cannot be a property."""
+        raise NotImplementedError
+
+    def describe(self) -> Structure:
+        description: Structure = self.deep_extend(
+            super().describe(),
+            {
+                "id": "veilmarket",
+                "name": "Veilmarket",
+                "dex": True,
+                "rateLimit": 1,
+                "has": dict.fromkeys(SUPPORTED.split(), True)
+                | dict.fromkeys(["margin", "swap", "future", "option", "fetchTrades", "fetchOHLCV"], False),
+                "urls": {"api": "http://127.0.0.1:7878"},
+                "requiredCredentials": {"apiKey": False, "secret": False, "token": True},
+                "precisionMode": ccxt.TICK_SIZE,
+                # The fee is flat and in FEE, which these rates cannot say. Each trade has its own.
+                "fees": {"trading": {"maker": 0.0, "taker": 0.0, "percentage": False, "tierBased": False}},
+                "options": {"markets": [], "defaultSlippage": 0.005, "repeatFor": REPEAT_FOR_SECONDS * 1000},
+            },
+        )
+        return description
+
+    def price_to_precision(self, symbol: str, price: Number) -> str:
+        """The usual tick depends on the price, so a market's `precision` cannot hold it."""
+        market = self.market(symbol)
+        rules = market["info"]["rules"]
+        fifth_digit = Decimal(1).scaleb(positive("price", price).adjusted() - 4)
+        usual = format(min(fifth_digit, Decimal("0.01")), "f")
+        tick = rules["tick"] if rules["tick"] and rules["market"] == market["id"] else usual
+        return str(self.decimal_to_precision(decimal("price", price), ccxt.ROUND, tick, ccxt.TICK_SIZE))
+
+    def _settings(self) -> tuple[str, str, float, float]:
+        self.check_required_credentials()
+        return self.urls["api"], self.token, self.timeout / 1000, self.options["repeatFor"] / 1000
+
+
+def positive(name: str, number: Number) -> Decimal:
+    try:
+        if 0 < (value := Decimal(str(number))) < Decimal("Infinity"):
+            return value
+    except ArithmeticError:
+        pass
+    raise ccxt.InvalidOrder(f"veilmarket: the {name} must be a number above zero")
+
+
+def decimal(name: str, number: Number) -> str:
+    return format(positive(name, number), "f")
+
+
+def read_params(params: Params, *known: str) -> Structure:
+    """An ignored option, such as a stop, could cost its owner money."""
+    given = {name: value for name, value in (params or {}).items() if value is not None}
+    if unknown := given.keys() - known:
+        raise ccxt.NotSupported(f"veilmarket: this call has no parameter {min(unknown)}")
+    return given
+
+
+@contextmanager
+def ccxt_errors() -> Iterator[None]:
+    try:
+        yield
+    except WalletError as error:
+        translated = class_of(error)(f"veilmarket: {error}")
+        if isinstance(error, OutcomeUnknown):
+            translated.client_order_id = error.request_id
+        raise translated from error
+
+
+def class_of(error: WalletError) -> Any:
+    """Only `RequestTimeout` leaves open whether a call has taken effect."""
+    code = error.details["code"] if error.details else ""
+    match error:
+        case OutcomeUnknown():
+            return ccxt.RequestTimeout
+        case Denied():
+            return CAUSES.get(code, ccxt.PermissionDenied)
+        case Malformed():
+            return CAUSES.get(code, ccxt.BadRequest)
+        case Refused():
+            return CAUSES.get(code, ccxt.InvalidOrder)
+    return ccxt.ExchangeNotAvailable

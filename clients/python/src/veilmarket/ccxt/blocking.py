@@ -1,0 +1,74 @@
+"""The blocking exchange.
+
+Each operation is written once, as a coroutine. Over a client that blocks, it never suspends, so one
+step runs it to its end. That needs no event loop, and works inside one, as in a notebook.
+"""
+
+import time
+from collections.abc import Callable, Coroutine
+from functools import wraps
+from typing import Any, ParamSpec, TypeVar, cast
+
+import ccxt
+import requests
+
+from ..client import Client, result_of, silence_of
+from . import account, markets, trading
+from .base import Base, ccxt_errors
+
+Arguments = ParamSpec("Arguments")
+Result = TypeVar("Result")
+
+
+class BlockingClient(Client):
+    def __init__(self, session: requests.Session, settings: tuple[str, str, float, float]) -> None:
+        super().__init__(*settings)
+        self._session = session
+
+    async def _attempt(self, method: str, target: str, body: str | None) -> Any:
+        try:
+            response = self._session.request(method, self.url + target, data=body, headers=self._headers, timeout=self.timeout)
+        except OSError as error:
+            raise silence_of(error) from error
+        return result_of(response.status_code, response.content)
+
+    async def _pause(self, seconds: float) -> None:
+        time.sleep(seconds)
+
+
+def method(operation: Callable[Arguments, Coroutine[Any, Any, Result]]) -> Callable[Arguments, Result]:
+    @wraps(operation)
+    def run(*args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
+        with ccxt_errors():
+            try:
+                operation(*args, **kwargs).send(None)
+            except StopIteration as end:
+                return cast(Result, end.value)
+        raise AssertionError("an operation has waited for something other than its client")
+
+    return run
+
+
+class veilmarket(Base, ccxt.Exchange):
+    def wallet(self) -> Client:
+        return BlockingClient(self.session, self._settings())
+
+    fetch_currencies = method(markets.fetch_currencies)
+    fetch_markets = method(markets.fetch_markets)
+    fetch_ticker = method(markets.fetch_ticker)
+    fetch_tickers = method(markets.fetch_tickers)
+    fetch_order_book = method(markets.fetch_order_book)
+    fetch_balance = method(account.fetch_balance)
+    fetch_order = method(account.fetch_order)
+    fetch_orders = method(account.fetch_orders)
+    fetch_open_orders = method(account.fetch_open_orders)
+    fetch_closed_orders = method(account.fetch_closed_orders)
+    fetch_canceled_orders = method(account.fetch_canceled_orders)
+    fetch_my_trades = method(account.fetch_my_trades)
+    fetch_order_trades = method(account.fetch_order_trades)
+    create_order = method(trading.create_order)
+    edit_order = method(trading.edit_order)
+    cancel_order = method(trading.cancel_order)
+    cancel_all_orders = method(trading.cancel_all_orders)
+    cancel_all_orders_after = method(trading.cancel_all_orders_after)
+    fetch_bids_asks = fetch_tickers

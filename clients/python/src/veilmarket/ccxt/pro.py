@@ -1,0 +1,57 @@
+"""The exchange for asyncio, with CCXT Pro's streaming calls."""
+
+from . import async_support, structures
+from .base import Params, Structure, ccxt_errors, read_params
+from .markets import load
+from .streams import Balances, Books, Orders, Stream, Tickers, Trades
+
+SUPPORTED = "ws watchBalance watchBidsAsks watchMyTrades watchOrderBook watchOrders watchTicker watchTickers"
+
+
+class veilmarket(async_support.veilmarket):
+    def __init__(self, config: Structure | None = None) -> None:
+        super().__init__(config)
+        self._streams: dict[tuple[object, ...], Stream] = {}
+
+    def describe(self) -> Structure:
+        additions = {"pro": True, "has": dict.fromkeys(SUPPORTED.split(), True)}
+        return Structure(self.deep_extend(super().describe(), additions))
+
+    async def close(self, clean_instance_data: bool = False) -> None:
+        for stream in list(self._streams.values()):
+            await stream.close()
+        await super().close(clean_instance_data)
+
+    async def _watch(self, kind: type[Stream], symbols: list[str], params: Params, since: int | None = None, limit: int | None = None) -> list[Structure]:
+        read_params(params)
+        with ccxt_errors():
+            await load(self, *symbols)
+            if (key := (kind, *symbols)) not in self._streams:
+                self._streams[key] = kind(self, symbols)
+            while True:
+                updates = await self._streams[key].read(limit or None)
+                if since is not None:
+                    updates = structures.select(updates, None, since, None)
+                if updates:
+                    return updates
+
+    async def watch_tickers(self, symbols: list[str] | None = None, params: Params = None) -> dict[str, Structure]:
+        tickers = await self._watch(Tickers, symbols or list(await self.load_markets()), params)
+        return {ticker["symbol"]: ticker for ticker in tickers}
+
+    watch_bids_asks = watch_tickers
+
+    async def watch_ticker(self, symbol: str, params: Params = None) -> Structure:
+        return (await self.watch_tickers([symbol], params))[symbol]
+
+    async def watch_order_book(self, symbol: str, limit: int | None = None, params: Params = None) -> Structure:
+        return structures.order_book((await self._watch(Books, [symbol], params))[-1])
+
+    async def watch_balance(self, params: Params = None) -> Structure:
+        return (await self._watch(Balances, [], params))[-1]
+
+    async def watch_orders(self, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+        return await self._watch(Orders, [symbol] if symbol else [], params, since, limit)
+
+    async def watch_my_trades(self, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+        return await self._watch(Trades, [symbol] if symbol else [], params, since, limit)

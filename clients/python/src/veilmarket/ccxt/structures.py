@@ -1,0 +1,146 @@
+"""The wallet's answers, as CCXT's unified structures."""
+
+from collections.abc import Sequence
+from decimal import Decimal
+
+from .. import schemas
+from .base import Base, Structure
+
+# An order is open until the wallet knows that it has ended.
+ENDINGS = {
+    "filled": "closed",
+    "expired": "expired",
+    "cancelled": "canceled",
+    "replaced": "canceled",
+    "lost": "canceled",
+}
+
+
+def currency(exchange: Base, token: schemas.TokenRow) -> Structure:
+    fields = {
+        "id": token["symbol"],
+        "code": token["symbol"],
+        "type": "crypto",
+        "active": True,
+        "precision": exchange.parse_number(f"1e-{token['decimals']}"),
+        "info": token,
+    }
+    return Structure(exchange.safe_currency_structure(fields))
+
+
+def market(exchange: Base, book: schemas.BookReport, tokens: Sequence[schemas.TokenRow]) -> Structure:
+    base, quote = book["market"].split("/")
+    rules = book["rules"]
+    tick, lot = rules.get("tick") or "0.01", rules["lot"]
+    if rules["market"] != book["market"]:
+        decimals = next(token["decimals"] for token in tokens if token["symbol"] == base)
+        tick, lot = "0.01", f"1e-{decimals}"
+    # An order must reach either least, and CCXT's limits must all hold. So it gets just one.
+    least = dict(zip(rules["market"].split("/"), [rules.get("least_amount"), rules["least"]], strict=True))
+    number = exchange.parse_number
+    fields = {
+        "id": book["market"],
+        "symbol": book["market"],
+        "base": base,
+        "baseId": base,
+        "quote": quote,
+        "quoteId": quote,
+        "type": "spot",
+        "spot": True,
+        "margin": False,
+        "active": not rules["halted"],
+        "precision": {"amount": number(lot), "price": number(tick)},
+        "limits": {
+            "amount": {"min": number(lot if least[quote] else least[base]), "max": None},
+            "cost": {"min": number(least[quote]), "max": None},
+            "price": {"min": None, "max": None},
+            "leverage": {"min": None, "max": None},
+        },
+        "info": book,
+    }
+    return Structure(exchange.safe_market_structure(fields))
+
+
+def ticker(exchange: Base, prices: schemas.PricesRow) -> Structure:
+    now = exchange.milliseconds()
+    fields = {
+        "symbol": prices["market"],
+        "timestamp": now,
+        "datetime": exchange.iso8601(now),
+        "bid": prices.get("bid"),
+        "ask": prices.get("ask"),
+        "info": prices,
+    }
+    return Structure(exchange.safe_ticker(fields))
+
+
+def order_book(ticker: Structure) -> Structure:
+    """Depth is private, so each side has its best price and no amount."""
+    sides = {f"{side}s": [[ticker[side], None]] if ticker[side] else [] for side in ("bid", "ask")}
+    return {**sides, "nonce": None, **{key: ticker[key] for key in ("symbol", "timestamp", "datetime")}}
+
+
+def balance(exchange: Base, report: schemas.BalanceReport) -> Structure:
+    total = {funds["asset"]: funds["amount"] for funds in report["balances"]}
+    free = {funds["asset"]: funds["amount"] for funds in report["available"]}
+    # Bots index the balance by their market's tokens, also when they hold none.
+    traded = {market[side] for market in exchange.markets.values() for side in ("base", "quote")}
+    accounts = {
+        asset: {"total": total.get(asset, "0"), "free": free.get(asset, "0")}
+        for asset in sorted(traded | total.keys())
+    }
+    return Structure(exchange.safe_balance({**accounts, "info": report, "timestamp": None, "datetime": None}))
+
+
+def order(exchange: Base, row: schemas.OrderRow) -> Structure:
+    forces = {"FOK": row["fok"], "IOC": row["ioc"], "PO": row["post_only"], "GTC": True}
+    fee = {"currency": row["fill_fees"]["asset"], "cost": exchange.parse_number(row["fill_fees"]["amount"])}
+    fields = {
+        "id": row["id"],
+        "clientOrderId": row.get("request_id"),
+        "timestamp": exchange.parse8601(row.get("created_at")),
+        "symbol": row["market"],
+        "type": "market" if row["at_market"] else "limit",
+        "timeInForce": next(force for force, holds in forces.items() if holds),
+        "side": row["side"],
+        "price": row.get("price"),
+        "triggerPrice": row.get("stop"),
+        "amount": row["amount"],
+        "filled": row["filled"],
+        "cost": row["value"],
+        "average": row.get("average_price"),
+        "status": ENDINGS.get(row["status"], "open"),
+        "fee": fee,
+        "info": row,
+    }
+    return Structure(exchange.safe_order(fields))
+
+
+def trade(exchange: Base, fill: schemas.NumberedFill) -> Structure:
+    fields = {
+        "id": str(fill["sequence"]),
+        "order": fill.get("order"),
+        "timestamp": exchange.parse8601(fill["time"]),
+        "datetime": fill["time"],
+        "symbol": fill["market"],
+        "type": None,
+        "takerOrMaker": "taker" if Decimal(fill["fee"]["amount"]) else "maker",
+        "side": fill["side"],
+        "price": fill.get("price"),
+        "amount": fill["base"]["amount"],
+        "cost": fill["quote"]["amount"],
+        "fee": {"currency": fill["fee"]["asset"], "cost": fill["fee"]["amount"]},
+        "info": fill,
+    }
+    return Structure(exchange.safe_trade(fields))
+
+
+def select(items: Sequence[Structure], symbol: str | None, since: int | None, limit: int | None) -> list[Structure]:
+    """Oldest first. The limit counts from `since`, or else back from the latest."""
+    chosen = [item for item in items if symbol in (None, item["symbol"])]
+    # An order whose time is not known must not vanish from a bot's view.
+    chosen = [item for item in chosen if since is None or (item["timestamp"] or since) >= since]
+    chosen.sort(key=lambda item: item["timestamp"] or 0)
+    if limit is None:
+        return chosen
+    return chosen[max(len(chosen) - limit, 0) :] if since is None else chosen[:limit]

@@ -1,0 +1,136 @@
+"""The wallet's calls, and the rule for repeating them. A subclass does the I/O."""
+
+import json
+import time
+import uuid
+from abc import ABC, abstractmethod
+from collections.abc import Mapping, Sequence
+from typing import Any, Unpack, cast
+from urllib.parse import quote, urlencode
+
+from . import schemas
+from .errors import Denied, Malformed, OutcomeUnknown, Refused, Unavailable, WalletError
+
+REPEAT_FOR_SECONDS = 30.0
+PAUSE_SECONDS = 0.25
+ERRORS = {401: Denied, 403: Denied, 409: Refused, 503: Unavailable}
+
+
+class NoOutcome(WalletError):
+    """One attempt has ended, and may have taken effect."""
+
+
+def new_request_id() -> str:
+    return uuid.uuid4().hex
+
+
+def target_of(path: str, **query: str | int | None) -> str:
+    given = {
+        name: json.dumps(value) if isinstance(value, bool) else value
+        for name, value in query.items()
+        if value is not None
+    }
+    return f"{path}?{urlencode(given)}" if given else path
+
+
+def error_of(status: int, message: str, details: schemas.ErrorRow | None = None) -> WalletError:
+    kind = ERRORS.get(status, Malformed if 400 <= status < 500 else NoOutcome)
+    return kind(message, details)
+
+
+def silence_of(error: BaseException | None) -> WalletError:
+    """Only a refused connection proves that nothing was sent."""
+    while error:
+        if isinstance(error, ConnectionRefusedError):
+            return Unavailable("no wallet is served at that address")
+        error = error.__cause__ or error.__context__
+    return NoOutcome("the wallet did not answer")
+
+
+def result_of(status: int, body: bytes) -> Any:
+    try:
+        answer = json.loads(body)
+        if status == 200:
+            return answer
+        raise error_of(status, answer["error"]["message"], answer["error"])
+    except (ValueError, LookupError, TypeError):
+        raise NoOutcome(f"the answer, with status {status}, is not a wallet's") from None
+
+
+class Client(ABC):
+    """Amounts, prices and durations are strings, as `GET /openapi.json` describes."""
+
+    def __init__(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
+        self.url = url.rstrip("/")
+        self.timeout = timeout
+        self.repeat_for = repeat_for
+        self._headers = {"Authorization": f"Bearer {token.strip()}"}
+
+    @abstractmethod
+    async def _attempt(self, method: str, target: str, body: str | None) -> Any:
+        """Sends the call once, and returns its result."""
+
+    @abstractmethod
+    async def _pause(self, seconds: float) -> None: ...
+
+    async def call(self, method: str, target: str, body: Mapping[str, Any] | None = None, repeat: bool = True) -> Any:
+        """Makes any call. One with no outcome is repeated unchanged, so it takes effect once."""
+        text = None if body is None else json.dumps(body)
+        try:
+            return await self._attempt(method, target, text)
+        except NoOutcome as error:
+            doubt: WalletError = error
+        deadline = time.monotonic() + self.repeat_for
+        while repeat and time.monotonic() < deadline:
+            await self._pause(PAUSE_SECONDS)
+            try:
+                return await self._attempt(method, target, text)
+            # These speak of this attempt alone, and leave the first one in doubt.
+            except (NoOutcome, Unavailable, Denied) as error:
+                doubt = error
+        if body and "request_id" in body:
+            raise OutcomeUnknown(body["request_id"], doubt)
+        raise Unavailable(str(doubt), doubt.details)
+
+    async def _get(self, path: str, **query: str | int | None) -> Any:
+        return await self.call("GET", target_of(path, **query))
+
+    async def markets(self) -> schemas.MarketsReport:
+        return cast(schemas.MarketsReport, await self._get("/markets"))
+
+    async def book(self, market: str) -> schemas.BookReport:
+        return cast(schemas.BookReport, await self._get("/book", market=market))
+
+    async def balance(self) -> schemas.BalanceReport:
+        return cast(schemas.BalanceReport, await self._get("/balance"))
+
+    async def history(self, last: int | None = None) -> schemas.HistoryReport:
+        return cast(schemas.HistoryReport, await self._get("/history", last=last))
+
+    async def fills(self, after: int = 0, limit: int | None = None) -> schemas.FillsReport:
+        return cast(schemas.FillsReport, await self._get("/fills", after=after, limit=limit))
+
+    async def orders(self, all: bool = False, request_id: str | None = None) -> schemas.OrdersReport:
+        """The open orders, or `all` that are known, or the one that a request has placed."""
+        return cast(schemas.OrdersReport, await self._get("/orders", all=all, request_id=request_id))
+
+    async def order(self, id: str) -> schemas.OrderDetails:
+        return cast(schemas.OrderDetails, await self._get(f"/orders/{quote(id, safe='')}"))
+
+    async def place(self, **call: Unpack[schemas.OrderCall]) -> schemas.DoneOrderDetails:
+        return cast(schemas.DoneOrderDetails, await self.call("POST", "/orders", call))
+
+    async def replace(self, **call: Unpack[schemas.ReplaceCall]) -> schemas.DoneOrderDetails:
+        return cast(schemas.DoneOrderDetails, await self.call("POST", "/replace", call))
+
+    async def cancel(self, **call: Unpack[schemas.CancelCall]) -> list[schemas.OrderRow]:
+        """Returns the orders as they have ended, which may have been in another way first."""
+        done = await self.call("POST", "/cancel", call)
+        return cast(list[schemas.OrderRow], done.get("orders", [done]))
+
+    async def set_quotes(
+        self, quotes: Sequence[schemas.NewQuote], cancel: Sequence[str] = ()
+    ) -> schemas.QuotesDone:
+        """This is never repeated, as the prices would be stale. Set the names again instead."""
+        call = {"request_id": new_request_id(), "set": quotes, "cancel": cancel}
+        return cast(schemas.QuotesDone, await self.call("POST", "/quotes", call, repeat=False))

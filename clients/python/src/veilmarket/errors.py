@@ -1,0 +1,35 @@
+"""The ways in which a call can end without a result."""
+
+from .schemas import ErrorRow
+
+
+class WalletError(Exception):
+    """`details` has all that the wallet said, if it answered."""
+
+    def __init__(self, message: str, details: ErrorRow | None = None) -> None:
+        super().__init__(message)
+        self.details = details
+
+
+class Malformed(WalletError):
+    """The call must be mended, or its request id has been used with other terms."""
+
+
+class Denied(WalletError):
+    """The token is wrong, or may not make this call."""
+
+
+class Refused(WalletError):
+    """The call has not taken effect, and never will. A new try needs a new request id."""
+
+
+class Unavailable(WalletError):
+    """The call has not taken effect, as the wallet or a node is out of reach. Try again."""
+
+
+class OutcomeUnknown(WalletError):
+    """The call may have taken effect, or may yet. Repeat it with this `request_id`."""
+
+    def __init__(self, request_id: str, cause: WalletError) -> None:
+        super().__init__(f"the outcome of {request_id} is unknown: {cause}", cause.details)
+        self.request_id = request_id

@@ -1,0 +1,84 @@
+"""The client for asyncio."""
+
+import asyncio
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+from typing import Any, Self
+
+import aiohttp
+
+from .client import REPEAT_FOR_SECONDS, Client, error_of, result_of, silence_of, target_of
+from .errors import Unavailable
+from .schemas import Message
+
+HEARTBEAT_SECONDS = 10
+
+
+class Wallet(Client):
+    """A served wallet. Make it inside the event loop, and use it with `async with`.
+
+    An attempt may take `timeout` seconds. A call with no outcome is repeated for `repeat_for` more.
+    """
+
+    def __init__(
+        self, url: str, token: str, timeout: float = 15, repeat_for: float = REPEAT_FOR_SECONDS
+    ) -> None:
+        super().__init__(url, token, timeout, repeat_for)
+        # With a limit on connections, a cancel could wait behind feeds and orders.
+        self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._session.close()
+
+    async def _attempt(self, method: str, target: str, body: str | None) -> Any:
+        request = self._session.request(method, self.url + target, data=body, headers=self._headers)
+        try:
+            async with asyncio.timeout(self.timeout), request as response:
+                return result_of(response.status, await response.read())
+        except (aiohttp.ClientError, OSError) as error:
+            raise silence_of(error) from error
+
+    async def _pause(self, seconds: float) -> None:
+        await asyncio.sleep(seconds)
+
+    @asynccontextmanager
+    async def feed(
+        self,
+        markets: Sequence[str] = (),
+        after: int | None = None,
+        quiet: bool = False,
+        cancel_on_disconnect: bool = False,
+    ) -> AsyncIterator[AsyncIterator[Message]]:
+        """Opens the feed, whose messages end with `Unavailable`. Reading answers its pings."""
+        target = target_of(
+            "/feed",
+            markets=",".join(markets),
+            after=after,
+            quiet=quiet,
+            cancel_on_disconnect=cancel_on_disconnect,
+        )
+        try:
+            async with asyncio.timeout(self.timeout):
+                socket = await self._session.ws_connect(
+                    self.url + target, headers=self._headers, heartbeat=HEARTBEAT_SECONDS
+                )
+        except aiohttp.WSServerHandshakeError as error:
+            # That error holds the request's headers, and so the token.
+            raise error_of(error.status, f"the feed was refused with status {error.status}") from None
+        except (aiohttp.ClientError, OSError) as error:
+            raise Unavailable("the wallet did not open the feed") from error
+        async with socket:
+            yield messages_of(socket)
+
+
+async def messages_of(socket: aiohttp.ClientWebSocketResponse) -> AsyncIterator[Message]:
+    async for frame in socket:
+        if frame.type is aiohttp.WSMsgType.TEXT:
+            yield frame.json()
+    raise Unavailable("the feed has closed")

@@ -13,6 +13,7 @@ use veil_protocol::{
 };
 
 use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary, Wish};
+use crate::checked::Checked;
 use crate::conference::Briefing;
 use crate::names::Exposure;
 use crate::permit::Permit;
@@ -66,6 +67,8 @@ pub enum Input {
     /// it has covered so far are signed anew without it.
     WithdrawGuard,
     Exchange(Stream, FromExchange),
+    /// The same, for a host that has checked the signatures of many messages together.
+    Checked(Stream, Checked),
     /// The host opens it again by itself.
     Closed(Stream),
     /// A gateway's answer to [`Output::ToGateway`].

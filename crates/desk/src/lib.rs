@@ -48,6 +48,7 @@
 //! been away: it lists the log's rows and follows its notes.
 
 mod call;
+mod checked;
 mod clock;
 mod conference;
 mod desk;
@@ -71,6 +72,7 @@ pub use call::{
     Placement, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX, Quote, Status, Summary,
     Traded, Wish,
 };
+pub use checked::Checked;
 pub use conference::{Briefing, Holding, Holdings, Sighting, Spend};
 pub use desk::{Desk, PRICES_MAX};
 pub use exact::ExactLeg;

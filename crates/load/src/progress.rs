@@ -1,6 +1,7 @@
 //! How far a run has come.
 
 use std::fmt;
+use std::time::Duration;
 
 /// The stages of a run, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,18 +28,25 @@ pub struct Progress {
     pub receipted: u64,
     pub refused: u64,
     pub finalized: u64,
+    /// Splits and merges.
+    pub moves: u64,
+    /// The p50 and the p99 of the waits for the last few seconds' receipts.
+    pub recent_waits: Option<[Duration; 2]>,
 }
 
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { phase, funded_percent, offered, receipted, refused, finalized } = self;
+        let Self { phase, funded_percent, offered, receipted, refused, finalized, moves, .. } =
+            self;
         match phase {
             Phase::Depositing => write!(f, "funding: {funded_percent}% of deposits are final"),
             Phase::Activating => write!(f, "funding: {funded_percent}% of deposits can be spent"),
-            Phase::Trading => write!(
-                f,
-                "trading: {offered} offered, {receipted} receipted, {refused} refused, {finalized} final"
-            ),
+            Phase::Trading => {
+                write!(f, "trading: {offered} offered, {receipted} receipted, {refused} refused")?;
+                write!(f, ", {finalized} final, {moves} moves")?;
+                self.recent_waits
+                    .map_or(Ok(()), |[p50, p99]| write!(f, "; lately p50 {p50:.1?}, p99 {p99:.1?}"))
+            }
             Phase::Settling => write!(f, "settling: {finalized} of {receipted} receipts are final"),
             Phase::Recovering => write!(f, "rebuilding every trader's balances from the ledger"),
         }

@@ -1,6 +1,7 @@
 //! Checks the log's signed answers, whoever has carried them, and takes each to its order.
 
 use veil_market::{Answer, Cause, Ended, Era, Row, SignedAnswer, SignedMoment, Time};
+use veil_protocol::PublicKey;
 
 use super::state::Desk;
 use crate::call::Status;
@@ -12,7 +13,7 @@ const STAMPS_KEPT: usize = 8;
 
 impl Desk {
     /// Returns whether the log signed it.
-    pub(super) fn take_stamp(&mut self, stamp: &SignedMoment) -> bool {
+    pub(super) fn take_stamp(&mut self, stamp: &SignedMoment, signer: Option<PublicKey>) -> bool {
         if self.stamps.contains(stamp) {
             return true;
         }
@@ -20,7 +21,7 @@ impl Desk {
         let key = self.chain.charter.receipt_key_at(stamp.moment.height);
         let is_in_force = key == self.chain.charter.receipt_key
             || key == self.chain.charter.receipt_key_at(self.chain.height);
-        if !is_in_force || !stamp.is_signed(self.chain_id(), &key) {
+        if !is_in_force || !(signer == Some(key) || stamp.is_signed(self.chain_id(), &key)) {
             return false;
         }
         self.stamps.truncate(STAMPS_KEPT - 1);
@@ -35,9 +36,9 @@ impl Desk {
         true
     }
 
-    pub(super) fn take_answer(&mut self, signed: SignedAnswer) {
+    pub(super) fn take_answer(&mut self, signed: SignedAnswer, signer: Option<PublicKey>) {
         let is_own = *signed.answer.trader() == self.trader.public();
-        if !is_own || !signed.is_under_stamp() || !self.take_stamp(&signed.stamp) {
+        if !is_own || !signed.is_under_stamp() || !self.take_stamp(&signed.stamp, signer) {
             return;
         }
         let moment = signed.stamp.moment;

@@ -82,8 +82,10 @@ impl Desk {
         let known = self.notes.named(&kept.name).map(|known| known.held.note.balances);
         if is_new || known.is_some_and(|balances| balances != kept.held.note.balances) {
             self.journal.put(subject, Fact::Note);
-            // Another device may have spent it already.
-            self.check_note(kept.key());
+            // Another device may have spent it already. The first round asks about every note.
+            if self.search.started > 0 {
+                self.check_note(kept.key());
+            }
             self.keep_note(kept);
         }
     }

@@ -44,11 +44,16 @@ struct Made {
 
 impl Desk {
     /// Takes a fill that an exchange has pushed. Returns whether it was news.
-    pub(super) fn follow_fill(&mut self, fill: &OrderFill, receipt: &Receipt) -> bool {
+    pub(super) fn follow_fill(
+        &mut self,
+        fill: &OrderFill,
+        receipt: &Receipt,
+        signer: Option<PublicKey>,
+    ) -> bool {
         let leg = &fill.leg;
         let news = News::PushedAt(fill.time.min(self.clock.at(self.now) + CLOCK_LAG_MAX));
         self.notes.named(&leg.key).is_some()
-            && self.believes(receipt, std::slice::from_ref(leg))
+            && self.believes(receipt, signer, std::slice::from_ref(leg))
             && !self.follow(std::slice::from_ref(leg), None, Some(receipt), news).is_empty()
     }
 
@@ -60,7 +65,7 @@ impl Desk {
         news: News,
     ) -> Vec<Key> {
         let spends_a_note = action.legs().iter().any(|leg| self.notes.named(&leg.key).is_some());
-        match spends_a_note && self.believes(receipt, action.legs()) {
+        match spends_a_note && self.believes(receipt, None, action.legs()) {
             true => self.follow(action.legs(), action.withdrawal(), Some(receipt), news),
             false => Vec::new(),
         }
@@ -111,7 +116,10 @@ impl Desk {
         keys
     }
 
-    fn believes(&self, receipt: &Receipt, legs: &[PostedLeg]) -> bool {
+    fn believes(&self, receipt: &Receipt, signer: Option<PublicKey>, legs: &[PostedLeg]) -> bool {
+        let charter = &self.chain.charter;
+        let is_by_current_key =
+            signer == Some(charter.receipt_key) && !charter.is_spent(&charter.receipt_key);
         let is_promised = |leg: &PostedLeg| {
             let mut promised = receipt.promise.legs.iter();
             promised.any(|promise| {
@@ -120,7 +128,8 @@ impl Desk {
         };
         legs.iter().all(is_promised)
             && self.chain.height_max.is_none_or(|most| receipt.promise.height() <= most)
-            && self.chain.charter.believes(receipt, self.chain.height, &self.chain.settled)
+            && (is_by_current_key
+                || charter.believes(receipt, self.chain.height, &self.chain.settled))
     }
 
     fn follow_leg(

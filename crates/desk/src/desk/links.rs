@@ -6,7 +6,7 @@ use rand::RngExt;
 use veil_market::{
     ExchangeId, FromExchange, GUARD_LIFETIME, GuardId, OrderFill, OrderId, Term, Time, ToExchange,
 };
-use veil_protocol::Receipt;
+use veil_protocol::{PublicKey, Receipt};
 
 use super::following::News;
 use super::state::{Desk, Stopped};
@@ -20,15 +20,21 @@ const GUARD_RENEWAL: Duration = Duration::from_secs(1);
 pub const PRICES_MAX: usize = 1 << 20;
 
 impl Desk {
-    pub(super) fn hear(&mut self, stream: Stream, message: FromExchange) {
+    /// The host may have found the `signer` of the message.
+    pub(super) fn hear(
+        &mut self,
+        stream: Stream,
+        message: FromExchange,
+        signer: Option<PublicKey>,
+    ) {
         match message {
             FromExchange::Leading(Some(term)) => self.follow_leader(stream, term),
             FromExchange::Leading(None) => self.lose(stream),
             FromExchange::Clock(stamp) => {
-                self.take_stamp(&stamp);
+                self.take_stamp(&stamp, signer);
             }
-            FromExchange::Answer(answer) => self.take_answer(*answer),
-            FromExchange::Fill(fill, receipt) => self.take_fill(&fill, &receipt),
+            FromExchange::Answer(answer) => self.take_answer(*answer, signer),
+            FromExchange::Fill(fill, receipt) => self.take_fill(&fill, &receipt, signer),
             FromExchange::Moved(action, receipt) => {
                 self.follow_receipted(&action, &receipt, News::Pushed);
             }
@@ -179,8 +185,8 @@ impl Desk {
         }
     }
 
-    fn take_fill(&mut self, fill: &OrderFill, receipt: &Receipt) {
-        if self.follow_fill(fill, receipt) {
+    fn take_fill(&mut self, fill: &OrderFill, receipt: &Receipt, signer: Option<PublicKey>) {
+        if self.follow_fill(fill, receipt, signer) {
             return;
         }
         // It is a repeat, or an earlier leg has been missed.

@@ -100,9 +100,10 @@ impl Desk {
             Input::LimitedCall(call, permit) => self.take_call(call, Some(permit)),
             Input::Guard(is_on) => self.set_guard(is_on),
             Input::WithdrawGuard => self.cover_orders(None),
-            Input::Exchange(stream, message) => self.hear(stream, message),
+            Input::Exchange(stream, message) => self.hear(stream, message, None),
+            Input::Checked(stream, checked) => self.hear(stream, checked.message, checked.signer),
             Input::Closed(stream) => self.lose(stream),
-            Input::Answer(answer) => self.take_answer(*answer),
+            Input::Answer(answer) => self.take_answer(*answer, None),
             Input::Receipted(action, receipt) => {
                 self.follow_receipted(&action, &receipt, News::Pushed);
             }

@@ -49,9 +49,11 @@ impl Client {
         state.offer(job);
     }
 
-    /// A desk that is not running misses it, and catches up when it starts.
-    pub fn tell(&self, input: Input) {
-        self.state.lock().offer(Box::new(|session| session.handle(input)));
+    /// A desk that is not running misses them, and catches up when it starts.
+    pub fn tell(&self, inputs: Vec<Input>) {
+        let job =
+            |session: &mut Session| inputs.into_iter().for_each(|input| session.handle(input));
+        self.state.lock().offer(Box::new(job));
     }
 
     async fn run(

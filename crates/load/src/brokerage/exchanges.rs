@@ -6,8 +6,8 @@ use std::sync::Arc;
 use parking_lot::RwLock;
 use tokio::sync::{mpsc, watch};
 use veil_api::trading::{Event, Guest, Link, Member, Traders};
-use veil_desk::{Chain, Stream};
-use veil_market::{FromExchange, SignedMoment, Term, ToExchange};
+use veil_desk::{Chain, Checked, Stream};
+use veil_market::{FromExchange, Term, ToExchange};
 
 use super::route::Route;
 
@@ -17,7 +17,7 @@ pub(super) struct Exchanges {
     /// Desks read these three when they next run, so that no news wakes them all.
     pub chain: watch::Sender<Chain>,
     pub leaders: watch::Sender<Leaders>,
-    pub clock: RwLock<Option<(Stream, SignedMoment)>>,
+    pub clock: RwLock<Option<(Stream, Checked)>>,
 }
 
 /// The streams whose members say that they lead.
@@ -58,22 +58,27 @@ impl Exchanges {
     }
 
     /// Takes note of the news for all, and returns the messages for single traders.
-    pub fn hear(&self, stream: Stream, event: Event) -> Vec<(usize, FromExchange)> {
+    pub fn hear(&self, stream: Stream, event: Event) -> Vec<(usize, Checked)> {
         let Event::Heard(heard) = event else {
             self.note_role(stream, None);
             return Vec::new();
         };
+        let charter = self.chain.borrow().charter.clone();
         for news in heard.news {
             match news {
                 FromExchange::Leading(term) => self.note_role(stream, term),
-                FromExchange::Clock(stamp) => *self.clock.write() = Some((stream, stamp)),
+                FromExchange::Clock(_) => {
+                    let clock = Checked::all(&charter, vec![news]).remove(0);
+                    *self.clock.write() = Some((stream, clock));
+                }
                 _ => {}
             }
         }
         if let Some((_, rejection)) = heard.rejected.first() {
             tracing::debug!("{} dropped a message: {rejection}", stream.exchange);
         }
-        heard.items
+        let (traders, messages): (Vec<_>, Vec<_>) = heard.items.into_iter().unzip();
+        traders.into_iter().zip(Checked::all(&charter, messages)).collect()
     }
 
     pub fn streams(&self) -> Vec<Stream> {

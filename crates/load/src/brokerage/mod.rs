@@ -14,6 +14,7 @@ mod session;
 use std::sync::Arc;
 use std::time::Duration;
 
+use foldhash::HashMap;
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::trading;
@@ -112,9 +113,11 @@ async fn listen(
 ) {
     let passing_on = async {
         while let Some((stream, event)) = unread.recv().await {
+            let mut inputs = HashMap::<usize, Vec<Input>>::default();
             for (trader, message) in office.exchanges.hear(stream, event) {
-                clients[trader].tell(Input::Exchange(stream, message));
+                inputs.entry(trader).or_default().push(Input::Checked(stream, message));
             }
+            inputs.into_iter().for_each(|(trader, inputs)| clients[trader].tell(inputs));
         }
     };
     let following = async {

@@ -142,9 +142,9 @@ impl Session {
         request_id: String,
         wish: Wish,
     ) -> impl Future<Output = Outcome> + use<> {
-        let clock = *self.office.exchanges.clock.read();
-        if let Some((stream, stamp)) = clock {
-            self.handle(Input::Exchange(stream, FromExchange::Clock(stamp)));
+        let clock = self.office.exchanges.clock.read().clone();
+        if let Some((stream, clock)) = clock {
+            self.handle(Input::Checked(stream, clock));
         }
         self.last_call += 1;
         let (caller, outcome) = oneshot::channel();

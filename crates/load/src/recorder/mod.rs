@@ -21,6 +21,8 @@ use crate::workload::Trade;
 use crate::{Phase, Progress};
 
 const TICK: Duration = Duration::from_millis(100);
+/// The waits that a run shows while it trades are those of this long a time.
+const RECENT: Duration = Duration::from_secs(5);
 
 const LATE: &str = "a receipt was final only after its deadline";
 const CONTRADICTED: &str = "the ledger settled something other than what a receipt promised";
@@ -39,6 +41,8 @@ pub(crate) struct Recorder {
     moves: VecDeque<(Promise, Duration)>,
     pause: Pause,
     requotes: Waits,
+    recent: Waits,
+    recent_since: Duration,
     /// When a trade was last answered or written, or none was open.
     last_advance: Instant,
     progress: Progress,
@@ -57,6 +61,8 @@ impl Recorder {
             moves: VecDeque::new(),
             pause: Pause::default(),
             requotes: Waits::new(),
+            recent: Waits::new(),
+            recent_since: Duration::ZERO,
             last_advance: Instant::now(),
             progress: Progress { phase: Phase::Trading, ..Progress::default() },
             summary: Summary::default(),
@@ -116,7 +122,7 @@ impl Recorder {
             Event::Replanned => self.summary.replans += 1,
             Event::Moved { trader, receipt } => {
                 self.model.own_action(trader, &receipt);
-                self.summary.extra_actions += 1;
+                self.progress.moves += 1;
                 self.moves.push_back((receipt.promise, at));
             }
             Event::Quoted(quoted) => self.quoted(quoted),
@@ -126,6 +132,14 @@ impl Recorder {
                 self.progress.phase = Phase::Settling;
             }
             Event::Final(batch) => self.settled.add(batch),
+        }
+        if at >= self.recent_since + RECENT {
+            let waits = std::mem::replace(&mut self.recent, Waits::new())
+                .percentiles(Duration::from_secs(1));
+            let both = waits.p50.zip(waits.p99);
+            self.progress.recent_waits =
+                both.map(|(p50, p99)| [p50, p99].map(Duration::from_secs_f64));
+            self.recent_since = at;
         }
         self.close(false)
     }
@@ -156,6 +170,7 @@ impl Recorder {
                 self.model.trade(trade, receipt);
                 self.progress.receipted += 1;
                 self.pause.receipted(trade.due, at);
+                self.recent.add(at.saturating_sub(trade.due));
             }
             Err(reason) => {
                 self.progress.refused += 1;
@@ -228,6 +243,7 @@ impl Recorder {
         self.close(true)?;
         let mut summary = self.summary;
         self.writer.finish(&mut summary)?;
+        summary.extra_actions = self.progress.moves;
         let costs = self.settled.costs();
         let each = |total: u64, count: u64| total as f64 / count.max(1) as f64;
         summary.posted_bytes_per_trade = each(costs.posted_bytes, summary.finalized);

@@ -4,10 +4,11 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::watch;
 use veil_api::ledger::LedgerClient;
 use veil_load::brokerage::Venues;
-use veil_load::workload::{Burst, Reference, Workload, read_trace};
+use veil_load::workload::{Burst, Contest, Reference, Share, Workload, read_trace};
 use veil_load::{DEFAULT_PATIENCE, Options, Progress, Summary, tradable_assets};
 use veil_wallet::Rollup;
 
@@ -23,7 +24,7 @@ pub struct Command {
     #[arg(long, value_name = "OUT")]
     out: PathBuf,
     /// Send the trades in this folder's funding.csv and trades.csv, not the reference traffic.
-    #[arg(long, value_name = "FOLDER", conflicts_with = "Traffic")]
+    #[arg(long, value_name = "FOLDER", conflicts_with_all = ["Traffic", "Book"])]
     trace: Option<PathBuf>,
     /// How the trades are made.
     #[arg(long, value_enum, value_name = "WAY", default_value_t = Through::Swaps)]
@@ -36,14 +37,18 @@ pub struct Command {
     start_at: Option<humantime::Timestamp>,
     #[command(flatten)]
     traffic: Traffic,
+    #[command(flatten)]
+    book: Book,
 }
 
-#[derive(Clone, Copy, clap::ValueEnum)]
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
 enum Through {
     /// Direct swaps between two wallets.
     Swaps,
     /// Makers' quotes and takers' orders, at each market's home or on the exchange of --exchange.
     Exchange,
+    /// The same, but makers and takers act independently, and the book decides who trades.
+    Book,
 }
 
 #[derive(clap::Args)]
@@ -64,6 +69,9 @@ struct Traffic {
     /// Trade the 100 tokens from this one on. Runs that share an exchange must share no token.
     #[arg(long, value_name = "N", default_value_t = 0, value_parser = clap::value_parser!(u16).range(..1000))]
     first_token: u16,
+    /// Send only this part of the run, such as 2/4, while other copies send the other markets.
+    #[arg(long, value_name = "PART/PARTS", default_value = "1/1")]
+    share: Share,
     /// Trades a second during one burst.
     #[arg(long, value_name = "RATE")]
     burst: Option<f64>,
@@ -75,9 +83,44 @@ struct Traffic {
     burst_seconds: Duration,
 }
 
+#[derive(Default, PartialEq, clap::Args)]
+#[command(next_help_heading = "With --through book")]
+struct Book {
+    /// Markets in which makers keep ladders [default: 100].
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=4950))]
+    markets: Option<u16>,
+    /// Quotes that makers change for each taker's order [default: 100].
+    #[arg(long, value_name = "N")]
+    changes: Option<u16>,
+    /// When every price jumps by 2%, so that all makers cancel while takers race them.
+    #[arg(long, value_name = "SECONDS", value_parser = seconds)]
+    jump_at: Option<Duration>,
+    /// Orders that are placed first, and rest far from the price.
+    #[arg(long, value_name = "N")]
+    resting: Option<u32>,
+    /// Idle clients, each with a connection of its own to an exchange's leader.
+    #[arg(long, value_name = "N")]
+    connections: Option<u16>,
+    /// When those clients all hang up and dial again.
+    #[arg(long, value_name = "SECONDS", value_parser = seconds, requires = "connections")]
+    reconnect_at: Option<Duration>,
+}
+
 impl Command {
     pub async fn run(self, output: Output) -> Result<()> {
         crate::allocator::keep_freed_memory(Duration::from_hours(1));
+        // Each idle client takes a descriptor.
+        let maximum = getrlimit(Resource::Nofile).maximum;
+        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        let is_book = self.through == Through::Book;
+        ensure!(is_book || self.book == Book::default(), "those options need --through book");
+        let is_whole = self.trace.is_none() && self.traffic.share == Share::WHOLE;
+        ensure!(is_whole || !is_book, "--through book takes neither --trace nor --share");
+        let mut times = self.book.jump_at.into_iter().chain(self.book.reconnect_at);
+        ensure!(
+            times.all(|time| time < self.traffic.seconds),
+            "--jump-at and --reconnect-at must come before the run ends"
+        );
         let workload = match &self.trace {
             Some(folder) => read_trace(folder)?,
             None => {
@@ -85,7 +128,12 @@ impl Command {
                     Rollup::fetch(&LedgerClient::new(&self.target.ledger_urls()?, None)?).await?;
                 let first = self.traffic.first_token;
                 let tokens = tradable_assets(&rollup).len().saturating_sub(first.into());
-                self.traffic.reference().workload_over(tokens)?.starting_at(first)
+                let reference = self.traffic.reference();
+                let workload = match is_book {
+                    true => self.book.contest().workload(&reference, tokens)?,
+                    false => reference.share_over(tokens, self.traffic.share)?,
+                };
+                workload.starting_at(first)
             }
         };
         let options = Options {
@@ -93,7 +141,7 @@ impl Command {
             gateways: self.target.gateway_urls()?,
             exchanges: match self.through {
                 Through::Swaps => None,
-                Through::Exchange => Some(venues(&self.target)?),
+                Through::Exchange | Through::Book => Some(venues(&self.target)?),
             },
             out: self.out,
             patience: self.patience.into(),
@@ -109,6 +157,19 @@ impl Command {
             options.out.join("history.jsonl").display()
         );
         Ok(())
+    }
+}
+
+impl Book {
+    fn contest(&self) -> Contest {
+        Contest {
+            markets: self.markets.unwrap_or(100).into(),
+            changes: self.changes.unwrap_or(100).into(),
+            jump_at: self.jump_at,
+            resting: self.resting.unwrap_or(0),
+            connections: self.connections.unwrap_or(0).into(),
+            reconnect_at: self.reconnect_at,
+        }
     }
 }
 

@@ -20,6 +20,10 @@ pub enum Error {
     FundingRefused(#[from] veil_chain::Refusal),
     #[error("funding the traders made no progress for {0:?}; check `veil cluster status`")]
     FundingStuck(Duration),
+    #[error(
+        "the exchanges took no further order or client for {0:?}; check `veil cluster status` and their limits"
+    )]
+    OpeningStuck(Duration),
     #[error("cannot write the results: {0}; check the output folder and its disk")]
     Output(#[from] io::Error),
 }

@@ -3,6 +3,7 @@
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
 
+use veil_market::Cause;
 use veil_protocol::{Height, Promise, Receipt, Refusal, hash_of};
 use veil_wallet::PurseError;
 
@@ -26,6 +27,13 @@ pub(crate) enum Event {
     Moved { trader: Trader, receipt: Receipt },
     /// Makers changed their quotes on an exchange.
     Quoted(Quoted),
+    /// Both sides of a fill that the book chose have checked it. The last fill of an order gives that
+    /// order its receipt.
+    Filled { trade: Trade, receipt: Receipt, is_last: bool },
+    /// An independent maker's call has been answered.
+    Changed(Changed),
+    /// An idle client has dialled again, and was answered after this long.
+    Reconnected(Duration),
     /// An answer that no honest operator gives.
     Broken(String),
     /// Everything has been sent and answered.
@@ -46,6 +54,15 @@ pub(crate) struct Quoted {
     pub wait: Option<Duration>,
 }
 
+/// What became of the quotes in one call, which cancelled all of them or none.
+pub(crate) struct Changed {
+    pub is_cancel: bool,
+    pub done: u64,
+    pub failed: u64,
+    /// From when it was due.
+    pub wait: Duration,
+}
+
 /// Why a trade has no receipt. The text has no numbers, so that reasons can be counted.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub(crate) enum Reason {
@@ -59,6 +76,8 @@ pub(crate) enum Reason {
     Operator(Refusal),
     #[error("the exchange refused: {0}")]
     Exchange(String),
+    #[error("the order had no fill: {0}")]
+    Unfilled(Cause),
     #[error("the operator's receipt was not valid")]
     BadReceipt,
     #[error("the trades that it built on were refused again and again")]

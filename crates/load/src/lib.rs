@@ -6,6 +6,7 @@
 
 pub mod brokerage;
 mod checks;
+mod crowd;
 mod error;
 mod events;
 mod follower;
@@ -14,8 +15,10 @@ mod progress;
 mod recorder;
 mod report;
 mod run;
+mod setback;
 #[cfg(test)]
 mod tests;
+mod through_book;
 mod through_exchange;
 mod tokens;
 mod trading;
@@ -23,6 +26,6 @@ pub mod workload;
 
 pub use error::Error;
 pub use progress::{Phase, Progress};
-pub use report::{Percentiles, Quoting, Summary};
+pub use report::{Matching, Percentiles, Quoting, Summary};
 pub use run::{DEFAULT_PATIENCE, Options, run};
 pub use tokens::tradable_assets;

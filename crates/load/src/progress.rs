@@ -3,6 +3,9 @@
 use std::fmt;
 use std::time::Duration;
 
+use tokio::sync::watch;
+use tokio::time::timeout;
+
 /// The stages of a run, in order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Phase {
@@ -11,6 +14,10 @@ pub enum Phase {
     Depositing,
     /// The sequencer is taking the deposits in.
     Activating,
+    /// Makers are placing the orders that stand when the run starts.
+    Placing,
+    /// Idle clients are connecting.
+    Connecting,
     Trading,
     /// Every trade has been answered, and some are not final yet.
     Settling,
@@ -22,7 +29,7 @@ pub enum Phase {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub phase: Phase,
-    /// The share of the deposits that has passed the current funding phase.
+    /// How much of the current phase is done, until trading starts.
     pub funded_percent: u8,
     pub offered: u64,
     pub receipted: u64,
@@ -34,6 +41,29 @@ pub struct Progress {
     pub recent_waits: Option<[Duration; 2]>,
 }
 
+impl Progress {
+    /// Publishes how far a `phase` before the trading has come.
+    pub(crate) fn prepare(progress: &watch::Sender<Self>, phase: Phase, done: usize, total: usize) {
+        let funded_percent = (100 * done / total.max(1)) as u8;
+        let now = Self { phase, funded_percent, ..Self::default() };
+        progress.send_if_modified(|before| std::mem::replace(before, now) != now);
+    }
+
+    /// Does the `work`, unless nothing is published for so long.
+    pub(crate) async fn unless_stuck<T>(
+        progress: &watch::Sender<Self>,
+        patience: Duration,
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
+        let mut changes = progress.subscribe();
+        let stuck = async { while timeout(patience, changes.changed()).await.is_ok() {} };
+        tokio::select! {
+            done = work => Some(done),
+            () = stuck => None,
+        }
+    }
+}
+
 impl fmt::Display for Progress {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { phase, funded_percent, offered, receipted, refused, finalized, moves, .. } =
@@ -41,6 +71,10 @@ impl fmt::Display for Progress {
         match phase {
             Phase::Depositing => write!(f, "funding: {funded_percent}% of deposits are final"),
             Phase::Activating => write!(f, "funding: {funded_percent}% of deposits can be spent"),
+            Phase::Placing => write!(f, "filling the books: {funded_percent}% of orders stand"),
+            Phase::Connecting => {
+                write!(f, "connecting: {funded_percent}% of clients have an answer")
+            }
             Phase::Trading => {
                 write!(f, "trading: {offered} offered, {receipted} receipted, {refused} refused")?;
                 write!(f, ", {finalized} final, {moves} moves")?;

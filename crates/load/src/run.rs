@@ -10,20 +10,22 @@ use rayon::prelude::*;
 use tokio::sync::watch;
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::gateways::Gateways;
-use veil_api::ledger::LedgerClient;
+use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_protocol::{HeldNote, Seed};
 use veil_rpc::NodeUrl;
 use veil_wallet::{OwnedNote, Phrase, Purse, Rollup, recover_all};
 
 use crate::brokerage::{Brokerage, Route, Venues};
 use crate::checks::{Model, Payer, Settled, count_exact};
+use crate::crowd::Crowd;
 use crate::follower::Follower;
 use crate::funding::{Deposits, FEE_TOKENS, Funder};
 use crate::recorder::Recorder;
 use crate::report::OutDir;
+use crate::through_book::Books;
 use crate::tokens::Tokens;
-use crate::trading::Floor;
-use crate::workload::Workload;
+use crate::trading::{Floor, Way};
+use crate::workload::{Making, Workload};
 use crate::{Error, Phase, Progress, Summary};
 
 /// Longer than a receipt has to become final.
@@ -63,13 +65,18 @@ pub async fn run(
     let began = Instant::now();
     let purses = run.fund(&workload).await?;
     let funding_s = began.elapsed().as_secs_f64();
+    // The moves that fill the books are checked with the trades.
+    let status = run.ledger.status().await?;
     let brokerage = route.map(|route| Brokerage::open(route, purses.iter().map(deposits_of)));
+    let opening =
+        Progress::unless_stuck(progress, run.patience, run.open(brokerage, &workload.making));
+    let (way, crowd) = opening.await.ok_or(Error::OpeningStuck(run.patience))?;
     if let Some(Ok(wait)) = options.start_at.map(|at| at.duration_since(SystemTime::now())) {
         tokio::time::sleep(wait).await;
     }
 
     let (traders, names) = (purses.len(), workload.traders.clone());
-    let (summary, model) = run.trade(workload, purses, brokerage).await?;
+    let (summary, model) = run.trade(workload, purses, way, crowd, status).await?;
     let mut summary = Summary { traders, funding_s, ..summary };
     run.out.write_balances(&names, &model)?;
 
@@ -147,31 +154,52 @@ impl<'a> Run<'a> {
         funder.fund(deposits.await?).await
     }
 
+    /// Puts the orders and the clients in place that are to be there when the run starts.
+    async fn open(&self, brokerage: Option<Brokerage>, making: &Making) -> (Way, Option<Crowd>) {
+        let Some(brokerage) = brokerage else { return (Way::Swaps, None) };
+        let Making::Independent(arena) = making else { return (Way::Steered(brokerage), None) };
+        let mut crowd =
+            Crowd::new(&arena.contest, &brokerage.leaders().await, *self.rollup.chain());
+        let books = Books::new(arena.clone(), brokerage, &self.tokens);
+        books
+            .fill(|done, total| Progress::prepare(self.progress, Phase::Placing, done, total))
+            .await;
+        let total = arena.contest.connections;
+        crowd.dial(|done| Progress::prepare(self.progress, Phase::Connecting, done, total)).await;
+        (Way::Matched(books), Some(crowd))
+    }
+
     /// Returns once every trade is refused or final.
     async fn trade(
         &self,
         workload: Workload,
         purses: Vec<Purse>,
-        brokerage: Option<Brokerage>,
+        way: Way,
+        crowd: Option<Crowd>,
+        status: LedgerStatus,
     ) -> Result<(Summary, Model), Error> {
-        let payer = if brokerage.is_some() { Payer::Taker } else { Payer::Both };
+        let payer = if matches!(way, Way::Swaps) { Payer::Both } else { Payer::Taker };
         let rollup = Rollup::clone(&self.rollup);
         let model = Model::new(purses.len(), &workload.funding, FEE_TOKENS, payer, rollup);
-        let status = self.ledger.status().await?;
         let settled =
             Settled::new(status.finalized.rollup.batches, self.rollup.genesis().block_time());
-        let recorder = Recorder::new(self.out.clone(), model, settled)?;
+        let mut recorder = Recorder::new(self.out.clone(), model, settled)?;
+        if matches!(way, Way::Matched(_)) {
+            recorder.count_fills();
+        }
 
         let final_height = Arc::new(AtomicU32::new(status.finalized.height));
         let floor = Floor {
             operator: self.gateways.clone(),
-            brokerage,
+            way,
             rollup: self.rollup.clone(),
             tokens: self.tokens.clone(),
             purses,
             final_height: final_height.clone(),
         };
         let (_trading, events, received) = floor.trade(workload)?;
+        let _idling =
+            crowd.map(|crowd| AbortOnDropHandle::new(tokio::spawn(crowd.idle(events.clone()))));
         let follower = Follower {
             ledger: self.ledger.clone(),
             rollup: self.rollup.clone(),

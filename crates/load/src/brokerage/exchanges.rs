@@ -81,6 +81,13 @@ impl Exchanges {
         traders.into_iter().zip(Checked::all(&charter, messages)).collect()
     }
 
+    pub async fn leading_members(&self) -> Vec<Member> {
+        let count = self.chain.borrow().exchanges.len();
+        let _ = self.leaders.subscribe().wait_for(|leaders| leaders.len() >= count).await;
+        let links = self.links.read();
+        self.leaders.borrow().keys().map(|stream| links[stream].0.clone()).collect()
+    }
+
     pub fn streams(&self) -> Vec<Stream> {
         self.links.read().keys().copied().collect()
     }

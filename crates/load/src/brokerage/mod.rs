@@ -19,13 +19,14 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::trading;
 use veil_desk::{Input, Outcome, Stream, Wish};
-use veil_protocol::{HeldNote, Receipt, Seed};
+use veil_protocol::{HeldNote, Seed};
 
 use self::client::Client;
 use self::exchanges::Exchanges;
 pub use self::route::{Route, Venues};
 use self::session::Office;
 pub use self::session::{Letter, Session};
+use crate::events::{Event, Events};
 use crate::workload::Trader;
 
 /// The messages of members that can wait to be passed on to desks.
@@ -88,9 +89,17 @@ impl Brokerage {
         self.work(trader, |session| session.until(find)).await.await
     }
 
-    /// The receipts of the splits and merges since the last call.
-    pub fn take_moves(&self) -> Vec<(Trader, Receipt)> {
-        std::mem::take(&mut self.office.moves.lock())
+    /// Passes on the receipts of the splits and merges since the last call.
+    pub(crate) fn report_moves(&self, events: &Events) {
+        let moves = std::mem::take(&mut *self.office.moves.lock());
+        moves
+            .into_iter()
+            .for_each(|(trader, receipt)| events.send(Event::Moved { trader, receipt }));
+    }
+
+    /// The members that lead, once every exchange has one.
+    pub async fn leaders(&self) -> Vec<trading::Member> {
+        self.office.exchanges.leading_members().await
     }
 
     /// Returns once no desk has an order, or anything under way.

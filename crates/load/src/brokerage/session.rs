@@ -195,7 +195,7 @@ impl Session {
         self.desk.notes().map(|(note, exposure)| (note.clone(), exposure)).collect()
     }
 
-    pub(super) fn until<T: Send + 'static, F: FnMut(&mut Self) -> Option<T> + Send + 'static>(
+    pub fn until<T: Send + 'static, F: FnMut(&mut Self) -> Option<T> + Send + 'static>(
         &mut self,
         mut find: F,
     ) -> impl Future<Output = T> + use<T, F> {

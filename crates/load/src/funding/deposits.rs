@@ -9,8 +9,9 @@ use veil_wallet::{OwnedNote, Phrase, Purse, Rollup};
 use crate::tokens::Tokens;
 use crate::workload::Funding;
 
-/// The fee tokens, in base units, that each trader deposits on top of the workload's funding.
-pub(crate) const FEE_TOKENS: u64 = 1_000_000_000;
+/// The fee tokens, in base units, that each trader deposits on top of the workload's funding. The
+/// busiest taker pays for millions of fills in a long run.
+pub(crate) const FEE_TOKENS: u64 = 1_000_000_000_000;
 
 /// So many fit in the smallest post that the ledger can be limited to.
 const NOTES_PER_TRANSACTION: usize = 32;

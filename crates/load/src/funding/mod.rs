@@ -38,12 +38,8 @@ impl Funder<'_> {
             self.wait_until_live(&notes).await;
             Ok(())
         };
-        let mut changes = self.progress.subscribe();
-        let stuck = async { while timeout(self.patience, changes.changed()).await.is_ok() {} };
-        tokio::select! {
-            funded = funding => funded,
-            () = stuck => Err(Error::FundingStuck(self.patience)),
-        }?;
+        let funded = Progress::unless_stuck(self.progress, self.patience, funding).await;
+        funded.unwrap_or(Err(Error::FundingStuck(self.patience)))?;
         let _ = timeout(self.block_time * WARM_UP_BLOCKS, self.wait_until_caught_up()).await;
         Ok(purses)
     }
@@ -82,8 +78,6 @@ impl Funder<'_> {
     }
 
     fn report(&self, phase: Phase, done: usize, total: usize) {
-        let funded_percent = (100 * done / total.max(1)) as u8;
-        let now = Progress { phase, funded_percent, ..Progress::default() };
-        self.progress.send_if_modified(|before| std::mem::replace(before, now) != now);
+        Progress::prepare(self.progress, phase, done, total);
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! A trade is kept in memory only until it and all before it are final, so a run may be of any length.
 
+mod matches;
 mod pause;
 
 use std::collections::VecDeque;
@@ -12,6 +13,7 @@ use std::time::{Duration, Instant};
 use tokio::sync::watch;
 use veil_protocol::{Promise, Receipt};
 
+use self::matches::Matches;
 use self::pause::Pause;
 use crate::checks::{Model, Settled, Verdict};
 use crate::events::{Event, Quoted, Reason, Received, Turn};
@@ -37,8 +39,11 @@ pub(crate) struct Recorder {
     /// The trades that are not written yet, the first of which has the turn `written`.
     open: VecDeque<(Trade, Row)>,
     written: Turn,
-    /// The receipts of splits and merges that are not final yet, and when they came.
-    moves: VecDeque<(Promise, Duration)>,
+    /// The receipts of moves, and of fills that were not their orders' last, and when they came.
+    unlisted: VecDeque<(Promise, Duration)>,
+    /// Whether the book decides the trades, so that the model takes fills and not rows.
+    counts_fills: bool,
+    matches: Matches,
     pause: Pause,
     requotes: Waits,
     recent: Waits,
@@ -58,7 +63,9 @@ impl Recorder {
             settled,
             open: VecDeque::new(),
             written: 0,
-            moves: VecDeque::new(),
+            unlisted: VecDeque::new(),
+            counts_fills: false,
+            matches: Matches::default(),
             pause: Pause::default(),
             requotes: Waits::new(),
             recent: Waits::new(),
@@ -67,6 +74,10 @@ impl Recorder {
             progress: Progress { phase: Phase::Trading, ..Progress::default() },
             summary: Summary::default(),
         })
+    }
+
+    pub fn count_fills(&mut self) {
+        self.counts_fills = true;
     }
 
     /// Records until every trade is refused or final, or none has advanced for `patience`.
@@ -78,7 +89,7 @@ impl Recorder {
     ) -> io::Result<(Summary, Model)> {
         let mut published = Instant::now();
         loop {
-            let idle = self.open.is_empty() && self.moves.is_empty();
+            let idle = self.open.is_empty() && self.unlisted.is_empty();
             if idle && self.progress.phase == Phase::Settling {
                 break;
             }
@@ -123,8 +134,17 @@ impl Recorder {
             Event::Moved { trader, receipt } => {
                 self.model.own_action(trader, &receipt);
                 self.progress.moves += 1;
-                self.moves.push_back((receipt.promise, at));
+                self.unlisted.push_back((receipt.promise, at));
             }
+            Event::Filled { trade, receipt, is_last } => {
+                self.model.trade(&trade, &receipt);
+                self.matches.filled();
+                if !is_last {
+                    self.unlisted.push_back((receipt.promise, at));
+                }
+            }
+            Event::Changed(changed) => self.matches.changed(changed),
+            Event::Reconnected(wait) => self.matches.reconnected(wait),
             Event::Quoted(quoted) => self.quoted(quoted),
             Event::Broken(promise) => self.broken(&promise),
             Event::Finished => {
@@ -167,7 +187,9 @@ impl Recorder {
         let (trade, row) = &mut self.open[(turn - self.written) as usize];
         match &answer {
             Ok(receipt) => {
-                self.model.trade(trade, receipt);
+                if !self.counts_fills {
+                    self.model.trade(trade, receipt);
+                }
                 self.progress.receipted += 1;
                 self.pause.receipted(trade.due, at);
                 self.recent.add(at.saturating_sub(trade.due));
@@ -188,12 +210,12 @@ impl Recorder {
     /// Judges and writes the oldest trades and moves, as far as their fate is known. When
     /// `giving_up`, an unknown fate is a broken promise.
     fn close(&mut self, giving_up: bool) -> io::Result<()> {
-        while let Some((promise, receipted)) = self.moves.front() {
+        while let Some((promise, receipted)) = self.unlisted.front() {
             let verdict = self.settled.judge(promise, *receipted);
             if verdict.is_none() && !giving_up {
                 break;
             }
-            self.moves.pop_front();
+            self.unlisted.pop_front();
             self.note_verdict(verdict);
         }
         while let Some((_, row)) = self.open.front() {
@@ -244,11 +266,13 @@ impl Recorder {
         let mut summary = self.summary;
         self.writer.finish(&mut summary)?;
         summary.extra_actions = self.progress.moves;
+        summary.book = self.counts_fills.then(|| self.matches.summary());
+        let trades = summary.book.as_ref().map_or(summary.finalized, |book| book.fills);
         let costs = self.settled.costs();
         let each = |total: u64, count: u64| total as f64 / count.max(1) as f64;
-        summary.posted_bytes_per_trade = each(costs.posted_bytes, summary.finalized);
+        summary.posted_bytes_per_trade = each(costs.posted_bytes, trades);
         summary.posted_bytes_per_action = each(costs.posted_bytes, costs.actions);
-        summary.gas_per_trade = each(costs.gas, summary.finalized);
+        summary.gas_per_trade = each(costs.gas, trades);
         summary.longest_pause_ms = milliseconds(self.pause.longest);
         if let Some(quoting) = &mut summary.quoting {
             quoting.requote_ms = self.requotes.percentiles(Duration::from_millis(1));

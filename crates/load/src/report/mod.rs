@@ -17,7 +17,7 @@ use veil_wallet::Phrase;
 use self::history::Line;
 pub(crate) use self::history::{Row, milliseconds};
 use self::series::Second;
-pub use self::summary::{Quoting, Summary};
+pub use self::summary::{Matching, Quoting, Summary};
 pub use self::tally::Percentiles;
 use self::tally::Tally;
 pub(crate) use self::tally::Waits;

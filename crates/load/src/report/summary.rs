@@ -42,6 +42,9 @@ pub struct Summary {
     /// Only for a run through exchanges.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub quoting: Option<Quoting>,
+    /// Only for a run whose makers and takers act independently. The other counts are then of takers' orders.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub book: Option<Matching>,
     /// Proofs, splits and merges included.
     pub posted_bytes_per_trade: f64,
     pub posted_bytes_per_action: f64,
@@ -71,6 +74,36 @@ pub struct Quoting {
     pub requote_ms: Percentiles,
 }
 
+/// What happened on the books. Each wait counts from when its call was due.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Matching {
+    pub fills: u64,
+    /// Quotes that were placed or moved, and that were cancelled.
+    pub requotes: u64,
+    pub cancels: u64,
+    /// Changes that were refused, or had no answer in time.
+    pub failed_changes: u64,
+    pub requote_ms: Percentiles,
+    pub cancel_ms: Percentiles,
+    /// Idle clients that dialled again and were answered.
+    pub reconnected: u64,
+    pub reconnect_ms: Percentiles,
+}
+
+impl fmt::Display for Matching {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { fills, requotes, cancels, failed_changes, reconnected, .. } = self;
+        writeln!(f, "fills      {fills}")?;
+        writeln!(f, "requotes   {requotes}; {} ms", self.requote_ms)?;
+        writeln!(f, "cancels    {cancels}; {} ms", self.cancel_ms)?;
+        writeln!(f, "           {failed_changes} changes failed")?;
+        if *reconnected > 0 {
+            writeln!(f, "redialled  {reconnected}; {} ms", self.reconnect_ms)?;
+        }
+        Ok(())
+    }
+}
+
 impl fmt::Display for Summary {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { offered, receipted, refused, finalized, late, extra_actions, traders, .. } =
@@ -97,6 +130,7 @@ impl fmt::Display for Summary {
             writeln!(f, "quotes     {signed} signed, {repriced} repriced; {requote_ms} ms")?;
             writeln!(f, "           {fills} partial fills, {later_fills} after a quote's first")?;
         }
+        self.book.iter().try_for_each(|book| book.fmt(f))?;
         writeln!(f, "final      {} s", self.final_s)?;
         writeln!(
             f,

@@ -60,6 +60,12 @@ impl Tally {
     }
 }
 
+impl Default for Waits {
+    fn default() -> Self {
+        Self::new()
+    }
+}
+
 impl Waits {
     pub fn new() -> Self {
         Self(Histogram::new(SIGNIFICANT_DIGITS).expect("the precision is in range"))

@@ -17,8 +17,8 @@ use crate::funding::{Deposits, FEE_TOKENS};
 use crate::recorder::Recorder;
 use crate::report::OutDir;
 use crate::tokens::Tokens;
-use crate::trading::Floor;
-use crate::workload::{Burst, Funding, Reference, Side, Trade, Workload};
+use crate::trading::{Floor, Way};
+use crate::workload::{Burst, Funding, Making, Reference, Side, Trade, Workload};
 use crate::{DEFAULT_PATIENCE, Summary};
 
 const HONEST: Behaviour = Behaviour::Honest { refusing: 0.0 };
@@ -43,7 +43,7 @@ fn run(behaviour: Behaviour, workload: Workload) -> Outcome {
     let recorder = Recorder::new(OutDir::create(dir.path()).unwrap(), model, settled).unwrap();
     let floor = Floor {
         operator: operator.clone(),
-        brokerage: None,
+        way: Way::Swaps,
         rollup,
         tokens: tokens.clone(),
         purses,
@@ -91,7 +91,7 @@ fn trace(funding: &[(u32, u16, u64)], trades: &[[(u32, u16, u64); 2]]) -> Worklo
             .iter()
             .map(|&(trader, token, amount)| Funding { trader, token, amount })
             .collect(),
-        signed_requotes: None,
+        making: Making::Requoting,
         trades: Box::new(trades.collect::<Vec<_>>().into_iter()),
     }
 }

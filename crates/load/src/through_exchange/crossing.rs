@@ -11,11 +11,11 @@ use veil_market::{Kind, OrderId, Side, ToExchange};
 use veil_protocol::Receipt;
 
 use super::quote::{Quote, Sale};
-use super::state::{PATIENCE, Setback, ThroughExchange, order_of};
+use super::state::ThroughExchange;
 use crate::brokerage::{Letter, Session, new_request_id};
 use crate::events::{Event, Quoted, Reason};
+use crate::setback::{ONE_SIDED, PATIENCE, Setback, order_of};
 
-const ONE_SIDED: &str = "a taker's order had a fill that its maker's quote never had";
 const OTHER_FILL: &str =
     "a fill was not the trade that was ordered, or its fee was not the taker's";
 

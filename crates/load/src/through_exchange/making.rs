@@ -13,9 +13,10 @@ use veil_protocol::Slot;
 
 use super::markets::Spread;
 use super::quote::{Quote, Sale, Stand, Terms};
-use super::state::{Book, Setback, ThroughExchange, order_of};
+use super::state::{Book, ThroughExchange};
 use crate::brokerage::new_request_id;
 use crate::events::{Event, Quoted, Reason};
+use crate::setback::{Setback, order_of};
 use crate::workload::Trader;
 
 /// A market's first quote takes one part in 2^6 of what is available. Each later one takes twice as

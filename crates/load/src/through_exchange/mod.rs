@@ -22,12 +22,10 @@ use veil_protocol::{Fee, Receipt};
 
 use self::quote::Sale;
 pub(crate) use self::state::ThroughExchange;
-use self::state::{PATIENCE, Setback};
 use crate::events::{Reason, Turn};
+use crate::setback::{NEVER_ENDED, PATIENCE, Setback};
 use crate::trading::Venue;
 use crate::workload::Trade;
-
-const NEVER_ENDED: &str = "an order had not ended when the run gave up";
 
 impl Venue for ThroughExchange {
     async fn attempt(
@@ -40,7 +38,7 @@ impl Venue for ThroughExchange {
         swap.need(Fee::ZERO)?;
         let sale = Sale::new(trade.maker.trader, trade.taker.trader, swap);
         let made = self.make(sale, first_sent).await;
-        self.report_moves();
+        self.brokerage.report_moves(&self.pit.events);
         match made {
             Ok(receipt) => Ok(receipt),
             Err(Setback::Other(reason)) => Err(reason),
@@ -62,6 +60,6 @@ impl Venue for ThroughExchange {
         if timeout(PATIENCE, closing).await.is_err() {
             self.broken(NEVER_ENDED);
         }
-        self.report_moves();
+        self.brokerage.report_moves(&self.pit.events);
     }
 }

@@ -8,9 +8,10 @@ use veil_desk::{Effect, Limit, Outcome, Placement, Wish};
 use veil_market::{Kind, Side};
 
 use super::quote::{Quote, Sale, scaled};
-use super::state::{Book, ThroughExchange, order_of};
+use super::state::{Book, ThroughExchange};
 use crate::brokerage::{Session, new_request_id};
 use crate::events::{Event, Quoted};
+use crate::setback::order_of;
 use crate::workload::Trader;
 
 /// For each trade, beside the two that bring its own quote to its price and back.

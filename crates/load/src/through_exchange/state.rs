@@ -2,23 +2,19 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
-use veil_desk::{Effect, Failure, Outcome, Summary};
-use veil_market::{Decline, Market, OrderId};
-use veil_protocol::Slot;
+use veil_market::{Market, OrderId};
 
 use super::markets::Markets;
 use super::quote::Stand;
 use crate::brokerage::Brokerage;
 use crate::events::{Event, Reason};
+use crate::setback::Setback;
 use crate::trading::Pit;
 use crate::workload::Trader;
 
-/// It outlasts the longest outage that the promises cover, and a desk's next search after that.
-pub(super) const PATIENCE: Duration = Duration::from_mins(5);
 /// A trader keeps quotes standing once it has been the maker this many times as often as the taker.
 const MAKER_RATIO: u64 = 4;
 
@@ -52,13 +48,6 @@ pub(super) struct Book {
     pub replaceable: Vec<OrderId>,
 }
 
-/// Why one try at a trade has not made it.
-pub(super) enum Setback {
-    /// This trader's quotes may hold the funds that it needs.
-    Short(Trader, Slot),
-    Other(Reason),
-}
-
 impl ThroughExchange {
     pub fn new(
         pit: Pit,
@@ -74,12 +63,6 @@ impl ThroughExchange {
     pub(super) fn broken(&self, promise: &str) -> Setback {
         self.pit.events.send(Event::Broken(promise.into()));
         Setback::Other(Reason::BadReceipt)
-    }
-
-    pub(super) fn report_moves(&self) {
-        for (trader, receipt) in self.brokerage.take_moves() {
-            self.pit.events.send(Event::Moved { trader, receipt });
-        }
     }
 }
 
@@ -114,30 +97,4 @@ impl Makers {
     pub fn any(&self) -> Option<Trader> {
         self.books.read().keys().copied().take(20).choose(&mut rand::rng())
     }
-}
-
-/// The order that a call has placed or changed, for which `trader` was to give `funds`.
-pub(super) fn order_of(outcome: Outcome, trader: Trader, funds: Slot) -> Result<Summary, Setback> {
-    use Decline::{Cancelled, Disconnected, Late, OtherEra};
-    let failure = match outcome {
-        Outcome::Done(Effect::Order(order)) => return Ok(*order),
-        Outcome::Done(Effect::Quotes(mut parts)) => {
-            return order_of(parts.remove(0), trader, funds);
-        }
-        Outcome::Done(_) | Outcome::Unknown => return Err(Setback::Other(Reason::Undone)),
-        Outcome::Refused(failure) | Outcome::Failed(failure) => failure,
-    };
-    Err(Setback::Other(match failure {
-        Failure::NoFunds => return Err(Setback::Short(trader, funds)),
-        Failure::Declined(Decline::Unavailable(refusal) | Decline::Move(refusal)) => {
-            Reason::Operator(refusal)
-        }
-        Failure::Declined(Cancelled | Disconnected | Late | OtherEra)
-        | Failure::Cancelled
-        | Failure::Deadline => Reason::Undone,
-        Failure::Declined(Decline::Overloaded { .. }) => {
-            Reason::Exchange("it is overloaded".into())
-        }
-        other => Reason::Exchange(other.to_string()),
-    }))
 }

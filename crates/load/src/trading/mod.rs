@@ -29,9 +29,10 @@ use self::sender::Sender;
 pub(crate) use self::venue::{Operator, Venue};
 use crate::brokerage::Brokerage;
 use crate::events::{Event, Events, Received};
+use crate::through_book::{Books, ThroughBook};
 use crate::through_exchange::ThroughExchange;
 use crate::tokens::Tokens;
-use crate::workload::{Trade, Workload};
+use crate::workload::{Making, Trade, Workload};
 
 /// Beyond this many unanswered actions, trades are sent late. Their wait still counts from when they
 /// were due.
@@ -43,13 +44,19 @@ const POLL_INTERVAL: Duration = Duration::from_millis(5);
 /// Funded traders, and all else that it takes to trade.
 pub(crate) struct Floor<O> {
     pub operator: O,
-    /// With none, trades are direct swaps.
-    pub brokerage: Option<Brokerage>,
+    pub way: Way,
     pub rollup: Arc<Rollup>,
     pub tokens: Tokens,
     pub purses: Vec<Purse>,
     /// Kept current by the caller. Orders expire relative to it.
     pub final_height: Arc<AtomicU32>,
+}
+
+/// How the trades are made.
+pub(crate) enum Way {
+    Swaps,
+    Steered(Brokerage),
+    Matched(Books),
 }
 
 /// Trading goes on until it is finished or this is dropped.
@@ -60,7 +67,7 @@ pub(crate) struct Trading {
 impl<O: Operator> Floor<O> {
     /// Starts the run's clock, and trades on threads of its own.
     pub fn trade(self, workload: Workload) -> io::Result<(Trading, Events, Received)> {
-        let Self { operator, brokerage, rollup, tokens, purses, final_height } = self;
+        let Self { operator, way, rollup, tokens, purses, final_height } = self;
         let purses_rollup = rollup.clone();
         let pit = move |events, tasks| Pit {
             rollup,
@@ -70,13 +77,15 @@ impl<O: Operator> Floor<O> {
             tasks,
             receipts: Receipts::default(),
         };
-        match brokerage {
-            Some(brokerage) => {
+        match way {
+            Way::Matched(books) => start(workload, pit, |pit| ThroughBook::new(pit, books)),
+            Way::Steered(brokerage) => {
                 let traders = purses.len();
-                let signed = workload.signed_requotes;
+                let signed =
+                    if let Making::Signing(count) = workload.making { Some(count) } else { None };
                 start(workload, pit, |pit| ThroughExchange::new(pit, brokerage, traders, signed))
             }
-            None => {
+            Way::Swaps => {
                 let purses = Purses::new(purses_rollup, purses);
                 start(workload, pit, |pit| Direct::new(pit, operator, purses))
             }
@@ -96,6 +105,7 @@ fn start<V: Venue>(
     let ((events, received), tasks) = (Events::start(), TaskTracker::new());
     let entered = runtime.enter();
     let venue = Arc::new(venue(pit(events.clone(), tasks.clone())));
+    venue.open();
     drop(entered);
     let sender = Arc::new(Sender { venue, gate, events: events.clone(), tasks });
     let (stop, stopped) = mpsc::channel();

@@ -28,6 +28,9 @@ impl Operator for Gateways {
 
 /// A way to make trades.
 pub(crate) trait Venue: Send + Sync + 'static {
+    /// Starts whatever goes on beside the trades.
+    fn open(self: &Arc<Self>) {}
+
     /// Tries once, and sets `first_sent` as the trade first leaves. After an error it has not happened.
     fn attempt(
         self: &Arc<Self>,

@@ -6,7 +6,7 @@ use rand::{Rng, RngExt};
 use super::{Token, Trader};
 
 pub(super) const TOKENS: usize = 100;
-const MAKERS: u32 = 20;
+pub(super) const MAKERS: u32 = 20;
 
 /// Draws of a counterparty before concluding that nobody else deals in a pair.
 const PEER_DRAWS: usize = 200;
@@ -146,7 +146,7 @@ impl Market {
 }
 
 /// The Zipf(1.0) weight of a rank, counted from 0.
-pub(super) fn zipf(rank: usize) -> f64 {
+pub(crate) fn zipf(rank: usize) -> f64 {
     1.0 / (rank + 1) as f64
 }
 

@@ -1,51 +1,34 @@
 //! What to send: the seeded reference traffic, or a trace read from CSV files.
 
+mod arena;
 mod arrivals;
+mod contest;
 mod market;
 mod one_market;
 mod reference;
+mod share;
 mod table;
 mod trace;
+mod trade;
 
-use std::time::Duration;
-
+pub use arena::{Arena, Contest};
 pub use arrivals::Burst;
+pub(crate) use market::zipf;
 pub use one_market::one_market;
 pub use reference::{Reference, ReferenceError};
+pub use share::Share;
 pub use table::TraceError;
 pub use trace::read_trace;
+pub use trade::{Funding, Side, Token, Trade, Trader};
 
-/// A trader's position in [`Workload::traders`].
-pub type Trader = u32;
-
-/// `n` stands for the token `Tn`.
-pub type Token = u16;
-
-/// What a trader holds before the first trade. Several may name one trader and token.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Funding {
-    pub trader: Trader,
-    pub token: Token,
-    pub amount: u64,
-}
-
-/// One party to a trade, and what it gives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Side {
-    pub trader: Trader,
-    pub token: Token,
-    pub amount: u64,
-}
-
-/// A swap: each side gets what the other gives.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Trade {
-    /// Its number in the workload, from 1.
-    pub row: u64,
-    /// When to send it, from the start of the run.
-    pub due: Duration,
-    pub maker: Side,
-    pub taker: Side,
+/// What the makers do on an exchange.
+#[derive(Clone)]
+pub enum Making {
+    /// Each is steered to its taker, requotes ten times for each trade, and signs only when it must.
+    Requoting,
+    /// Each is steered to its taker, and cancels and signs so many orders for each trade.
+    Signing(f64),
+    Independent(Arena),
 }
 
 /// Traders, their funds and their trades.
@@ -55,9 +38,7 @@ pub struct Workload {
     /// Every token named is below this.
     pub tokens: usize,
     pub funding: Vec<Funding>,
-    /// Through an exchange, how many quotes a maker cancels and signs anew for each trade. With
-    /// `None` it requotes ten times, and signs only when it must.
-    pub signed_requotes: Option<f64>,
+    pub making: Making,
     /// In the order in which they fall due.
     pub trades: Box<dyn Iterator<Item = Trade> + Send + Sync>,
 }
@@ -66,6 +47,9 @@ impl Workload {
     /// The same trades in the tokens from `first` on, and so in other markets.
     pub fn starting_at(mut self, first: Token) -> Self {
         self.funding.iter_mut().for_each(|row| row.token += first);
+        if let Making::Independent(arena) = &mut self.making {
+            arena.markets.as_flattened_mut().iter_mut().for_each(|token| *token += first);
+        }
         let moved = move |side: Side| Side { token: side.token + first, ..side };
         let trades = self.trades.map(move |it| Trade {
             maker: moved(it.maker),

@@ -12,13 +12,13 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use super::arrivals::{Arrivals, Burst};
 use super::market::{Market, TOKENS, zipf};
-use super::{Funding, Side, Token, Trade, Trader, Workload};
+use super::{Funding, Making, Share, Side, Token, Trade, Trader, Workload};
 
 const MAKER_SHARE: f64 = 0.8;
 
 // Values are in a common unit of account. Each range is drawn from log-uniformly.
 const UNITS_PER_VALUE: Range<f64> = 1.0..1e3;
-const TRADE_VALUE: Range<f64> = 1e2..1e5;
+pub(super) const TRADE_VALUE: Range<f64> = 1e2..1e5;
 const MAKER_HOLDING_VALUE: Range<f64> = 1e7..1e8;
 const QUIET_HOLDING_VALUE: Range<f64> = 1e5..1e6;
 
@@ -60,7 +60,46 @@ impl Reference {
 
     /// [`Self::workload`] for a chain that may have fewer `tokens` than the traffic.
     pub fn workload_over(&self, tokens: usize) -> Result<Workload, ReferenceError> {
+        self.share_over(tokens, Share::WHOLE)
+    }
+
+    /// The same for only the trades in the markets of `share`, and the traders who deal in those.
+    pub fn share_over(&self, tokens: usize, share: Share) -> Result<Workload, ReferenceError> {
         let tokens = tokens.clamp(2, TOKENS);
+        let mut rng = Xoshiro256PlusPlus::seed_from_u64(self.seed);
+        let arrivals = self.arrivals(&mut rng)?;
+        let market =
+            Market::draw(self.traders, tokens, &mut rng).ok_or(ReferenceError::TooFewTraders)?;
+        let mut traders = Vec::new();
+        let mut places = vec![None; market.portfolios.len()];
+        for (name, portfolio) in market.portfolios.iter().enumerate() {
+            if share.concerns(portfolio.tokens()) {
+                places[name] = Some(traders.len() as Trader);
+                traders.push(name as u64);
+            }
+        }
+        let (mut dealer, funding) = Dealer::new(market, rng);
+        let own =
+            |funds: Funding| Some(Funding { trader: places[funds.trader as usize]?, ..funds });
+        let funding = funding.into_iter().filter_map(own).collect();
+        let trades = arrivals.zip(1..).filter_map(move |(due, row)| {
+            let own = |side: Side| Some(Side { trader: places[side.trader as usize]?, ..side });
+            let [maker, taker] = dealer.deal(share)?;
+            Some(Trade { row, due, maker: own(maker)?, taker: own(taker)? })
+        });
+        Ok(Workload {
+            traders,
+            tokens,
+            funding,
+            making: Making::Requoting,
+            trades: Box::new(trades),
+        })
+    }
+
+    pub(super) fn arrivals(
+        &self,
+        rng: &mut Xoshiro256PlusPlus,
+    ) -> Result<Arrivals, ReferenceError> {
         let rates = [Some(self.rate), self.burst.map(|burst| burst.rate)];
         if let Some(rate) = rates.into_iter().flatten().find(|&rate| !(rate > 0.0 && rate <= 1e6)) {
             return Err(ReferenceError::Rate(rate));
@@ -68,27 +107,7 @@ impl Reference {
         if self.burst.is_some_and(|burst| burst.start >= self.length) {
             return Err(ReferenceError::LateBurst);
         }
-        let mut rng = Xoshiro256PlusPlus::seed_from_u64(self.seed);
-        let arrivals = Arrivals::new(
-            self.rate,
-            self.length,
-            self.burst,
-            Xoshiro256PlusPlus::from_rng(&mut rng),
-        );
-        let market =
-            Market::draw(self.traders, tokens, &mut rng).ok_or(ReferenceError::TooFewTraders)?;
-        let (mut dealer, funding) = Dealer::new(market, rng);
-        let trades = arrivals.zip(1..).map(move |(due, row)| {
-            let [maker, taker] = dealer.deal();
-            Trade { row, due, maker, taker }
-        });
-        Ok(Workload {
-            traders: (0..u64::from(self.traders)).collect(),
-            tokens,
-            funding,
-            signed_requotes: None,
-            trades: Box::new(trades),
-        })
+        Ok(Arrivals::new(self.rate, self.length, self.burst, Xoshiro256PlusPlus::from_rng(rng)))
     }
 }
 
@@ -128,10 +147,14 @@ impl Dealer {
         (Self { rng, market, units_per_value, balances, first_balance }, funding)
     }
 
-    fn deal(&mut self) -> [Side; 2] {
+    /// `None` if the next trade is in another share.
+    fn deal(&mut self, share: Share) -> Option<[Side; 2]> {
         loop {
             let ([maker, taker], [a, b]) = self.draw_parties();
             let value = log_uniform(TRADE_VALUE, &mut self.rng);
+            if !share.has([a, b]) {
+                return None;
+            }
             // Whoever has run out of one token has the other, so the trade can usually be turned around.
             for [maker_token, taker_token] in [[a, b], [b, a]] {
                 let sides =
@@ -141,7 +164,7 @@ impl Dealer {
                         *self.balance(side.trader, side.token) -= side.amount;
                         *self.balance(other, side.token) += side.amount;
                     }
-                    return sides;
+                    return Some(sides);
                 }
             }
         }
@@ -172,7 +195,7 @@ impl Dealer {
     }
 }
 
-fn log_uniform(range: Range<f64>, rng: &mut impl Rng) -> f64 {
+pub(super) fn log_uniform(range: Range<f64>, rng: &mut impl Rng) -> f64 {
     rng.random_range(range.start.ln()..range.end.ln()).exp()
 }
 
@@ -198,6 +221,30 @@ mod tests {
     fn the_seed_decides_the_trades() {
         assert!(trades(100, 1) == trades(100, 1));
         assert!(trades(100, 1) != trades(100, 2));
+    }
+
+    #[test]
+    fn shares_have_no_market_in_common_and_add_up_to_the_whole() {
+        let mut owners = HashMap::new();
+        let mut count = 0;
+        for name in ["1/3", "2/3", "3/3"] {
+            let workload = reference(5000, 1).share_over(TOKENS, name.parse().unwrap()).unwrap();
+            assert!(workload.traders.len() < 5000);
+            let mut held = HashMap::new();
+            held.extend(workload.funding.iter().map(|row| ((row.trader, row.token), row.amount)));
+            for Trade { maker, taker, .. } in workload.trades {
+                let market = (maker.token.min(taker.token), maker.token.max(taker.token));
+                assert_eq!(*owners.entry(market).or_insert(name), name);
+                for (side, other) in [(maker, taker), (taker, maker)] {
+                    let balance = held.get_mut(&(side.trader, side.token)).unwrap();
+                    *balance = balance.checked_sub(side.amount).unwrap();
+                    *held.get_mut(&(other.trader, side.token)).unwrap() += side.amount;
+                }
+                count += 1;
+            }
+        }
+        assert!(trades(5000, 1).len().abs_diff(count) < count / 100);
+        assert!(["0/3", "4/3", "1/0", "3"].iter().all(|text| text.parse::<Share>().is_err()));
     }
 
     #[test]

@@ -1,0 +1,49 @@
+//! What can go wrong with an order.
+
+use std::time::Duration;
+
+use veil_desk::{Effect, Failure, Outcome, Summary};
+use veil_market::Decline;
+use veil_protocol::Slot;
+
+use crate::events::Reason;
+use crate::workload::Trader;
+
+/// It outlasts the longest outage that the promises cover, and a desk's next search after that.
+pub(crate) const PATIENCE: Duration = Duration::from_mins(5);
+
+pub(crate) const NEVER_ENDED: &str = "an order had not ended when the run gave up";
+pub(crate) const ONE_SIDED: &str = "only one of a fill's two traders ever heard of it";
+
+/// Why one try at a trade has not made it.
+pub(crate) enum Setback {
+    /// This trader's quotes may hold the funds that it needs.
+    Short(Trader, Slot),
+    Other(Reason),
+}
+
+/// The order that a call has placed or changed, for which `trader` was to give `funds`.
+pub(crate) fn order_of(outcome: Outcome, trader: Trader, funds: Slot) -> Result<Summary, Setback> {
+    use Decline::{Cancelled, Disconnected, Late, OtherEra};
+    let failure = match outcome {
+        Outcome::Done(Effect::Order(order)) => return Ok(*order),
+        Outcome::Done(Effect::Quotes(mut parts)) => {
+            return order_of(parts.remove(0), trader, funds);
+        }
+        Outcome::Done(_) | Outcome::Unknown => return Err(Setback::Other(Reason::Undone)),
+        Outcome::Refused(failure) | Outcome::Failed(failure) => failure,
+    };
+    Err(Setback::Other(match failure {
+        Failure::NoFunds => return Err(Setback::Short(trader, funds)),
+        Failure::Declined(Decline::Unavailable(refusal) | Decline::Move(refusal)) => {
+            Reason::Operator(refusal)
+        }
+        Failure::Declined(Cancelled | Disconnected | Late | OtherEra)
+        | Failure::Cancelled
+        | Failure::Deadline => Reason::Undone,
+        Failure::Declined(Decline::Overloaded { .. }) => {
+            Reason::Exchange("it is overloaded".into())
+        }
+        other => Reason::Exchange(other.to_string()),
+    }))
+}

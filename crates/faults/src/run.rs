@@ -158,7 +158,7 @@ impl Run<'_> {
         // A race takes about ten blocks from its deposits to its retries, so these span the storm.
         // A restored ledger would lose the deposits of the later ones.
         let rounds =
-            if self.schedule.has(Scenario::RestoreGroup) { STORM.start } else { STORM.end };
+            if self.schedule.scenarios().any(Scenario::restores) { STORM.start } else { STORM.end };
         let races = (0..rounds as u32).map(async |round| {
             sleep_until(first_trade + self.options.block_time * round).await;
             self.probes.race(round).await

@@ -82,6 +82,8 @@ const RECOVERY_PARTNERS: [Scenario; 3] =
 const TRADING_BLOCKS_WITH_RESTORE: f64 = 54.0;
 /// These seeds restart the exchange, alone and then beside each of those partners.
 const RESTARTED_EXCHANGE_SEEDS: Range<u64> = 640..652;
+/// These seeds restore the sequencers under orders, in the same way.
+const RESTORED_ORDERS_SEEDS: Range<u64> = 660..672;
 /// These seeds are those of wallet commands, with devices that race each other.
 const RACE_SEEDS: Range<u64> = 700..724;
 /// These seeds do the same to makers' bots and daemons.
@@ -205,6 +207,8 @@ pub enum Scenario {
     RaceDevices,
     /// All members of the exchange are killed and start again at once, under running makers.
     RestartExchange,
+    /// As `restore-group` for the sequencers, while orders trade and are cancelled.
+    RestoreUnderOrders,
 }
 
 /// A scenario's place in a schedule.
@@ -235,7 +239,12 @@ impl Scenario {
 
     /// Whether its victims must have disks.
     pub(crate) fn needs_disks(self) -> bool {
-        DISK_FAULTS.contains(&self) || RECOVERY_SCENARIOS.contains(&self)
+        DISK_FAULTS.contains(&self) || RECOVERY_SCENARIOS.contains(&self) || self.restores()
+    }
+
+    /// Whether a whole group runs on backups for a while.
+    pub(crate) fn restores(self) -> bool {
+        matches!(self, Self::RestoreGroup | Self::RestoreUnderOrders)
     }
 
     /// Whether a mock prover proves batches well, and misbehaves on groups.
@@ -261,7 +270,7 @@ impl Scenario {
         match self {
             Self::StopPool | Self::StallLedger | Self::FrozenProver | Self::DryAccount => STORM,
             _ if self.spoils_groups() || BUILDER_SCENARIOS.contains(&self) => STORM,
-            Self::RestoreGroup => STORM,
+            _ if self.restores() => STORM,
             Self::Overload => OVERLOAD,
             Self::SlowLink | Self::SlowLog if alone => BURST,
             Self::SlowLink | Self::SlowLog => LONG_BURST,
@@ -294,6 +303,10 @@ impl Schedule {
             let turn = Self::in_turn(seed, RESTARTED_EXCHANGE_SEEDS, &restart, &RECOVERY_PARTNERS);
             let scenarios = [Scenario::KillMakers].into_iter().chain(turn.scenarios());
             return Self::with(seed, &Vec::from_iter(scenarios));
+        }
+        if RESTORED_ORDERS_SEEDS.contains(&seed) {
+            let restore = [Scenario::RestoreUnderOrders];
+            return Self::in_turn(seed, RESTORED_ORDERS_SEEDS, &restore, &RECOVERY_PARTNERS);
         }
         if RACE_SEEDS.contains(&seed) {
             let partners =
@@ -363,12 +376,14 @@ impl Schedule {
 
     pub(crate) fn has_exchange(&self) -> bool {
         use Scenario::*;
-        [KillExchange, KillWallets, KillMakers].into_iter().any(|scenario| self.has(scenario))
+        [KillExchange, KillWallets, KillMakers, RestoreUnderOrders]
+            .into_iter()
+            .any(|scenario| self.has(scenario))
     }
 
     pub(crate) fn trading_blocks(&self) -> f64 {
         match self.episodes.len() {
-            _ if self.has(Scenario::RestoreGroup) => TRADING_BLOCKS_WITH_RESTORE,
+            _ if self.scenarios().any(Scenario::restores) => TRADING_BLOCKS_WITH_RESTORE,
             2.. if self.has(Scenario::Overload) => TRADING_BLOCKS_WITH_BACKLOG,
             2.. if self.scenarios().any(Scenario::congests) => TRADING_BLOCKS_WITH_LONG_BURST,
             _ => TRADING_BLOCKS,
@@ -421,7 +436,7 @@ mod tests {
     #[test]
     fn the_makers_and_racers_seeds_play_each_of_their_scenarios() {
         let seeds = MAKER_SEEDS.chain(RESTARTED_EXCHANGE_SEEDS).chain(RACE_SEEDS);
-        let schedules = Vec::from_iter(seeds.map(Schedule::of_seed));
+        let schedules = Vec::from_iter(seeds.chain(RESTORED_ORDERS_SEEDS).map(Schedule::of_seed));
         play_alone_and_overlapping(&schedules, |scenario| scenario == Scenario::KillMakers);
         for &scenario in Scenario::value_variants().iter().filter(|it| **it > Scenario::KillMakers)
         {

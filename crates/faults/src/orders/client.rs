@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures::TryStreamExt;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -69,7 +69,8 @@ impl<'a> Client<'a> {
         })
     }
 
-    /// Returns the log's answer, which is `Open` or `Ended`. It signs again after a passing refusal.
+    /// Returns the log's answer, and signs again after a passing refusal. So the answer is `Declined`
+    /// only if the order has truly expired, as it may in an outage.
     pub async fn place(&mut self, id: OrderId, order: LimitOrder) -> Result<Answer> {
         use Decline::{Contested, Late, OtherEra, Overloaded, Unavailable};
         loop {
@@ -92,6 +93,11 @@ impl<'a> Client<'a> {
                     reason: Contested | Late | OtherEra | Overloaded { .. } | Unavailable(_),
                     ..
                 } => sleep(POLL).await,
+                Answer::Declined { reason: Decline::Expired, .. } => {
+                    let height = self.listing().await.moment.height;
+                    ensure!(height > order.expiry, "it was declined as expired before it was");
+                    return Ok(answer);
+                }
                 Answer::Declined { reason, .. } => bail!("it could not be placed: {reason}"),
                 placed => return Ok(placed),
             }

@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
-use veil_market::{Kind, LimitOrder, OrderFill, OrderId, Rate, Side};
-use veil_protocol::{DEADLINE_BLOCKS, Receipt};
+use veil_market::{Answer, Kind, LimitOrder, OrderFill, OrderId, Rate, Side};
+use veil_protocol::Receipt;
 
 use super::client::{Client, FILLS_MAX};
 use crate::cluster::Cluster;
@@ -56,8 +56,7 @@ impl Flow<'_> {
                 } else {
                     Kind::ImmediateOrCancel
                 },
-                // An order that is signed as an outage begins must still open after it.
-                expiry: self.probes.expiry().await? + DEADLINE_BLOCKS,
+                expiry: self.probes.expiry().await?,
             };
             let rest = Duration::from_millis(rng.random_range(0..REST_MS_MAX));
             let mut order = Order { owner: client.owner, sells, size, price, ..Order::default() };
@@ -83,7 +82,10 @@ async fn see_through(
     order: &mut Order<String>,
 ) -> Result<()> {
     let id = OrderId(rand::random());
-    client.place(id, limit).await?;
+    if let Answer::Declined { .. } = client.place(id, limit).await? {
+        ensure!(client.follow().await?.is_none(), "it traded, though it was declined as expired");
+        return Ok(());
+    }
     sleep(rest).await;
     let row = client.cancel(id).await.row.context("the log has lost its row")?;
     order.filled = row.progress.filled;

@@ -105,7 +105,11 @@ impl<'a> Stage<'a> {
             WipeDisk | OldDisk | FlipBit => self.damage_disk().await?,
             SpreadDamage => self.spread_damage().await?,
             MissingMount => self.miss_mounts().await?,
-            RestoreGroup => self.restore_group().await?,
+            RestoreGroup => {
+                let role = if self.rng.random() { Role::Sequencer } else { Role::Ledger };
+                self.restore_group(role).await?;
+            }
+            RestoreUnderOrders => self.restore_group(Role::Sequencer).await?,
             RestartExchange => self.restart_exchange().await,
             FullDisk => self.fill_disk().await?,
             ClockJump => self.jump_clocks().await?,

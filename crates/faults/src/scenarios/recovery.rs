@@ -77,8 +77,7 @@ impl Stage<'_> {
     }
 
     /// The whole group runs on backups for a while, and is then started on its latest data.
-    pub(super) async fn restore_group(&mut self) -> Result<()> {
-        let role = if self.rng.random() { Role::Sequencer } else { Role::Ledger };
+    pub(super) async fn restore_group(&mut self, role: Role) -> Result<()> {
         let group = self.cluster.with_role(role);
         back_up(&group).await?;
         // No node could tell a backup from the latest data while nothing has settled since.

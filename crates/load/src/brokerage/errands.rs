@@ -8,6 +8,7 @@ use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
 use futures::{StreamExt, TryStreamExt};
 use tokio::runtime::Handle;
+use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 use veil_api::gateway::{GatewayClient, Spend};
@@ -21,6 +22,11 @@ use crate::workload::Trader;
 
 /// A question with no answer after this long may be asked again.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// A gateway works on only so many calls of one client at once. Any more would wait there, and run
+/// out of time together.
+const QUESTIONS_AT_ONCE: usize = 256;
+/// A desk signs each repeat of a read anew. It has at most this many questions before those are dropped.
+const QUESTIONS_A_DESK: usize = 4;
 
 /// The way to the gateways, which all desks share.
 pub(super) struct Courier {
@@ -28,6 +34,7 @@ pub(super) struct Courier {
     rollup: Arc<Rollup>,
     /// The runtime that serves connections.
     network: Handle,
+    turns: Semaphore,
 }
 
 /// One desk's calls that are under way.
@@ -44,7 +51,12 @@ pub(super) struct Errands {
 
 impl Courier {
     pub fn new(gateways: Gateways, rollup: Arc<Rollup>) -> Self {
-        Self { gateways, rollup, network: Handle::current() }
+        Self {
+            gateways,
+            rollup,
+            network: Handle::current(),
+            turns: Semaphore::new(QUESTIONS_AT_ONCE),
+        }
     }
 }
 
@@ -80,6 +92,9 @@ impl Errands {
     }
 
     pub fn ask_log(&mut self, request: GatewayRequest) {
+        if self.questions.len() >= QUESTIONS_A_DESK {
+            return;
+        }
         let gateway = self.gateway();
         self.ask(request.signed.request.nonce, async move {
             let answers = gateway.ask_log(&request).await.ok()?.try_concat().await.ok()?;
@@ -122,7 +137,9 @@ impl Errands {
         number: u64,
         asking: impl Future<Output = Option<Vec<Input>>> + Send + 'static,
     ) {
+        let courier = self.courier.clone();
         let asking = async move {
+            let _turn = courier.turns.acquire().await;
             (number, timeout(PATIENCE, asking).await.ok().flatten().unwrap_or_default())
         };
         if self.asked.insert(number) {

@@ -196,7 +196,11 @@ impl Recorder {
             }
             Err(reason) => {
                 self.progress.refused += 1;
-                *self.summary.refusal_reasons.entry(reason.to_string()).or_default() += 1;
+                let count = self.summary.refusal_reasons.entry(reason.to_string()).or_default();
+                *count += 1;
+                if *count == 1 {
+                    tracing::warn!("a first trade is refused because {reason}");
+                }
                 if matches!(reason, Reason::Operator(_) | Reason::Exchange(_)) {
                     self.pause.refused(trade.due, at);
                 }

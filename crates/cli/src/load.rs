@@ -204,7 +204,7 @@ pub async fn run_showing_progress(
     let (began, mut changes) = (Instant::now(), progress.subscribe());
     let mut running = std::pin::pin!(veil_load::run(options, workload, progress));
     loop {
-        let shown = *changes.borrow_and_update();
+        let shown = changes.borrow_and_update().clone();
         notice!("[{:4} s] {shown}", began.elapsed().as_secs());
         let next_phase = async { drop(changes.wait_for(|now| now.phase != shown.phase).await) };
         tokio::select! {

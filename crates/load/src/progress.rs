@@ -26,7 +26,7 @@ pub enum Phase {
 }
 
 /// Published a few times a second.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Progress {
     pub phase: Phase,
     /// How much of the current phase is done, until trading starts.
@@ -39,6 +39,7 @@ pub struct Progress {
     pub moves: u64,
     /// The p50 and the p99 of the waits for the last few seconds' receipts.
     pub recent_waits: Option<[Duration; 2]>,
+    pub last_refusal: Option<String>,
 }
 
 impl Progress {
@@ -46,7 +47,7 @@ impl Progress {
     pub(crate) fn prepare(progress: &watch::Sender<Self>, phase: Phase, done: usize, total: usize) {
         let funded_percent = (100 * done / total.max(1)) as u8;
         let now = Self { phase, funded_percent, ..Self::default() };
-        progress.send_if_modified(|before| std::mem::replace(before, now) != now);
+        progress.send_if_modified(|before| std::mem::replace(before, now.clone()) != now);
     }
 
     /// Does the `work`, unless nothing is published for so long.
@@ -78,8 +79,12 @@ impl fmt::Display for Progress {
             Phase::Trading => {
                 write!(f, "trading: {offered} offered, {receipted} receipted, {refused} refused")?;
                 write!(f, ", {finalized} final, {moves} moves")?;
-                self.recent_waits
-                    .map_or(Ok(()), |[p50, p99]| write!(f, "; lately p50 {p50:.1?}, p99 {p99:.1?}"))
+                if let Some([p50, p99]) = self.recent_waits {
+                    write!(f, "; lately p50 {p50:.1?}, p99 {p99:.1?}")?;
+                }
+                self.last_refusal
+                    .iter()
+                    .try_for_each(|reason| write!(f, "; last refusal: {reason}"))
             }
             Phase::Settling => write!(f, "settling: {finalized} of {receipted} receipts are final"),
             Phase::Recovering => write!(f, "rebuilding every trader's balances from the ledger"),

@@ -105,11 +105,11 @@ impl Recorder {
                 break;
             }
             if now - published >= TICK {
-                progress.send_replace(self.progress);
+                progress.send_replace(self.progress.clone());
                 published = now;
             }
         }
-        progress.send_replace(self.progress);
+        progress.send_replace(self.progress.clone());
         self.finish()
     }
 
@@ -196,11 +196,8 @@ impl Recorder {
             }
             Err(reason) => {
                 self.progress.refused += 1;
-                let count = self.summary.refusal_reasons.entry(reason.to_string()).or_default();
-                *count += 1;
-                if *count == 1 {
-                    tracing::warn!("a first trade is refused because {reason}");
-                }
+                *self.summary.refusal_reasons.entry(reason.to_string()).or_default() += 1;
+                self.progress.last_refusal = Some(reason.to_string());
                 if matches!(reason, Reason::Operator(_) | Reason::Exchange(_)) {
                     self.pause.refused(trade.due, at);
                 }

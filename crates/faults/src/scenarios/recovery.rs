@@ -4,7 +4,6 @@ use std::path::Path;
 use std::{fs, io};
 
 use anyhow::{Result, ensure};
-use rand::RngExt;
 use tokio::time::{Instant, sleep};
 use veil_api::gateway::GatewayClient;
 use veil_rpc::Role;

@@ -30,6 +30,7 @@ pub struct Applied {
 }
 
 /// An event, in the form that is quickest to make.
+#[derive(Clone)]
 pub(crate) enum News {
     Open {
         row: Shown,
@@ -73,8 +74,26 @@ impl Applied {
 
     /// In the order in which they happened. The answers among them are the leaves of the entry's
     /// [`AnswerTree`](veil_market::AnswerTree).
-    pub fn into_events(self) -> Vec<(Audience, Event)> {
-        let event = |news| match news {
+    pub fn into_events(mut self) -> Vec<(Audience, Event)> {
+        let news = std::mem::take(&mut self.news);
+        news.into_iter().map(|(audience, news)| (audience, self.event_of(news))).collect()
+    }
+
+    /// Those that the members of `exchange` follow.
+    pub fn events_for(&self, exchange: ExchangeId) -> Vec<Event> {
+        let heard =
+            self.news.iter().filter(|(audience, _)| audience.includes(Sender::Exchange(exchange)));
+        heard.map(|(_, news)| self.event_of(news.clone())).collect()
+    }
+
+    /// Frees what no event needs, before it is kept for a while.
+    pub fn shrink(&mut self) {
+        self.forgotten = Vec::new();
+        self.released = Vec::new();
+    }
+
+    fn event_of(&self, news: News) -> Event {
+        match news {
             News::Open { row, is_suspended } => {
                 Event::Answer(Answer::Open(Box::new(row.to_row(is_suspended))))
             }
@@ -91,8 +110,7 @@ impl Applied {
                 }))
             }
             News::Other(event) => event,
-        };
-        self.news.into_iter().map(|(audience, news)| (audience, event(news))).collect()
+        }
     }
 
     /// See [`Shown::take_note`].

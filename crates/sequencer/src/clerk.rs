@@ -8,7 +8,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{mpsc, oneshot};
-use veil_market::{ExchangeId, Image};
+use veil_api::orders::Followed;
+use veil_market::{ExchangeId, Moment};
 use veil_orders::Table;
 use veil_replication::GrowingFile;
 use veil_store::{Checkpoint, IdKey, IdOutcome, Ids, IdsSeal};
@@ -16,6 +17,7 @@ use veil_store::{Checkpoint, IdKey, IdOutcome, Ids, IdsSeal};
 use crate::job_thread::JobThread;
 use crate::keeper::growing_file;
 use crate::ordering::{CommittedEntry, Transcript, id_key};
+use crate::recent_entries::RecentEntries;
 
 /// Ids are stored this many at a time. The core has them until then.
 const IDS_PER_WRITE: usize = 1024;
@@ -23,9 +25,13 @@ const IDS_PER_WRITE: usize = 1024;
 /// A step for the clerk. Steps are taken in the order of the log.
 pub enum Job {
     Follow(Arc<CommittedEntry>, Box<Transcript>),
-    Image(ExchangeId, oneshot::Sender<Image>),
+    /// For a member that has reached this entry, or has nothing.
+    CatchUp(ExchangeId, Option<Moment>, oneshot::Sender<CatchUp>),
     Save(oneshot::Sender<Filed>),
 }
+
+/// The messages that bring a member up to date.
+pub type CatchUp = Box<dyn Iterator<Item = Followed> + Send>;
 
 /// What a snapshot holds of the orders.
 pub struct Filed {
@@ -38,6 +44,7 @@ pub struct Filed {
 
 pub struct Clerk {
     table: Table,
+    recent: RecentEntries,
     ids: Ids,
     unstored: Vec<(IdKey, IdOutcome)>,
     /// Tells the core how many ids it can find on disk.
@@ -49,7 +56,8 @@ pub struct Clerk {
 impl Clerk {
     /// The table and the ids must be as they were after the same entry.
     pub fn new(table: Table, ids: Ids, stored: Arc<AtomicU64>) -> Self {
-        Self { table, last_seal: ids.seal(), ids, unstored: Vec::new(), stored }
+        let recent = RecentEntries::after(table.moment());
+        Self { table, recent, last_seal: ids.seal(), ids, unstored: Vec::new(), stored }
     }
 
     pub fn start(mut self) -> io::Result<JobThread<Job>> {
@@ -57,8 +65,10 @@ impl Clerk {
             while let Some(job) = queue.recv().await {
                 match job {
                     Job::Follow(entry, transcript) => self.follow(&entry, *transcript)?,
-                    Job::Image(_, to) if to.is_closed() => {}
-                    Job::Image(exchange, to) => drop(to.send(self.table.image(exchange))),
+                    Job::CatchUp(.., to) if to.is_closed() => {}
+                    Job::CatchUp(exchange, reached, to) => {
+                        drop(to.send(self.catch_up(exchange, reached)))
+                    }
                     Job::Save(to) => drop(to.send(self.save()?)),
                 }
                 // A stop is noticed only here.
@@ -69,9 +79,18 @@ impl Clerk {
     }
 
     fn follow(&mut self, entry: &CommittedEntry, mut transcript: Transcript) -> io::Result<()> {
-        self.table.apply(&mut transcript, entry.time, &entry.inputs)?;
+        self.recent.push(self.table.apply(&mut transcript, entry.time, &entry.inputs)?);
         self.unstored.extend(transcript.ended.iter().map(|(id, outcome)| (id_key(id), outcome.0)));
         if self.unstored.len() >= IDS_PER_WRITE { self.store_ids() } else { Ok(()) }
+    }
+
+    fn catch_up(&self, exchange: ExchangeId, reached: Option<Moment>) -> CatchUp {
+        match reached.and_then(|reached| self.recent.since(reached, exchange)) {
+            Some(entries) => Box::new(
+                [Followed::Resumed].into_iter().chain(entries.into_iter().map(Followed::Entry)),
+            ),
+            None => Box::new(Followed::pieces(self.table.image(exchange))),
+        }
     }
 
     fn store_ids(&mut self) -> io::Result<()> {

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot, watch};
-use veil_market::{ExchangeId, Image};
+use veil_market::{ExchangeId, Moment};
 use veil_monitor::Stage;
 
 use crate::clerk::{self, Filed};
@@ -46,7 +46,7 @@ enum Message {
     Committed(Reading),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
     Read(Box<dyn FnOnce(&OrderingState) + Send>),
-    Image(ExchangeId, oneshot::Sender<Image>),
+    CatchUp(ExchangeId, Option<Moment>, oneshot::Sender<clerk::CatchUp>),
     Save(oneshot::Sender<Saving>),
     Load(Option<Box<Loaded>>),
 }
@@ -109,10 +109,14 @@ impl CoreHandle {
     }
 
     /// It covers every entry that the core has applied.
-    pub async fn image(&self, exchange: ExchangeId) -> Option<Image> {
-        let (to, image) = oneshot::channel();
-        self.post(Message::Image(exchange, to)).await;
-        image.await.ok()
+    pub async fn catch_member_up(
+        &self,
+        exchange: ExchangeId,
+        reached: Option<Moment>,
+    ) -> Option<clerk::CatchUp> {
+        let (to, messages) = oneshot::channel();
+        self.post(Message::CatchUp(exchange, reached, to)).await;
+        messages.await.ok()
     }
 
     pub async fn save(&self) -> Option<Saving> {
@@ -216,8 +220,8 @@ impl Driver {
                 inputs.push(Input::Joined { stream, epoch });
             }
             (Message::Read(look), Some(loaded)) => look(loaded.core.ordering()),
-            (Message::Image(exchange, to), Some(loaded)) => {
-                let _ = loaded.clerk.send(clerk::Job::Image(exchange, to));
+            (Message::CatchUp(exchange, reached, to), Some(loaded)) => {
+                let _ = loaded.clerk.send(clerk::Job::CatchUp(exchange, reached, to));
             }
             (Message::Save(to), Some(loaded)) => drop(to.send(loaded.save())),
         }

@@ -45,6 +45,7 @@ mod parcels_ahead;
 mod peers;
 mod rebuild;
 mod receipt_signer;
+mod recent_entries;
 mod resources;
 mod saved_rules;
 mod second_check;

@@ -8,7 +8,8 @@ use tokio::sync::mpsc;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::Status;
 use veil_market::{
-    Claim, Era, ExchangeId, GatewayRequest, Image, OperatorCommand, SignedAnswer, SignedListing,
+    Claim, Era, ExchangeId, GatewayRequest, Image, Moment, OperatorCommand, SignedAnswer,
+    SignedListing,
 };
 use veil_rpc::{Channel, Failover, Identity, NodeUrl};
 
@@ -61,9 +62,11 @@ impl OrdersClient {
         &self,
         exchange: ExchangeId,
         nth: usize,
-    ) -> Result<(Image, FollowStream), Status> {
-        let request = FollowRequest { exchange: exchange.0 };
-        let open = |mut replica: Stub| async move { replica.follow(request).await };
+        reached: Option<Moment>,
+    ) -> Result<(Option<Image>, FollowStream), Status> {
+        let request =
+            &FollowRequest { exchange: exchange.0, reached: reached.as_ref().map(Packed::new) };
+        let open = |mut replica: Stub| async move { replica.follow(request.clone()).await };
         let messages = self.replicas.starting_at(nth).call_hedged(Duration::ZERO, open).await?;
         FollowStream::start(Unpacking::new(messages.into_inner())).await
     }

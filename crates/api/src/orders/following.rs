@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tonic::Status;
-use veil_market::{Entry, Image, Row, Timer};
+use veil_market::{Entry, Image, Row, Time, Timer};
 
 use crate::packed::Unpacking;
 
@@ -20,9 +20,20 @@ pub enum Followed {
     Image(Box<Image>),
     /// An entry after the image. One with no events only tells the time.
     Entry(Entry),
+    /// No image is needed, as the entries go on from the one that the member has reached.
+    Resumed,
 }
 
 impl Followed {
+    /// That of the entry to which it brings the member.
+    pub fn time(&self) -> Option<Time> {
+        match self {
+            Self::Image(image) => Some(image.moment.time),
+            Self::Entry(entry) => Some(entry.moment.time),
+            Self::Rows(_) | Self::Timers(_) | Self::Resumed => None,
+        }
+    }
+
     /// The messages that start a stream.
     pub fn pieces(mut image: Image) -> impl Iterator<Item = Self> + Send {
         let rows = in_pieces(std::mem::take(&mut image.rows)).map(Self::Rows);
@@ -41,16 +52,19 @@ fn in_pieces<T>(items: Vec<T>) -> impl Iterator<Item = Vec<T>> {
 pub struct FollowStream(Unpacking<Followed>);
 
 impl FollowStream {
-    /// Reads the image with which `messages` start.
-    pub(super) async fn start(mut messages: Unpacking<Followed>) -> Result<(Image, Self), Status> {
+    /// Reads the image with which `messages` start, unless they resume.
+    pub(super) async fn start(
+        mut messages: Unpacking<Followed>,
+    ) -> Result<(Option<Image>, Self), Status> {
         let (mut rows, mut timers) = (Vec::new(), Vec::new());
         loop {
             match messages.receive().await? {
                 Followed::Rows(piece) => rows.extend(piece),
                 Followed::Timers(piece) => timers.extend(piece),
                 Followed::Image(rest) => {
-                    return Ok((Image { rows, timers, ..*rest }, Self(messages)));
+                    return Ok((Some(Image { rows, timers, ..*rest }), Self(messages)));
                 }
+                Followed::Resumed => return Ok((None, Self(messages))),
                 Followed::Entry(_) => return Err(out_of_turn()),
             }
         }

@@ -7,12 +7,12 @@ use tokio::sync::{mpsc, watch};
 use tokio::time::sleep;
 use tonic::Status;
 use veil_api::orders::{FollowStream, OrdersClient};
-use veil_market::{Image, Time};
+use veil_market::{Image, Moment, Time};
 
 use super::news::{Followed, News};
 use crate::shared::Shared;
 
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// A replica that is paused or cut off closes nothing. Another is tried once it has been silent for
 /// this long while it lacks the entry that gave this member a term.
 const SUSPICIOUS_LAG: Duration = Duration::from_millis(250);
@@ -25,35 +25,46 @@ pub struct Follower<'a> {
     pub granted: &'a watch::Sender<Time>,
 }
 
+/// It has no image if it goes on from the last stream's last entry.
+type Opened = (Option<Image>, FollowStream);
+
+/// Where the member stands.
+struct Place {
+    replica: usize,
+    reached: Option<Moment>,
+}
+
 impl Follower<'_> {
     pub async fn run(self) -> Infallible {
-        let mut replica = usize::from(rand::random::<u16>());
-        let mut opened = self.open(&mut replica).await;
+        let mut place = Place { replica: rand::random::<u16>().into(), reached: None };
+        let mut opened = self.open(&mut place).await;
         loop {
             let (image, mut stream) = opened;
-            let mut followed = Followed::Image(Box::new(image));
+            let mut next = image.map(|image| Followed::Image(Box::new(image)));
             self.note(None);
             opened = loop {
-                let reached = followed.moment().time;
-                let _ = self.news.send(News::Followed(followed)).await;
+                if let Some(followed) = next.take() {
+                    place.reached = Some(followed.moment());
+                    let _ = self.news.send(News::Followed(followed)).await;
+                }
                 tokio::select! {
                     biased;
                     received = stream.receive() => match received {
-                        Ok(entry) => followed = Followed::Entry(entry),
+                        Ok(entry) => next = Some(Followed::Entry(entry)),
                         Err(failure) => {
                             self.note(Some(&failure));
-                            break self.open(&mut replica).await;
+                            break self.open(&mut place).await;
                         }
                     },
-                    other = self.replace_if_behind(reached, &mut replica) => break other,
+                    other = self.replace_if_behind(&mut place) => break other,
                 }
             };
         }
     }
 
-    async fn open(&self, replica: &mut usize) -> (Image, FollowStream) {
+    async fn open(&self, place: &mut Place) -> Opened {
         loop {
-            match self.try_next(replica).await {
+            match self.try_next(place).await {
                 Ok(opened) => return opened,
                 Err(failure) => self.note(Some(&failure)),
             }
@@ -61,19 +72,20 @@ impl Follower<'_> {
         }
     }
 
-    async fn replace_if_behind(&self, reached: Time, replica: &mut usize) -> (Image, FollowStream) {
+    async fn replace_if_behind(&self, place: &mut Place) -> Opened {
+        let reached = place.reached.map(|moment| moment.time).unwrap_or_default();
         loop {
             let _ = self.granted.subscribe().wait_for(|granted| *granted > reached).await;
             sleep(SUSPICIOUS_LAG).await;
-            if let Ok(opened) = self.try_next(replica).await {
+            if let Ok(opened) = self.try_next(place).await {
                 return opened;
             }
         }
     }
 
-    async fn try_next(&self, replica: &mut usize) -> Result<(Image, FollowStream), Status> {
-        *replica += 1;
-        self.sequencers.follow(self.shared.exchange, *replica).await
+    async fn try_next(&self, place: &mut Place) -> Result<Opened, Status> {
+        place.replica += 1;
+        self.sequencers.follow(self.shared.exchange, place.replica, place.reached).await
     }
 
     fn note(&self, failure: Option<&Status>) {

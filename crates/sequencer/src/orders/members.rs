@@ -10,8 +10,8 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 use tonic::{Status, Streaming};
-use veil_api::orders::{Followed, Packed, ToLog};
-use veil_market::{Command, ExchangeId, PARCEL_WEIGHT_MAX, Parcel};
+use veil_api::orders::{Packed, ToLog};
+use veil_market::{Command, ExchangeId, Moment, PARCEL_WEIGHT_MAX, Parcel};
 use veil_orders::VerifiedParcel;
 
 use crate::core::{CREDIT_MAX, Call, CallId, Input};
@@ -72,20 +72,22 @@ impl Allowances {
 }
 
 impl MemberStream {
-    /// Sends the exchange's image, and then its entries. Returns why that has ended.
-    pub async fn follow(self, outbound: &Outbound) -> Status {
+    /// Sends the entries after the one that the member has `reached`, or else after a new image.
+    /// Returns why that has ended.
+    pub async fn follow(self, reached: Option<Moment>, outbound: &Outbound) -> Status {
         let following = async {
             let turn = self.imaging.lock().await;
             let mut subscription = self.node.core.posts.subscribe(Interest::Follow(self.exchange));
-            let image = self.node.core.image(self.exchange).await.ok_or_else(Node::loading)?;
-            let imaged = image.moment.time;
-            for piece in Followed::pieces(image) {
+            let pieces = self.node.core.catch_member_up(self.exchange, reached).await;
+            let mut sent = reached.map(|moment| moment.time);
+            for piece in pieces.ok_or_else(Node::loading)? {
+                sent = piece.time().or(sent);
                 send(outbound, Packed::new(&piece)).await?;
             }
             drop(turn);
             loop {
                 let letter = subscription.receive().await?;
-                if letter.time > imaged {
+                if Some(letter.time) > sent {
                     send(outbound, letter.message).await?;
                 }
             }

@@ -91,13 +91,16 @@ impl Orders for Service {
 
     async fn follow(&self, request: Request<FollowRequest>) -> Result<Response<Messages>, Status> {
         let name = member_name(&request)?;
+        let reached = request.get_ref().reached.as_ref().map(Packed::parse).transpose()?;
         self.node.catch_up().await?;
         let member = self.member(&name).await?;
         if member.exchange.0 != request.get_ref().exchange {
             return Err(member.other_exchange());
         }
         let (outbound, to_send) = mpsc::channel(QUEUED_MESSAGES);
-        tokio::spawn(async move { drop(outbound.try_send(Err(member.follow(&outbound).await))) });
+        tokio::spawn(async move {
+            drop(outbound.try_send(Err(member.follow(reached, &outbound).await)))
+        });
         Ok(Response::new(ReceiverStream::new(to_send).boxed()))
     }
 

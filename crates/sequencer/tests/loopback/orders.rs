@@ -208,8 +208,8 @@ async fn no_change_of_leader_fills_twice_or_suspends_an_order_and_the_fills_sett
         let url = &market.cluster.sequencer_urls()[lost..=lost];
         let identity = market.cluster.authority.named(Role::Exchange, MEMBER);
         let rejoined = OrdersClient::new(url, &identity).unwrap();
-        let follow = async || rejoined.follow(Dealers::EXCHANGE, 0).await.ok();
-        let (image, _) = eventually("an image", follow).await;
+        let follow = async || rejoined.follow(Dealers::EXCHANGE, 0, None).await.ok()?.0;
+        let image = eventually("an image", follow).await;
         let fills = market.receipts().await.len() as u32;
         assert_eq!(Vec::from_iter(image.rows.iter().map(|row| row.progress.fills)), [fills; 2]);
         market
@@ -257,7 +257,7 @@ async fn a_member_is_served_only_for_its_own_exchange_and_within_the_limits() {
     for (client, exchange) in [(&stranger, Dealers::EXCHANGE), (&market.exchange, ExchangeId(2))] {
         let claim = Claim { exchange, member: MemberId(0) };
         let claiming = async { client.lead(claim).await?.from_log.receive().await };
-        let refusals = [client.follow(exchange, 0).await.err(), claiming.await.err()];
+        let refusals = [client.follow(exchange, 0, None).await.err(), claiming.await.err()];
         assert_eq!(refusals.map(|status| status.unwrap().code()), [Code::PermissionDenied; 2]);
     }
     let removal = OperatorCommand::Directory(Directory { revision: 2, ..Directory::default() });
@@ -267,7 +267,7 @@ async fn a_member_is_served_only_for_its_own_exchange_and_within_the_limits() {
     leader.send(vec![Command::Trigger(market.sell.ticket.row_id()); PARCEL_COMMANDS_MAX + 1]);
     assert_eq!(leader.verdict().await.err(), Some(Code::InvalidArgument));
 
-    let (_, mut followed) = market.exchange.follow(Dealers::EXCHANGE, 1).await.unwrap();
+    let (_, mut followed) = market.exchange.follow(Dealers::EXCHANGE, 1, None).await.unwrap();
     let signed = market.log(vec![Command::Open(market.sell.clone()); 3]).await;
     while followed.receive().await.unwrap().moment != signed.entry.moment {}
     let is_proven = |(_, message): &(_, FromExchange)| matches!(message, FromExchange::Answer(answer) if answer.is_under_stamp());
@@ -278,4 +278,22 @@ async fn a_member_is_served_only_for_its_own_exchange_and_within_the_limits() {
     while followed.receive().await.is_ok() {}
     let read = market.ask(Ask::Read(vec![market.sell.ticket.id])).await;
     assert!(matches!(&read[..], [Answer::Ended(ended)] if ended.cause == Cause::ExchangeRemoved));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_goes_on_at_another_replica_with_no_image_unless_its_entry_is_unknown_there() {
+    let market = Market::open().await;
+    let (image, _) = market.exchange.follow(Dealers::EXCHANGE, 0, None).await.unwrap();
+    let reached = image.unwrap().moment;
+    let receipt = market.fill().await.unwrap();
+
+    let follow =
+        async |moment| market.exchange.follow(Dealers::EXCHANGE, 1, Some(moment)).await.unwrap();
+    let (image, mut entries) = follow(reached).await;
+    assert!(image.is_none());
+    let is_the_fill =
+        |event: &Event| matches!(event, Event::Traded(trade) if trade.promise == receipt.promise);
+    let find = async { while !entries.receive().await.unwrap().events.iter().any(is_the_fill) {} };
+    tokio::time::timeout(std::time::Duration::from_secs(60), find).await.unwrap();
+    assert!(follow(Moment { era: veil_market::Era(!reached.era.0), ..reached }).await.0.is_some());
 }

@@ -49,8 +49,12 @@ impl Replica {
 
     /// By the clerk's copy.
     async fn open_ids(&self) -> Vec<OrderId> {
-        let image = self.machine.core.image(Dealers::EXCHANGE).await.unwrap();
-        image.rows.iter().map(|row| row.ticket.id).collect()
+        let pieces = self.machine.core.catch_member_up(Dealers::EXCHANGE, None).await.unwrap();
+        let rows = pieces.flat_map(|piece| match piece {
+            veil_api::orders::Followed::Rows(rows) => rows,
+            _ => Vec::new(),
+        });
+        rows.map(|row| row.ticket.id).collect()
     }
 }
 

@@ -12,7 +12,7 @@ The clocks ride on the replicas' existing calls about disk space. The ledger sti
 
 **Cost.** Two more questions to the exchange for each order with new fills.
 
-**Open.** A taken offer has no exchange, and an exchange forgets old orders. Those rows keep their batch's time, as the manual says. `tests/repro/forgotten_fill_misdated.py` is expected to fail for a forgotten fill, which also lacks its `order`.
+**Open.** A taken offer has no exchange, and an exchange forgets old orders. Those rows keep their batch's time, as the manual says. `tests/repro/forgotten_fill_misdated.py` is expected to fail for a forgotten fill. It [has its `order`](unseen_order_unnamed.md) now.
 A first link's salt has only a hash of the order's id, and the exchange alone knows when it matched.
 
 **What would not do.** Only the taker knows when it took an offer, and its leg has no room to tell the maker. Its salt already holds that moment for its own devices, and which offer it took.

@@ -3,8 +3,8 @@
 use std::ops::{Add, Sub};
 
 use veil_market::{
-    Cause, Flaw, Kind, LimitOrder, OffBook, Pair, Progress, Rate, Row, RowId, Rules, Side, Ticket,
-    Time,
+    Cause, Flaw, Kind, LimitOrder, OffBook, Pair, Progress, Rate, Row, RowId, Rules, Setting, Side,
+    Ticket, Time,
 };
 use veil_protocol::{Price, TicketHash};
 
@@ -85,6 +85,8 @@ pub struct Order {
     /// The base units that it had traded when that came.
     pub filled_at_revision: u64,
     pub statement: Option<Statement>,
+    /// That of its last revision, even if fills have used it up.
+    pub setting: Option<Setting>,
     /// Why its last revision does not stand.
     pub off_book: Option<OffBook>,
     /// A quote that replaces another may keep that one's rank, within this price and total.
@@ -126,6 +128,7 @@ impl Order {
             has_crossed: false,
             filled_at_revision: 0,
             statement: None,
+            setting: None,
             off_book: None,
             inherited: None,
             alarm: Time::NEVER,
@@ -177,6 +180,7 @@ impl Order {
     pub fn forget_statements(&mut self) {
         self.revision = 0;
         self.statement = None;
+        self.setting = None;
         self.off_book = None;
         self.inherited = None;
     }

@@ -1,6 +1,6 @@
 //! Quotes, whose prices and totals only the leader knows.
 
-use veil_market::{FromExchange, LimitOrder, OffBook, RowId, Set};
+use veil_market::{FromExchange, LimitOrder, OffBook, OrderId, RowId, Set, Setting};
 use veil_protocol::PublicKey;
 
 use crate::book::Book;
@@ -29,6 +29,13 @@ impl Book {
         let filled = self.orders.get(&id).map_or(0, |order| order.filled_at_revision);
         let Set { id, term, revision, .. } = set;
         self.notices.push((trader, FromExchange::Stated { id, term, revision, filled, result }));
+    }
+
+    /// Tells the trader's other devices how one of its quotes stands.
+    pub(crate) fn look(&mut self, trader: PublicKey, id: OrderId) {
+        let quote = self.orders.get(&RowId::of(&trader, id));
+        let setting = quote.and_then(|quote| quote.setting.filter(|_| quote.off_book.is_none()));
+        self.notices.push((trader, FromExchange::Seen(id, setting)));
     }
 
     /// Withdraws a quote's statement, and tells its owner. Its row stays.
@@ -90,6 +97,7 @@ impl Book {
             order.revision = set.revision;
             order.filled_at_revision = (order.logged + order.reserved + order.speculated).size;
             order.off_book = result.err();
+            order.setting = Some(Setting { price: set.price, total: set.total });
             order.statement =
                 (result.is_ok() && set.total > order.logged.size).then_some(statement);
         });

@@ -34,6 +34,7 @@ impl Book {
             ToExchange::Present { guard, term, until } if leading == Some(term) => {
                 self.note_presence(trader, guard, until)
             }
+            ToExchange::Look(id) if leading.is_some() => self.look(trader, id),
             _ => self.notices.push((trader, FromExchange::Leading(leading))),
         }
         self.run();

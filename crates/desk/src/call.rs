@@ -282,9 +282,9 @@ pub struct Fill {
     /// It takes back the fill with this sequence, and so has given what that one got.
     pub voids: Option<u64>,
     pub nullifier: Nullifier,
-    /// `None` if another device's order had ended before this one heard of it.
+    /// `None` only for some fills of release 0.4.0 and earlier.
     pub order: Option<OrderId>,
-    /// That of its order's id, even if the id is not known.
+    /// That of its order's id. Fills of those releases have none.
     pub tag: Option<Tag>,
     /// These three are its order's, as far as they are known.
     pub market: Option<Market>,

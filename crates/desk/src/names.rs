@@ -23,13 +23,13 @@ pub enum Exposure {
     Offered,
 }
 
-/// The first 48 bits of an order's id. Each of its first fills posts them, masked.
+/// The first 48 bits of an order's id, whose others are zero. Each of its first fills posts them, masked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub struct Tag(u64);
 
 /// The id of the order that `request_id` places.
 pub fn order_id(seed: &Seed, chain: &ChainId, request_id: &str) -> OrderId {
-    OrderId(number("veil/desk/order-id", &(seed, chain, request_id)))
+    Tag::of(OrderId(number("veil/desk/order-id", &(seed, chain, request_id)))).id()
 }
 
 /// The request id that signs the `old` order of an earlier release anew, after so many `refusals`.
@@ -42,15 +42,15 @@ pub fn trader_key(seed: &Seed, chain: &ChainId) -> SigningKey {
     SigningKey::from_bytes(&hash_of("veil/desk/trader", &(seed, chain)))
 }
 
-/// Tells one call's terms from another's, and shows nothing of them.
-pub(crate) fn request_tag(seed: &Seed, id: OrderId, terms: &impl BorshSerialize) -> u32 {
-    number("veil/desk/request-tag", &(seed, id, terms)) as u32
+/// Tells one call's terms from another's, and shows nothing of them. It also tells two request ids
+/// apart that happen to give one order's id.
+pub(crate) fn request_tag(seed: &Seed, request_id: &str, terms: &impl BorshSerialize) -> u32 {
+    number("veil/desk/request-tag", &(seed, request_id, terms)) as u32
 }
 
-/// A quote's id, by whose last bits the `folder` knows it even if it has lost all record of it.
-pub(crate) fn quote_id(folder: u64, random: u64) -> OrderId {
-    let start = random >> 24 << 24;
-    OrderId(start | number("veil/desk/quote-id", &(folder, start)) >> 40)
+/// A quote's request tag, by which the `folder` knows it even if it has lost all record of it.
+pub(crate) fn quote_tag(folder: u64, id: OrderId) -> u32 {
+    number("veil/desk/quote-tag", &(folder, id)) as u32
 }
 
 impl Tag {
@@ -58,8 +58,8 @@ impl Tag {
         Self(id.0 >> NONCE_BITS)
     }
 
-    pub(crate) fn ids(self) -> std::ops::RangeInclusive<OrderId> {
-        OrderId(self.0 << NONCE_BITS)..=OrderId(self.0 << NONCE_BITS | u64::from(u16::MAX))
+    pub(crate) fn id(self) -> OrderId {
+        OrderId(self.0 << NONCE_BITS)
     }
 
     /// The salt of an order that starts on `head`. Each `nonce` gives another.
@@ -134,9 +134,8 @@ mod tests {
 
     #[test]
     fn a_folder_knows_its_own_quotes_and_a_move_says_whether_its_note_is_shown() {
-        let id = quote_id(1, u64::MAX / 3);
-        assert_eq!(quote_id(1, id.0), id);
-        assert_ne!(quote_id(2, id.0), id);
+        let id = OrderId(u64::MAX / 3);
+        assert_ne!(quote_tag(1, id), quote_tag(2, id));
 
         let seed = Seed::from_entropy(&[1]);
         let name = PublicKey([3; 32]);

@@ -6,7 +6,6 @@ use std::time::Duration;
 use veil_market::{OrderId, Pair};
 use veil_protocol::{Asset, Slot};
 
-use crate::names::Tag;
 use crate::order::Order;
 
 #[derive(Default)]
@@ -49,10 +48,6 @@ impl Orders {
         let (&id, order) = self.by_id.range(..=log_id).next_back()?;
         let is_its_own = log_id.0 - id.0 <= u64::from(order.generation) + 1;
         self.stir(Some(id).filter(|_| is_its_own)?)
-    }
-
-    pub fn tagged(&self, tag: Tag) -> Option<OrderId> {
-        self.by_id.range(tag.ids()).next().map(|(id, _)| *id)
     }
 
     pub fn in_market(&self, market: Option<Pair>) -> Vec<OrderId> {

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Cause, OrderId, Time};
-use veil_protocol::{Commitment, Encoded, Format, PublicKey, Receipt};
+use veil_protocol::{Commitment, Encoded, Format, PublicKey, Receipt, Salt};
 
 use crate::call::{Effect, Failure, Fill, Outcome, Status, Summary, Traded};
 use crate::conference::Spend;
@@ -60,6 +60,8 @@ pub enum Subject {
     Moves(OrderId),
     Volume(Meter),
     Charge(OrderId),
+    /// The fills of the row with this salt, while its order counts those of another.
+    Run(Tag, [u8; 8]),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -86,6 +88,7 @@ pub enum Fact {
     Volume(u128),
     /// `None` once its order has ended.
     Charge(Option<Charge>),
+    Run(Run),
 }
 
 /// What it takes to undo one leg.
@@ -98,6 +101,8 @@ pub struct Undo {
     /// The name that the action's other leg posted.
     pub(crate) partner: Option<PublicKey>,
     pub(crate) fill: Option<Fill>,
+    /// The salt of that fill's run.
+    pub(crate) run: Option<Salt>,
 }
 
 /// An order that has ended.
@@ -217,6 +222,19 @@ impl<R> Journal<R> {
             Some(Fact::Tag(traded, run)) => (traded, run),
             _ => (Traded::default(), None),
         }
+    }
+
+    /// Makes `current` the run with this `salt`, and files the one that it was. An order's rows may
+    /// stand on different notes, so their fills can be found in any order.
+    pub fn turn_to_run(&mut self, tag: Tag, current: &mut Option<Run>, salt: Salt) {
+        let Some(run) = current.as_mut().filter(|run| !run.is_of(&salt)) else { return };
+        if run.has_had_fills() {
+            self.put(Subject::Run(tag, run.salt.0), Fact::Run(*run));
+        }
+        *run = match self.get(Subject::Run(tag, salt.0)) {
+            Some(Fact::Run(filed)) => filed,
+            _ => Run::new(salt),
+        };
     }
 
     pub fn put(&mut self, subject: Subject, fact: Fact) {

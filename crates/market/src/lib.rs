@@ -51,6 +51,6 @@ pub use request::{
 };
 pub use row::{Progress, Row};
 pub use rules::{Misfit, RuleChange, Rules};
-pub use session::{FromExchange, GUARD_LIFETIME, OffBook, Set, ToExchange};
+pub use session::{FromExchange, GUARD_LIFETIME, OffBook, Set, Setting, ToExchange};
 pub use stamp::{AnswerTree, Moment, SignedAnswer, SignedMoment};
 pub use ticket::{BadTicket, GuardId, TICKET_LIFETIME, Ticket};

@@ -28,6 +28,8 @@ pub enum ToExchange {
         term: Term,
         until: Time,
     },
+    /// Asks how a quote stands, which the log does not know.
+    Look(OrderId),
 }
 
 /// States a quote. It may follow the quote's `Open` at once.
@@ -71,6 +73,15 @@ pub enum FromExchange {
     },
     /// They are for [`Pair::market`].
     Prices(Pair, Prices),
+    /// The answer to a `Look`. It is `None` unless the leader has accepted the quote's last `Set`.
+    Seen(OrderId, Option<Setting>),
+}
+
+/// What a quote's last `Set` stated.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Setting {
+    pub price: Rate,
+    pub total: u64,
 }
 
 impl Encoded for ToExchange {

@@ -243,7 +243,11 @@ impl From<anyhow::Error> for Failure {
         let verdict = match cause.downcast_ref() {
             Some(
                 Error::Unknown
-                | Error::Trade(TradeError::Unconfirmed | TradeError::OrderUnknown(_)),
+                | Error::Trade(
+                    TradeError::Unconfirmed
+                    | TradeError::OrderUnknown(_)
+                    | TradeError::UsedElsewhere(_),
+                ),
             ) => Verdict::Unknown,
             Some(error) if error.is_refusal() => Verdict::Refused,
             _ => Verdict::Failed,

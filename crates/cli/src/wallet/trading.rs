@@ -40,7 +40,7 @@ pub async fn replace(
     change: &Change,
     id: Option<&RequestId>,
 ) -> Judged<OrderDetails> {
-    let (order, market) = trader.identify(name).await?;
+    let (order, market) = trader.identify_replaced(name, id).await?;
     let outcome = trader.replace(change.request(&trader.rollup(), order, market)?, id).await;
     placed(&trader.rollup(), outcome)
 }

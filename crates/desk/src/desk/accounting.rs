@@ -5,7 +5,7 @@ use veil_protocol::{Asset, PublicKey, Slot};
 
 use super::state::Desk;
 use crate::call::Traded;
-use crate::names::{Tag, quote_id};
+use crate::names::Tag;
 use crate::order::{Order, give_and_get};
 use crate::pool::{Use, held};
 use crate::record::{Fact, Subject};
@@ -16,7 +16,7 @@ impl Desk {
         let id = order.id;
         self.take_found_fills(&mut order);
         // Nobody is left to state an earlier start's quote, or to finish placing its order.
-        let is_earlier_quote = order.is_foreign_quote() && quote_id(self.folder, id.0) == id;
+        let is_earlier_quote = order.is_foreign_quote() && order.is_quote_of(self.folder);
         self.quotes.extend(
             order
                 .name

@@ -37,9 +37,11 @@ impl Desk {
             if is_caught_up {
                 self.answer_if_placed(&mut order);
             }
+            self.chase_sight(&mut order);
             let work = &mut order.work;
             let alarms = [work.cools_until, work.gives_up, work.rests_at];
-            let alarms = alarms.into_iter().filter(|time| *time > self.now);
+            let alarms =
+                alarms.into_iter().chain(work.sight.awaited_until).filter(|time| *time > self.now);
             let wake = alarms.chain(work.chases.end_pass()).min();
             self.orders.set_wake(&mut order, wake);
             self.report_order(&mut order, None);

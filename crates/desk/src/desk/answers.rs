@@ -10,6 +10,8 @@ use crate::notes::Holder;
 use crate::order::{Order, Position, Remedy, generation_of, root_of};
 
 const STAMPS_KEPT: usize = 8;
+/// No more reads of unknown orders can be under way.
+const ENDS_KEPT: usize = 256;
 
 impl Desk {
     /// Returns whether the log signed it.
@@ -72,6 +74,7 @@ impl Desk {
 
     fn take_open_row(&mut self, row: Row, position: Position, era: Era) {
         let id = row.ticket.id;
+        let now = self.now;
         if self.search.is_listing {
             self.search.listed.insert(id);
         }
@@ -80,6 +83,7 @@ impl Desk {
                 order.see_squatter(id);
             }
         } else if let Some(order) = self.take_row(row, position, Some(position.time)) {
+            order.look_again(now);
             order.work.era = Some(era);
         }
     }
@@ -105,6 +109,10 @@ impl Desk {
                 is_news.then_some(order.id)
             }),
         };
+        if order.is_none() && ended.dated.is_some() && ended.row.is_none() {
+            self.search.ended_elsewhere.truncate(ENDS_KEPT - 1);
+            self.search.ended_elsewhere.push_front(ended.id);
+        }
         if let Some(id) = order {
             self.list_in_sweeps(id, ended.ended);
         }
@@ -128,11 +136,15 @@ impl Desk {
         if self.orders.get(id).is_none() {
             let mut order = self.adopt(&row, open_at)?;
             self.take_found_fills(&mut order);
+            self.journal.turn_to_run(Tag::of(id), &mut order.run, row.salt);
             order.see_row(row, position, self.now);
             self.admit(order);
             return self.orders.stir(id);
         }
         let order = self.orders.stir(id)?;
+        if generation_of(&row.ticket) >= order.generation {
+            self.journal.turn_to_run(Tag::of(id), &mut order.run, row.salt);
+        }
         order.see_row(row, position, self.now).then_some(order)
     }
 

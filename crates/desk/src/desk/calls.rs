@@ -60,7 +60,7 @@ impl Desk {
 
     /// Returns whether this folder has had the request id, in a call that places no order.
     fn repeat_call(&mut self, call: &Call, id: OrderId) -> bool {
-        let tag = request_tag(&self.seed, id, &call.wish.terms());
+        let tag = request_tag(&self.seed, &call.request_id, &call.wish.terms());
         let places = matches!(call.wish, Wish::Place(_) | Wish::Replace { .. });
         self.pending(call.id).places = places;
         let earlier = self.journal.get(Subject::Call(id));

@@ -7,7 +7,7 @@ use veil_market::{Ask, Cause, Market, OrderId, Pair, Time};
 
 use super::state::{Desk, Pending, Shape, Stopped};
 use crate::call::{Call, CallId, Effect, Failure, Origin, Outcome, Status};
-use crate::names::{Exposure, quote_id};
+use crate::names::Exposure;
 use crate::notes::Kept;
 use crate::order::{Awaits, Caller, Order};
 use crate::pace::Chase;
@@ -92,7 +92,7 @@ impl Desk {
     pub(super) fn cancel_quotes(&mut self, call: &Call, market: Option<Pair>) {
         self.stop(Stopped::Quotes, market, call.arrived);
         let mut ids = self.orders.in_market(market);
-        ids.retain(|id| quote_id(self.folder, id.0) == *id);
+        ids.retain(|id| self.orders.get(*id).is_some_and(|order| order.is_quote_of(self.folder)));
         self.shape(call.id, Shape::CancelQuotes, ids.len());
         if ids.is_empty() {
             self.conclude(call.id);

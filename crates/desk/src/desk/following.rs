@@ -148,6 +148,7 @@ impl Desk {
             made: Vec::new(),
             partner: None,
             fill: None,
+            run: None,
         };
         let (run, time) = match spent_by {
             SpentBy::PlainOrder => {
@@ -182,7 +183,8 @@ impl Desk {
             let tag = Tag::in_salt(&self.seed, self.chain_id(), &name, &salt);
             self.credit(&mut fill, tag, salt, time.is_none());
             // The exchange has a row that the desk has not been shown.
-            self.search.is_wanted |= fill.order.is_none() && pushed_at.is_some();
+            self.search.is_wanted |= pushed_at.is_some() && self.orders.get(tag.id()).is_none();
+            undo.run = Some(salt);
         }
         self.journal.add_spend(Spend {
             sequence: 0,
@@ -203,20 +205,25 @@ impl Desk {
     /// Counts `fill` for the order with this `tag`, or keeps it for when that order turns up.
     fn credit(&mut self, fill: &mut Fill, tag: Tag, run: Salt, is_first: bool) {
         fill.tag = Some(tag);
-        if let Some(order) = self.orders.tagged(tag).and_then(|id| self.orders.stir(id)) {
+        fill.order = Some(tag.id());
+        if let Some(order) = self.orders.stir(tag.id()) {
+            self.journal.turn_to_run(tag, &mut order.run, run);
             count_fill(&mut order.traded, &mut order.run, fill, run);
             order.has_opened = true;
+            order.look_again(self.now);
+            // Its owner may have set it again since the last look.
+            order.work.sight.setting = None;
             let first_fill = order.work.first_fill.filter(|(salt, _)| is_first && *salt == run);
             if let Some((_, time)) = first_fill {
                 fill.time = time;
                 fill.is_time_exact = true;
             }
-            fill.order = Some(order.id);
             fill.market = order.is_described.then_some(order.wanted.order.market);
             fill.exchange = order.is_described.then_some(order.wanted.exchange);
             fill.quote = order.name.clone();
         } else {
             let (mut traded, mut latest) = self.journal.found(tag);
+            self.journal.turn_to_run(tag, &mut latest, run);
             count_fill(&mut traded, &mut latest, fill, run);
             self.journal.put(Subject::Tag(tag), Fact::Tag(traded, latest));
         }

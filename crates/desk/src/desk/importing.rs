@@ -46,7 +46,7 @@ impl Desk {
         }
         for (request_id, wish, outcome) in calls {
             let id = order_id(&self.seed, self.chain_id(), &request_id);
-            let request_tag = request_tag(&self.seed, id, &wish.terms());
+            let request_tag = request_tag(&self.seed, &request_id, &wish.terms());
             self.journal.put(Subject::Call(id), Fact::Call { request_tag, outcome });
         }
     }

@@ -47,6 +47,7 @@ impl Desk {
             FromExchange::Stated { id, term, revision, filled, result } => {
                 self.take_stated(id, term, revision, filled, result);
             }
+            FromExchange::Seen(id, setting) => self.take_sight(stream.exchange, id, setting),
             FromExchange::Prices(pair, prices) => {
                 let link = self.links.entry(stream.exchange).or_default();
                 let is_leader = link.leader.is_none_or(|leader| leader == stream.member);
@@ -169,7 +170,9 @@ impl Desk {
     /// A new stream or term has heard nothing, and a lost one vouches for nothing.
     fn speak_again(&mut self, exchange: ExchangeId) {
         let concerned = self.orders.iter().filter(|order| order.wanted.exchange == exchange);
-        let unsettled = concerned.filter(|order| order.work.is_own || order.is_given_up());
+        let unsettled = concerned.filter(|order| {
+            order.work.is_own || order.is_given_up() || order.work.sight.awaited_until.is_some()
+        });
         for id in Vec::from_iter(unsettled.map(|order| order.id)) {
             let work = &mut self.orders.stir(id).expect("it was just listed").work;
             for chase in [Chase::Open, Chase::Cancel, Chase::Set] {

@@ -7,7 +7,7 @@
 //! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `outcomes`, `accounting` | Take an order's next step, answer its calls, and index it |
 //! | `waiting`, `funding`, `replacing`, `signing`, `chores` | Queue for a note, choose one, sign on it, and make moves |
-//! | `requests`, `searching` | Ask the log and the gateways until they answer |
+//! | `requests`, `searching`, `looking` | Ask the log, the gateways and the exchanges until they answer |
 //! | `taking_back` | Undo the actions of broken receipts |
 
 mod accounting;
@@ -21,6 +21,7 @@ mod following;
 mod funding;
 mod importing;
 mod links;
+mod looking;
 mod outcomes;
 mod permitting;
 mod placing;

@@ -49,7 +49,7 @@ impl Desk {
     /// Returns `false` if the call has to wait.
     pub(super) fn place(&mut self, call: &Call) -> bool {
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
-        let tag = request_tag(&self.seed, id, &call.wish.terms());
+        let tag = request_tag(&self.seed, &call.request_id, &call.wish.terms());
         let caller = Caller { call: call.id, part: 0, awaits: Awaits::Placed(tag) };
         if let Some(order) = self.orders.stir(id) {
             if order.request_tag.is_some_and(|first| first != tag) {

@@ -12,7 +12,7 @@ use crate::call::{
     Call, Effect, FILLS_MAX, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX,
     QUOTE_NAME_BYTES_MAX, Quote, Wish,
 };
-use crate::names::quote_id;
+use crate::names::{Tag, quote_tag};
 use crate::order::{Awaits, Caller, Order, Statement, Stating, give_and_get, plain_ticket};
 use crate::pace::Chase;
 use crate::planner::Need;
@@ -178,8 +178,9 @@ impl Desk {
                 if let Some(old) = old.and_then(|id| self.orders.stir(id)) {
                     old.is_cancelled = true;
                 }
-                let id = quote_id(self.folder, self.rng.random());
+                let id = Tag::of(OrderId(self.rng.random())).id();
                 let mut order = Box::new(Order::new(plain_ticket(self.trader.public(), id, terms)));
+                order.wanted.request_tag = quote_tag(self.folder, id);
                 order.work.follows = old;
                 order
             }
@@ -236,8 +237,8 @@ impl Desk {
         };
         let Some(quote) = order.work.quote.as_ref().filter(|_| !row.is_suspended) else { return };
         let signed = row.ticket.order;
-        let stands =
-            signed.improved_to(quote.price).is_some() && !order.is_cancelled && order.left() > 0;
+        // One that has traded its total keeps that, so that other devices can tell.
+        let stands = signed.improved_to(quote.price).is_some() && !order.is_cancelled;
         let total =
             order.wanted.order.size.saturating_sub(order.work.filled_before).min(signed.size);
         let (price, total) = if stands { (quote.price, total) } else { (signed.price, 0) };

@@ -6,7 +6,7 @@ use veil_protocol::{Asset, HeldNote, PublicKey};
 use super::state::Desk;
 use crate::call::{Balance, Summary};
 use crate::io::{Output, Report};
-use crate::names::Exposure;
+use crate::names::{Exposure, Tag};
 use crate::order::Order;
 use crate::pool::Use;
 use crate::record::Subject;
@@ -48,6 +48,16 @@ impl Desk {
     /// Whether this folder has had a call whose request id gives `id`.
     pub fn has_call(&self, id: OrderId) -> bool {
         self.order(id).is_some() || self.journal.get(Subject::Call(id)).is_some()
+    }
+
+    /// An order of another folder, of which only fills are left or the log's word that it has ended.
+    /// [`Self::ask_about`] gets that word.
+    pub fn trace_of(&self, id: OrderId) -> Option<Summary> {
+        let tag = Tag::of(id);
+        let has_traded = tag.id() == id && self.journal.found(tag).0.fills > 0;
+        let unknown = Order::undescribed(self.trader.public(), id).summary();
+        (has_traded || self.search.ended_elsewhere.contains(&id))
+            .then_some(Summary { has_opened: true, ..unknown })
     }
 
     pub fn quotes(&self) -> impl Iterator<Item = (&str, Summary)> {

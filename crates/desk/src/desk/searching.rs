@@ -12,6 +12,7 @@ use veil_protocol::{KeyKind, Line, Nullifier, PostedAction, PostedLeg, Receipt, 
 use super::following::News;
 use super::state::{Check, Desk, Lookup, Search};
 use crate::io::Output;
+use crate::names::Tag;
 use crate::notes::{Holder, Kept};
 use crate::order::Order;
 use crate::pace::Chase;
@@ -66,6 +67,9 @@ impl Desk {
 
     /// Whether the desk has found the order's note and checked all of its fills. If not, it searches.
     pub(super) fn catch_up(&mut self, order: &mut Order) -> bool {
+        if let Some(row) = &order.row {
+            self.journal.turn_to_run(Tag::of(order.id), &mut order.run, row.salt);
+        }
         let note = order
             .row
             .as_ref()

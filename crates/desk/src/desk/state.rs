@@ -196,6 +196,8 @@ pub(super) struct Search {
     pub listed: BTreeSet<OrderId>,
     /// The orders that wait for a round to end.
     pub waiting: BTreeSet<OrderId>,
+    /// The latest ids that the log has only remembered as ended, and that the desk did not know.
+    pub ended_elsewhere: VecDeque<OrderId>,
     pub unchecked: BTreeMap<Key, Check>,
     pub lookups: BTreeMap<u64, Lookup>,
     /// How many times a line's pages have grown.

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use veil_protocol::{PostedLeg, PublicKey};
+use veil_protocol::{PostedLeg, PublicKey, Salt};
 
 use super::state::Desk;
 use crate::call::Fill;
 use crate::io::Report;
-use crate::names::Exposure;
+use crate::names::{Exposure, Tag};
 use crate::order::uncount_fill;
 use crate::record::{Fact, Subject, Undo};
 
@@ -32,18 +32,18 @@ impl Desk {
         made.iter().for_each(|name| self.forget_note(name));
         let mut fills = Vec::new();
         for undo in undos {
-            let Undo { mut spent, fill, .. } = *undo;
+            let Undo { mut spent, fill, run, .. } = *undo;
             // An exchange has seen the note, whichever device showed it.
             if fill.is_some() && spent.exposure == Exposure::Hidden {
                 spent.exposure = Exposure::Shown;
             }
-            fills.extend(fill);
+            fills.extend(fill.map(|fill| (fill, run)));
             if !made.contains(&spent.name) {
                 self.keep_note(spent);
             }
         }
-        fills.sort_by_key(|fill| fill.sequence);
-        fills.into_iter().for_each(|fill| self.void(fill));
+        fills.sort_by_key(|(fill, _)| fill.sequence);
+        fills.into_iter().for_each(|(fill, run)| self.void(fill, run));
     }
 
     pub(super) fn forget_note(&mut self, name: &PublicKey) {
@@ -52,24 +52,37 @@ impl Desk {
         }
     }
 
-    fn void(&mut self, fill: Fill) {
-        let id = fill.order.or_else(|| self.orders.tagged(fill.tag?));
-        if let Some(order) = id.and_then(|id| self.orders.stir(id)) {
-            uncount_fill(&mut order.traded, &mut order.run, &fill);
+    fn uncount(&mut self, fill: &Fill, tag: Tag, salt: Salt) {
+        if let Some(order) = self.orders.stir(tag.id()) {
+            self.journal.turn_to_run(tag, &mut order.run, salt);
+            uncount_fill(&mut order.traded, &mut order.run, fill);
+            if let Some(row) = &order.row {
+                self.journal.turn_to_run(tag, &mut order.run, row.salt);
+            }
             // The row that the desk has may count the fill too, and would be waited on for ever.
             let counted = order.row_fills();
             if let Some(row) = &mut order.row {
                 row.progress.fills = row.progress.fills.min(counted);
             }
             order.work.is_in_doubt = true;
-        } else if let Some(mut past) = id.and_then(|id| self.journal.past(id)) {
-            past.take_back(&fill);
+            return;
+        }
+        let (mut traded, mut run) = self.journal.found(tag);
+        if fill.market.is_none() && traded.fills > 0 {
+            self.journal.turn_to_run(tag, &mut run, salt);
+            uncount_fill(&mut traded, &mut run, fill);
+            self.journal.put(Subject::Tag(tag), Fact::Tag(traded, run));
+        } else if let Some(mut past) = self.journal.past(tag.id()) {
+            self.journal.turn_to_run(tag, &mut past.run, salt);
+            past.take_back(fill);
             self.journal.report(Report::Order(Box::new(past.summary.clone()), fill.quote.clone()));
             self.journal.put(Subject::Order(past.summary.id), Fact::Order(past));
-        } else if let Some(tag) = fill.tag {
-            let (mut traded, mut run) = self.journal.found(tag);
-            uncount_fill(&mut traded, &mut run, &fill);
-            self.journal.put(Subject::Tag(tag), Fact::Tag(traded, run));
+        }
+    }
+
+    fn void(&mut self, fill: Fill, run: Option<Salt>) {
+        if let Some((tag, salt)) = fill.tag.zip(run) {
+            self.uncount(&fill, tag, salt);
         }
         let void = Fill {
             sequence: self.journal.last_fill() + 1,

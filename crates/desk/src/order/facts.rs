@@ -9,6 +9,7 @@ use veil_protocol::{Asset, PublicKey, Salt};
 use super::tickets::{LIMITED, NONCE_BITS, generation_of, plain_ticket, root_of};
 use super::work::{Position, Statement, Stating, Version, Work};
 use crate::call::{Failure, Fill, Status, Summary, Traded};
+use crate::names::quote_tag;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Order {
@@ -47,10 +48,10 @@ pub(crate) struct Order {
     pub work: Work,
 }
 
-/// The checked fills of an order's latest row that has had any.
+/// The checked fills of one row.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Run {
-    salt: Salt,
+    pub(crate) salt: Salt,
     traded: Traded,
 }
 
@@ -65,16 +66,14 @@ pub(crate) struct End {
     pub was_barred: bool,
 }
 
-/// Adds a fill of the run with this `salt` to an order's totals.
+/// Adds a fill to an order's totals. The caller has turned to its run, which has this `salt`.
 pub(crate) fn count_fill(traded: &mut Traded, latest: &mut Option<Run>, fill: &Fill, salt: Salt) {
-    let run =
-        latest.filter(|run| run.salt == salt).unwrap_or(Run { salt, traded: Traded::default() });
     let one = Traded { fills: 1, gave: fill.gave, got: fill.got, fees: fill.fee };
-    latest.insert(run).traded.add(&one);
+    latest.get_or_insert(Run::new(salt)).traded.add(&one);
     traded.add(&one);
 }
 
-/// Fills are taken back from the latest on, so the latest run loses them first.
+/// The caller has turned to the fill's run.
 pub(crate) fn uncount_fill(traded: &mut Traded, latest: &mut Option<Run>, fill: &Fill) {
     for total in [traded].into_iter().chain(latest.as_mut().map(|run| &mut run.traded)) {
         total.fills = total.fills.saturating_sub(1);
@@ -85,6 +84,15 @@ pub(crate) fn uncount_fill(traded: &mut Traded, latest: &mut Option<Run>, fill: 
 }
 
 impl Run {
+    pub(crate) fn new(salt: Salt) -> Self {
+        Self { salt, traded: Traded::default() }
+    }
+
+    /// Fills that were taken back count too, as they leave their assets.
+    pub(crate) fn has_had_fills(&self) -> bool {
+        self.traded != Traded::default()
+    }
+
     pub(crate) fn is_of(&self, salt: &Salt) -> bool {
         self.salt == *salt
     }
@@ -160,9 +168,11 @@ impl Order {
         self.row.as_ref().filter(|_| self.end.is_none())
     }
 
-    /// Whether the desk has yet to learn if, or how, its row has ended.
+    /// Whether the desk has yet to learn if, or how, its row has ended, or how it stands.
     pub fn is_being_read(&self) -> bool {
-        self.end.is_some() || (self.row.is_some() && self.work.is_in_doubt)
+        self.end.is_some()
+            || self.work.sight.awaited_until.is_some()
+            || (self.row.is_some() && self.work.is_in_doubt)
     }
 
     /// Whether its row is from before cancel on disconnect was turned on or withdrawn, and can still trade.
@@ -220,6 +230,11 @@ impl Order {
     /// Whether it is a quote that this start has no say over.
     pub fn is_foreign_quote(&self) -> bool {
         self.wanted.is_quote && self.work.quote.is_none()
+    }
+
+    /// Whether it is a quote that any start of this `folder` has signed.
+    pub fn is_quote_of(&self, folder: u64) -> bool {
+        self.wanted.is_quote && self.wanted.request_tag == quote_tag(folder, self.id)
     }
 
     /// Whether it waits off the book for its stop.
@@ -290,16 +305,21 @@ impl Order {
             Some(_) if self.is_cancelled => Status::Unknown,
             Some(row) if row.is_suspended => Status::Suspended,
             Some(_) if quote.is_some_and(|quote| !is_standing(quote)) => Status::OffBook,
-            Some(_) => Status::Open,
+            Some(_) => self.work.sight.status.unwrap_or(Status::Open),
         };
         let price = quote.map_or(self.wanted.order.price, |quote| quote.price);
-        let terms = (self.wanted.exchange, LimitOrder { price, ..self.wanted.order });
+        let mut terms = LimitOrder { price, ..self.wanted.order };
+        if let Some((row, setting)) = self.row.as_ref().zip(self.work.sight.setting) {
+            terms.price = setting.price;
+            terms.size = self.traded_before(row).saturating_add(setting.total);
+            terms.size = terms.size.max(self.traded.filled(terms.side));
+        }
         Summary {
             id: self.id,
             request_id: self.request_id.clone(),
             placed: self.placed,
             is_fill_or_kill: self.wanted.is_fill_or_kill,
-            terms: self.is_described.then_some(terms),
+            terms: self.is_described.then_some((self.wanted.exchange, terms)),
             status,
             traded: self.traded,
             stop: self.wanted.stop.filter(|_| self.awaits_stop()),

@@ -9,4 +9,4 @@ pub use facts::Run;
 pub(crate) use facts::{Order, count_fill, uncount_fill};
 pub(crate) use tickets::{generation_of, give_and_get, plain_ticket, root_of};
 pub(crate) use transitions::Remedy;
-pub(crate) use work::{Attempt, Awaits, Caller, Position, Replacing, Statement, Stating};
+pub(crate) use work::{Attempt, Awaits, Caller, Position, Replacing, Sight, Statement, Stating};

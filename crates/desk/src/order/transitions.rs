@@ -14,6 +14,8 @@ use crate::call::Failure;
 const ENTRY_TIME: Duration = Duration::from_secs(1);
 /// After a decline, an order waits this long for news of its notes before it tries others.
 const COOLING: Duration = Duration::from_millis(50);
+/// Another device's quote is unknown if its exchange says nothing of it for this long.
+const LOOK_TIME: Duration = Duration::from_secs(1);
 
 /// What the desk must find out before it signs a declined order again.
 pub(crate) enum Remedy {
@@ -60,6 +62,7 @@ impl Order {
         self.request_tag = Some(row.ticket.request_tag);
         self.work.rests_at = now + ENTRY_TIME;
         self.work.rumoured_fills = 0;
+        self.work.sight.setting = None;
         self.work.round = None;
         self.work.earlier_cause = None;
         if !self.is_cancelled {
@@ -102,6 +105,10 @@ impl Order {
             needs_round: may_lack_fills,
             was_barred: false,
         });
+        // Whoever placed it may have gone on with another row.
+        if !self.work.was_opened_here && self.has_run_out_of_fees() {
+            self.end = self.end.map(|end| End { is_last: false, ..end });
+        }
     }
 
     /// Takes the end of a row that the log no longer has. Returns whether it was news.
@@ -220,6 +227,13 @@ impl Order {
             _ => self.refuse(reason.into()),
         }
         None
+    }
+
+    /// Has the desk ask its exchange how it stands, if it is another device's quote.
+    pub fn look_again(&mut self, now: Duration) {
+        if self.is_foreign_quote() && !self.is_cancelled {
+            self.work.sight.awaited_until.get_or_insert(now + LOOK_TIME);
+        }
     }
 
     /// Has the log bar its id, so that the refusal binds other folders. A row that has opened first stays.

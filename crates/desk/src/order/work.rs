@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Cause, Era, Open, OrderId, Pair, Rate, Term, Time};
+use veil_market::{Cause, Era, Open, OrderId, Pair, Rate, Setting, Term, Time};
 use veil_protocol::{PublicKey, Salt, Slot, TicketHash};
 
-use crate::call::{CallId, Failure, Summary};
+use crate::call::{CallId, Failure, Status, Summary};
 use crate::pace::Chases;
 use crate::permit::Charge;
 
@@ -64,10 +64,21 @@ pub(crate) struct Work {
     pub chases: Chases,
     pub callers: Vec<Caller>,
     pub quote: Option<Stating>,
+    pub sight: Sight,
     /// The quote that had its name before.
     pub follows: Option<OrderId>,
     pub charge: Option<Charge>,
     pub listing: Listing,
+}
+
+/// What its exchange says of another device's quote, whose row has only the limits.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sight {
+    /// The desk waits for an answer until then.
+    pub awaited_until: Option<Duration>,
+    /// `None` before the first look is over.
+    pub status: Option<Status>,
+    pub setting: Option<Setting>,
 }
 
 /// Where the order stands in the desk's indexes.

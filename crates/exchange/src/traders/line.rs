@@ -112,7 +112,7 @@ impl Line {
                     turn.signatures += 1;
                 }
                 ToExchange::Request(_) => turn.signatures += 1,
-                ToExchange::Set(_) | ToExchange::Present { .. } => {}
+                ToExchange::Set(_) | ToExchange::Present { .. } | ToExchange::Look(_) => {}
             }
             turn.items.extend(self.others.pop_front());
         }

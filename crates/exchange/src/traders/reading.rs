@@ -130,7 +130,7 @@ impl Reading<'_> {
                 ask if ask.ids().len() > REQUEST_IDS_MAX => return Err(Rejection::Oversized),
                 _ => &signed.request.trader,
             },
-            ToExchange::Set(_) | ToExchange::Present { .. } => trader,
+            ToExchange::Set(_) | ToExchange::Present { .. } | ToExchange::Look(_) => trader,
         };
         if named == trader { Ok((*trader, message)) } else { Err(Rejection::NotSignedIn) }
     }

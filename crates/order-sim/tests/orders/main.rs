@@ -4,6 +4,7 @@ mod bugs;
 mod faults;
 mod giving_up;
 mod notes;
+mod other_devices;
 mod permits;
 mod placing;
 mod quotes;

@@ -283,7 +283,9 @@ impl Clerk {
                 let ended = orders(&mut ended.filter(|id| with_ended && listed.insert(**id)));
                 Reply::Orders(ended.into_iter().chain(desk.orders()).collect())
             }
-            Present::Order(id) => Reply::Orders(desk.order(id).into_iter().collect()),
+            Present::Order(id) => {
+                Reply::Orders(desk.order(id).or_else(|| desk.trace_of(id)).into_iter().collect())
+            }
             Present::HasCall(id) => Reply::Yes(desk.has_call(id)),
             Present::VolumeUsed(meter) => Reply::Units(desk.volume_used(meter)),
             Present::Upgraded => Reply::Orders(orders(&mut records.index.upgraded.iter())),

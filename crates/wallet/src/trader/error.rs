@@ -45,6 +45,10 @@ pub enum TradeError {
     Unreadable(String),
     #[error("the program that keeps this wallet's orders has stopped or hangs; try again")]
     HostSilent,
+    #[error(
+        "another folder has placed order {0} under this request id, and this one cannot tell what that replaced"
+    )]
+    UsedElsewhere(OrderId),
 }
 
 impl TradeError {

@@ -12,7 +12,7 @@ use super::listing;
 use super::messages::{Past, Present, Question, ask};
 use super::requests::OrderName;
 use super::views::{Order, Orders, RecordedFill};
-use crate::Error;
+use crate::{Error, RequestId};
 
 impl Trader {
     /// Has the sequencers list the owner's orders, and follows every note. Returns whether that could
@@ -41,7 +41,9 @@ impl Trader {
     pub async fn order(&self, name: &OrderName) -> Result<Order, Error> {
         let is_caught_up = ask!(self, Question::CatchUp(name.whole()) => Yes)?;
         let summary = self.summary(self.order_named(name).await?).await?;
-        match summary.filter(|summary| summary.terms.is_some()) {
+        match summary
+            .filter(|summary| summary.terms.is_some() || (summary.has_opened && is_caught_up))
+        {
             Some(summary) => self.with_fills(&summary).await,
             None => Err(not_found(is_caught_up)),
         }
@@ -53,6 +55,31 @@ impl Trader {
         match self.summary(id).await?.and_then(|summary| summary.terms) {
             Some((_, terms)) => Ok((id, terms.market)),
             None => Ok((id, self.order(name).await?.terms.market)),
+        }
+    }
+
+    /// The same for an order that the request `id` is to replace. Another folder may have done that so
+    /// long ago that only the new order is known.
+    pub async fn identify_replaced(
+        &self,
+        name: &OrderName,
+        id: Option<&RequestId>,
+    ) -> Result<(OrderId, Market), Error> {
+        use TradeError::{CannotLookUp, NoSuchOrder, PlacedElsewhere};
+        let error = match self.identify(name).await {
+            Err(Error::Trade(PlacedElsewhere(_))) => TradeError::Desk(Failure::NothingToReplace),
+            Err(Error::Trade(error @ (NoSuchOrder | CannotLookUp))) => error,
+            identified => return identified,
+        };
+        let Some(id) = id else { return Err(error.into()) };
+        let new = self.order_id(id.as_str())?;
+        match (self.order(&new.into()).await, name.whole()) {
+            (Ok(order), Some(old)) => Ok((old, order.terms.market)),
+            (Err(Error::Trade(NoSuchOrder)), _) => Err(error.into()),
+            (Ok(_) | Err(Error::Trade(PlacedElsewhere(_))), _) => {
+                Err(TradeError::UsedElsewhere(new).into())
+            }
+            (Err(_), _) => Err(TradeError::OrderUnknown(new).into()),
         }
     }
 

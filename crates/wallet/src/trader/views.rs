@@ -72,7 +72,7 @@ pub struct RecordedFill {
     pub unix_ms: u64,
     /// If not, that is when the wallet found it.
     pub is_time_exact: bool,
-    /// `None` if another device's order had ended before this one heard of it.
+    /// `None` only for some fills of release 0.4.0 and earlier.
     pub order: Option<OrderId>,
     pub exchange: Option<ExchangeId>,
     /// Its order's name, if that is a quote of this folder.

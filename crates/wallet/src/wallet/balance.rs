@@ -15,7 +15,8 @@ pub struct Balance {
     pub in_orders: Totals,
     /// The part of the total that a forced exit is about to pay out.
     pub exiting: Totals,
-    /// The rest of the total, which an order, an offer or a withdrawal can use.
+    /// The rest of the total, which an order, an offer or a withdrawal can use. It is empty while
+    /// the operator is down, as any note may then be in another device's order.
     pub available: Totals,
     /// Any device's deposits that are not final yet. They are in neither the total nor the account.
     pub arriving: Totals,
@@ -54,6 +55,8 @@ impl Wallet {
         let ordered = view.desk_balances.iter().map(|balance| (balance.asset, balance.in_orders));
         // A freeze ends every order.
         let available = less(&unlent, &ordered.filter(|_| !view.ledger.finalized.frozen).collect());
+        let is_cut_off =
+            view.operator.is_err() && !view.knows_orders && !view.ledger.finalized.frozen;
         let accounts = self.accounts_ahead(&view).await?;
         let held = accounts.each.iter().map(|account| (account.id, account.staying()));
         Ok(Balance {
@@ -61,7 +64,7 @@ impl Wallet {
             in_offers,
             in_orders: less(&unlent, &available),
             exiting,
-            available,
+            available: if is_cut_off { Totals::new() } else { available },
             arriving: accounts.arriving.clone(),
             account: accounts.staying(),
             by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),

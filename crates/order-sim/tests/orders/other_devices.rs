@@ -1,0 +1,75 @@
+//! What a folder shows of orders that another has placed.
+
+use veil_desk::{Quote, Status, Summary};
+use veil_market::ExchangeId;
+use veil_market::Side::{Buy, Sell};
+use veil_order_sim::wishes::*;
+use veil_order_sim::{Device, World};
+
+use crate::scene::*;
+
+/// Has `device` catch up, and gives what it then shows of the `order`.
+fn look(world: &mut World, device: Device, order: &Summary) -> Summary {
+    world.crash(device);
+    world.start(device);
+    world.run(ms(1500));
+    world.desk(device).order(order.id).unwrap()
+}
+
+#[test]
+fn a_restored_folder_shows_the_amount_of_an_order_that_has_filled_in_several_rows() {
+    for (asks, amount) in [(150, 150), (130, 140), (70, 200)] {
+        let mut world = World::new(1, 1);
+        let alice = world.trader(&[(FEE, 5 * UNIT), (ETH, 2000 * UNIT)]);
+        let bob = world.trader(&[(FEE, 5 * UNIT), (USDC, 100_000 * UNIT)]);
+        // Each row of the purchase can then stand on another note.
+        (0..3).for_each(|_| world.deposit(bob, &[(FEE, UNIT), (USDC, 1000 * UNIT)]));
+        for at in 0..asks {
+            place(&mut world, alice, &at.to_string(), limit(Sell, 1, 5));
+        }
+        let first = place(&mut world, bob, "deep", limit(Buy, amount, 5));
+        let restored = world.restore_phrase(bob);
+        let repeat = place(&mut world, restored, "deep", limit(Buy, amount, 5));
+        let shown =
+            |order: Summary| (order.terms.unwrap().1.size, order.traded.fills, order.status);
+        assert_eq!(shown(repeat), (amount * UNIT, asks, first.status));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_folder_names_the_orders_of_fills_that_it_never_saw_open() {
+    let (mut world, alice, bob) = scene();
+    let order = place(&mut world, alice, "order", limit(Sell, 1, 2000));
+    let stated = world.ask(alice, "quote", set([("ask", Some(quote(Sell, 1, 2001)))]));
+    let stated = done(&parts(stated)[0]);
+    place(&mut world, bob, "take", immediate(Buy, 2, 2001));
+    world.ask(alice, "all", CANCEL_ALL);
+    world.run(ms(70_000));
+    world.forget_ids();
+    let restored = world.restore_phrase(alice);
+    world.run(ms(1000));
+    let named = Vec::from_iter(world.fills(restored).iter().map(|fill| fill.order));
+    assert!(
+        named.len() == 2 && named.contains(&Some(order.id)) && named.contains(&Some(stated.id))
+    );
+    world.settle();
+}
+
+#[test]
+fn another_device_shows_a_quote_as_its_exchange_has_it_or_says_that_it_cannot_know() {
+    let (mut world, alice, bob) = scene();
+    let phone = world.restore_phrase(alice);
+    let ask = Quote { limit: price(1900), ..quote(Sell, 2, 2000) };
+    let stated = done(&parts(world.ask(alice, "set", set([("ask", Some(ask))])))[0]);
+    for filled in 0..=2 {
+        let seen = look(&mut world, phone, &stated);
+        let (_, terms) = seen.terms.unwrap();
+        assert!(terms.price == price(2000));
+        assert_eq!((terms.size, seen.traded.filled(Sell)), (2 * UNIT, filled * UNIT));
+        place(&mut world, bob, &filled.to_string(), immediate(Buy, 1, 2000));
+    }
+    world.set_exchange_up(ExchangeId(0), false);
+    assert_eq!(look(&mut world, phone, &stated).status, Status::Unknown);
+    world.settle();
+}

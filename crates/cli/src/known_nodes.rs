@@ -22,9 +22,13 @@ impl KnownNodes {
     /// What `folder` knows of the nodes that were `given`.
     pub fn recall(folder: &Path, given: Vec<NodeUrl>) -> Self {
         let role = given.first().map_or("node", |url| url.role().name());
-        let path = folder.join(format!("known-{role}s.toml"));
+        let path = Self::path_in(folder, role);
         let stored = settings::read::<Self>(&path).ok().filter(|stored| stored.given == given);
         Self { path, latest: stored.map_or_else(|| given.clone(), |stored| stored.latest), given }
+    }
+
+    pub fn path_in(folder: &Path, role: &str) -> PathBuf {
+        folder.join(format!("known-{role}s.toml"))
     }
 
     /// For a node, which believes whatever a member of the group says.

@@ -17,7 +17,8 @@ use veil_disk::durable;
 use veil_node::LedgerTip;
 use veil_protocol::{Encoded, Receipt};
 
-const FILE: &str = "last-receipt";
+/// The name of the file, beside the unsealing key, that holds the receipt.
+pub const LAST_RECEIPT: &str = "last-receipt";
 /// Any one lost receipt shows a loss, so the file need not have the very last.
 const SAVE_PAUSE: Duration = Duration::from_millis(250);
 
@@ -32,7 +33,7 @@ impl LastReceipt {
     /// Its file is beside `key`, since a gateway has no data directory. One that cannot be read costs
     /// only its evidence, so the gateway starts without it.
     pub fn load(key: &Path) -> Self {
-        let path = Path::new(".").join(key).with_file_name(FILE);
+        let path = Path::new(".").join(key).with_file_name(LAST_RECEIPT);
         let read =
             fs::read(&path).and_then(|bytes| Receipt::decode(&bytes).map_err(io::Error::other));
         let receipt = match read {

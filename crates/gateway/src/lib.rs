@@ -45,6 +45,7 @@ use veil_rpc::Clients;
 
 pub use crate::config::Config;
 use crate::forwarder::{Forwarder, Outage};
+pub use crate::last_receipt::LAST_RECEIPT;
 use crate::last_receipt::LastReceipt;
 use crate::order_requests::OrderRequests;
 use crate::service::Service;

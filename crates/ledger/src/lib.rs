@@ -161,7 +161,8 @@ pub async fn run_with(
     serve_beside(port, &config.identity, routes, &stop, replicating, replica.shutdown()).await
 }
 
-fn group_name(genesis: &veil_protocol::Genesis) -> String {
+/// What marks the directories of this chain's replicas.
+pub fn group_name(genesis: &veil_protocol::Genesis) -> String {
     format!("chain {}", genesis.rules().chain)
 }
 

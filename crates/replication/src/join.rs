@@ -21,7 +21,8 @@ use crate::types::Position;
 use crate::{port, resumption};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
-const AMENDED: &str = "the operator, as its data was imported; start the other members on empty \
+/// What an [amended](crate::Amendment) member waits for.
+pub const AMENDED: &str = "the operator, as its data was imported; start the other members on empty \
     directories, and run `veil cluster trust-disk` on this one. If they have later data, empty this one";
 
 type Answer = Result<(Report, Option<Run>), Status>;

@@ -24,6 +24,7 @@ mod error;
 mod files;
 mod fitness;
 mod growth;
+mod image;
 mod inspector;
 mod join;
 mod knocking;
@@ -64,7 +65,11 @@ mod wire;
 pub use amendment::Amendment;
 pub use config::{Config, Tuning};
 pub use error::{Error, ProposeError, ReadError, is_full_disk};
+pub use image::Image;
+pub use image::planting::Planting;
+pub use image::source::ImageSource;
 pub use inspector::{Finding, GrowingFiles, Inspector};
+pub use join::AMENDED;
 pub use machine::{
     EntryShortener, GrowingFile, HashedFile, Saved, SnapshotJob, StateMachine, snapshot_job,
 };

@@ -13,6 +13,7 @@ use veil_rpc::Directory;
 use crate::applier::{Raft, for_raft};
 use crate::error::is_damage;
 use crate::files::blocking;
+use crate::image::lending::{self, Lender};
 use crate::node::Node;
 use crate::roster::Caller;
 use crate::snapshot::Manifest;
@@ -34,11 +35,12 @@ pub(crate) struct Service {
     node: Arc<Node>,
     /// Locked for the whole of each step, even one whose caller has gone.
     transfer: Arc<Mutex<Option<Transfer>>>,
+    lender: Arc<Lender>,
 }
 
 impl Service {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, transfer: Arc::default() }
+        Self { node, transfer: Arc::default(), lender: Arc::default() }
     }
 
     pub fn add_to(self, routes: Routes) -> Routes {
@@ -96,6 +98,11 @@ impl Service {
         }
         Ok(Installed { ballot, met_damage })
     }
+}
+
+fn from_admin<T: BorshDeserialize>(request: &Request<Frame>) -> Result<T, Status> {
+    veil_rpc::require_role(request, &[veil_rpc::Role::Admin])?;
+    request.get_ref().open()
 }
 
 fn answer(value: &impl BorshSerialize) -> Answer {
@@ -270,8 +277,22 @@ impl Replication for Service {
     }
 
     async fn read_excerpt(&self, request: Request<Frame>) -> Answer {
-        let (excerpt, snapshots) = (self.open(&request)?, self.node.disk.snapshots.clone());
+        let excerpt = from_admin(&request).or_else(|_| self.open(&request))?;
+        let snapshots = self.node.disk.snapshots.clone();
         answer(&blocking(move || snapshots.excerpt(&excerpt)).await?)
+    }
+
+    async fn read_image(&self, request: Request<Frame>) -> Answer {
+        answer(&self.lender.image(&self.node, from_admin(&request)?).await?)
+    }
+
+    async fn read_entries(&self, request: Request<Frame>) -> Answer {
+        answer(&lending::entries(&self.node, from_admin(&request)?).await?)
+    }
+
+    async fn read_fixed(&self, request: Request<Frame>) -> Answer {
+        let (file, offset) = from_admin(&request)?;
+        answer(&self.lender.fixed(&self.node, file, offset).await?)
     }
 
     async fn install_snapshot(&self, request: Request<Frame>) -> Answer {

@@ -52,7 +52,8 @@ pub struct Reserves {
 }
 
 impl Config {
-    pub(crate) fn nullifier_location(&self) -> Location {
+    /// Where the nullifier set is kept.
+    pub fn nullifier_location(&self) -> Location {
         self.location(&self.data_dir, "sequencer")
     }
 

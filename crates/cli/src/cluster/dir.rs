@@ -14,7 +14,8 @@ use crate::settings;
 pub(super) const GENESIS: &str = "genesis.bin";
 /// The transaction that ends the first rules, for a chain that began under them.
 pub(super) const UPGRADE: &str = "upgrade.bin";
-const MANIFEST: &str = "cluster.toml";
+pub(super) const MANIFEST: &str = "cluster.toml";
+pub(super) const KEYS: &str = "keys";
 
 /// Where commands look for a cluster if none is named.
 pub(crate) const USUAL_DIR: &str = "cluster";
@@ -174,7 +175,7 @@ impl ClusterDir {
     }
 
     pub(super) fn keys_dir(&self) -> PathBuf {
-        self.path.join("keys")
+        self.path.join(KEYS)
     }
 
     /// The key that signs the ledger's admin calls.

@@ -36,6 +36,18 @@ pub(super) fn read(path: &Path, taken: HashSet<String>) -> anyhow::Result<Vec<Pl
 /// no machine holds both of the keys that settle a batch.
 pub(super) fn read_new(path: &Path) -> anyhow::Result<Vec<Placement>> {
     let mut nodes = read(path, HashSet::new())?;
+    let count = |role| nodes.iter().filter(|node| node.role == role).count();
+    for role in [Role::Ledger, Role::Sequencer] {
+        ensure!(
+            [1, 3, 5].contains(&count(role)),
+            "{} has {} {role} lines, and needs 1, 3 or 5",
+            path.display(),
+            count(role)
+        );
+    }
+    for role in [Role::Gateway, Role::Prover] {
+        ensure!(count(role) > 0, "{} needs at least one {role} line", path.display());
+    }
     let hosts_of = |role| {
         let addresses = nodes.iter().filter(move |node| node.role == role).map(|it| &it.monitor);
         addresses.flat_map(|address| Host::with_port(address)).map(|(host, _)| host)

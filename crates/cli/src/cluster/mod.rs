@@ -1,5 +1,6 @@
 //! `veil cluster`.
 
+mod backup;
 mod create;
 mod dir;
 mod exchanges;
@@ -17,6 +18,7 @@ mod remove;
 mod replace;
 mod restart;
 mod seats;
+mod restore;
 mod secrets;
 mod status;
 pub(crate) mod terms;
@@ -105,6 +107,20 @@ pub enum Command {
         /// Go ahead, and start a local cluster's stopped nodes. Without this, nothing is changed.
         #[arg(long)]
         yes: bool,
+    },
+    /// Back up the running cluster to a folder or to S3. A later backup there adds only what is new.
+    Backup {
+        #[command(flatten)]
+        dir: Dir,
+        #[command(flatten)]
+        backup: backup::Backup,
+    },
+    /// Bring a lost cluster back from a backup and its keys. It says what that gives up.
+    Restore {
+        #[command(flatten)]
+        dir: Dir,
+        #[command(flatten)]
+        restore: restore::Restore,
     },
     /// Make a waiting replica go on with any majority of its group, for this start only. It says what
     /// that gives up.
@@ -244,7 +260,13 @@ impl Command {
                 }
             }
             Self::Rebuild { dir, yes } => {
-                rebuild::rebuild(&dir.open()?, &std::env::current_exe()?, yes, output).await
+                let rebuilt =
+                    rebuild::rebuild(&dir.open()?, &std::env::current_exe()?, yes).await?;
+                rebuild::print(rebuilt, output)
+            }
+            Self::Backup { dir, backup } => backup.run(&dir.open()?, output).await,
+            Self::Restore { dir, restore } => {
+                restore.run(&dir.dir, &std::env::current_exe()?, output).await
             }
             Self::TrustDisk { node: NodeName { dir, name }, yes } => {
                 let cluster = dir.open()?;
@@ -269,18 +291,6 @@ impl Command {
 
 fn init(hosts: &Path, out: &Path, chain: &ChainOptions) -> anyhow::Result<ClusterDir> {
     let nodes = hosts::read_new(hosts)?;
-    let count = |role| nodes.iter().filter(|node| node.role == role).count();
-    for role in [Role::Ledger, Role::Sequencer] {
-        ensure!(
-            [1, 3, 5].contains(&count(role)),
-            "{} has {} {role} lines, and needs 1, 3 or 5",
-            hosts.display(),
-            count(role)
-        );
-    }
-    for role in [Role::Gateway, Role::Prover] {
-        ensure!(count(role) > 0, "{} needs at least one {role} line", hosts.display());
-    }
     create::create(out, false, chain, nodes)
 }
 

@@ -36,12 +36,12 @@ If the blocks are nowhere, you can give them up, with every trade, deposit and w
 sequencers, builders and gateways, empty their data directories, start them, and run this again.";
 
 /// Once it is confirmed, a local cluster's stopped nodes are started first, with the program `veil`.
+/// Returns `None` if no rebuild was needed.
 pub async fn rebuild(
     cluster: &ClusterDir,
     veil: &Path,
     is_confirmed: bool,
-    output: Output,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Option<Status>> {
     if cluster.is_local() && !is_confirmed {
         for role in [Role::Ledger, Role::Sequencer] {
             ensure!(
@@ -62,8 +62,7 @@ pub async fn rebuild(
 
     let mut progress = Progress(Instant::now());
     if !is_needed(cluster, &sequencers, &mut progress).await? {
-        let text = "The sequencers have all that is on the ledger, so nothing was rebuilt.";
-        return output.print(&serde_json::json!({"rebuilt": false}), text);
+        return Ok(None);
     }
     let (batches, actions) = (last.rollup.batches, last.rollup.actions);
     notice!("The ledger has {batches} final batches, with {actions} actions.\n{GIVEN_UP}");
@@ -90,6 +89,14 @@ pub async fn rebuild(
     let status = tokio::select! {
         status = wait_until_accepting(cluster) => status?,
         status = until_long_accepting(cluster) => status?,
+    };
+    Ok(Some(status))
+}
+
+pub fn print(rebuilt: Option<Status>, output: Output) -> anyhow::Result<()> {
+    let Some(status) = rebuilt else {
+        let text = "The sequencers have all that is on the ledger, so nothing was rebuilt.";
+        return output.print(&serde_json::json!({"rebuilt": false}), text);
     };
     let text = format!("The sequencers go on from the ledger, and take trades again.\n\n{status}");
     output.print(&serde_json::json!({"rebuilt": true, "status": status}), text)

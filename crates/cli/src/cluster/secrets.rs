@@ -154,7 +154,7 @@ impl ClusterDir {
         self.save()
     }
 
-    fn config(&self, node: &Node) -> anyhow::Result<NodeConfig> {
+    pub(super) fn config(&self, node: &Node) -> anyhow::Result<NodeConfig> {
         let path = self.node_dir(node).join(CONFIG);
         let advice =
             format!("there is no {}; copy the folder of {} back", path.display(), node.name);

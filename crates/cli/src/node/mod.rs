@@ -21,6 +21,8 @@ use crate::known_nodes::KnownNodes;
 
 /// The name of the configuration file in a node's folder.
 pub(crate) const CONFIG: &str = "node.toml";
+/// Marks a folder that `veil cluster restore` has not finished.
+pub(crate) const RESTORING: &str = "restoring";
 /// See [`veil_replication::Config::memo_dir`].
 const MEMO_DIR: &str = "/dev/shm";
 /// See [`veil_replication::Config::roster_copy`].
@@ -79,6 +81,10 @@ pub(crate) fn load(config: &Path) -> anyhow::Result<(NodeConfig, PathBuf)> {
 impl Command {
     pub async fn run(self) -> anyhow::Result<()> {
         let (mut config, folder) = load(&self.config)?;
+        anyhow::ensure!(
+            !folder.join(RESTORING).exists(),
+            "the restore of this folder did not finish; run `veil cluster restore` again"
+        );
         match config {
             NodeConfig::Prover(_) => reuse_memory_between_proofs(),
             // No receipt waits for it, and the page cache needs whatever it does not reuse in a block.

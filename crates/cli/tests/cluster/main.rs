@@ -1,5 +1,6 @@
 //! The `veil wallet` and `veil ledger` commands against real clusters.
 
+mod backups;
 mod bot;
 mod builders;
 mod causes;
@@ -36,6 +37,7 @@ mod outrunning;
 mod privacy;
 mod processes;
 mod rebuilding;
+mod s3;
 mod serve;
 mod shipping;
 mod slow_link;

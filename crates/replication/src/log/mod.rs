@@ -147,6 +147,11 @@ impl Log {
         self.write_synced(entries.into_iter().map(|(at, payload)| Record::Entry(at, payload))).await
     }
 
+    /// Drops the entries that a snapshot up to `last` stands for.
+    pub async fn start_after(&self, last: Position) -> io::Result<()> {
+        self.write_synced([Record::PurgeThrough(last)]).await
+    }
+
     /// Returns once everything written so far is synced.
     pub async fn sync(&self) -> io::Result<()> {
         self.write_synced([]).await

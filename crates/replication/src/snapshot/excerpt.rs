@@ -7,10 +7,10 @@ use tokio::time::{Instant, timeout};
 use veil_disk::durable::at;
 
 use super::chunk_size::{CHUNK_BYTES_MAX, ChunkSize};
-use super::{Snapshots, check_name, read_part};
-use crate::Tuning;
+use super::{Snapshot, Snapshots, check_name, read_part};
 use crate::peers::Client;
 use crate::wire::{Excerpt, Frame};
+use crate::{HashedFile, Tuning};
 
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -30,6 +30,14 @@ pub(crate) async fn fetch(
         bytes.start += length;
     }
     Some(fetched)
+}
+
+impl Snapshot {
+    /// `file` must be one of its own.
+    pub fn chunk_of(&self, file: &HashedFile, offset: u64) -> io::Result<Bytes> {
+        let (path, rest) = (self.dir.join(&file.name), file.length.saturating_sub(offset));
+        read_part(&path, offset, CHUNK_BYTES_MAX.min(rest)).map_err(at(&path))
+    }
 }
 
 impl Snapshots {

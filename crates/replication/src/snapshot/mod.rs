@@ -71,6 +71,14 @@ impl Manifest {
         root.join(format!("{:016x}", self.id))
     }
 
+    pub fn files(&self) -> (Vec<HashedFile>, Vec<GrowingFile>) {
+        (self.fixed.clone(), self.growing.clone())
+    }
+
+    pub fn has(&self, file: &HashedFile) -> bool {
+        self.fixed.contains(file)
+    }
+
     fn growing_bytes(&self) -> u64 {
         self.growing.iter().map(|file| file.length).sum()
     }
@@ -294,7 +302,7 @@ impl Snapshots {
 }
 
 /// Names come from the machine or from another member, and are joined to our directories.
-fn check_name(name: &str) -> io::Result<()> {
+pub(crate) fn check_name(name: &str) -> io::Result<()> {
     if name.is_empty() || name.starts_with('.') || name.contains('/') {
         return Err(io::Error::other(format!("{name:?} is not a plain file name")));
     }

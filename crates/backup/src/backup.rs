@@ -1,0 +1,73 @@
+//! Reading a backup.
+
+use std::path::PathBuf;
+use std::time::SystemTime;
+
+use futures::future::try_join_all;
+use futures::{TryStreamExt, future};
+use veil_disk::DataKey;
+use veil_replication::{Config, Planting};
+
+use crate::manifest::{Copied, Manifest};
+use crate::store::{Store, latest_in};
+use crate::{Error, Files, Group, Moment, Place};
+
+/// The latest backup in a place.
+pub struct Backup {
+    store: Store,
+    manifest: Manifest,
+}
+
+impl Backup {
+    /// Reads only the manifest. It never falls back to an earlier one, which would lose more than was meant.
+    pub async fn open(place: Place, key: DataKey) -> Result<Self, Error> {
+        let number = latest_in(&place.list().await?).ok_or(Error::NoManifest)?;
+        let store = Store { place, key };
+        Ok(Self { manifest: store.manifest(number).await?, store })
+    }
+
+    pub fn moment(&self) -> Moment {
+        self.manifest.moment
+    }
+
+    /// Reads every piece, and names the first that is missing or damaged.
+    pub async fn check(&self) -> Result<(), Error> {
+        self.store.pieces(self.manifest.pieces()).try_for_each(|_| future::ok(())).await
+    }
+
+    /// Those that were given to [`Writer::write`](crate::Writer::write).
+    pub async fn files(&self) -> Result<Files, Error> {
+        Ok(borsh::from_slice(&self.store.piece(&self.manifest.files).await?)?)
+    }
+
+    /// Fills the empty directories of a group's `members`, each given with that of its growing files.
+    /// `name` is the group's, as its replicas start with it. It blocks on the disk.
+    pub async fn plant(
+        &self,
+        group: Group,
+        name: &str,
+        members: &[(Config, PathBuf)],
+    ) -> Result<(), Error> {
+        let Copied { image, entries, fixed, growing } = &self.manifest.groups[group as usize];
+        let begun = members.iter().map(|(config, growing_dir)| {
+            Planting::begin(config, name, growing_dir.clone(), image.clone())
+        });
+        let members = try_join_all(begun).await?;
+        let adders = [Planting::add_fixed, Planting::add_growing];
+        for (files, add) in [fixed, growing].into_iter().zip(adders) {
+            for (file, pieces) in files {
+                let mut pieces = self.store.pieces(pieces);
+                while let Some(bytes) = pieces.try_next().await? {
+                    members.iter().try_for_each(|member| add(member, file, &bytes))?;
+                }
+            }
+        }
+        let mut pieces = self.store.pieces(entries);
+        while let Some(bytes) = pieces.try_next().await? {
+            try_join_all(members.iter().map(|member| member.add_entries(&bytes))).await?;
+        }
+        let now = SystemTime::now();
+        try_join_all(members.into_iter().map(|member| member.finish(now))).await?;
+        Ok(())
+    }
+}

@@ -1,0 +1,22 @@
+//! Backups of a running cluster, in a folder or an S3 bucket.
+//!
+//! A backup holds an [image](veil_replication::Image) of the ledger and one of the sequencers, both of one
+//! moment, so a cluster that starts from it is as one that lost power then. The images are cut into
+//! encrypted *pieces*, and a *manifest* lists them. Writing the manifest is what makes a backup count.
+//! `docs/spec/storage.md` has the format.
+
+mod backup;
+mod copier;
+mod error;
+mod manifest;
+mod place;
+mod source;
+mod store;
+mod writer;
+
+pub use backup::Backup;
+pub use error::Error;
+pub use manifest::{Files, Group, Moment};
+pub use place::Place;
+pub use source::Source;
+pub use writer::{Writer, Written};

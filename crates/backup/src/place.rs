@@ -1,0 +1,128 @@
+//! Where a backup is kept: a flat set of named objects, each of which appears whole or not at all.
+
+use std::collections::BTreeMap;
+use std::io::{self, ErrorKind, Write};
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path as Prefix;
+use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use tokio::task::spawn_blocking;
+use veil_disk::durable::{self, at};
+
+use crate::Error;
+
+/// A folder, or a prefix in an S3 bucket.
+pub enum Place {
+    Folder(PathBuf),
+    Bucket(AmazonS3, Prefix),
+}
+
+impl Place {
+    /// Reads a path or `s3://BUCKET/PREFIX`. The usual `AWS_` variables give a bucket's endpoint and keys.
+    pub fn new(text: &str) -> Result<Self, Error> {
+        let unknown = || Error::UnknownPlace(text.into());
+        let address = match text.split_once("://") {
+            None if !text.is_empty() => return Ok(Self::Folder(std::path::absolute(text)?)),
+            Some(("s3", address)) => address,
+            _ => return Err(unknown()),
+        };
+        let (bucket, prefix) = address.split_once('/').unwrap_or((address, ""));
+        let prefix = Prefix::parse(prefix).ok().filter(|_| !bucket.is_empty());
+        let prefix = prefix.ok_or_else(unknown)?;
+        // It fails only if it has been done before.
+        #[expect(
+            deprecated,
+            reason = "it lacks post-quantum algorithms, but every object is encrypted"
+        )]
+        let _ = rustls::crypto::ring::default_provider().install_default();
+        // Every object is encrypted, so an endpoint that the operator gives as `http://` is safe.
+        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+        Ok(Self::Bucket(builder.build()?, prefix))
+    }
+
+    /// Each object's name and size.
+    pub(crate) async fn list(&self) -> Result<BTreeMap<String, u64>, Error> {
+        match self {
+            Self::Folder(dir) => Ok(list_files(dir).map_err(at(dir))?),
+            Self::Bucket(bucket, prefix) => {
+                let objects = bucket.list_with_delimiter(Some(prefix)).await?.objects.into_iter();
+                let named =
+                    objects.filter_map(|meta| Some((meta.location.filename()?.into(), meta.size)));
+                Ok(named.collect())
+            }
+        }
+    }
+
+    pub(crate) async fn get(&self, name: &str) -> Result<Bytes, Error> {
+        let missing = Error::Missing(name.into());
+        match self {
+            Self::Folder(dir) => match tokio::fs::read(dir.join(name)).await {
+                Err(error) if error.kind() == ErrorKind::NotFound => Err(missing),
+                read => Ok(read.map_err(at(&dir.join(name)))?.into()),
+            },
+            Self::Bucket(bucket, prefix) => match bucket.get(&prefix.clone().join(name)).await {
+                Err(object_store::Error::NotFound { .. }) => Err(missing),
+                object => Ok(object?.bytes().await?),
+            },
+        }
+    }
+
+    /// Returns once the object is durable. Under [`PutMode::Create`], one that exists is [`Error::Contested`].
+    pub(crate) async fn put(&self, name: &str, bytes: Vec<u8>, mode: PutMode) -> Result<(), Error> {
+        match self {
+            Self::Folder(dir) => {
+                let (dir, name) = (dir.clone(), name.to_owned());
+                let written = spawn_blocking(move || write_file(&dir, &name, &bytes, mode)).await;
+                match written.map_err(io::Error::from)? {
+                    Err(error) if error.kind() == ErrorKind::AlreadyExists => Err(Error::Contested),
+                    written => Ok(written?),
+                }
+            }
+            Self::Bucket(bucket, prefix) => {
+                match bucket.put_opts(&prefix.clone().join(name), bytes.into(), mode.into()).await {
+                    Err(object_store::Error::AlreadyExists { .. }) => Err(Error::Contested),
+                    written => Ok(written.map(drop)?),
+                }
+            }
+        }
+    }
+
+    pub(crate) async fn delete(&self, name: &str) -> Result<(), Error> {
+        match self {
+            Self::Folder(dir) => Ok(durable::remove(&dir.join(name))?),
+            Self::Bucket(bucket, prefix) => Ok(bucket.delete(&prefix.clone().join(name)).await?),
+        }
+    }
+}
+
+fn list_files(dir: &Path) -> io::Result<BTreeMap<String, u64>> {
+    let entries = match std::fs::read_dir(dir) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(BTreeMap::new()),
+        entries => entries?,
+    };
+    let mut files = BTreeMap::new();
+    for entry in entries {
+        let entry = entry?;
+        // A backup that follows the cluster may have deleted it since.
+        if let (Ok(name), Ok(file)) = (entry.file_name().into_string(), entry.path().metadata()) {
+            files.insert(name, file.len());
+        }
+    }
+    Ok(files)
+}
+
+/// The draft's name starts with the file's, so one that a crash leaves is deleted as that would be.
+fn write_file(dir: &Path, name: &str, bytes: &[u8], mode: PutMode) -> io::Result<()> {
+    durable::create_dir(dir)?;
+    let path = dir.join(name);
+    let mut draft = tempfile::NamedTempFile::with_prefix_in(format!("{name}-draft-"), dir)?;
+    draft.write_all(bytes).and_then(|()| draft.as_file().sync_all()).map_err(at(&path))?;
+    let kept = match mode {
+        PutMode::Create => draft.persist_noclobber(&path),
+        _ => draft.persist(&path),
+    };
+    kept.map_err(|failure| at(&path)(failure.error))?;
+    durable::sync_dir(dir)
+}

@@ -1,0 +1,109 @@
+//! Taking images of both groups that belong to one moment.
+
+use std::time::SystemTime;
+
+use futures::future::join_all;
+use veil_api::ledger::LedgerClient;
+use veil_replication::{Image, ImageSource, status_of};
+use veil_rpc::{Identity, NodeUrl};
+
+use crate::manifest::Manifest;
+use crate::{Error, Group, Moment};
+
+const ATTEMPTS_MAX: u32 = 100;
+
+/// A running cluster, as its admin reaches it.
+pub struct Source {
+    ledger: LedgerClient,
+    /// In the order of [`Group`]. The first of each gave the latest image.
+    members: [Vec<ImageSource>; 2],
+}
+
+pub(crate) struct Taken {
+    pub image: Image,
+    /// Whether it is known to continue the history of the earlier backup.
+    pub is_sequel: bool,
+}
+
+impl Source {
+    pub async fn new(
+        ledgers: &[NodeUrl],
+        sequencers: &[NodeUrl],
+        admin: &Identity,
+    ) -> Result<Self, Error> {
+        let members =
+            tokio::try_join!(followers_first(ledgers, admin), followers_first(sequencers, admin))?;
+        Ok(Self { ledger: LedgerClient::new(ledgers, Some(admin))?, members: members.into() })
+    }
+
+    /// The member that gave the group's latest image.
+    pub(crate) fn member(&self, group: Group) -> &ImageSource {
+        &self.members[group as usize][0]
+    }
+
+    /// The sequencers' image comes second, so it has every batch that the ledger's has. No block becomes
+    /// final between the two, so the ledger's has every final block that the sequencers have acted on.
+    pub(crate) async fn take(
+        &mut self,
+        earlier: Option<&Manifest>,
+    ) -> Result<(Moment, [Taken; 2]), Error> {
+        for _ in 0..ATTEMPTS_MAX {
+            let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let last = self.ledger.status().await?.finalized;
+            let ledger = self.image(Group::Ledger, earlier).await?;
+            let sequencers = self.image(Group::Sequencers, earlier).await?;
+            if self.ledger.status().await?.finalized != last {
+                continue;
+            }
+            if let Some(earlier) = earlier {
+                self.ensure_ahead_of(earlier, &sequencers.image).await?;
+            }
+            let moment = Moment {
+                unix_seconds,
+                final_height: last.height,
+                final_hash: last.hash().0,
+                final_batches: last.rollup.batches,
+            };
+            return Ok((moment, [ledger, sequencers]));
+        }
+        Err(Error::TooSlow)
+    }
+
+    /// A cluster that was started on empty or old disks must not replace the backup that could save it.
+    async fn ensure_ahead_of(&self, earlier: &Manifest, sequencers: &Image) -> Result<(), Error> {
+        let Moment { final_height, final_hash, .. } = earlier.moment;
+        let header = self.ledger.header(final_height).await?;
+        if final_height > 0 && header.is_none_or(|header| header.hash().0 != final_hash) {
+            return Err(Error::LedgerWentBack(final_height));
+        }
+        match sequencers.is_behind(&earlier.groups[Group::Sequencers as usize].image) {
+            true => Err(Error::SequencersWentBack),
+            false => Ok(()),
+        }
+    }
+
+    /// It stays with one member while it can, as each has snapshots of its own.
+    async fn image(&mut self, group: Group, earlier: Option<&Manifest>) -> Result<Taken, Error> {
+        let earlier = earlier.map(|manifest| &manifest.groups[group as usize].image);
+        let (members, mut cause) = (&mut self.members[group as usize], String::new());
+        for _ in 0..members.len() {
+            match members[0].image(earlier).await {
+                Ok((image, is_sequel)) => return Ok(Taken { image, is_sequel }),
+                Err(status) => cause = status.message().into(),
+            }
+            members.rotate_left(1);
+        }
+        Err(Error::NoReplica(["ledger replica", "sequencer"][group as usize], cause))
+    }
+}
+
+/// A leader's disk and links have the most to do already.
+async fn followers_first(urls: &[NodeUrl], admin: &Identity) -> Result<Vec<ImageSource>, Error> {
+    let rank = async |url| match status_of(url, admin).await {
+        Ok(status) => (u8::from(status.leadership.leading.is_some()), url),
+        Err(_) => (2, url),
+    };
+    let mut ranked = join_all(urls.iter().map(rank)).await;
+    ranked.sort_by_key(|(rank, _)| *rank);
+    ranked.into_iter().map(|(_, url)| Ok(ImageSource::new(url, admin)?)).collect()
+}

@@ -1,0 +1,187 @@
+//! `veil cluster backup`: copies a running cluster to a folder or a bucket, once or continually.
+
+use std::net::{IpAddr, SocketAddr};
+use std::time::{Duration, SystemTime};
+
+use anyhow::Context;
+use serde_json::json;
+use tokio::sync::watch;
+use veil_api::custody::KeyKind;
+use veil_api::orders::DIRECTORY_FILE;
+use veil_backup::{Files, Moment, Place, Source, Writer, Written};
+use veil_disk::{DataKey, durable};
+use veil_monitor::Monitor;
+use veil_rpc::{Role, keyfile};
+
+use super::dir::{ClusterDir, GENESIS, MANIFEST, UPGRADE};
+use crate::node::CONFIG;
+use crate::{Output, describe};
+
+#[derive(clap::Args)]
+pub struct Backup {
+    /// A folder, or s3://BUCKET/PREFIX with AWS_ENDPOINT, AWS_ACCESS_KEY_ID and their like set.
+    #[arg(long, value_name = "PLACE")]
+    to: String,
+    /// Keep the backup up to date until stopped.
+    #[arg(long)]
+    follow: bool,
+    /// The pause between two backups [default: 2s].
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION", requires = "follow")]
+    every: Option<Duration>,
+    /// Serve health checks and metrics here.
+    #[arg(long, value_name = "IP:PORT", requires = "follow")]
+    monitor: Option<SocketAddr>,
+    /// The addresses that may read the metrics, beside 127.0.0.1.
+    #[arg(long, value_name = "IP", value_delimiter = ',', requires = "monitor")]
+    scrapers: Vec<IpAddr>,
+    /// First read all that the place holds, and copy again whatever is damaged.
+    #[arg(long)]
+    check: bool,
+}
+
+const PAUSE: Duration = Duration::from_secs(2);
+
+/// What lasts from one backup to the next, until one fails.
+struct Session {
+    writer: Writer,
+    source: Source,
+}
+
+impl Backup {
+    pub async fn run(&self, cluster: &ClusterDir, output: Output) -> anyhow::Result<()> {
+        let mut session = None;
+        let mut written = self.write(cluster, &mut session, self.check).await?;
+        if self.follow {
+            notice!("{}\nFollowing the cluster", self.summary(&written));
+            written = self.follow(cluster, session, written).await?;
+        }
+        let Written { moment, new_bytes, total_bytes } = written;
+        let report = json!({
+            "place": self.to,
+            "time": time_of(&moment),
+            "final_height": moment.final_height,
+            "final_batches": moment.final_batches,
+            "new_bytes": new_bytes,
+            "total_bytes": total_bytes,
+        });
+        output.print(&report, self.summary(&written))
+    }
+
+    /// A failure does not end it, as the cluster or the place may come back. Returns the last backup.
+    async fn follow(
+        &self,
+        cluster: &ClusterDir,
+        mut session: Option<Session>,
+        first: Written,
+    ) -> anyhow::Result<Written> {
+        let stop = crate::signal::on_interrupt()?;
+        let (latest, trouble) = (watch::Sender::new(first), watch::Sender::new(None));
+        let mut config = self.monitor.map(veil_monitor::Config::new);
+        config.iter_mut().for_each(|config| config.scrapers.extend(&self.scrapers));
+        let monitor = Monitor::start(config, &stop);
+        report_to(&monitor, latest.subscribe(), trouble.subscribe());
+        let following = async {
+            loop {
+                tokio::time::sleep(self.every.unwrap_or(PAUSE)).await;
+                let written = self.write(cluster, &mut session, false).await;
+                let failure = written.map(|written| latest.send_replace(written)).err();
+                let failure = failure.as_ref().map(describe);
+                if trouble.send_replace(failure.clone()) != failure {
+                    match failure {
+                        Some(cause) => notice!("warning: {cause}"),
+                        None => notice!("The backup is up to date again"),
+                    }
+                }
+            }
+        };
+        stop.run_until_cancelled(following).await;
+        Ok(*latest.borrow())
+    }
+
+    async fn write(
+        &self,
+        cluster: &ClusterDir,
+        kept: &mut Option<Session>,
+        checks_place: bool,
+    ) -> anyhow::Result<Written> {
+        let attempt = async {
+            // Nodes may have been added or moved since the last one.
+            let cluster = ClusterDir::open(cluster.path())?;
+            let key = data_key(&cluster.key_path(KeyKind::Data))?;
+            let mut session = match kept.take().filter(|session| session.writer.seals_with(&key)) {
+                Some(session) => session,
+                None => {
+                    let [ledgers, sequencers] =
+                        [Role::Ledger, Role::Sequencer].map(|role| cluster.urls(role));
+                    Session {
+                        writer: Writer::open(Place::new(&self.to)?, key).await?,
+                        source: Source::new(&ledgers, &sequencers, &cluster.admin_identity())
+                            .await?,
+                    }
+                }
+            };
+            if checks_place {
+                for flaw in session.writer.check().await? {
+                    notice!("warning: {flaw}, so it is copied again");
+                }
+            }
+            let written = session.writer.write(&mut session.source, &files_of(&cluster)?).await?;
+            *kept = Some(session);
+            anyhow::Ok(written)
+        };
+        attempt.await.with_context(|| format!("cannot back up to {}", self.to))
+    }
+
+    fn summary(&self, Written { moment, new_bytes, total_bytes }: &Written) -> String {
+        format!(
+            "{} holds the cluster as of {}, with {} final blocks. {new_bytes} of its {total_bytes} \
+             bytes are new.",
+            self.to,
+            time_of(moment),
+            moment.final_height,
+        )
+    }
+}
+
+fn report_to(
+    monitor: &Monitor,
+    latest: watch::Receiver<Written>,
+    trouble: watch::Receiver<Option<String>>,
+) {
+    monitor.ready_when(move || trouble.borrow().clone().map_or(Ok(()), Err));
+    monitor.sample(move |samples| {
+        let Written { moment, total_bytes, .. } = *latest.borrow();
+        let age = made_at(&moment).elapsed().unwrap_or_default().as_secs();
+        samples.gauge("backup_age_seconds", "How old the latest whole backup is", age);
+        samples.gauge("backup_bytes", "The size of the backup", total_bytes);
+    });
+}
+
+/// What a directory needs beside its keys, which no backup holds.
+fn files_of(cluster: &ClusterDir) -> anyhow::Result<Files> {
+    let shared = [MANIFEST, GENESIS, UPGRADE, DIRECTORY_FILE].map(|name| cluster.path().join(name));
+    let configs = cluster.nodes().iter().map(|node| cluster.node_dir(node).join(CONFIG));
+    let paths = shared.into_iter().chain([cluster.market_rules_path()]).chain(configs);
+    let mut files = Files::new();
+    for path in paths.filter(|path| path.exists()) {
+        let name = path.strip_prefix(cluster.path())?.to_string_lossy().into_owned();
+        files.insert(name, std::fs::read(&path).map_err(durable::at(&path))?);
+    }
+    Ok(files)
+}
+
+/// It seals with the key in use, and opens with every earlier one too.
+pub(super) fn data_key(path: &std::path::Path) -> anyhow::Result<DataKey> {
+    let secrets = keyfile::read_all(path)?;
+    let key = DataKey::new(*secrets[0]);
+    key.replace(&secrets[0], secrets[1..].iter().map(|secret| &**secret));
+    Ok(key)
+}
+
+fn made_at(moment: &Moment) -> SystemTime {
+    SystemTime::UNIX_EPOCH + Duration::from_secs(moment.unix_seconds)
+}
+
+pub(super) fn time_of(moment: &Moment) -> String {
+    humantime::format_rfc3339_seconds(made_at(moment)).to_string()
+}

@@ -1,0 +1,157 @@
+//! `veil cluster restore`: brings a lost cluster back from a backup and its keys.
+//!
+//! It first checks everything, then writes the nodes' folders, and last sees the running nodes through to
+//! trading. A run that is interrupted is finished by the next.
+
+mod folders;
+mod opening;
+
+use std::fs::File;
+use std::io::BufReader;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use veil_backup::{Backup, Files, Moment, Place};
+use veil_chain::export;
+use veil_disk::durable;
+use veil_protocol::{Encoded, Height};
+
+use super::backup::{data_key, time_of};
+use super::dir::{ClusterDir, GENESIS, KEYS, MANIFEST};
+use super::hosts;
+use super::node_files::DATA_KEY;
+use crate::{Output, settings};
+
+/// Names the backup whose data is in the folders, until the cluster trades again.
+const RESTORED: &str = "restored";
+
+const GIVEN_UP: &str = "\
+Every later trade, deposit and withdrawal is undone, even if it had a receipt or was final, and so is every
+later change by the governor. Every open order ends. A wallet that saw later final blocks refuses to go on,
+so its owner must restore it from its phrase.
+If the cluster's own disks survive, start it on those instead. If you have a later export, add --export FILE.";
+
+#[derive(clap::Args)]
+pub struct Restore {
+    /// The folder or s3:// address that `veil cluster backup` wrote to.
+    #[arg(long, value_name = "PLACE")]
+    from: String,
+    /// New machines, listed as for `veil cluster init` [default: the same as before].
+    #[arg(long, value_name = "FILE")]
+    hosts: Option<PathBuf>,
+    /// What `veil ledger export` wrote. Its final blocks are kept too, if it has more than the backup.
+    #[arg(long, value_name = "FILE")]
+    export: Option<PathBuf>,
+    /// Go ahead, and start a local cluster. Without this, nothing is changed.
+    #[arg(long)]
+    yes: bool,
+}
+
+impl Restore {
+    /// A local cluster's nodes are started with the program `veil`.
+    pub async fn run(&self, dir: &Path, veil: &Path, output: Output) -> anyhow::Result<()> {
+        let key = data_key(&dir.join(KEYS).join(DATA_KEY));
+        let key =
+            key.context("a backup holds no keys, so the cluster's own must be in its directory")?;
+        let unusable = || format!("nothing was restored from {}", self.from);
+        let backup = Backup::open(Place::new(&self.from)?, key).await.with_context(unusable)?;
+        let (moment, files) = (backup.moment(), backup.files().await.with_context(unusable)?);
+        let mut cluster = directory(dir, &files)?;
+        let _lock = cluster.lock_keys()?;
+        let exported = self.export.as_deref().map(|file| {
+            height_of(file, &moment, &files).with_context(|| format!("in {}", file.display()))
+        });
+        let final_height = exported.transpose()?.unwrap_or(0).max(moment.final_height);
+
+        let mark = format!("{} {final_height}\n", time_of(&moment));
+        let mark_path = cluster.path().join(RESTORED);
+        let running = opening::running_nodes(&cluster).await?;
+        let is_written = std::fs::read_to_string(&mark_path).is_ok_and(|found| found == mark)
+            && (!running.is_empty() || folders::are_filled(&cluster)?);
+        if !is_written {
+            let placements = self.hosts.as_deref().map(hosts::read_new).transpose()?;
+            backup.check().await.with_context(unusable)?;
+            self.announce(&moment, final_height);
+            ensure!(
+                running.is_empty(),
+                "nothing was restored, as these nodes are running: {}",
+                running.join(", ")
+            );
+            folders::ensure_empty(&cluster)?;
+            self.ensure_confirmed()?;
+            durable::remove(&mark_path)?;
+            folders::prepare(&mut cluster, &files, placements)?;
+            let export = self.export.as_deref().filter(|_| final_height > moment.final_height);
+            folders::fill(&cluster, &backup, export).await?;
+            durable::write(&mark_path, mark.as_bytes())?;
+        }
+        self.ensure_confirmed()?;
+        folders::release(&cluster)?;
+
+        let mut report = json!({
+            "restored": true,
+            "time": time_of(&moment),
+            "final_height": final_height,
+            "nodes": cluster.nodes(),
+            "status": null,
+        });
+        if !cluster.is_local() && running.is_empty() {
+            let text = format!(
+                "Copy each node's folder from {} to its host, in place of any that is there, and run \
+                 `veil node --config FOLDER/node.toml`. Then run this command again.",
+                cluster.path().display()
+            );
+            return output.print(&report, text);
+        }
+        let status = opening::open_for_trading(&cluster, veil).await?;
+        durable::remove(&mark_path)?;
+        report["status"] = json!(status);
+        output.print(&report, format!("The cluster is restored.\n\n{status}"))
+    }
+
+    fn announce(&self, moment: &Moment, final_height: Height) {
+        notice!(
+            "The backup is whole. It holds the cluster as of {}, with {} final blocks, {} final \
+             batches and every receipt given until then.",
+            time_of(moment),
+            moment.final_height,
+            moment.final_batches
+        );
+        if self.export.is_some() {
+            notice!("The export adds {} final blocks.", final_height - moment.final_height);
+        }
+        notice!("A restore gives up all that came after that.\n{GIVEN_UP}");
+    }
+
+    fn ensure_confirmed(&self) -> anyhow::Result<()> {
+        ensure!(self.yes, "nothing was changed; to go ahead, add --yes");
+        Ok(())
+    }
+}
+
+/// The directory's own list of nodes counts, as its keys go with that. The backup's stands in for a lost one.
+fn directory(dir: &Path, files: &Files) -> anyhow::Result<ClusterDir> {
+    let saved = files.get(MANIFEST).context("the backup has no list of nodes")?;
+    if !ClusterDir::exists(dir) {
+        let manifest = settings::from_text(&crate::pasted::read_text(&saved[..])?)?;
+        return Ok(ClusterDir { path: std::path::absolute(dir)?, manifest });
+    }
+    ClusterDir::open(dir)
+}
+
+/// Reads a whole export, and returns its last block's height. The proofs are checked when it is imported.
+fn height_of(file: &Path, moment: &Moment, files: &Files) -> anyhow::Result<Height> {
+    let (genesis, blocks) = export::Reader::new(BufReader::new(File::open(file)?))?;
+    ensure!(files.get(GENESIS) == Some(&genesis.encode()), "the export is of another chain");
+    let mut height = 0;
+    for block in blocks {
+        let header = block?.header;
+        height = header.height;
+        ensure!(
+            height != moment.final_height || header.hash().0 == moment.final_hash,
+            "the export and the backup have different final blocks at height {height}"
+        );
+    }
+    Ok(height)
+}

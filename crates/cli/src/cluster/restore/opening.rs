@@ -1,0 +1,68 @@
+//! Seeing a restored cluster's nodes through to trading.
+
+use std::path::Path;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures::future::{join_all, try_join_all};
+use veil_replication::{AMENDED, status_of, trust_disk};
+use veil_rpc::Role;
+
+use crate::cluster::dir::ClusterDir;
+use crate::cluster::rebuild::rebuild;
+use crate::cluster::status::Status;
+use crate::cluster::up::{POLL, wait_until_accepting};
+
+/// How long the ledger's replicas get to find each other.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(300);
+
+/// Replicas are also called, as a local one may run on after its folder is gone.
+pub async fn running_nodes(cluster: &ClusterDir) -> anyhow::Result<Vec<String>> {
+    let admin = cluster.admin_identity();
+    let asked = Status::of(cluster).await?.nodes.into_iter().map(async |node| {
+        let is_running = node.up || status_of(node.url.as_ref()?, &admin).await.is_ok();
+        is_running.then_some(node.name)
+    });
+    Ok(join_all(asked).await.into_iter().flatten().collect())
+}
+
+pub async fn open_for_trading(cluster: &ClusterDir, veil: &Path) -> anyhow::Result<Status> {
+    if cluster.is_local() {
+        try_join_all(cluster.nodes().iter().map(|node| cluster.start(veil, node, true))).await?;
+    }
+    await_ledger(cluster).await?;
+    // An export's blocks may have batches that the sequencers lack.
+    rebuild(cluster, veil, true).await?;
+    let status = wait_until_accepting(cluster).await?;
+    if cluster.is_local() && cluster.maker().is_some() {
+        cluster.start_maker(veil, true).await?;
+    }
+    Ok(status)
+}
+
+/// If the first replica has imported an export, the others are empty, and it waits to be trusted.
+async fn await_ledger(cluster: &ClusterDir) -> anyhow::Result<()> {
+    let first = cluster.with_role(Role::Ledger).next().context("the cluster has no ledger")?;
+    let url = first.url.as_ref().context("the node has no address")?;
+    let (admin, started) = (cluster.admin_identity(), Instant::now());
+    loop {
+        let holdup = match status_of(url, &admin).await {
+            Ok(status) if status.leadership.ready => return Ok(()),
+            Ok(status) if status.waiting_for.as_deref() == Some(AMENDED) => {
+                trust_disk(url, &admin).await.err().map(|refusal| refusal.message().into())
+            }
+            Ok(status) => status.waiting_for,
+            Err(_) if cluster.is_local() && cluster.pid(first).is_none() => {
+                return Err(cluster.stopped(first));
+            }
+            Err(silence) => Some(silence.message().into()),
+        };
+        ensure!(
+            started.elapsed() < LEDGER_PATIENCE,
+            "{} is not ready ({}); start every node, and run this again",
+            first.name,
+            holdup.unwrap_or("it is catching up".into())
+        );
+        tokio::time::sleep(POLL).await;
+    }
+}

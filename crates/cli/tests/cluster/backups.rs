@@ -1,0 +1,177 @@
+//! The procedures of docs/backups.md.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+
+use crate::harness::{Cluster, await_deposits, eventually, send_signal, stderr, success};
+use crate::s3::S3;
+use crate::shipping::copy_and_start;
+
+const BACKUP: &str = "cluster backup --dir cluster --to backup";
+const RESTORE: &str = "cluster restore --dir cluster --from backup";
+
+fn entries(dir: &Path) -> Vec<PathBuf> {
+    fs::read_dir(dir).unwrap().map(|entry| entry.unwrap().path()).collect()
+}
+
+fn lose_data(cluster: &Cluster) {
+    cluster.json("cluster down");
+    for node in cluster.nodes() {
+        fs::remove_dir_all(node["data_dir"].as_str().unwrap()).ok();
+    }
+}
+
+#[track_caller]
+fn assert_fails(cluster: &Cluster, line: &str, causes: &[&str]) {
+    let output = cluster.run(line, "");
+    let message = stderr(&output);
+    assert!(!output.status.success(), "{line} succeeded");
+    assert!(causes.iter().all(|cause| message.contains(cause)), "{line}: {message}");
+}
+
+/// A young chain would otherwise have only its log.
+fn take_snapshots_often(cluster: &Cluster) {
+    cluster.json("cluster down");
+    for folder in entries(&cluster.path("cluster")) {
+        if let Ok(text) = fs::read_to_string(folder.join("node.toml")) {
+            let often = text.replace("_every_bytes = 536870912", "_every_bytes = 100000");
+            fs::write(folder.join("node.toml"), often).unwrap();
+        }
+    }
+    cluster.json("cluster up --detach");
+}
+
+#[test]
+fn a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_order() {
+    let cluster = Cluster::up_with("--sequencers 3 --exchange-members 1", "--block-time 1s");
+    take_snapshots_often(&cluster);
+    let following = cluster.spawn(&format!("{BACKUP} --follow --every 200ms --json"));
+    let (alice, phrase) = cluster.trader("alice", "10 ETH 100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    alice.json("sell 5 ETH/USDC --price 100");
+    alice.await_final();
+    send_signal(following.id().into(), "TERM");
+    let followed = following.wait_with_output().unwrap();
+    let followed = success(&followed).unwrap_or_else(|| panic!("{}", stderr(&followed)));
+    assert!(followed["final_height"].as_u64() > Some(0), "{followed}");
+
+    // Only the sequencers have this one.
+    eventually("a receipt", || alice.run_with_no_prover("withdraw 10 USDC"));
+    let held = alice.holds();
+    let last = cluster.json(BACKUP);
+    assert!(last["new_bytes"].as_u64() < last["total_bytes"].as_u64(), "{last}");
+
+    lose_data(&cluster);
+    cluster.run("cluster up --detach", "");
+    assert_fails(&cluster, BACKUP, &["left as it is"]);
+    lose_data(&cluster);
+    for path in entries(&cluster.path("cluster")).iter().filter(|path| !path.ends_with("keys")) {
+        fs::remove_dir_all(path).or_else(|_| fs::remove_file(path)).unwrap();
+    }
+    for path in entries(&cluster.path("backup")) {
+        let (sound, name) = (fs::read(&path).unwrap(), path.file_name().unwrap().to_str().unwrap());
+        assert!(!sound.windows(9).any(|bytes| bytes == b"sequencer"), "{name} is readable");
+        let mut flipped = sound.clone();
+        flipped[sound.len() / 2] ^= 1;
+        fs::write(&path, flipped).unwrap();
+        assert_fails(&cluster, &format!("{RESTORE} --yes"), &[name, "is damaged"]);
+        fs::remove_file(&path).unwrap();
+        let named = if name.starts_with("piece") { name } else { "manifest" };
+        assert_fails(&cluster, &format!("{RESTORE} --yes"), &[named]);
+        fs::write(&path, sound).unwrap();
+    }
+    assert_fails(&cluster, RESTORE, &["gives up", "Every open order ends", "add --yes"]);
+    assert_eq!(entries(&cluster.path("cluster")), [cluster.path("cluster/keys")]);
+
+    let mut interrupted = cluster.spawn(&format!("{RESTORE} --yes"));
+    while !cluster.path("cluster/sequencer-0/data/raft").exists() {
+        assert_eq!(interrupted.try_wait().unwrap(), None);
+        std::thread::sleep(std::time::Duration::from_millis(1));
+    }
+    interrupted.kill().and_then(|()| interrupted.wait()).unwrap();
+    assert_eq!(cluster.json(&format!("{RESTORE} --yes"))["status"]["accepting"], true);
+
+    let (alice, _) = cluster.restore("alice-again", &phrase);
+    alice.await_final();
+    assert_eq!(alice.holds(), held);
+    assert_eq!(alice.json("orders")["orders"], json!([]));
+    alice.json("withdraw 10 ETH");
+    assert_eq!(cluster.json("audit")["valid"], true);
+    cluster.json(BACKUP);
+    assert_fails(&cluster, &format!("{RESTORE} --yes"), &["is whole", "are running"]);
+    cluster.json("cluster down");
+    assert_fails(&cluster, &format!("{RESTORE} --yes"), &["still has data"]);
+}
+
+#[test]
+fn a_later_backup_keeps_what_is_sound_and_mends_what_is_not() {
+    let cluster = Cluster::up("--block-time 1s");
+    let pieces = || {
+        let mut pieces = entries(&cluster.path("backup"));
+        pieces.retain(|path| path.to_str().unwrap().contains("/piece-"));
+        pieces
+    };
+    cluster.json(BACKUP);
+    let first = pieces();
+    cluster.json(BACKUP);
+    assert!(first.iter().all(|piece| piece.exists()));
+
+    fs::remove_file(&first[0]).unwrap();
+    cluster.json(BACKUP);
+    assert_fails(&cluster, RESTORE, &["is whole"]);
+    for piece in pieces() {
+        fs::write(&piece, vec![0; fs::read(&piece).unwrap().len()]).unwrap();
+    }
+    cluster.json(&format!("{BACKUP} --check"));
+    assert_fails(&cluster, RESTORE, &["is whole"]);
+
+    for rival in Vec::from_iter((0..6).map(|_| cluster.spawn(BACKUP))) {
+        rival.wait_with_output().unwrap();
+    }
+    assert_fails(&cluster, RESTORE, &["is whole"]);
+}
+
+#[test]
+fn a_cluster_comes_back_from_s3_on_other_machines_with_the_later_blocks_of_an_export() {
+    let cluster = Cluster::up("--block-time 1s");
+    let s3 = S3::start(&cluster.path("s3"));
+    let with_s3 = |line: &str| -> Value {
+        let mut command = cluster.command(&format!("{line} --json"));
+        s3.introduce_to(&mut command);
+        let output = command.output().unwrap();
+        success(&output).unwrap_or_else(|| panic!("{line}: {}", stderr(&output)))
+    };
+    let (alice, phrase) = cluster.trader("alice", "10 ETH 100 USDC 1 FEE");
+    with_s3("cluster backup --to s3://backups/venue");
+    await_deposits(&[&alice]);
+    let saved = with_s3("cluster backup --to s3://backups/venue");
+    alice.json("withdraw 10 USDC");
+    alice.await_final();
+    let held = alice.holds();
+    let exported = cluster.json("ledger export --out chain.bin");
+    assert!(exported["blocks"].as_u64() > saved["final_height"].as_u64());
+    lose_data(&cluster);
+
+    let network = format!("127.{}.{}", rand::random_range(1..255), rand::random::<u8>());
+    let roles = ["ledger"; 3].into_iter().chain(["sequencer"; 3]);
+    let hosts = roles.chain(["gateway", "exchange", "prover"]).zip(1..);
+    let hosts = String::from_iter(hosts.map(|(role, host)| format!("{role} {network}.{host}\n")));
+    fs::write(cluster.path("hosts"), hosts).unwrap();
+    let restore =
+        "cluster restore --from s3://backups/venue --hosts hosts --export chain.bin --yes";
+    let written = with_s3(restore);
+    let names = written["nodes"].as_array().unwrap().iter().map(|node| &node["name"]);
+    let _running =
+        Vec::from_iter(names.map(|name| copy_and_start(&cluster, name.as_str().unwrap())));
+    eventually("the nodes", || cluster.nodes().iter().all(|node| node["up"] == true).then_some(()));
+    assert_eq!(with_s3(restore)["status"]["trading"], true);
+
+    // This folder has seen the export's last blocks, so it works on only because none was lost.
+    assert_eq!(alice.holds(), held);
+    alice.json("sell 5 ETH/USDC --price 100");
+    alice.json("withdraw 10 USDC");
+    alice.await_final();
+    assert_eq!(cluster.json("audit")["valid"], true);
+}

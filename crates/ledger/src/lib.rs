@@ -22,6 +22,7 @@ mod outcomes;
 mod peers;
 mod pool;
 mod reads;
+mod releases;
 mod room;
 mod saving;
 mod service;

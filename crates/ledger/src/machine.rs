@@ -43,11 +43,11 @@ pub enum Command {
 
 impl Encoded for Command {
     const FORMAT: Format =
-        Format { name: "ledger command", version: 4, bytes_max: 2 * SUBMIT_BYTES_MAX };
+        Format { name: "ledger command", version: 5, bytes_max: 2 * SUBMIT_BYTES_MAX };
 
     /// Each version only adds commands and calls.
     fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        matches!(version, 1..=3).then(|| body.to_vec())
+        matches!(version, 1..=4).then(|| body.to_vec())
     }
 }
 
@@ -65,6 +65,7 @@ pub struct View {
     /// The blocks that are not final, oldest first.
     pub undoable: Vec<veil_chain::Header>,
     pub archive: Archive,
+    pub format_level: u32,
     /// By this replica's clock.
     pub last_block_at: Instant,
 }
@@ -87,6 +88,7 @@ impl Shared {
             status: ledger.status(),
             undoable: ledger.undoable_headers(),
             archive: ledger.archive().clone(),
+            format_level: ledger.format_level(),
             last_block_at,
         };
         self.views.send_replace(Some(Arc::new(view)));

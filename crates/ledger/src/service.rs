@@ -2,15 +2,15 @@
 
 use std::io;
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tonic::{Request, Response, Status};
 use veil_api::ledger::proto::ledger_server::{self, LedgerServer};
 use veil_api::ledger::{
-    Choice, LATEST_HEADERS, NOTE_PATHS_MAX, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, Sent, Trace,
-    WINDOW_BATCHES, proto,
+    AdminOrder, Choice, LATEST_HEADERS, NOTE_PATHS_MAX, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, Sent,
+    SignedAdminOrder, Trace, WINDOW_BATCHES, proto,
 };
 use veil_chain::{Hash, encode};
 use veil_protocol::{AccountId, Encoded, Genesis, Height, Nullifier};
@@ -21,8 +21,9 @@ use crate::index::{Index, Scans};
 use crate::ledger::AdminError;
 use crate::limits::{BATCH, Meter, PAGE, cost_of, items_in};
 use crate::machine::{Command, Output};
-use crate::peers::Peers;
+use crate::peers::{Peers, Stub};
 use crate::reads::{Reads, unavailable};
+use crate::releases::Releases;
 use crate::room::Room;
 
 /// How long a status request is held while nothing changes.
@@ -38,6 +39,7 @@ pub struct Service {
     meter: Meter,
     peers: Peers,
     room: Room,
+    releases: Releases,
 }
 
 impl Service {
@@ -49,7 +51,15 @@ impl Service {
         peers: Peers,
         room: Room,
     ) -> Self {
-        Self { genesis: genesis.encode().into(), replica, reads, meter, peers, room }
+        Self {
+            genesis: genesis.encode().into(),
+            replica,
+            reads,
+            meter,
+            peers,
+            room,
+            releases: Releases::default(),
+        }
     }
 
     pub fn into_server(self) -> LedgerServer<Self> {
@@ -381,15 +391,37 @@ impl ledger_server::Ledger for Service {
         }))
     }
 
+    async fn exchange_format_levels(
+        &self,
+        request: Request<proto::FormatLevelRequest>,
+    ) -> Reply<proto::FormatLevelReply> {
+        if veil_rpc::caller_role(&request).is_none() {
+            return Err(Status::permission_denied("only the operator's own nodes may call this"));
+        }
+        let told = *request.get_ref();
+        let leader = self.peers.leader().filter(|leader| *leader != self.peers.own());
+        if let Some(leader) = leader.filter(|_| !told.is_passed_on) {
+            let told = proto::FormatLevelRequest { is_passed_on: true, ..told };
+            let tell = |mut stub: Stub| async move { stub.exchange_format_levels(told).await };
+            return self.peers.forward(leader, tell).await;
+        }
+        self.releases.hear(told.newest_level, Instant::now());
+        let level = self.reads.current_view().await?.format_level;
+        Ok(Response::new(proto::FormatLevelReply { level }))
+    }
+
     async fn administer(&self, request: Request<proto::AdminRequest>) -> Reply<proto::AdminReply> {
         self.meter.charge(&request, PAGE)?;
-        let order = decode(&request.get_ref().order)?;
+        let order: SignedAdminOrder = decode(&request.get_ref().order)?;
         if let Some(leader) = self.peers.leader_for(&request) {
             let write = request.into_inner();
             return self
                 .peers
                 .forward(leader, |mut stub| async move { stub.administer(write).await })
                 .await;
+        }
+        if let AdminOrder::RaiseFormatLevel(level) = order.order {
+            self.releases.ensure_all_know(level, Instant::now())?;
         }
         let Output::Admin(result) = self.propose(Command::Admin(order)).await? else {
             return Err(mismatched());

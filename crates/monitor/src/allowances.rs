@@ -22,7 +22,7 @@ const KNOWN_CONNECTIONS_MAX: usize = 384;
 const PROXIED_REQUESTS_MAX: usize = KNOWN_CONNECTIONS_MAX - CONNECTIONS_PER_CLIENT;
 /// A proxy may ask as much as this many clients.
 const CLIENTS_PER_PROXY: NonZeroU32 = NonZeroU32::new(20).unwrap();
-const CHECKS: [&str; 3] = ["/health", "/ready", "/metrics"];
+const CHECKS: [&str; 4] = ["/health", "/ready", "/release", "/metrics"];
 const PROXY_HEADERS: [&str; 5] =
     ["forwarded", "via", "x-forwarded-for", "x-forwarded-proto", "x-real-ip"];
 

@@ -3,7 +3,11 @@
 use std::io;
 use std::time::Duration;
 
+use veil_rpc::release::Release;
+
 const PATIENCE: Duration = Duration::from_secs(5);
+/// A status shows every node's release, and must not wait long for any.
+const RELEASE_PATIENCE: Duration = Duration::from_secs(1);
 const REPLY_BYTES_MAX: u64 = 4 << 20;
 
 #[derive(Debug)]
@@ -14,9 +18,24 @@ pub struct Reply {
 
 /// Gets `path` from `address`, which is `HOST:PORT`, or posts `body` to it.
 pub async fn fetch(address: &str, path: &str, body: Option<&str>) -> io::Result<Reply> {
+    fetch_within(PATIENCE, address, path, body).await
+}
+
+/// What the node at `address` runs, if it answers soon.
+pub async fn release_at(address: &str) -> Option<Release> {
+    let reply = fetch_within(RELEASE_PATIENCE, address, "/release", None).await.ok()?;
+    serde_json::from_str(&reply.text).ok()
+}
+
+async fn fetch_within(
+    patience: Duration,
+    address: &str,
+    path: &str,
+    body: Option<&str>,
+) -> io::Result<Reply> {
     let (url, body) = (format!("http://{address}{path}"), body.map(str::to_owned));
     let config = ureq::Agent::config_builder().http_status_as_error(false).max_redirects(0);
-    let agent = config.timeout_global(Some(PATIENCE)).proxy(None).build().new_agent();
+    let agent = config.timeout_global(Some(patience)).proxy(None).build().new_agent();
     let call = move || {
         let mut reply =
             body.map_or_else(|| agent.get(&url).call(), |it| agent.post(&url).send(it))?;

@@ -1,4 +1,4 @@
-//! A node's plain HTTP port: `/health`, `/ready` and `/metrics`.
+//! A node's plain HTTP port: `/health`, `/ready`, `/release` and `/metrics`.
 //!
 //! The port has no login, so only aggregate data may be reported. Live counts still show when trades
 //! are made, so `/metrics` answers only the [scrapers](Config::scrapers). Most metrics are
@@ -33,8 +33,9 @@ pub use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+use veil_rpc::release::{self, Release};
 
-pub use crate::client::{Reply, fetch};
+pub use crate::client::{Reply, fetch, release_at};
 pub use crate::config::Config;
 use crate::disks::Disks;
 use crate::samples::Sampler;
@@ -91,6 +92,7 @@ impl Monitor {
         let warnings = Arc::<Warnings>::default();
         let routes = pages
             .route("/health", get(health).with_state(warnings.clone()))
+            .route("/release", get(async || axum::Json(Release::own())))
             .route("/ready", get(ready).with_state(readiness.clone()));
         let metrics = get(metrics).with_state((registry.clone(), disks.clone()));
         let private = private.route("/metrics", metrics);
@@ -108,6 +110,17 @@ impl Monitor {
         monitor.sample(move |samples| {
             samples.flag("ready", "Whether /ready answers 200", readiness.get().is_ok());
             samples.seconds("start_time_seconds", "When the node started, in Unix time", started);
+            samples.gauges(
+                "release",
+                "The release that the node runs",
+                "release",
+                [(release::NAME, 1)],
+            );
+            samples.gauge(
+                "format_level",
+                "The level of the formats that it writes",
+                release::format_level().into(),
+            );
             if let Some(free) = *disks.free_bytes.lock() {
                 samples.gauge("disk_free_bytes", "On the fullest disk that the node uses", free);
             }

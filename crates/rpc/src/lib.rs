@@ -25,6 +25,7 @@ mod member;
 mod memory;
 mod peer;
 mod ports;
+pub mod release;
 mod role;
 mod route;
 mod server;

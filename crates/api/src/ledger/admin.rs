@@ -13,6 +13,8 @@ const ORDER_DOMAIN: &str = "veil/ledger/admin";
 pub enum AdminOrder {
     Reorg(Reorg),
     Set(SettingsChange),
+    /// See [`veil_rpc::release`].
+    RaiseFormatLevel(u32),
 }
 
 /// Orders are numbered, so that one sent twice takes effect once.
@@ -95,6 +97,22 @@ impl LedgerClient {
         }
         self.administer(admin, AdminOrder::Set(change)).await?;
         self.status().await
+    }
+
+    /// Has every node write the formats of `level` from now on. It is rejected while one could not.
+    pub async fn raise_format_level(
+        &self,
+        admin: &SigningKey,
+        level: u32,
+    ) -> Result<(), LedgerError> {
+        self.administer(admin, AdminOrder::RaiseFormatLevel(level)).await.map(drop)
+    }
+
+    /// Tells the leader of the highest level that the calling node knows, and returns the cluster's.
+    pub async fn exchange_format_levels(&self, newest_level: u32) -> Result<u32, LedgerError> {
+        let request = proto::FormatLevelRequest { newest_level, is_passed_on: false };
+        let reply = self.call(|mut stub| async move { stub.exchange_format_levels(request).await });
+        Ok(reply.await?.level)
     }
 
     async fn administer(

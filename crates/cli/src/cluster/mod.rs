@@ -13,12 +13,13 @@ mod market_rules;
 mod node_files;
 mod order_table;
 mod process;
+mod raise_formats;
 mod rebuild;
 mod remove;
 mod replace;
 mod restart;
-mod seats;
 mod restore;
+mod seats;
 mod secrets;
 mod status;
 pub(crate) mod terms;
@@ -84,6 +85,14 @@ pub enum Command {
     },
     /// Rewrite the folders of a stopped cluster that an earlier release made. `up` does so too.
     Upgrade(Dir),
+    /// End a rolling upgrade: have every node write this release's formats, with no way back.
+    RaiseFormats {
+        #[command(flatten)]
+        dir: Dir,
+        /// Go ahead. Without this, nothing is changed.
+        #[arg(long)]
+        yes: bool,
+    },
     /// Tell the sequencers of the exchanges and the markets' rules in the cluster's directory, and the
     /// gateways of its nodes.
     Publish(Dir),
@@ -229,6 +238,14 @@ impl Command {
                     false => "The cluster is up to date.",
                 };
                 output.print(&serde_json::json!({ "upgraded": upgraded }), text)
+            }
+            Self::RaiseFormats { dir, yes } => {
+                let raised = raise_formats::raise_formats(&dir.open()?, yes).await?;
+                let level = veil_rpc::release::NEWEST_LEVEL;
+                output.print(
+                    &serde_json::json!({ "raised": raised, "format_level": level }),
+                    format!("Every node writes format level {level}, this release's newest."),
+                )
             }
             Self::Publish(dir) => {
                 let cluster = dir.open()?;

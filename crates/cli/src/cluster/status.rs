@@ -1,5 +1,6 @@
 //! `veil cluster status`.
 
+use std::collections::BTreeSet;
 use std::fmt;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -12,6 +13,7 @@ use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
 use veil_explorer::{Health, Verdict};
 use veil_replication::{Lacks, Need};
+use veil_rpc::release::Release;
 use veil_rpc::{NodeUrl, Role};
 
 use super::dir::{ClusterDir, Node};
@@ -50,6 +52,10 @@ pub struct NodeStatus {
     pub lacks: Lacks,
     /// How many members of a replica's group vote, unless that is changing.
     pub voters: Option<usize>,
+    /// The release that it runs, if it says.
+    pub release: Option<String>,
+    /// The level of the formats that it writes.
+    pub format_level: Option<u32>,
     pub data_dir: PathBuf,
     pub url: Option<NodeUrl>,
     /// The base of `health`, `ready` and `metrics`.
@@ -83,8 +89,10 @@ impl Status {
         let healths = listed.iter().zip(&pids).map(|(node, pid)| {
             Health::of(node, cluster.is_local().then_some(pid.is_some()), &admin)
         });
-        let (healths, sequencer, table, ledger) = tokio::join!(
+        let releases = listed.iter().map(|node| veil_monitor::release_at(&node.monitor));
+        let (healths, releases, sequencer, table, ledger) = tokio::join!(
             join_all(Vec::from_iter(healths)),
+            join_all(Vec::from_iter(releases)),
             sequencers.status(),
             timeout(PATIENCE, table.status(Duration::ZERO)),
             timeout(PATIENCE, ledgers.status())
@@ -94,10 +102,10 @@ impl Status {
         let table = table.ok().and_then(Result::ok);
         let seen = Vec::from_iter(listed.into_iter().zip(healths));
         let verdict = Verdict::of(&seen, leader.as_ref(), table, ledger.as_ref());
-        let nodes = cluster.nodes().iter().zip(pids).zip(seen);
-        let nodes = Vec::from_iter(
-            nodes.map(|((node, pid), (_, health))| NodeStatus::new(cluster, node, pid, health)),
-        );
+        let nodes = cluster.nodes().iter().zip(pids).zip(seen).zip(releases);
+        let nodes = Vec::from_iter(nodes.map(|(((node, pid), (_, health)), release)| {
+            NodeStatus::new(cluster, node, pid, health, release)
+        }));
         let gateways = nodes.iter().filter(|node| node.role == Role::Gateway && node.up);
         let page = gateways.min_by_key(|node| node.waiting_for.is_some());
         let page = page.map(|gateway| gateway.monitor.clone());
@@ -130,7 +138,15 @@ impl Status {
 }
 
 impl NodeStatus {
-    fn new(cluster: &ClusterDir, node: &Node, pid: Option<u32>, health: Health) -> Self {
+    fn new(
+        cluster: &ClusterDir,
+        node: &Node,
+        pid: Option<u32>,
+        health: Health,
+        release: Option<Release>,
+    ) -> Self {
+        let (release, format_level) =
+            release.map(|found| (found.release, found.format_level)).unzip();
         let Health { up, leader, waiting_for, lacks, voters } = health;
         let (data_dir, monitor) = (cluster.data_dir(node), node.monitor_url());
         let Node { name, role, url, .. } = node.clone();
@@ -145,6 +161,8 @@ impl NodeStatus {
             waiting_for,
             lacks,
             voters,
+            release,
+            format_level,
             data_dir,
             url,
             monitor,
@@ -154,6 +172,7 @@ impl NodeStatus {
 
 impl fmt::Display for Status {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let releases = BTreeSet::from_iter(self.nodes.iter().flat_map(|node| &node.release));
         for node in &self.nodes {
             let state: String = match (node.up, &node.waiting_for) {
                 (false, _) => "down".into(),
@@ -162,7 +181,9 @@ impl fmt::Display for Status {
                 _ => "up".into(),
             };
             let lacks = node.lacks.iter().next().map(|_| format!(", lacks {}", node.lacks));
-            let state = state + &lacks.unwrap_or_default();
+            let release = node.release.as_ref().filter(|_| releases.len() > 1);
+            let release = release.map(|release| format!(", release {release}"));
+            let state = state + &lacks.unwrap_or_default() + &release.unwrap_or_default();
             let pid = node.pid.map_or(String::new(), |pid| pid.to_string());
             let address = node.url.as_ref().map_or("", NodeUrl::address);
             let other =

@@ -1,5 +1,6 @@
 //! `veil node`: runs one node of any role.
 
+mod format_level;
 mod full_disk;
 pub(crate) mod pid_file;
 pub(crate) mod succession;
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
 use veil_rpc::{Identity, NodeUrl};
@@ -26,7 +28,7 @@ pub(crate) const RESTORING: &str = "restoring";
 /// See [`veil_replication::Config::memo_dir`].
 const MEMO_DIR: &str = "/dev/shm";
 /// See [`veil_replication::Config::roster_copy`].
-const ROSTER_COPY: &str = "known-members";
+pub(crate) const ROSTER_COPY: &str = "known-members";
 /// With less than this available above its reserve, a node stops keeping freed memory.
 const LOW_MEMORY_MIB: u64 = 256;
 /// The Raft library reports every election and retry, which buries what an operator can act on.
@@ -133,18 +135,18 @@ impl Command {
             urls.clone_from(&known.latest);
             known.follow(identity);
         }
-        let (tell, mut revoked) = tokio::sync::oneshot::channel();
+        let (tell, mut causes) = mpsc::channel(1);
         if let Some((identity, ledgers, group)) = config.as_replica() {
             let (identity, ledgers) = (identity.clone(), ledgers.to_vec());
             let revocation = succession::await_own_revocation(identity.clone(), ledgers.clone());
             let caught_up = group.map(|group| group.caught_up.clone());
             tokio::spawn(succession::revoke_predecessors(identity, ledgers, caught_up));
-            let shutdown = shutdown.clone();
-            tokio::spawn(async move {
-                tell.send(revocation.await).ok();
-                shutdown.cancel();
-            });
+            tokio::spawn(stop_for(revocation, tell.clone(), shutdown.clone()));
         }
+        format_level::resume(&folder)?;
+        let (identity, ledgers) = config.way_to_the_ledger();
+        let outdating = format_level::follow(folder, identity.clone(), ledgers.to_vec());
+        tokio::spawn(stop_for(outdating, tell, shutdown.clone()));
         // The ports of a run that has failed must be free for what follows it.
         let run = async || {
             let stop = shutdown.child_token();
@@ -163,8 +165,18 @@ impl Command {
             let restart = full_disk::restart_with_room(dirs, monitor, &started_in);
             shutdown.run_until_cancelled(restart).await.transpose()?;
         }
-        revoked.try_recv().map_or(outcome, Err).inspect(|()| tracing::info!("stopped"))
+        causes.try_recv().map_or(outcome, Err).inspect(|()| tracing::info!("stopped"))
     }
+}
+
+/// Stops the node in good order once there is a `cause`, which then becomes its error.
+async fn stop_for(
+    cause: impl Future<Output = anyhow::Error>,
+    tell: mpsc::Sender<anyhow::Error>,
+    shutdown: CancellationToken,
+) {
+    tell.try_send(cause.await).ok();
+    shutdown.cancel();
 }
 
 /// A directory on a disk could be restored with the data, and would then vouch for an old copy.
@@ -223,6 +235,17 @@ impl NodeConfig {
             }
             Self::Builder(node) => Some((vec![node.data_dir], node.monitor)),
             _ => None,
+        }
+    }
+
+    fn way_to_the_ledger(&self) -> (&Identity, &[NodeUrl]) {
+        match self {
+            Self::Ledger(config) => (&config.identity, &config.replication.members),
+            Self::Sequencer(config) => (&config.identity, &config.ledgers),
+            Self::Builder(config) => (&config.identity, &config.ledgers),
+            Self::Gateway(config) => (&config.identity, &config.ledgers),
+            Self::Prover(config) => (&config.identity, &config.ledgers),
+            Self::Exchange(config) => (&config.identity, &config.ledgers),
         }
     }
 

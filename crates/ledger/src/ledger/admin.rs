@@ -47,6 +47,7 @@ impl Ledger {
         let mut report = ReorgReport::default();
         match signed.order {
             AdminOrder::Reorg(reorg) => report = self.reorg(reorg)?,
+            AdminOrder::RaiseFormatLevel(level) => self.format_level = self.format_level.max(level),
             AdminOrder::Set(change) => {
                 self.controls.settings = changed(self.controls.settings, change);
                 tracing::info!(settings = ?self.controls.settings, "changed the settings");
@@ -70,6 +71,8 @@ impl Ledger {
                 Ok(())
             }
             AdminOrder::Reorg(_) => Err(AdminError::Depth),
+            // Replicas of two releases would judge it differently, so only the leader does, before it logs it.
+            AdminOrder::RaiseFormatLevel(_) => Ok(()),
             AdminOrder::Set(change) => match changed(self.controls.settings, change) {
                 settings if !(0.0..=1.0).contains(&settings.reorg_rate) => Err(AdminError::Rate),
                 settings if !settings.limits.are_valid() => Err(AdminError::Limits),

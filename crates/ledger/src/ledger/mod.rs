@@ -39,6 +39,8 @@ pub struct Ledger {
     genesis: Arc<Genesis>,
     verifier: Arc<Verifier>,
     controls: Controls,
+    /// See [`veil_rpc::release`].
+    format_level: u32,
     clock: Clock,
     finalized: ChainState,
     /// The blocks on top of `finalized`, oldest first.
@@ -79,6 +81,10 @@ impl Ledger {
 
     pub fn archive(&self) -> &Archive {
         &self.archive
+    }
+
+    pub fn format_level(&self) -> u32 {
+        self.format_level
     }
 
     pub fn clock(&self) -> &Clock {

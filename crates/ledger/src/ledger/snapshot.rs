@@ -11,6 +11,7 @@ use veil_chain::legacy::StoredState;
 use veil_chain::{ChainState, Lookahead, Transaction, Verifier};
 use veil_disk::durable::at;
 use veil_protocol::{Genesis, before_schnorr};
+use veil_rpc::release::FIRST_LEVEL;
 
 use super::{Controls, Ledger};
 use crate::archive::{Archive, Extent, StoredBlock, damaged};
@@ -20,11 +21,13 @@ use crate::outcomes::{Outcomes, REMEMBERED_MAX};
 use crate::pool::Pool;
 
 const FILE: &str = "ledger";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 /// What the third version adds at the end, as it stands for an earlier one: no movements and no marks.
 const THIRD_PARTS: [u8; 12] = [0; 12];
 /// The same for the fourth: nothing is barred or dropped.
 const FOURTH_PARTS: [u8; 12] = [0; 12];
+/// The same for the fifth: the format level has never been raised.
+const FIFTH_PARTS: [u8; 4] = FIRST_LEVEL.to_le_bytes();
 
 /// How far back a starting replica reads to learn which transactions were included: a day.
 const RECALL_BLOCKS: usize = 7200;
@@ -40,6 +43,7 @@ pub struct Snapshot<State = ChainState> {
     clock: Clock,
     barred: Barred,
     dropped: Dropped,
+    format_level: u32,
 }
 
 impl Snapshot {
@@ -56,9 +60,13 @@ impl Snapshot {
         let snapshot = match fs::read(&path).map_err(at(&path))?.split_first() {
             None => return Err(damaged("its snapshot is empty")),
             Some((&VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
-            Some((3, body)) => {
-                Some(Self::try_from_slice(&[body, &FOURTH_PARTS].concat()).map_err(damaged)?)
+            Some((4, body)) => {
+                Some(Self::try_from_slice(&[body, &FIFTH_PARTS].concat()).map_err(damaged)?)
             }
+            Some((3, body)) => Some(
+                Self::try_from_slice(&[body, &FOURTH_PARTS, &FIFTH_PARTS].concat())
+                    .map_err(damaged)?,
+            ),
             Some((2, body)) => Some(from_earlier(body)?),
             Some((1, body)) => Self::migrate(from_earlier(body)?, genesis),
             Some((version, _)) => {
@@ -75,7 +83,17 @@ impl Snapshot {
     }
 
     fn migrate(first: Snapshot<StoredState>, genesis: &Genesis) -> Option<Self> {
-        let Snapshot { controls, finalized, recent, pool, archive, clock, barred, dropped } = first;
+        let Snapshot {
+            controls,
+            finalized,
+            recent,
+            pool,
+            archive,
+            clock,
+            barred,
+            dropped,
+            format_level,
+        } = first;
         Some(Self {
             controls,
             finalized: finalized.migrate(genesis)?,
@@ -85,6 +103,7 @@ impl Snapshot {
             clock,
             barred,
             dropped,
+            format_level,
         })
     }
 
@@ -98,14 +117,17 @@ impl Snapshot {
             clock: Clock::default(),
             barred: Barred::default(),
             dropped: Dropped::default(),
+            format_level: FIRST_LEVEL,
         }
     }
 }
 
 /// Reads the body of a snapshot of the first or the second version.
 fn from_earlier<T: BorshDeserialize>(body: &[u8]) -> io::Result<T> {
-    before_schnorr(|| borsh::from_slice(&[body, &THIRD_PARTS, &FOURTH_PARTS].concat()))
-        .map_err(damaged)
+    before_schnorr(|| {
+        borsh::from_slice(&[body, &THIRD_PARTS, &FOURTH_PARTS, &FIFTH_PARTS].concat())
+    })
+    .map_err(damaged)
 }
 
 impl Ledger {
@@ -120,6 +142,7 @@ impl Ledger {
             clock: self.clock.clone(),
             barred: self.barred.clone(),
             dropped: self.dropped.clone(),
+            format_level: self.format_level,
         }
     }
 
@@ -138,6 +161,7 @@ impl Ledger {
             genesis,
             verifier,
             controls: snapshot.controls,
+            format_level: snapshot.format_level,
             clock: snapshot.clock,
             lookahead: Lookahead::new(&snapshot.finalized),
             finalized: snapshot.finalized,

@@ -1,0 +1,69 @@
+//! `veil cluster raise-formats`: the last step of a rolling upgrade.
+
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use futures::future::join_all;
+use veil_api::ledger::{LedgerClient, LedgerError};
+use veil_protocol::SigningKey;
+use veil_rpc::release::{NAME, NEWEST_LEVEL};
+use veil_rpc::{Role, keyfile};
+
+use super::dir::ClusterDir;
+use super::up::POLL;
+
+/// The ledger remembers for a few seconds the last node that ran the earlier release.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+const NODE_PATIENCE: Duration = Duration::from_secs(60);
+
+/// Raises the cluster to this build's newest format level. Returns whether it was lower.
+pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::Result<bool> {
+    let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), Some(&cluster.admin_identity()))?;
+    let level = ledger.exchange_format_levels(NEWEST_LEVEL).await?;
+    ensure!(level <= NEWEST_LEVEL, "the cluster is at format level {level}, beyond release {NAME}");
+    let releases =
+        || join_all(cluster.nodes().iter().map(|node| veil_monitor::release_at(&node.monitor)));
+    let is_lower = level < NEWEST_LEVEL;
+    for (node, found) in cluster.nodes().iter().zip(releases().await) {
+        let name = &node.name;
+        let found = found.with_context(|| {
+            format!("{name} does not say which release it runs; start it on {NAME}, or remove it")
+        })?;
+        ensure!(
+            found.newest_format_level == NEWEST_LEVEL,
+            "{name} runs release {}, and this program is of {NAME}; use the later one everywhere",
+            found.release
+        );
+    }
+    if is_lower {
+        notice!(
+            "Every node can write format level {NEWEST_LEVEL}, and the cluster is at {level}. Once it \
+             is raised, no node can go back to an earlier release."
+        );
+        ensure!(is_confirmed, "nothing was changed; to go ahead, add --yes");
+        order(&ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?))
+            .await?;
+    }
+    let started = Instant::now();
+    while releases().await.iter().flatten().any(|found| found.format_level < NEWEST_LEVEL) {
+        ensure!(
+            started.elapsed() < NODE_PATIENCE,
+            "the level is raised, but some nodes have not heard so from the ledger; \
+             `veil cluster status --json` shows which"
+        );
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(is_lower)
+}
+
+async fn order(ledger: &LedgerClient, admin: &SigningKey) -> Result<(), LedgerError> {
+    let started = Instant::now();
+    loop {
+        match ledger.raise_format_level(admin, NEWEST_LEVEL).await {
+            Err(LedgerError::Rejected(_)) if started.elapsed() < LEDGER_PATIENCE => {
+                tokio::time::sleep(10 * POLL).await;
+            }
+            outcome => return outcome,
+        }
+    }
+}

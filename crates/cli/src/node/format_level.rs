@@ -1,0 +1,69 @@
+//! Keeps a node at its cluster's [format level](veil_rpc::release), which the ledger holds.
+
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::ensure;
+use veil_api::ledger::LedgerClient;
+use veil_disk::durable;
+use veil_rpc::release::{NAME, NEWEST_LEVEL, format_level, raise_format_level};
+use veil_rpc::{Identity, NodeUrl};
+
+/// In a node's folder, from the first raise on. With it, an earlier release stops before it opens any data.
+const FILE: &str = "format-level";
+const INTERVAL: Duration = Duration::from_secs(2);
+
+/// Goes on at the level that the node in `folder` had reached.
+pub fn resume(folder: &Path) -> anyhow::Result<()> {
+    let path = folder.join(FILE);
+    let bytes = match std::fs::read(&path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        bytes => bytes.map_err(durable::at(&path))?,
+    };
+    // The ledger tells the level again, so a damaged file keeps no node from starting.
+    if let Ok(level) = String::from_utf8_lossy(&bytes).trim().parse() {
+        ensure_known(level)?;
+        raise_format_level(level);
+    }
+    Ok(())
+}
+
+/// Returns only if the cluster has a level that this build does not know.
+pub async fn follow(folder: PathBuf, identity: Identity, ledgers: Vec<NodeUrl>) -> anyhow::Error {
+    // The node itself reports URLs that are of no use.
+    let Ok(ledger) = LedgerClient::new(&ledgers, Some(&identity)) else {
+        return std::future::pending().await;
+    };
+    let ledger = ledger.with_patience(Duration::ZERO);
+    loop {
+        if let Ok(level) = ledger.exchange_format_levels(NEWEST_LEVEL).await
+            && level > format_level()
+        {
+            if let Err(refusal) = ensure_known(level) {
+                return refusal;
+            }
+            let (path, text) = (folder.join(FILE), format!("{level}\n"));
+            match veil_host::blocking(move || durable::write(&path, text.as_bytes()))
+                .await
+                .unwrap_or_else(|crash| Err(crash.into()))
+            {
+                Ok(()) => {
+                    raise_format_level(level);
+                    tracing::info!(level, "the cluster's format level has been raised");
+                }
+                Err(error) => tracing::warn!(%error, "cannot note the cluster's format level"),
+            }
+        }
+        tokio::time::sleep(INTERVAL).await;
+    }
+}
+
+fn ensure_known(level: u32) -> anyhow::Result<()> {
+    ensure!(
+        level <= NEWEST_LEVEL,
+        "the cluster has been raised to format level {level}, and release {NAME} knows only those up \
+         to {NEWEST_LEVEL}; run the later release"
+    );
+    Ok(())
+}

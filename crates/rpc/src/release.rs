@@ -1,0 +1,49 @@
+//! This build's release, and the formats that it may write.
+//!
+//! A release that changes what nodes store or send each other adds a *format level*. It reads the formats
+//! of all its levels at any time, but writes those of a new one only once [`format_level`] has reached that.
+//! Until then, nodes of the release before can run beside it, and on its data. See `docs/spec/formats.md`.
+
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+
+use serde::{Deserialize, Serialize};
+
+/// The name of this build's release.
+pub const NAME: &str = env!("CARGO_PKG_VERSION");
+/// The level of a cluster that has never been raised.
+pub const FIRST_LEVEL: u32 = 1;
+/// The highest level whose formats this build knows.
+pub const NEWEST_LEVEL: u32 = 1;
+
+static LEVEL: AtomicU32 = AtomicU32::new(FIRST_LEVEL);
+
+/// What a node says of itself.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Release {
+    pub release: String,
+    /// The level that it writes.
+    pub format_level: u32,
+    pub newest_format_level: u32,
+}
+
+impl Release {
+    /// This process's.
+    pub fn own() -> Self {
+        Self {
+            release: NAME.into(),
+            format_level: format_level(),
+            newest_format_level: NEWEST_LEVEL,
+        }
+    }
+}
+
+/// The level whose formats this process must write.
+pub fn format_level() -> u32 {
+    LEVEL.load(Relaxed)
+}
+
+/// For a node that has learned of its cluster's level. That never falls.
+pub fn raise_format_level(level: u32) {
+    assert!(level <= NEWEST_LEVEL, "this build knows the level");
+    LEVEL.fetch_max(level, Relaxed);
+}

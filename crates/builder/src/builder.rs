@@ -18,6 +18,7 @@ use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
 use veil_store::Location;
 
+use crate::copying::Peers;
 use crate::feed::Sources;
 use crate::final_batches::FinalBatches;
 use crate::recovery_room::RecoveryRoom;
@@ -130,9 +131,10 @@ impl Builder {
             relay: relay.clone(),
         };
         let stages = Stages {
-            genesis,
-            location: setup.trees,
+            genesis: genesis.clone(),
+            location: setup.trees.clone(),
             ledger,
+            peers: Peers { sequencers: setup.sequencers.to_vec(), identity: identity.clone() },
             sources,
             pipeline: pipeline.clone(),
             unsettled_bytes_max,
@@ -158,6 +160,9 @@ impl Builder {
             operator_keys,
             disks,
             final_block,
+            genesis,
+            trees: setup.trees,
+            built: built.clone(),
         };
         let builder =
             Self { service, sequencers, disk_room, recovery_room, unsettled_bytes_max, built };

@@ -15,6 +15,7 @@
 
 mod builder;
 mod config;
+mod copying;
 mod feed;
 mod final_batches;
 mod intake;

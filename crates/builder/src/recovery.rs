@@ -23,7 +23,7 @@ const STRETCH_BATCHES_MAX: u64 = 128;
 const NEAR_BATCHES: u64 = 400;
 
 /// What one batch adds to each tree.
-type Leaves = (Vec<Nullifier>, Vec<Commitment>);
+pub(crate) type Leaves = (Vec<Nullifier>, Vec<Commitment>);
 
 /// It waits for the ledger for as long as that takes, and blocks its thread on the disk.
 /// No other [`Trees`] may be open on the same files.
@@ -61,13 +61,8 @@ async fn refill(
     genesis: &Arc<Genesis>,
     ledger: &LedgerClient,
 ) -> Result<Trees, Error> {
-    let holds = Refill::holds(location, genesis)?;
-    let last = patiently(|| ledger.status()).await.finalized;
-    let mut held = match holds(&last.rollup) {
-        true => last.rollup.clone(),
-        false => last_state(ledger, genesis, last.height, holds).await,
-    };
-    let (mut refill, mut wanted) = (Refill::after(location, genesis, &held)?, Some(last.rollup));
+    let (mut held, last) = held_and_final(location, genesis, ledger).await?;
+    let (mut refill, mut wanted) = (Refill::after(location, genesis, &held)?, Some(last));
     // Fetching is many times quicker than inserting, so it keeps up with the ledger for as long as it can.
     while let Some(state) = wanted {
         let add = |nullifiers: &[_], notes: &[_]| refill.add(nullifiers, notes);
@@ -75,6 +70,21 @@ async fn refill(
         (wanted, held) = (far_ahead_of(&state, ledger).await, state);
     }
     refill.finish(held)
+}
+
+/// The latest final state whose leaves the files hold, and the latest of all.
+pub(crate) async fn held_and_final(
+    location: &Location,
+    genesis: &Genesis,
+    ledger: &LedgerClient,
+) -> Result<(RollupState, RollupState), Error> {
+    let holds = Refill::holds(location, genesis)?;
+    let last = patiently(|| ledger.status()).await.finalized;
+    let held = match holds(&last.rollup) {
+        true => last.rollup.clone(),
+        false => last_state(ledger, genesis, last.height, holds).await,
+    };
+    Ok((held, last.rollup))
 }
 
 /// The ledger's final state, unless that is near `state`.

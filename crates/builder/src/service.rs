@@ -1,17 +1,23 @@
 //! What a builder answers for wallets and operators, through the sequencers, and for the next builder.
 
+use std::io;
+use std::sync::Arc;
+
 use futures::stream::BoxStream;
 use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 use veil_api::building::proto::{
-    BuilderStatus, ExcerptsRequest, FollowRequest, Nothing, OverviewReply, Piece, builder_server,
+    BuilderStatus, ExcerptsRequest, FollowRequest, LeavesReply, LeavesRequest, Nothing,
+    OverviewReply, Piece, builder_server,
 };
 use veil_api::gateway::proto::{GuideReply, GuideRequest};
 use veil_node::{DiskWatch, FinalBlockWatch, LedgerTip, SigningKeys};
-use veil_protocol::Encoded;
+use veil_protocol::{Encoded, Genesis, RollupState};
 use veil_rpc::{Role, require_role};
 use veil_settlement::Pipeline;
+use veil_store::{Location, Refill};
 
+use crate::copying::LEAVES_PER_CALL;
 use crate::final_batches::FinalBatches;
 use crate::leaves::LeafOpener;
 use crate::relay::Relay;
@@ -29,6 +35,10 @@ pub struct Service {
     pub operator_keys: SigningKeys,
     pub disks: DiskWatch,
     pub final_block: FinalBlockWatch,
+    pub genesis: Arc<Genesis>,
+    pub trees: Location,
+    /// The state of the trees, while they are open.
+    pub built: watch::Receiver<Option<RollupState>>,
 }
 
 impl Service {
@@ -62,6 +72,28 @@ impl builder_server::Builder for Service {
     ) -> Result<Response<Self::FollowStream>, Status> {
         require_role(&request, &[Role::Builder])?;
         Ok(Response::new(self.relay.follow(request.into_inner())))
+    }
+
+    async fn copy_leaves(
+        &self,
+        request: Request<LeavesRequest>,
+    ) -> Result<Response<LeavesReply>, Status> {
+        require_role(&request, &[Role::Builder, Role::Sequencer])?;
+        let asked = request.into_inner();
+        let built = self.built.borrow().clone();
+        let built = built.filter(|built| built.batches >= asked.batches && self.need().is_none());
+        let built = built.ok_or_else(|| Status::unavailable("this builder is catching up"))?;
+        let within = |first: u64, count, held| {
+            let end =
+                first.checked_add(count).filter(|end| *end <= held && count <= LEAVES_PER_CALL);
+            end.map(|end| first..end).ok_or_else(|| Status::invalid_argument("too many leaves"))
+        };
+        let nullifiers = within(asked.first_nullifier, asked.nullifiers, built.nullifiers)?;
+        let notes = within(asked.first_note, asked.notes, built.notes.leaves())?;
+        let (trees, genesis) = (self.trees.clone(), self.genesis.clone());
+        let read = veil_host::blocking(move || Refill::read(&trees, &genesis, nullifiers, notes));
+        let leaves = read.await.map_err(io::Error::from)?.map_err(io::Error::from)?;
+        Ok(Response::new(LeavesReply { leaves: borsh::to_vec(&leaves)?.into() }))
     }
 
     async fn open_leaves(

@@ -18,6 +18,7 @@ use veil_protocol::{Genesis, RollupState, Witness};
 use veil_settlement::Pipeline;
 use veil_store::{Location, Trees};
 
+use crate::copying::{Peers, copy_leaves};
 use crate::feed::{self, Sources};
 use crate::intake::{Executed, Intake};
 use crate::leaves::LeafRequest;
@@ -32,6 +33,7 @@ pub struct Stages {
     pub genesis: Arc<Genesis>,
     pub location: Location,
     pub ledger: LedgerClient,
+    pub peers: Peers,
     pub sources: Sources,
     pub pipeline: Pipeline,
     pub unsettled_bytes_max: u64,
@@ -49,7 +51,13 @@ impl Stages {
         let cores = std::thread::available_parallelism().map_or(1, NonZero::get);
         let pool = background::pool("trees", cores.min(8))?;
         loop {
-            let recovering = recover(&self.location, &self.genesis, &self.ledger);
+            let Self { location, genesis, ledger, peers, .. } = &self;
+            let recovering = async {
+                if let Err(error) = copy_leaves(location, genesis, ledger, peers).await {
+                    tracing::warn!(%error, "cannot copy another builder's leaves");
+                }
+                recover(location, genesis, ledger).await
+            };
             let pause = match stop.run_until_cancelled(recovering).await {
                 None => return Ok(()),
                 Some(Ok(trees)) => {

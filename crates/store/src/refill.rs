@@ -1,10 +1,12 @@
 //! Brings the trees' files to a wanted state, whatever they hold, from the leaves of its batches.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use veil_disk::durable;
 use veil_protocol::{Commitment, Genesis, Nullifier, RollupState};
 
+use crate::key::KeySource;
 use crate::spent::KeyFile;
 use crate::{Error, Filling, Location, NoteTree, Trees};
 
@@ -42,6 +44,20 @@ impl Refill {
         }
         let nullifiers = Filling::after(location, &genesis.aged, state.nullifiers)?;
         Ok(Self { genesis: genesis.clone(), nullifiers, notes })
+    }
+
+    /// Reads leaves for another builder to [add](Self::add), unchecked. The files may be open as [`Trees`].
+    pub fn read(
+        location: &Location,
+        genesis: &Genesis,
+        nullifiers: Range<u64>,
+        notes: Range<u64>,
+    ) -> Result<(Vec<Nullifier>, Vec<Commitment>), Error> {
+        let mut keys = vec![Default::default(); nullifiers.clone().count()];
+        let file = KeyFile::open(&location.key_file(), genesis.aged.count.max(nullifiers.end) + 1)?;
+        file.read_keys(nullifiers.start + 1, &mut keys)?;
+        let notes = NoteTree::read_leaves(&location.dir, &genesis.state.notes, notes)?;
+        Ok((keys.into_iter().map(Nullifier).collect(), notes))
     }
 
     /// Leaves the files holding nothing.

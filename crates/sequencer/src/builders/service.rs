@@ -120,7 +120,7 @@ impl Feed for Service {
         &self,
         request: Request<Nothing>,
     ) -> Result<Response<BuilderList>, Status> {
-        require_role(&request, &[Role::Prover])?;
+        require_role(&request, &[Role::Prover, Role::Builder, Role::Sequencer])?;
         Ok(Response::new(self.builders.list()))
     }
 }

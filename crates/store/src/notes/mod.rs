@@ -11,6 +11,7 @@ mod tier;
 
 use std::cmp::Ordering;
 use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -62,6 +63,19 @@ impl NoteTree {
     pub(crate) fn open(dir: &Path, base: Frontier, leaves: u64) -> io::Result<Self> {
         let tiers = TIER_LEVELS.iter().map(|level| Tier::open(dir, *level, &base));
         Self::load(tiers.collect::<io::Result<_>>()?, leaves, base)
+    }
+
+    /// Unchecked, from the files of a tree that may be open.
+    pub(crate) fn read_leaves(
+        dir: &Path,
+        base: &Frontier,
+        positions: Range<u64>,
+    ) -> io::Result<Vec<Commitment>> {
+        match positions {
+            _ if positions.is_empty() => Ok(Vec::new()),
+            _ if positions.start < base.leaves() => Err(io::ErrorKind::InvalidInput.into()),
+            _ => Tier::open(dir, 0, base)?.read(positions),
+        }
     }
 
     pub(crate) fn delete(dir: &Path) -> io::Result<()> {

@@ -12,7 +12,7 @@ use veil_api::building::proto::builder_server::BuilderServer;
 use veil_api::ledger::LedgerClient;
 use veil_disk::{Memory, owner};
 use veil_monitor::Monitor;
-use veil_node::{Custody, DiskWatch, FinalBlockWatch, KeyKind};
+use veil_node::{Custody, DiskWatch, FinalBlockWatch, KeyKind, LOST_FINAL_BLOCKS};
 use veil_protocol::{DEADLINE_BLOCKS, Genesis, RollupState};
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
@@ -206,6 +206,17 @@ impl Builder {
         let (posts, is_stuck) = (pipeline.leads(), pipeline.is_stuck());
         let encode = |built| borsh::to_vec(built).expect("writing to memory cannot fail");
         let built = self.built.borrow().clone().as_ref().map(encode).unwrap_or_default().into();
-        BuilderReport { builder, url, outlook, built, posts, is_stuck, rebuilt_at, stamp: None }
+        let misses_blocks = self.service.final_block.need() == Some(LOST_FINAL_BLOCKS);
+        BuilderReport {
+            builder,
+            url,
+            misses_blocks,
+            outlook,
+            built,
+            posts,
+            is_stuck,
+            rebuilt_at,
+            stamp: None,
+        }
     }
 }

@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, await_deposits, eventually, send_signal, stderr, success};
+use crate::harness::{Cluster, await_deposits, copy_dir, eventually, send_signal, stderr, success};
 use crate::s3::S3;
 use crate::shipping::copy_and_start;
 
@@ -143,7 +143,7 @@ fn a_cluster_comes_back_from_s3_on_other_machines_with_the_later_blocks_of_an_ex
         let output = command.output().unwrap();
         success(&output).unwrap_or_else(|| panic!("{line}: {}", stderr(&output)))
     };
-    let (alice, phrase) = cluster.trader("alice", "10 ETH 100 USDC 1 FEE");
+    let (alice, _) = cluster.trader("alice", "10 ETH 100 USDC 1 FEE");
     with_s3("cluster backup --to s3://backups/venue");
     await_deposits(&[&alice]);
     let saved = with_s3("cluster backup --to s3://backups/venue");
@@ -174,4 +174,35 @@ fn a_cluster_comes_back_from_s3_on_other_machines_with_the_later_blocks_of_an_ex
     alice.json("withdraw 10 USDC");
     alice.await_final();
     assert_eq!(cluster.json("audit")["valid"], true);
+}
+
+#[test]
+fn one_builder_that_saw_later_final_blocks_keeps_a_cluster_that_went_back_from_trading() {
+    let cluster = Cluster::up("--block-time 500ms --builders 2");
+    cluster.json("cluster down");
+    copy_dir(&cluster.path("cluster"), &cluster.path("copy"));
+    cluster.json("cluster up --detach");
+    // This is in a final block, and in no batch.
+    cluster.json("ledger fund 1");
+    let seen = || fs::read(cluster.path("cluster/builder-0/data/final-batches/final-block"));
+    let funded_at = cluster.json("ledger status")["final_height"].as_u64().unwrap();
+    eventually("the builder to see it", || {
+        let height = u32::from_le_bytes(*seen().ok()?.first_chunk()?);
+        (u64::from(height) >= funded_at).then_some(())
+    });
+    cluster.json("cluster down");
+    for name in ["ledger-0", "ledger-1", "ledger-2", "sequencer-0", "builder-1"] {
+        let data = cluster.path(&format!("cluster/{name}/data"));
+        fs::remove_dir_all(&data).unwrap();
+        copy_dir(&cluster.path(&format!("copy/{name}/data")), &data);
+    }
+    cluster.run("cluster up --detach", "");
+    eventually("the refusal", || {
+        let status = cluster.json("cluster status");
+        status["refusing"].as_str()?.contains("lost final blocks").then_some(())
+    });
+
+    cluster.json("cluster stop builder-0");
+    fs::remove_dir_all(cluster.path("cluster/builder-0/data")).unwrap();
+    eventually("trading", || success(&cluster.run("cluster up --detach --json", "")));
 }

@@ -96,7 +96,12 @@ impl Feed for Service {
         }
         let built = (!report.built.is_empty()).then(|| borsh::from_slice(&report.built));
         let name = (!report.url.is_empty()).then(|| hash_of("veil/builder", &report.url));
-        let holding = Holding { builder: report.builder, name, built: built.transpose()? };
+        let holding = Holding {
+            builder: report.builder,
+            name,
+            built: built.transpose()?,
+            misses_blocks: report.misses_blocks,
+        };
         self.builders.holdings.note(holding, std::time::Instant::now());
         let (place, upstream) = self.builders.place_of(report.builder);
         let (builder, leader) = (report.builder, self.leadership.borrow().leader);

@@ -68,7 +68,9 @@ impl Agreement {
         // The leader may have seen a few blocks more than this replica has.
         let lost_blocks = tip.status.finalized.height + LAG_BLOCKS_MAX < logged.height;
         let has_lost = is_fresh && (lost_blocks || included.batches < logged.final_batches);
-        if has_lost || is_anchored(surroundings, ordering) == Some(false) {
+        // If this log went back with the ledger, a builder may be the only one to know.
+        let is_missed = surroundings.holdings.iter().flatten().any(|holding| holding.misses_blocks);
+        if has_lost || is_missed || is_anchored(surroundings, ordering) == Some(false) {
             return Some(Unavailable::LedgerRolledBack);
         }
         if lacks_receipt(surroundings, ordering) {

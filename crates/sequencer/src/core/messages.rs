@@ -123,6 +123,8 @@ pub struct Holding {
     pub name: Option<BuilderName>,
     /// The state that it has built to, if it has its trees.
     pub built: Option<Arc<RollupState>>,
+    /// Whether the ledger lacks a final block that it has seen.
+    pub misses_blocks: bool,
 }
 
 /// A gateway's wish to have one action ordered.

@@ -19,7 +19,12 @@ impl World {
     }
 
     fn hear(&mut self, builders: &[u8]) {
-        let empty = |&it: &u8| Holding { builder: it.into(), name: Some([it; 32]), built: None };
+        let empty = |&it: &u8| Holding {
+            builder: it.into(),
+            name: Some([it; 32]),
+            built: None,
+            misses_blocks: false,
+        };
         self.surroundings.holdings = Some(builders.iter().map(empty).collect());
         self.wait(TICK);
         self.commit();

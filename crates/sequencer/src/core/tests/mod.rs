@@ -217,7 +217,7 @@ impl World {
 
 /// Of a builder inside a sequencer.
 fn holding(builder: u64, built: &RollupState) -> Holding {
-    Holding { builder, name: None, built: Some(built.clone().into()) }
+    Holding { builder, name: None, built: Some(built.clone().into()), misses_blocks: false }
 }
 
 #[test]

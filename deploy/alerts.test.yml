@@ -192,3 +192,69 @@ tests:
       - expr: group by (alertname) (ALERTS{alertstate="firing",alertname="OrdersSuspended"})
         eval_time: 12m
         exp_samples: []
+
+  - name: a replica that is dead or never ready pages, but no restart, removed replica or prover does
+    interval: 1m
+    input_series:
+      - { series: 'up{instance="dead"}', values: 1x5 0x60 }
+      - { series: 'veil_ready{instance="dead"}', values: 1x5 stale }
+      - { series: 'veil_replica_last_index{instance="dead"}', values: 1x5 stale }
+      - { series: 'up{instance="stuck"}', values: 1x65 }
+      - { series: 'veil_ready{instance="stuck"}', values: 1x5 0x60 }
+      - { series: 'veil_replica_last_index{instance="stuck"}', values: 1x65 }
+      - { series: 'up{instance="restarted"}', values: 1x65 }
+      - { series: 'veil_ready{instance="restarted"}', values: 1x2 0 1x60 }
+      - { series: 'veil_replica_last_index{instance="restarted"}', values: 1x65 }
+      - { series: 'up{instance="removed"}', values: 1x2 stale }
+      - { series: 'veil_ready{instance="removed"}', values: 1x2 stale }
+      - { series: 'veil_replica_last_index{instance="removed"}', values: 1x2 stale }
+      - { series: 'up{instance="prover"}', values: 1x5 0x60 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="page",instance!=""})
+        eval_time: 5m
+        exp_samples: []
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="page",instance!=""})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="ReplicaDown",instance="dead"}', value: 1 }
+          - { labels: '{alertname="ReplicaDown",instance="stuck"}', value: 1 }
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="page",instance!=""})
+        eval_time: 60m
+        exp_samples:
+          - { labels: '{alertname="ReplicaDown",instance="dead"}', value: 1 }
+          - { labels: '{alertname="ReplicaDown",instance="stuck"}', value: 1 }
+
+  - name: a disk pages long before it is full, at either pace, and so does one with no room to recover
+    interval: 1m
+    input_series:
+      - { series: 'veil_disk_free_bytes{instance="steady"}', values: 100000000000-200000000x200 }
+      - { series: 'veil_disk_free_bytes{instance="sudden"}', values: 100000000000x60 96000000000-4000000000x10 stale }
+      - { series: 'veil_builder_recovery_shortfall_bytes{instance="tight"}', values: 0x100 5000x100 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="page",instance!=""})
+        eval_time: 55m
+        exp_samples: []
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="page",instance!=""})
+        eval_time: 68m
+        exp_samples:
+          - { labels: '{alertname="SuddenDiskUse",instance="sudden"}', value: 1 }
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="page",instance!=""})
+        eval_time: 150m
+        exp_samples:
+          - { labels: '{alertname="DiskFilling",instance="steady"}', value: 1 }
+          - { labels: '{alertname="NoRoomToRecover",instance="tight"}', value: 1 }
+
+  - name: a backup that falls behind pages, and so does one that has stopped
+    interval: 1m
+    input_series:
+      - { series: 'veil_backup_age_seconds{instance="behind"}', values: 3x10 60+60x20 }
+      - { series: 'up{job="veil-backup",instance="stopped"}', values: 1x10 0x20 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="page",instance!=""})
+        eval_time: 10m
+        exp_samples: []
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",severity="page",instance!=""})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="BackupStale",instance="behind"}', value: 1 }
+          - { labels: '{alertname="BackupStale",instance="stopped"}', value: 1 }

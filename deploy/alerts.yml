@@ -112,6 +112,24 @@ groups:
         annotations:
           summary: "The ledger makes blocks, and the auditor checks none"
 
+      # A replica counts for as long as it is scraped. One that is down, or up and of no use, leaves its
+      # group one failure nearer to an outage. A restart takes less than the two minutes.
+      - alert: ReplicaDown
+        expr: |
+          group by (instance) (last_over_time(veil_replica_last_index[7d]) and on (instance) up)
+          unless on (instance) sum_over_time(veil_ready[1m:15s]) > 2
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The replica {{ $labels.instance }} is down or not ready; start or replace it"
+
+      - alert: BackupStale
+        expr: veil_backup_age_seconds > 300 or up{job="veil-backup"} == 0
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The backup no longer follows the cluster; its log says why"
+
       - alert: NodeDown
         expr: up{job="veil"} == 0
         for: 1m
@@ -171,17 +189,33 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has under 2 GiB of disk left"
 
+      # The hour's trend is too slow for a disk that something fills in minutes.
+      - alert: SuddenDiskUse
+        expr: predict_linear(veil_disk_free_bytes[5m], 30 * 60) < 2 ^ 31
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} will be short of disk within half an hour"
+
       - alert: DiskFilling
         expr: predict_linear(veil_disk_free_bytes[1h], 6 * 3600) < 2 ^ 31
         for: 15m
-        labels: { severity: ticket }
+        labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} will be short of disk within six hours"
+
+      # Copying a year's data to a larger disk takes most of a day.
+      - alert: LargerDiskNeeded
+        expr: predict_linear(veil_disk_free_bytes[12h], 7 * 24 * 3600) < 2 ^ 31
+        for: 6h
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.instance }} will be short of disk within a week"
 
       - alert: NoRoomToRecover
         expr: veil_sequencer_recovery_shortfall_bytes > 0 or veil_builder_recovery_shortfall_bytes > 0
         for: 5m
-        labels: { severity: ticket }
+        labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} could not recover from damage or a wipe on its disk"
 

@@ -14,3 +14,6 @@ scrape_configs:
   - job_name: veil-audit
     static_configs:
       - targets: ["10.0.0.30:7299"]
+  - job_name: veil-backup
+    static_configs:
+      - targets: ["10.0.0.30:7298"]

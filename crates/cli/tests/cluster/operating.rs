@@ -36,8 +36,8 @@ fn every_role_reports_the_metrics_that_the_manual_and_the_alerts_name() {
     for node in &nodes {
         assert!(sum(&scrape(std::slice::from_ref(node)), "veil_disk_free_bytes") > 0, "{node}");
     }
-    let with_the_auditor = metrics.clone() + "veil_audit_height";
-    assert!(metric_names(ALERTS).is_subset(&metric_names(&with_the_auditor)));
+    let with_the_followers = metrics.clone() + "veil_audit_height veil_backup_age_seconds";
+    assert!(metric_names(ALERTS).is_subset(&metric_names(&with_the_followers)));
 
     let summary = cluster.json("load --out out --rate 5 --traders 30 --seconds 2");
     let actions = cluster.json("audit")["actions"].as_u64().unwrap();

@@ -23,8 +23,8 @@ use crate::recovery::{Leaves, held_and_final};
 /// Of each tree, in one reply of about 1 MB.
 pub const LEAVES_PER_CALL: u64 = 1 << 14;
 const CALLS_AT_ONCE: usize = 8;
-/// The ledger gives less than a full batch as quickly as a builder is found.
-const NULLIFIERS_MIN: u64 = 2000;
+/// The ledger gives fewer than these as quickly as a builder is found.
+const NULLIFIERS_MIN: u64 = 500;
 const SEARCH_PATIENCE: Duration = Duration::from_secs(1);
 /// A builder that is slower than this is no better than the ledger.
 const CALL_PATIENCE: Duration = Duration::from_secs(3);

@@ -1,6 +1,7 @@
 //! Builders that run on their own.
 
 use std::fs;
+use std::io::Write;
 use std::time::{Duration, Instant};
 
 use serde_json::Value;
@@ -108,4 +109,31 @@ fn a_stolen_prover_certificate_makes_no_receipt_late() {
     alice.await_all_rows(&["final", "late"]);
     let status = block_on(async { cluster.ledger().status().await.unwrap() });
     assert_eq!(status.late_batches, 0);
+}
+
+#[test]
+fn a_wiped_builder_copies_the_others_leaves_and_takes_them_from_the_ledger_if_they_are_wrong() {
+    let cluster = Cluster::up("--builders 2 --block-time 2s --aged 1000");
+    cluster.json("load --out out --rate 50 --traders 100 --seconds 10");
+    let log = cluster.path("cluster/builder-1/node.log");
+    let wipe = || {
+        cluster.json("cluster stop builder-1");
+        fs::remove_dir_all(cluster.path("cluster/builder-1/data")).unwrap();
+        fs::remove_file(&log).unwrap();
+        cluster.json("cluster start builder-1");
+        eventually("its trees", || {
+            fs::read_to_string(&log).ok().filter(|log| log.contains("at the ledger's final batch"))
+        })
+    };
+    // On a busy machine, the other builder may answer too late to be chosen.
+    let copy =
+        || eventually("a copy", || Some(wipe()).filter(|log| log.contains("copied another")));
+    let sound = copy();
+    assert!(!sound.contains("damaged") && !sound.contains("fetching final batches\",\"from\":0,"));
+
+    let notes = cluster.path("cluster/builder-0/data/nullifiers/notes-0");
+    let mut notes = fs::OpenOptions::new().write(true).open(notes).unwrap();
+    notes.write_all(&[0; 32]).unwrap();
+    let misled = copy();
+    assert!(misled.contains("damaged") && misled.contains("fetching final batches\",\"from\":0,"));
 }

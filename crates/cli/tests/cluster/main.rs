@@ -37,6 +37,7 @@ mod outrunning;
 mod privacy;
 mod processes;
 mod rebuilding;
+mod releases;
 mod s3;
 mod serve;
 mod shipping;

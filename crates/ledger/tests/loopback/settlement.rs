@@ -92,8 +92,7 @@ async fn a_piece_is_sent_again_once_a_reorg_has_dropped_the_one_that_covered_it(
     let mut genesis = testing::genesis();
     genesis.ledger.block_time_ms = 4000;
     let mut cluster = Cluster::start_from(genesis);
-    let [deposits, ..] = cluster.three_batches(false).await;
-    let group = testing::prove(&deposits);
+    let group = testing::Group::prove(&cluster.three_batches(false).await[..2]);
     let cover = group.proof_pieces(&cluster.chain, 40_000).remove(0);
     let small = cluster.pieces(&[group], 4096);
     let cover_id = [cover.id()];
@@ -112,7 +111,7 @@ async fn a_piece_is_sent_again_once_a_reorg_has_dropped_the_one_that_covered_it(
     };
     let (outcomes, ()) = tokio::join!(commit, reorg);
     assert!(outcomes.unwrap().iter().all(Result::is_ok));
-    assert_eq!(cluster.client.status().await.unwrap().finalized.rollup.batches, 1);
+    assert_eq!(cluster.client.status().await.unwrap().finalized.rollup.batches, 2);
 }
 
 #[tokio::test(flavor = "multi_thread")]

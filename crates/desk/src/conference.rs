@@ -37,6 +37,8 @@ pub enum Sighting {
     Exited(Nullifier),
     /// The receipted action with these legs will never settle, and nor will any that came of it.
     Broken(Vec<PostedLeg>),
+    /// The leg of one of the owner's invoices, which has been paid. One that has no receipt is final.
+    Paid(Box<PostedLeg>, Option<Receipt>),
 }
 
 /// All that the desk holds, at one moment.

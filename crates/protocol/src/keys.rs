@@ -55,6 +55,11 @@ impl Seed {
         self.note_keys(chain, kind, "veil/deposit-keys", &(chain, origin))
     }
 
+    /// The keys of the empty note that an invoice spends. Each `number` can be paid once.
+    pub fn invoice_keys(&self, chain: &ChainId, number: u64) -> NoteKeys {
+        self.note_keys(chain, KeyKind::Schnorr, "veil/invoice-keys", &(chain, number))
+    }
+
     /// The keys of the note that follows the one spent under `key` and `salt`, which are both posted.
     /// The successor of a Schnorr key has one too, whatever `kind` is.
     pub fn successor_keys(

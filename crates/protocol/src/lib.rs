@@ -78,7 +78,7 @@ pub use order::{
     Course, Order, OrderDigest, Price, Salt, SignedOrder, Standing, Terms, TicketHash,
 };
 pub use owning::{Followed, HeldNote, OrderTag, SpentBy};
-pub use pasted::pasted_hex;
+pub use pasted::{checked_hex, pasted_checked_hex, pasted_hex};
 pub use posted::{PostedAction, PostedLeg};
 pub use receipt::{CompensationClaim, DEADLINE_BLOCKS, Promise, Receipt, ReceiptLeg};
 pub use refusal::{Breach, Refusal, Unavailable};

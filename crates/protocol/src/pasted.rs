@@ -1,5 +1,7 @@
 //! Values as people paste them from a terminal, a message, a spreadsheet or JSON.
 
+use crate::hash_of;
+
 const QUOTES_AND_PUNCTUATION: &str = "\"'`“”„‘’‚«»<>()[]{},;.";
 /// A byte order mark, a soft hyphen, and the spaces and marks that have no width.
 const INVISIBLE: &str = "\u{feff}\u{ad}\u{200b}\u{200c}\u{200d}\u{200e}\u{200f}\u{2060}";
@@ -16,6 +18,22 @@ pub(crate) fn bare(text: &str) -> String {
 pub fn pasted_hex(text: &str) -> Result<Vec<u8>, hex::FromHexError> {
     let digits = bare(text).to_ascii_lowercase();
     hex::decode(digits.strip_prefix("0x").unwrap_or(&digits))
+}
+
+/// `bytes` and a checksum, in hex.
+pub fn checked_hex(bytes: &[u8]) -> String {
+    hex::encode(bytes) + &hex::encode(checksum(bytes))
+}
+
+/// Reads [`checked_hex`]. `None` if any character is wrong or missing.
+pub fn pasted_checked_hex(text: &str) -> Option<Vec<u8>> {
+    let code = pasted_hex(text).ok()?;
+    let (bytes, sum) = code.split_last_chunk()?;
+    (checksum(bytes) == *sum).then(|| bytes.to_vec())
+}
+
+fn checksum(bytes: &[u8]) -> [u8; 4] {
+    hash_of("veil/checksum", &bytes).as_chunks().0[0]
 }
 
 #[cfg(test)]

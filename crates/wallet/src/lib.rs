@@ -9,10 +9,13 @@
 mod amount;
 mod best_price;
 mod daemon;
+mod invoice;
+mod invoice_file;
 mod market;
 mod note;
 mod offer;
 mod offer_file;
+mod pasted_json;
 mod phrase;
 pub mod planner;
 mod purse;
@@ -28,14 +31,18 @@ mod wallet;
 pub use amount::{AmountError, format_amount, parse_amount};
 pub use best_price::least_amount;
 pub use daemon::{CancelOnDisconnect, Daemon};
+pub use invoice::{Invoice, InvoiceId};
+pub use invoice_file::InvoiceFileError;
 pub use market::MarketError;
 pub use note::{OwnedNote, Totals, totals};
 pub use offer::{Offer, Swap};
 pub use offer_file::OfferFileError;
+pub use pasted_json::PASTED_BYTES_MAX;
 pub use phrase::{Phrase, PhraseError};
 pub use purse::{Acceptance, Draft, Outgoing, Prepared, Purse, PurseError, Ticket};
 pub use recovery::{
-    Activity, Checkpoint, Cursor, Event, Found, Scanner, exit_key, payout_key, recover_all,
+    Activity, Checkpoint, Cursor, Event, Found, Scanner, UnpaidKeys, exit_key, payout_key,
+    recover_all,
 };
 pub use rollup::{BadAnswer, FundsError, GenuineReceipt, Rollup};
 pub use tokens::{LimitedToken, Tokens};
@@ -43,7 +50,7 @@ pub use vault::{Vault, VaultError};
 pub use veil_desk::{Mark, slot_for};
 pub use wallet::{
     Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
-    Exited, Happening, Line, Notice, OfferRequest, OrderTag, Outcome, Request, RequestId,
-    RevokeRequest, Selection, Status, Unfinished, Untold, Verdict, Wallet, WithdrawRequest,
-    Withdrawn, may_have_run,
+    Exited, Happening, InvoiceRequest, Line, Notice, OfferRequest, OrderTag, Outcome, Request,
+    RequestId, RevokeRequest, Selection, Status, Unfinished, Untold, Verdict, Wallet,
+    WithdrawRequest, Withdrawn, may_have_run,
 };

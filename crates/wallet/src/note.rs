@@ -61,6 +61,11 @@ impl OwnedNote {
         keys.find(|keys| keys.lock() == lock).map(|keys| Self::plain(keys, origin, balances))
     }
 
+    /// The empty note that the owner's invoices with this `number` spend.
+    pub(crate) fn invoiced(seed: &Seed, chain: &ChainId, number: u64) -> Self {
+        Self::plain(seed.invoice_keys(chain, number), Nullifier::MIN, Balances::EMPTY)
+    }
+
     /// The note that `leg` made out of this one, if the leg was signed from `seed`.
     pub fn successor(
         &self,

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use veil_protocol::{DecodeError, Encoded, Height, pasted_hex};
 
-use crate::{Offer, Rollup};
+use crate::{Offer, Rollup, pasted_json};
 
 /// Why some text is not an offer that can be taken here.
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
@@ -32,9 +32,6 @@ struct OfferFile {
 }
 
 impl Offer {
-    /// More than any offer file takes.
-    pub const TEXT_BYTES_MAX: u64 = 16 << 10;
-
     /// A JSON document that shows the terms and nothing else of the maker's.
     pub fn to_text(&self, rollup: &Rollup) -> String {
         serde_json::to_string_pretty(&self.file(rollup)).expect("strings and numbers encode") + "\n"
@@ -42,7 +39,7 @@ impl Offer {
 
     /// Reads [`Self::to_text`], and makes sure that what a person reads there is what they get.
     pub fn from_text(text: &[u8], rollup: &Rollup) -> Result<Self, OfferFileError> {
-        let file = OfferFile::read(text).ok_or(OfferFileError::NotAnOffer)?;
+        let file: OfferFile = pasted_json::read(text).ok_or(OfferFileError::NotAnOffer)?;
         let offer =
             Self::decode(&pasted_hex(&file.offer).map_err(|_| OfferFileError::NotAnOffer)?)?;
         if offer.chain != *rollup.chain() {
@@ -60,16 +57,6 @@ impl Offer {
 }
 
 impl OfferFile {
-    /// Takes the document out of a message, which may have wrapped or quoted its lines, and curled its quotes.
-    fn read(bytes: &[u8]) -> Option<Self> {
-        let (text, ..) = encoding_rs::UTF_8.decode(bytes);
-        let document = text.get(text.find('{')?..=text.rfind('}')?)?;
-        let is_margin = |c: char| c == '>' || c.is_whitespace();
-        let lines = document.split(['\r', '\n']).map(|line| line.trim_start_matches(is_margin));
-        let words: Vec<_> = lines.flat_map(str::split_whitespace).collect();
-        serde_json::from_str(&words.join(" ").replace(['“', '”', '„', '«', '»'], "\"")).ok()
-    }
-
     fn terms(&self) -> (&str, &str, Height) {
         (&self.maker_gives, &self.maker_gets, self.expires_at_height)
     }

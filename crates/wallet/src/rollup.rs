@@ -207,7 +207,7 @@ impl Rollup {
     /// When what has this `expiry` will have ended, if blocks keep their pace.
     pub fn expires_at(&self, expiry: Height) -> Option<SystemTime> {
         let pace = self.terms.load().pace?;
-        Some(pace.time_of(expiry + 1 + FINALITY_DEPTH, self.genesis.block_time()))
+        Some(pace.time_of(expiry.min(HEIGHT_LIMIT) + 1 + FINALITY_DEPTH, self.genesis.block_time()))
     }
 
     /// Checks the operator's signature.

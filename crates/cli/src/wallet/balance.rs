@@ -1,9 +1,11 @@
 //! `balance`.
 
+use std::time::{Duration, UNIX_EPOCH};
+
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_protocol::Height;
-use veil_wallet::{Balance, Rollup, Wallet};
+use veil_protocol::{Asset, Height};
+use veil_wallet::{Balance, Invoice, Rollup, Wallet};
 
 use super::session::Funds;
 use super::{Session, times};
@@ -25,6 +27,8 @@ pub struct BalanceReport {
     exiting: Vec<Funds>,
     arriving: Vec<Funds>,
     offers: Vec<OpenOffer>,
+    /// Those that this folder has issued, and that can still be paid.
+    invoices: Vec<InvoiceTerms>,
     account: String,
     /// In that account, and in the fresh ones that withdrawals have paid.
     ledger_balances: Vec<Funds>,
@@ -50,6 +54,19 @@ struct Unfinished {
 pub struct OpenOffer {
     pub give: Funds,
     pub get: Funds,
+    pub expires_at_height: Height,
+    /// In RFC 3339.
+    pub expires_at: Option<String>,
+}
+
+/// What an invoice asks for.
+#[derive(Serialize, ToSchema)]
+pub struct InvoiceTerms {
+    /// The payee's history names its payment by this.
+    pub id: String,
+    pub funds: Funds,
+    /// The FEE that the payer adds, so that a payee with none can spend the funds.
+    pub allowance: Funds,
     pub expires_at_height: Height,
     /// In RFC 3339.
     pub expires_at: Option<String>,
@@ -91,6 +108,9 @@ impl BalanceReport {
                 .iter()
                 .map(|offer| OpenOffer::of(wallet.rollup(), offer))
                 .collect(),
+            invoices: (balance.invoices.iter())
+                .map(|invoice| InvoiceTerms::of(wallet.rollup(), invoice))
+                .collect(),
             account: veil_protocol::Address(wallet.account()).to_string(),
             ledger_balances: list(&balance.account),
             ledger_accounts: (balance.by_account.iter())
@@ -124,6 +144,7 @@ impl BalanceReport {
             lines.extend((!list.is_empty()).then(|| format!("{label}: {}", Funds::sentence(list))));
         }
         lines.extend(self.offers.iter().map(|offer| format!("Open offer: {offer}")));
+        lines.extend(self.invoices.iter().map(|invoice| format!("Open invoice: {invoice}")));
         lines.push(format!("Ledger account: {}", self.account));
         lines
     }
@@ -138,6 +159,29 @@ impl OpenOffer {
             expires_at_height: offer.expiry,
             expires_at: times::expires_at(rollup, offer.expiry),
         }
+    }
+}
+
+impl InvoiceTerms {
+    pub fn of(rollup: &Rollup, invoice: &Invoice) -> Self {
+        let by_clock =
+            invoice.until.and_then(|until| UNIX_EPOCH.checked_add(Duration::from_secs(until)));
+        let by_height = rollup.expires_at(invoice.expiry);
+        Self {
+            id: invoice.id().to_string(),
+            funds: Funds::of(rollup, invoice.funds),
+            allowance: Funds::new(rollup, Asset::FEE, invoice.allowance.into()),
+            expires_at_height: invoice.expiry,
+            expires_at: by_height
+                .map(|end| times::shown(by_clock.map_or(end, |until| until.min(end)))),
+        }
+    }
+}
+
+impl std::fmt::Display for InvoiceTerms {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(f, "{} for {}", self.id, self.funds)?;
+        self.expires_at.iter().try_for_each(|time| write!(f, ", until {time}"))
     }
 }
 

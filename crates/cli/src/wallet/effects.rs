@@ -8,7 +8,7 @@ use veil_wallet::{
     Amount, Command, Cost, Effect, Exited, Offer, Request, RevokeRequest, Rollup, Totals, Withdrawn,
 };
 
-use super::balance::OpenOffer;
+use super::balance::{InvoiceTerms, OpenOffer};
 use super::session::Funds;
 use super::shown::Shown;
 
@@ -19,6 +19,8 @@ pub enum EffectRow {
     Withdrew(Withdrew),
     Offered(Offered),
     Accepted(Accepted),
+    Invoiced(Invoiced),
+    Paid(Paid),
     Revoked(Revoked),
     Left(Left),
 }
@@ -62,6 +64,26 @@ pub struct Accepted {
     gave: Funds,
     got: Funds,
     /// `null` if the swap is final, and the operator cannot be asked for its receipt.
+    receipt: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Invoiced {
+    #[serde(flatten)]
+    terms: InvoiceTerms,
+    /// The invoice, which whoever has it can pay.
+    #[schema(value_type = Object)]
+    file: Value,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Paid {
+    /// The invoice's.
+    id: String,
+    funds: Funds,
+    /// The FEE that the payee got beside the funds.
+    allowance: Funds,
+    /// `null` if the payment is final, and the operator cannot be asked for its receipt.
     receipt: Option<String>,
 }
 
@@ -123,12 +145,22 @@ pub fn show(
         }
         (Effect::Accepted(_) | Effect::Settled(_), Request::Accept(offer)) => {
             let [gave, got] = [offer.swap.get, offer.swap.give].map(|it| Funds::of(rollup, it));
-            let (receipt, proof) = match effect {
-                Effect::Accepted(it) => (Some(it.to_string()), "The wallet has the receipt"),
-                _ => (None, "It is final"),
-            };
+            let (receipt, proof) = proof_of(effect);
             let text = format!("Gave {gave} and got {got}. {proof}.");
             Shown { value: EffectRow::Accepted(Accepted { gave, got, receipt }), text }
+        }
+        (Effect::Invoiced(invoice), _) => {
+            let terms = InvoiceTerms::of(rollup, invoice);
+            let file = serde_json::from_str(&invoice.to_text(rollup))?;
+            let text = format!("Issued {terms}.");
+            Shown { value: EffectRow::Invoiced(Invoiced { terms, file }), text }
+        }
+        (Effect::Accepted(_) | Effect::Settled(_), Request::Pay(invoice)) => {
+            let InvoiceTerms { id, funds, allowance, .. } = InvoiceTerms::of(rollup, invoice);
+            let (receipt, proof) = proof_of(effect);
+            let text =
+                format!("Paid {funds} for {id}, and {allowance} for the payee's fees. {proof}.");
+            Shown { value: EffectRow::Paid(Paid { id, funds, allowance, receipt }), text }
         }
         (Effect::Revoked(offers), Request::Revoke(request)) => {
             revoked(rollup, request, offers, cost).map(EffectRow::Revoked)
@@ -136,6 +168,14 @@ pub fn show(
         (Effect::Exited(exited), _) => left(rollup, exited).map(EffectRow::Left),
         _ => anyhow::bail!("the wallet has saved another kind of outcome for this request"),
     })
+}
+
+/// The receipt of a swap, and what shows that it was made.
+fn proof_of(effect: &Effect) -> (Option<String>, &'static str) {
+    match effect {
+        Effect::Accepted(receipt) => (Some(receipt.to_string()), "The wallet has the receipt"),
+        _ => (None, "It is final"),
+    }
 }
 
 fn funded(

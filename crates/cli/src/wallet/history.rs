@@ -159,7 +159,10 @@ fn write_table(
             row.price.clone(),
             Some(row.fee.clone()),
             Some(row.status.to_owned()),
-            row.order.clone().or(row.payee.clone().filter(|_| is_paid_away)),
+            row.order
+                .clone()
+                .or(row.invoice.clone())
+                .or(row.payee.clone().filter(|_| is_paid_away)),
         ]
         .map(|cell| cell.unwrap_or_else(|| "-".into()))
     };

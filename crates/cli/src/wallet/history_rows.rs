@@ -24,7 +24,8 @@ pub struct Row {
     pub gave_asset: Option<String>,
     pub got_amount: Option<String>,
     pub got_asset: Option<String>,
-    /// In FEE. A deposit's is paid from the ledger account.
+    /// In FEE. A deposit's is paid from the ledger account. An invoice's allowance is in the payer's
+    /// fee, and makes the payee's negative.
     pub fee: String,
     pub batch: Option<u64>,
     pub block: Option<Height>,
@@ -44,6 +45,8 @@ pub struct Row {
     pub own_account: bool,
     /// It happened at `time` or later, and the wallet cannot know when.
     pub approximate_time: bool,
+    /// The id of the wallet's invoice that was paid.
+    pub invoice: Option<String>,
 }
 
 type Flow = [Option<(Asset, u128)>; 2];
@@ -93,6 +96,8 @@ fn of_entry(
     let (kind, flows) = match activity {
         Activity::Deposit(note) => ("deposit", note.held().map(|it| [None, funds(it)]).collect()),
         Activity::Trade(swap) => ("trade", vec![[funds(swap.give), funds(swap.get)]]),
+        Activity::Paid(paid) => ("payment", vec![[funds(paid), None]]),
+        Activity::Received(paid, _) => ("payment", vec![[None, funds(paid)]]),
         Activity::Move => ("move", Vec::new()),
         Activity::Withdrawal(paid) => {
             payee = Some(paid.payee);
@@ -115,6 +120,7 @@ fn of_entry(
         own_account: own_payee.is_some() || matches!(activity, Activity::Deposit(_)),
         ..match activity {
             Activity::Trade(swap) => of_trade(rollup, entry, swap),
+            Activity::Received(_, id) => Row { invoice: Some(id.to_string()), ..Row::default() },
             _ => Row::default(),
         }
     };

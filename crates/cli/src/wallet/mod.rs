@@ -14,6 +14,8 @@ mod order_status;
 mod order_terms;
 mod orders;
 mod outcome;
+mod passed_files;
+mod payments;
 mod phrase_prompt;
 mod remembered;
 mod serve;
@@ -65,6 +67,10 @@ enum Verb {
     Transfer(funding::Transfer),
     /// Show what the wallet holds. Works with the operator down.
     Balance(balance::Command),
+    /// Write an invoice, which asks for a private payment. It needs no funds.
+    Invoice(payments::Invoice),
+    /// Pay an invoice in private, and return with the receipt.
+    Pay(payments::Pay),
     /// Write an offer that whoever gets the file can accept.
     Offer(swaps::Offer),
     /// Take an offer, and return with the receipt.
@@ -134,6 +140,8 @@ impl Verb {
             Self::Deposit(command) => command.run(session).await?,
             Self::Withdraw(command) => command.run(session).await?,
             Self::Balance(command) => command.run(session).await?,
+            Self::Invoice(command) => command.run(session).await?,
+            Self::Pay(command) => command.run(session).await?,
             Self::Offer(command) => command.run(session).await?,
             Self::Accept(command) => command.run(session).await?,
             Self::Revoke(command) => command.run(session).await?,

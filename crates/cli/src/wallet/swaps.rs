@@ -1,7 +1,5 @@
 //! Direct swaps: `offer`, `accept` and `revoke`.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
@@ -10,6 +8,7 @@ use veil_wallet::{Effect, OfferRequest, Request, RevokeRequest, Rollup, Swap, Wa
 
 use super::Session;
 use super::outcome::{self, Ended, Naming};
+use super::passed_files::{self, is_blank};
 use super::session::lifetime_ms;
 
 pub const USUAL_LIFETIME: &str = "1h";
@@ -55,7 +54,7 @@ pub struct Revoke {
 impl Offer {
     pub async fn run(self, session: &Session) -> Ended {
         let unstarted = |cause| self.naming.unstarted(session, "offer", cause);
-        let path = self.path().map_err(unstarted)?;
+        let path = passed_files::out_path(&self.out).map_err(unstarted)?;
         let mut wallet = self.naming.open(session, "offer").await?;
         let funds = |words: &[String]| wallet.rollup().funds(&words[0], &words[1]);
         let swap = Swap {
@@ -88,16 +87,6 @@ impl Offer {
             Ok(())
         };
         outcome::run_and(session, &mut wallet, command, write).await
-    }
-
-    /// Checked first, because making the offer costs a fee and sets funds aside.
-    fn path(&self) -> anyhow::Result<PathBuf> {
-        let path = std::path::absolute(&self.out)?;
-        let folder = path.parent().and_then(|folder| folder.canonicalize().ok());
-        let path = folder.zip(path.file_name()).map(|(folder, name)| folder.join(name));
-        let path = path.filter(|path| path.parent().is_some_and(Path::is_dir));
-        let path = path.filter(|path| path.is_file() || !path.exists());
-        path.context("--out must name a file in a folder that exists")
     }
 
     fn occupied(&self) -> anyhow::Error {
@@ -146,7 +135,7 @@ fn is_the_same(one: &veil_wallet::Offer, other: &veil_wallet::Offer) -> bool {
 
 /// Whether writing to `path` would lose nothing: it is empty, or holds an offer that has ended.
 async fn is_free(path: &Path, wallet: &mut Wallet) -> anyhow::Result<bool> {
-    if !path.exists() || path.metadata()?.len() == 0 {
+    if is_blank(path)? {
         return Ok(true);
     }
     let Ok(offer) = read_offer(path, wallet.rollup()) else { return Ok(false) };
@@ -154,9 +143,6 @@ async fn is_free(path: &Path, wallet: &mut Wallet) -> anyhow::Result<bool> {
 }
 
 fn read_offer(path: &Path, rollup: &Rollup) -> anyhow::Result<veil_wallet::Offer> {
-    let mut text = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(veil_wallet::Offer::TEXT_BYTES_MAX).read_to_end(&mut text))
-        .with_context(|| format!("cannot read the offer {}", path.display()))?;
+    let text = passed_files::read(path, "offer")?;
     veil_wallet::Offer::from_text(&text, rollup).with_context(|| path.display().to_string())
 }

@@ -3,14 +3,15 @@
 use std::collections::BTreeMap;
 
 use veil_market::Cause;
-use veil_protocol::Nullifier;
+use veil_protocol::{Balances, Nullifier, PostedLeg};
 
 use super::following::News;
 use super::state::Desk;
 use crate::call::LoanId;
 use crate::conference::{Briefing, Holding, Holdings, Sighting};
+use crate::names::Exposure;
 use crate::notes::{Holder, Kept};
-use crate::record::{Fact, Subject};
+use crate::record::{Fact, Subject, Undo};
 
 impl Desk {
     /// Whether every row has been read and every note followed, since anything could be missed.
@@ -45,6 +46,7 @@ impl Desk {
                         self.check_note(key);
                     }
                 }
+                Sighting::Paid(leg, receipt) => self.take_payment(&leg, receipt.is_none()),
                 Sighting::Broken(legs) => self.take_back(&legs),
                 Sighting::Exited(note) => exited.push(note),
             }
@@ -88,6 +90,37 @@ impl Desk {
             }
             self.keep_note(kept);
         }
+    }
+
+    /// Keeps the note that `leg` made out of an invoice's empty one, unless it has done so before.
+    fn take_payment(&mut self, leg: &PostedLeg, is_final: bool) {
+        let Some(followed) = self.seed.follow_plain_order(self.chain_id(), &Balances::EMPTY, leg)
+        else {
+            return;
+        };
+        let kept = Kept::new(followed.successor, Exposure::Hidden);
+        if self.journal.undo(leg.key).is_some_and(|undo| undo.commitment == leg.commitment) {
+            return;
+        }
+        if is_final {
+            return self.take_note(kept);
+        }
+        if self.journal.get(Subject::Note(kept.name)).is_some() {
+            return;
+        }
+        // Taking the payment back returns to a note that holds nothing, which is then forgotten.
+        let mut spent = Kept { name: leg.key, ..kept.clone() };
+        spent.held.note.balances = Balances::EMPTY;
+        let undo = Undo {
+            spent,
+            commitment: leg.commitment,
+            made: vec![kept.name],
+            partner: None,
+            fill: None,
+        };
+        self.journal.put(Subject::Spend(leg.key), Fact::Spend(Some(undo.into())));
+        self.check_note(kept.key());
+        self.keep_note(kept);
     }
 
     /// The ledger says so, and the sequencers may never answer again.

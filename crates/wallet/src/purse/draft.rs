@@ -4,7 +4,8 @@
 //! that shares one purse among threads does them after letting go of it.
 
 use veil_protocol::{
-    Action, Balances, Breach, ChainId, Fill, Leg, NoteKeys, Order, Salt, SealedLeg, Withdrawal,
+    Action, Balances, Breach, ChainId, Fill, Leg, NoteKeys, Nullifier, Order, Salt, SealedLeg,
+    Withdrawal,
 };
 
 use super::{Outgoing, PurseError, Ticket};
@@ -54,10 +55,20 @@ impl Acceptance {
     /// Signs the taker's leg for `offer` alone, and joins the two. If the offer is not of the swap
     /// that was drafted for, the operator refuses them.
     pub fn sign(self, rollup: &Rollup, offer: Offer) -> Outgoing {
+        self.join(rollup, offer.nullifier, offer.leg)
+    }
+
+    /// Signs it for the `other` leg alone, which spends the note `counterparty`.
+    pub(super) fn join(
+        self,
+        rollup: &Rollup,
+        counterparty: Nullifier,
+        other: SealedLeg,
+    ) -> Outgoing {
         let Self { ticket, mut draft, fill } = self;
-        draft.order.terms.counterparty = Some(offer.nullifier);
+        draft.order.terms.counterparty = Some(counterparty);
         let spends = vec![draft.order.head.nullifier()];
-        let legs = [draft.sign(rollup.chain()).into(), offer.leg.into()];
+        let legs = [draft.sign(rollup.chain()).into(), other.into()];
         Outgoing { ticket, submission: Action::Swap { legs, first: fill }, spends }
     }
 }

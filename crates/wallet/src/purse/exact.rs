@@ -29,6 +29,20 @@ pub(super) struct Drafted {
 }
 
 impl Exact {
+    /// A leg that moves nothing but its `fee`.
+    pub fn paying(fee: Fee, expiry: Height) -> Self {
+        Self {
+            give: None,
+            get: None,
+            fee,
+            expiry,
+            counterparty: None,
+            withdrawal: None,
+            mark: None,
+            lapse: None,
+        }
+    }
+
     /// Drafts a leg on `note`. An empty one is taken to be in no tree.
     pub fn draft(&self, seed: &Seed, rollup: &Rollup, note: &OwnedNote) -> Result<Drafted, Breach> {
         let leg = ExactLeg { give: self.give, get: self.get, fee: self.fee };

@@ -3,6 +3,7 @@
 mod draft;
 mod exact;
 mod outgoing;
+mod payments;
 mod pending;
 mod setting_aside;
 #[cfg(test)]
@@ -346,28 +347,14 @@ fn swap_leg(Swap { give, get }: Swap, fee: Fee, expiry: Height) -> Result<Exact,
     if give.asset == get.asset {
         return Err(PurseError::SameAsset);
     }
-    Ok(Exact {
-        give: Some(give),
-        get: Some(get),
-        fee,
-        expiry,
-        counterparty: None,
-        withdrawal: None,
-        mark: None,
-        lapse: None,
-    })
+    Ok(Exact { give: Some(give), get: Some(get), ..Exact::paying(fee, expiry) })
 }
 
 fn withdrawal_leg(rollup: &Rollup, withdrawal: Withdrawal, expiry: Height) -> Exact {
     Exact {
         give: Some(Slot { asset: withdrawal.asset, amount: withdrawal.amount }),
-        get: None,
-        fee: rollup.flat_fee(),
-        expiry,
-        counterparty: None,
         withdrawal: Some(withdrawal),
-        mark: None,
-        lapse: None,
+        ..Exact::paying(rollup.flat_fee(), expiry)
     }
 }
 

@@ -43,6 +43,9 @@ pub enum PurseError {
     /// The offer has the zero nullifier, which in the taker's order would mean anyone.
     #[error("the offer names no note; ask the maker for a new one")]
     NamesNoNote,
+    /// An invoice asks for far more fee tokens than its payee needs.
+    #[error("the invoice's allowance is far above today's fees; ask the payee for a new one")]
+    AllowanceTooHigh,
     /// The note named is not in the purse.
     #[error("the note is already spent")]
     NoSuchNote,

@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{Balances, Change, Nullifier, Slot, Withdrawal};
 
-use crate::Swap;
+use crate::{InvoiceId, Swap};
 
 /// The kinds of thing that happen to an owner's funds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -21,6 +21,10 @@ pub enum Activity {
     Exit(Balances),
     /// A note was spent by other software, into one whose keys do not come from the seed.
     Foreign(Balances),
+    /// The owner paid an invoice. The event's fee includes the payee's allowance.
+    Paid(Slot),
+    /// An invoice of the owner's was paid. The event's fee is negative, and is the allowance.
+    Received(Slot, InvoiceId),
 }
 
 /// One line of an owner's history.
@@ -49,8 +53,14 @@ impl Event {
         let Some(change) = change else { return Self::free(Activity::Foreign(*before), id) };
         let give = Slot { asset: before.slot(change.give_slot).asset, amount: change.give };
         let get = Slot { asset: change.get_asset, amount: change.get };
-        let activity =
-            withdrawal.copied().map_or(Activity::Trade(Swap { give, get }), Activity::Withdrawal);
+        let activity = match withdrawal {
+            Some(&withdrawal) => Activity::Withdrawal(withdrawal),
+            None if *before == Balances::EMPTY => {
+                Activity::Received(get, InvoiceId::of(&id, &leg.salt))
+            }
+            None if get.amount == 0 => Activity::Paid(give),
+            None => Activity::Trade(Swap { give, get }),
+        };
         Self { activity, fee: change.fee.units(), id }
     }
 

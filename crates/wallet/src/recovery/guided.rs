@@ -83,12 +83,17 @@ impl<G: Guide> Inquiry<'_, G> {
             held.notes().filter_map(|found| Some((found.note.nullifier(), found.note.place()?)));
         let mut sought = Sought { places: places.collect(), ..Sought::default() };
         let mut to_ask = Vec::from_iter(held.nullifiers());
+        let mut unpaid = held.unpaid().clone();
         let mut news = deposits;
         let mut unshown = Vec::new();
         loop {
             unshown.extend(news.iter().cloned());
             let legs =
                 news.iter().flat_map(|excerpt| &excerpt.items).flat_map(|(_, item)| item.legs());
+            for leg in legs.clone() {
+                unpaid.spend(self.seed, self.chain, &leg.key);
+            }
+            to_ask.extend(unpaid.nullifiers());
             sought.spent = legs.map(|leg| Nullifier::of_key(&leg.key)).collect();
             for excerpt in news {
                 let made = |(_, item): &(_, Item)| self.notes_made_by(item, &mut sought);

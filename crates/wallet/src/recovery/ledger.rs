@@ -15,6 +15,7 @@ use crate::{Rollup, Totals, totals};
 const BATCHES_A_ROUND: usize = 32;
 
 /// What each of `seeds` owns according to the final ledger, found in one pass on every core.
+/// It does not look for payments of their invoices.
 pub async fn recover_all(
     ledger: &LedgerClient,
     rollup: &Rollup,

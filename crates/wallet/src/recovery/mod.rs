@@ -1,8 +1,8 @@
 //! Rebuilding notes from a seed and what the ledger shows to everyone.
 //!
 //! A deposit names its account, and a leg posts the key of the note that it spends. So the scan
-//! looks each one up in a table, and does real work only for its own. Nothing is counted or
-//! guessed, which is why refused trades and second devices cannot lead it astray.
+//! looks each one up in a table, and does real work only for its own. Only settled legs
+//! move it on, which is why refused trades and second devices cannot lead it astray.
 
 mod event;
 #[cfg(test)]
@@ -11,6 +11,7 @@ pub(crate) mod guided;
 mod ledger;
 #[cfg(test)]
 mod tests;
+mod unpaid;
 pub(crate) mod unseen;
 
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -25,6 +26,7 @@ use veil_protocol::{
 pub use self::event::{Activity, Event};
 pub use self::ledger::recover_all;
 pub(crate) use self::ledger::{add_unsettled, off_thread};
+pub use self::unpaid::UnpaidKeys;
 use crate::{OwnedNote, Rollup};
 
 /// An unspent note.
@@ -64,6 +66,8 @@ pub struct Checkpoint {
     pub notes: Vec<Found>,
     /// Those of them whose keys are or may be revoked. No batch shows that one has been claimed.
     pub doubted: BTreeSet<Nullifier>,
+    /// The keys of the first owner's invoices, if the scan [watches those](Scanner::watch_invoices).
+    pub unpaid: UnpaidKeys,
 }
 
 /// Follows the notes of any number of seeds. Its memory depends only on their unspent notes.
@@ -81,6 +85,7 @@ pub struct Scanner {
     /// The notes of lines, by the key that signs for each, which is what a closure shows.
     lines: HashMap<PublicKey, Nullifier>,
     doubted: BTreeSet<Nullifier>,
+    unpaid: UnpaidKeys,
     /// The notes that can be claimed, and anyone's revocations that wait, as [`add_unsettled`] found them.
     parked: HashSet<Nullifier>,
     revoking: HashSet<Nullifier>,
@@ -113,7 +118,7 @@ impl Checkpoint {
     /// The start of a chain, or any later `state` before which the seeds were never used.
     pub fn at(state: &veil_protocol::RollupState) -> Self {
         let cursor = Cursor { batch: state.batches, inbox: state.inbox_cursor };
-        Self { cursor, notes: Vec::new(), doubted: BTreeSet::new() }
+        Self { cursor, notes: Vec::new(), doubted: BTreeSet::new(), unpaid: UnpaidKeys::default() }
     }
 }
 
@@ -135,6 +140,7 @@ impl Scanner {
             notes,
             keys,
             doubted,
+            unpaid: checkpoint.unpaid,
             parked,
             revoking,
             lines: HashMap::new(),
@@ -143,6 +149,26 @@ impl Scanner {
         };
         checkpoint.notes.into_iter().for_each(|found| scanner.keep(found));
         scanner
+    }
+
+    /// Also finds the payments of the first owner's invoices.
+    pub fn watch_invoices(&mut self) {
+        self.unpaid.fill(&self.seeds[0], &self.chain);
+    }
+
+    pub(crate) fn unpaid(&self) -> &UnpaidKeys {
+        &self.unpaid
+    }
+
+    /// [`Self::note`], or else the empty note of an invoice.
+    pub(crate) fn input(&self, nullifier: &Nullifier) -> Option<OwnedNote> {
+        let invoiced = |number| OwnedNote::invoiced(&self.seeds[0], &self.chain, number);
+        self.note(nullifier).cloned().or_else(|| self.unpaid.number_of(nullifier).map(invoiced))
+    }
+
+    /// The nullifier of each [input](Self::input).
+    pub(crate) fn inputs(&self) -> impl Iterator<Item = Nullifier> {
+        self.nullifiers().chain(self.unpaid.nullifiers())
     }
 
     /// The legs that it has followed since the last call. It keeps none before the first.
@@ -156,6 +182,7 @@ impl Scanner {
             cursor: self.cursor,
             notes: self.notes().cloned().collect(),
             doubted: self.doubted.clone(),
+            unpaid: self.unpaid.clone(),
         }
     }
 
@@ -254,7 +281,7 @@ impl Scanner {
         first_position: Option<u64>,
         seen: &mut impl FnMut(usize, Event),
     ) {
-        let mut inputs = [0, 1].map(|side| self.take(&legs.get(side)?.key));
+        let mut inputs = [0, 1].map(|side| self.take_input(&legs.get(side)?.key));
         let Some(some_owner) = inputs.iter().flatten().map(|input| input.owner).next() else {
             return;
         };
@@ -356,6 +383,15 @@ impl Scanner {
             self.lines.extend(found.note.place().map(|_| (found.note.keys.key(), nullifier)));
             self.notes.insert(found.note.key(), Box::new(found));
         }
+    }
+
+    fn take_input(&mut self, key: &PublicKey) -> Option<Box<Found>> {
+        self.take(key).or_else(|| {
+            let seed = self.seeds.first()?;
+            let number = self.unpaid.spend(seed, &self.chain, key)?;
+            let note = OwnedNote::invoiced(seed, &self.chain, number);
+            Some(Box::new(Found { owner: 0, note, position: None }))
+        })
     }
 
     fn take(&mut self, key: &PublicKey) -> Option<Box<Found>> {

@@ -100,7 +100,12 @@ impl Scanner {
         let of_notes = notes.flat_map(|note| {
             [(&note.key()).into(), (&note.nullifier()).into(), (&note.origin).into()]
         });
-        self.accounts.keys().map(Fingerprint::from).chain(of_notes).collect()
+        self.accounts
+            .keys()
+            .chain(self.unpaid.keys())
+            .map(Fingerprint::from)
+            .chain(of_notes)
+            .collect()
     }
 }
 

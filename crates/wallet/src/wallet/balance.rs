@@ -3,7 +3,7 @@
 use veil_protocol::AccountId;
 
 use super::{Error, Unfinished, Wallet};
-use crate::{Offer, Totals, totals};
+use crate::{Invoice, Offer, Totals, totals};
 
 /// An owner's funds.
 pub struct Balance {
@@ -26,6 +26,8 @@ pub struct Balance {
     pub by_account: Vec<(AccountId, Totals)>,
     /// The offers that this directory made and that can still be taken.
     pub offers: Vec<Offer>,
+    /// The invoices that this directory issued and that can still be paid.
+    pub invoices: Vec<Invoice>,
     /// Commands that have or may have taken effect, and were interrupted before they said so.
     pub unfinished: Vec<Unfinished>,
     /// The operator answered, so what other devices and takers did is all counted.
@@ -69,6 +71,7 @@ impl Wallet {
             account: accounts.staying(),
             by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),
             offers: self.listed_offers(&view).cloned().collect(),
+            invoices: self.open_invoices(&view).cloned().collect(),
             unfinished: self.unfinished(),
             up_to_date: view.operator.is_ok()
                 && view.knows_orders

@@ -3,7 +3,7 @@
 //! What the wallet sees waits in its state until the desk has saved it, and the desk numbers what it
 //! sees. So a crash between the two loses nothing, and a desk that does not answer stops no command.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::time::Duration;
 
 use veil_api::ledger::{Excerpt, Item, ScanLeg};
@@ -12,6 +12,7 @@ use veil_market::Time;
 use veil_protocol::{Nullifier, Receipt};
 
 use super::connection::ask;
+use super::entries::Receipted;
 use super::history::Label;
 use super::view::View;
 use super::{Error, Wallet};
@@ -79,17 +80,20 @@ impl Wallet {
 
     /// Notes for the desk the items of a final `excerpt` that gave the owner these `events`.
     pub(super) fn sight_settled(&mut self, excerpt: &Excerpt, events: &[Event]) {
-        let own = HashSet::<_>::from_iter(events.iter().map(|event| event.id));
+        let own = HashMap::<_, _>::from_iter(events.iter().map(|event| (event.id, event)));
         for (_, item) in &excerpt.items {
-            let is_own = |leg: &ScanLeg| own.contains(&Nullifier::of_key(&leg.key));
+            let event_of = |leg: &ScanLeg| own.get(&Nullifier::of_key(&leg.key));
             let sighting = match item {
-                Item::Deposit { deposit, .. } if own.contains(&deposit.origin) => {
+                Item::Deposit { deposit, .. } if own.contains_key(&deposit.origin) => {
                     OwnedNote::deposited(&self.seed, self.rollup().chain(), deposit)
                         .as_ref()
                         .map(deposited)
                 }
-                _ if item.legs().iter().any(is_own) => Some(spent(item.legs(), None)),
-                _ => None,
+                _ => item
+                    .legs()
+                    .iter()
+                    .find_map(event_of)
+                    .map(|event| seen(event, item.legs(), None)),
             };
             self.state.sightings.extend(sighting);
         }
@@ -215,6 +219,21 @@ impl Wallet {
             }
             longest = spends.len();
         }
+    }
+}
+
+impl Receipted {
+    pub(super) fn sighting(&self) -> Sighting {
+        seen(&self.event, &self.legs, Some(&self.receipt))
+    }
+}
+
+/// What tells the desk of the action with these `legs`, which gave the owner `event`.
+fn seen(event: &Event, legs: &[ScanLeg], receipt: Option<&Receipt>) -> Sighting {
+    let is_payment = matches!(event.activity, Activity::Received(..));
+    match legs.iter().find(|leg| is_payment && Nullifier::of_key(&leg.key) == event.id) {
+        Some(leg) => Sighting::Paid(posted(leg).into(), receipt.cloned()),
+        None => spent(legs, receipt),
     }
 }
 

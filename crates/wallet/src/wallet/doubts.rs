@@ -150,9 +150,10 @@ impl Wallet {
             let is_settled =
                 |entry: &&Entry| entry.status == Status::Final || entry.block.is_some();
             let is_void = match closed.iter().find(is_settled) {
-                Some(spend) => {
-                    !matches!(spend.event.activity, Activity::Trade(_) | Activity::Withdrawal(_))
-                }
+                Some(spend) => !matches!(
+                    spend.event.activity,
+                    Activity::Trade(_) | Activity::Paid(_) | Activity::Withdrawal(_)
+                ),
                 None => view.has_passed(doubt.expiry) && self.state.unconfirmed.is_empty(),
             };
             self.state.doubts.retain(|other| !is_void || *other != doubt);
@@ -215,7 +216,7 @@ impl Wallet {
 impl View {
     /// Whether every batch that could hold an action with this expiry has been scanned, short of one
     /// that the operator would pay for as late.
-    fn has_passed(&self, expiry: Height) -> bool {
+    pub(super) fn has_passed(&self, expiry: Height) -> bool {
         let finalized = &self.ledger.finalized;
         let is_over =
             finalized.rollup.height > expiry || finalized.height > expiry + DEADLINE_BLOCKS;

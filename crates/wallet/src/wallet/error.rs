@@ -105,6 +105,23 @@ pub enum Error {
     )]
     NotOpen,
 
+    #[error("someone else has paid the invoice, or its payee has ended it; ask the payee")]
+    InvoiceGone,
+    #[error("the invoice has expired; ask the payee for a new one")]
+    InvoiceExpired,
+    #[error(
+        "the operator does not accept the invoice, and nothing was paid; ask the payee for a new one"
+    )]
+    InvoiceUnsound,
+    #[error("this wallet issued the invoice; send it to the payer")]
+    OwnInvoice,
+    #[error(
+        "this wallet has {0} invoices that are open or not yet final, which is its limit; wait for one to be paid or to expire"
+    )]
+    TooManyInvoices(usize),
+    #[error("invoices need the fifth rules, which this chain has not started")]
+    InvoicesTooNew,
+
     #[error("too many commands are waiting for the wallet; try again in 1 s")]
     TooManyCommands,
 
@@ -172,6 +189,12 @@ impl Error {
                 | Self::OfferForOtherFee
                 | Self::OwnOffer
                 | Self::NotOpen
+                | Self::InvoiceGone
+                | Self::InvoiceExpired
+                | Self::InvoiceUnsound
+                | Self::OwnInvoice
+                | Self::TooManyInvoices(_)
+                | Self::InvoicesTooNew
                 | Self::AccountShort { .. }
                 | Self::NothingToDeposit
                 | Self::TooManyAssets(_)

@@ -82,11 +82,12 @@ impl Wallet {
         let start = Checkpoint::at(&self.rollup().genesis().state);
         let mut batches = self.connection.ledger.scan(start.cursor.batch);
         let mut scanner = Scanner::new(self.rollup(), vec![self.seed.clone()], start);
-        let mut found = vec![None; wanted.len()];
+        scanner.watch_invoices();
+        let mut found = Vec::from_iter(wanted.iter().map(|nullifier| scanner.input(nullifier)));
         while let Some(batch) = batches.try_next().await? {
             scanner.scan(&batch, |_, _| ());
             for (found, nullifier) in found.iter_mut().zip(wanted).filter(|(it, _)| it.is_none()) {
-                *found = scanner.note(nullifier).cloned();
+                *found = scanner.input(nullifier);
             }
         }
         Ok(found.into_iter().flatten().collect())

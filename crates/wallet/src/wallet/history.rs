@@ -129,16 +129,25 @@ impl Wallet {
         batch: u64,
         notes: impl IntoIterator<Item = Nullifier>,
     ) -> Result<HashMap<Nullifier, Swap>, Error> {
+        let trade = |event: Event| match event.activity {
+            Activity::Trade(swap) => Some((event.id, swap)),
+            _ => None,
+        };
+        Ok(self.own_events_since(batch, notes)?.into_iter().filter_map(trade).collect())
+    }
+
+    /// The same for events of every kind.
+    pub(super) fn own_events_since(
+        &self,
+        batch: u64,
+        notes: impl IntoIterator<Item = Nullifier>,
+    ) -> Result<Vec<Event>, Error> {
         let notes = HashSet::<_>::from_iter(notes);
         let closed =
             self.find_closed(|it| it.batch < Some(batch), |it| notes.contains(&it.event.id))?;
         let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
         let receipted = self.state.receipted.iter().filter(|held| !held.disowned);
-        let trade = |event: &Event| match event.activity {
-            Activity::Trade(swap) => Some((event.id, swap)),
-            _ => None,
-        };
-        Ok(settled.chain(receipted.map(|held| &held.event)).filter_map(trade).collect())
+        Ok(settled.chain(receipted.map(|held| &held.event)).copied().collect())
     }
 
     /// The closed entries, at least as far back as the last settled one that `is_too_old`.
@@ -162,8 +171,9 @@ impl Wallet {
     async fn fetch_receipts(&mut self, last: usize, moves: bool) -> Result<(), Error> {
         let actions =
             self.state.history.recent.iter().rev().filter(|entry| match entry.event.activity {
-                Activity::Trade(_) | Activity::Withdrawal(_) => true,
-                activity => moves && activity == Activity::Move,
+                Activity::Deposit(_) | Activity::Exit(_) | Activity::Foreign(_) => false,
+                Activity::Move => moves,
+                _ => true,
             });
         let lacking = actions.take(last).filter(|entry| entry.receipt.is_none());
         let (lacking, gateway) =

@@ -78,7 +78,7 @@ pub(super) async fn load(
         None if vault.dir().join(used_file(rollup)).exists() => {
             return Err(VaultError::Damaged(vault.dir().join(state_file(rollup))).into());
         }
-        None => (first_checkpoint(connection, seed).await?, State::default()),
+        None => (first_checkpoint(rollup), State::default()),
     };
     Ok((scanner(rollup, seed, checkpoint, &state), state))
 }
@@ -99,17 +99,12 @@ pub(super) fn scanner(
 ) -> Scanner {
     let mut settled = Scanner::new(rollup, vec![seed.clone()], checkpoint);
     state.payouts.iter().for_each(|it| settled.watch_payout(it.account(), it.watched_from));
+    settled.watch_invoices();
     settled.take_trail();
     settled
 }
 
-/// Every note descends from a deposit, so an account that has never been used has no past to scan.
-pub(super) async fn first_checkpoint(
-    connection: &Connection,
-    seed: &Seed,
-) -> Result<Checkpoint, Error> {
-    let status = connection.ledger.status().await?;
-    let unused = connection.ledger.account(&seed.account_key().public()).await?.next_nonce == 0;
-    let genesis = &connection.rollup.genesis().state;
-    Ok(Checkpoint::at(if unused { &status.finalized.rollup } else { genesis }))
+/// An owner whose account has never been used may still have been paid.
+pub(super) fn first_checkpoint(rollup: &Rollup) -> Checkpoint {
+    Checkpoint::at(&rollup.genesis().state)
 }

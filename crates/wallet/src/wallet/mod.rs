@@ -24,6 +24,7 @@ mod funding;
 mod grievances;
 mod history;
 pub(crate) mod intent;
+mod invoices;
 mod leaving;
 pub(crate) mod legacy;
 mod loading;
@@ -42,6 +43,7 @@ mod signed;
 mod state;
 mod statement;
 mod sync;
+mod taking;
 mod transactions;
 mod view;
 mod withdraw;
@@ -57,8 +59,9 @@ pub use self::error::Error;
 pub use self::grievances::Challenged;
 use self::intent::Running;
 pub use self::intent::{
-    Amount, BadRequestId, Command, Cost, Effect, Exited, OfferRequest, Outcome, Request, RequestId,
-    RevokeRequest, Unfinished, Untold, Verdict, WithdrawRequest, Withdrawn, may_have_run,
+    Amount, BadRequestId, Command, Cost, Effect, Exited, InvoiceRequest, OfferRequest, Outcome,
+    Request, RequestId, RevokeRequest, Unfinished, Untold, Verdict, WithdrawRequest, Withdrawn,
+    may_have_run,
 };
 use self::state::{State, state_file, used_file};
 pub use self::statement::{Happening, Line, Selection};

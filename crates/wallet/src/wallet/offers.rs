@@ -2,8 +2,7 @@
 
 use std::time::Duration;
 
-use veil_api::gateway::Spend;
-use veil_protocol::{Breach, Height, Lapse, NoteKeys, Nullifier, PostedLeg, Receipt, Refusal};
+use veil_protocol::{Height, Lapse, NoteKeys, Nullifier};
 
 use super::borrowing::spent_by;
 use super::connection::ask;
@@ -12,10 +11,11 @@ use super::flight::explain_own;
 use super::notes::Notes;
 use super::receipts::unix_ms;
 use super::state::OpenOffer;
+use super::taking::{HalfTerms, OtherHalf};
 use super::view::View;
 use super::{Error, OfferRequest, RequestId, Wallet};
 use crate::planner::Shortfall;
-use crate::{BadAnswer, Mark, Offer, OwnedNote, Prepared, Purse, PurseError};
+use crate::{Activity, Mark, Offer, Outgoing, OwnedNote, Prepared, Purse, PurseError, Rollup};
 
 impl OpenOffer {
     /// Past its expiry an offer could be filled only late, and spending its note ends even that.
@@ -163,75 +163,31 @@ impl Wallet {
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });
         Ok(offer)
     }
-
-    /// Takes `offer`, and returns with the receipt. Taking it again gives the same receipt.
-    pub(super) async fn accept(&mut self, offer: &Offer) -> Result<Receipt, Error> {
-        let mut view = self.sync_to_act().await?;
-        self.end_doubts(&mut view).await?;
-        if self.intent().payments.is_empty() {
-            self.require_operator(&mut view)?;
-            if view.holds(&offer.nullifier) {
-                return Err(Error::OwnOffer);
-            }
-            if let Some(receipt) = self.taken_before(offer).await? {
-                self.running.iter_mut().for_each(|running| running.repeated = true);
-                return Ok(receipt);
-            }
-            if offer.expiry < view.height() {
-                return Err(Error::OfferExpired);
-            }
-            let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
-            let plan = |wallet: &Self, _: &View, notes: Notes| {
-                let actions = wallet.plan(&notes, |purse| purse.accept(&rollup, offer, soon))?;
-                let spent = spent_by(actions.moves.iter().chain([&actions.then]));
-                Ok((actions, spent))
-            };
-            let actions = self.plan_on_loan(&mut view, Some(offer.swap.get), plan).await?;
-            // Apart, so that a refusal of the swap is known to be about the offer.
-            self.send(&mut view, actions.moves).await.map_err(explain_own)?;
-            self.pay(&mut view, actions.then, explain_swap).await?;
-        }
-        Ok(self.intent().payments[0].0.clone())
-    }
-
-    /// The receipt, if this wallet has taken `offer`. An error if anything else has spent its note.
-    async fn taken_before(&self, offer: &Offer) -> Result<Option<Receipt>, Error> {
-        let spend = ask(self.connection.gateway()?.lookup(&[offer.nullifier])).await?.pop();
-        let (receipt, posted) = match spend.flatten() {
-            None => return Ok(None),
-            Some(Spend::Other) => return Err(Error::OfferGone),
-            Some(Spend::Action { receipt, posted }) => (self.rollup().verify(receipt)?, posted),
-        };
-        let (makers, takers): (Vec<&PostedLeg>, Vec<_>) =
-            posted.legs().iter().partition(|leg| leg.nullifier() == offer.nullifier);
-        let is_promised = |leg: &PostedLeg| receipt.promises(&leg.nullifier(), &leg.commitment);
-        if makers.is_empty() || !posted.legs().iter().all(is_promised) {
-            return Err(BadAnswer::WrongAction.into());
-        }
-        let Some(taker) = takers.first() else { return Err(Error::OfferGone) };
-        // Equal offers can stand on one note, and the mark tells which of them was taken. A leg of
-        // release 0.2.0 has none.
-        let mark = offer.acceptance_mark();
-        let was_another = Mark::is_any_acceptance(&self.seed, &taker.key, &taker.salt)
-            && !mark.is_on(&self.seed, &taker.key, &taker.salt);
-        let is_own = self
-            .own_trades_since(receipt.promise.batch, [taker.nullifier()])?
-            .get(&taker.nullifier())
-            == Some(&offer.swap.mirrored());
-        if is_own && !was_another { Ok(Some((*receipt).clone())) } else { Err(Error::OfferGone) }
-    }
 }
 
-/// Puts the refusal of a swap, whose second leg is the maker's, in the user's terms.
-fn explain_swap(error: Error) -> Error {
-    match error {
-        Error::Refused(Refusal::Spent { leg: 1 }) => Error::OfferGone,
-        Error::Refused(Refusal::Expired { .. } | Refusal::Lapsed) => Error::OfferExpired,
-        Error::Refused(Refusal::Invalid(Breach::SameNoteTwice)) => Error::OwnOffer,
-        Error::Refused(Refusal::Invalid(Breach::FeeChanged)) => Error::OfferForOtherFee,
-        Error::Refused(Refusal::UnknownNote { leg: 1 } | Refusal::Invalid(_)) => {
-            Error::OfferUnsound
+impl OtherHalf for Offer {
+    const GONE: Error = Error::OfferGone;
+    const EXPIRED: Error = Error::OfferExpired;
+    const UNSOUND: Error = Error::OfferUnsound;
+    const OWN: Error = Error::OwnOffer;
+
+    fn terms(&self) -> HalfTerms {
+        HalfTerms {
+            nullifier: self.nullifier,
+            expiry: self.expiry,
+            until: None,
+            mark: self.acceptance_mark(),
+            activity: Activity::Trade(self.swap.mirrored()),
+            price: self.swap.get,
         }
-        other => explain_own(other),
+    }
+
+    fn complete(
+        &self,
+        purse: &mut Purse,
+        rollup: &Rollup,
+        expiry: Height,
+    ) -> Result<Prepared<Outgoing>, PurseError> {
+        purse.accept(rollup, self, expiry)
     }
 }

@@ -11,7 +11,7 @@ use veil_protocol::{
     Height, Nullifier, PostedAction, Promise, Receipt, ReceiptLeg, RollupState, Withdrawal,
 };
 
-use super::conferring::{deposited, spent};
+use super::conferring::deposited;
 use super::connection::ask;
 use super::entries::{Receipted, Spent};
 use super::view::View;
@@ -39,10 +39,10 @@ impl Wallet {
         let notes = legs.iter().filter_map(|leg| view.note(&Nullifier::of_key(&leg.key)));
         let mut sightings =
             Vec::from_iter(notes.filter(|note| view.is_queued(note)).map(deposited));
-        sightings.push(spent(&legs, Some(&receipt)));
         let news = self.record_new(view, receipt.clone(), legs, withdrawal).await?;
         if let Some(last) = news.and_then(|_| self.state.receipted.pop()) {
             self.state.receipted.retain(|held| held.receipt != receipt);
+            sightings.push(last.sighting());
             self.state.receipted.push(last);
             self.state.sightings.extend(sightings);
         }
@@ -96,8 +96,8 @@ impl Wallet {
         if !legs.iter().all(|leg| genuine.promises(&Nullifier::of_key(&leg.key), &leg.commitment)) {
             return Err(BadAnswer::WrongAction.into());
         }
-        let spent = legs.iter().filter_map(|leg| view.note(&Nullifier::of_key(&leg.key)));
-        let (spent, disowned, order) = (Vec::from_iter(spent.cloned()), false, None);
+        let spent = legs.iter().filter_map(|leg| view.ahead.input(&Nullifier::of_key(&leg.key)));
+        let (spent, disowned, order) = (Vec::from_iter(spent), false, None);
         let is_fresh = view.followed_at.is_some_and(|at| at.elapsed() < FRESH_FOR);
         let unix_ms = (is_fresh && !view.is_behind).then(unix_ms);
         let promise = &receipt.promise;
@@ -193,7 +193,7 @@ impl Wallet {
         for (held, disowned) in self.state.receipted.iter_mut().zip(verdicts) {
             match (std::mem::replace(&mut held.disowned, disowned), disowned) {
                 (false, true) => denied.push(held.legs.clone()),
-                (true, false) => self.state.sightings.push(spent(&held.legs, Some(&held.receipt))),
+                (true, false) => self.state.sightings.push(held.sighting()),
                 _ => {}
             }
         }
@@ -275,6 +275,7 @@ impl Wallet {
             !view.knows_orders || view.at_desk.is_empty() || is_idle(note) || view.is_queued(note)
         });
         let mut behind: HashSet<_> = unchecked.map(OwnedNote::nullifier).collect();
+        behind.extend(view.ahead.unpaid().nullifiers());
         let mut unexplained = None;
         while started.elapsed() < FOLLOW_FOR {
             let asked = Instant::now();
@@ -288,7 +289,7 @@ impl Wallet {
                     return Err(BadAnswer::HiddenSpend.into());
                 }
                 self.read_ledger_again(view).await?;
-                behind = view.notes().map(OwnedNote::nullifier).collect();
+                behind = view.ahead.inputs().collect();
                 continue;
             }
             behind.retain(|note| spent.contains(note));
@@ -356,7 +357,7 @@ impl Wallet {
         &self,
         view: &View,
     ) -> Result<(Vec<(Receipt, PostedAction)>, HashSet<Nullifier>), Error> {
-        let nullifiers: Vec<_> = view.notes().map(OwnedNote::nullifier).collect();
+        let nullifiers = Vec::from_iter(view.ahead.inputs());
         let spends = ask(self.connection.gateway()?.lookup(&nullifiers)).await?;
         let is_action = |spend: &Option<Spend>| matches!(spend, Some(Spend::Action { .. }));
         let spent = nullifiers.into_iter().zip(&spends).filter(|(_, spend)| is_action(spend));

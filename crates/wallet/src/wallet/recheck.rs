@@ -44,10 +44,7 @@ impl Wallet {
         let LastChecked { checkpoint, payouts } =
             self.vault.load(&name).ok().flatten().unwrap_or_default();
         let from = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.cursor.batch);
-        let checkpoint = match checkpoint {
-            Some(checkpoint) => checkpoint,
-            None => first_checkpoint(&self.connection, &self.seed).await?,
-        };
+        let checkpoint = checkpoint.unwrap_or_else(|| first_checkpoint(self.rollup()));
         let state = State { payouts, ..State::default() };
         let settled = scanner(self.rollup(), &self.seed, checkpoint, &state);
         let (vault, connection) = (self.vault.share(), self.connection.clone());

@@ -190,7 +190,7 @@ impl Wallet {
         if after.take_trail().len() != inquiry.own_legs(&excerpts) {
             return Err(Unguided::Silent);
         }
-        let unspent = Vec::from_iter(after.nullifiers().filter(|note| !spent.contains(note)));
+        let unspent = Vec::from_iter(after.inputs().filter(|note| !spent.contains(note)));
         let attestations = inquiry.rule_out(&unspent, &self.rollup().charter()).await?;
         Ok((excerpts, attestations))
     }

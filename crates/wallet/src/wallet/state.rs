@@ -20,7 +20,7 @@ use super::intent::Intent;
 use super::leaving::Leaving;
 use super::legacy::remains::Remains;
 use super::signed::Signatures;
-use crate::{Offer, OwnedNote, Rollup};
+use crate::{Invoice, Offer, OwnedNote, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -38,6 +38,8 @@ pub(super) struct State {
     pub transactions: Vec<Sending>,
     /// Offers whose notes are unspent, until the block at which they expire.
     pub offers: Vec<OpenOffer>,
+    /// The latest invoice that this directory has issued under each key, until a final batch spends that.
+    pub invoices: Vec<Invoice>,
     pub exposures: Exposures,
     pub intents: Vec<Intent>,
     pub signatures: Signatures,

@@ -8,15 +8,18 @@ use serde_json::Value;
 use utoipa::ToSchema;
 use veil_protocol::Address;
 use veil_wallet::{
-    Command, Daemon, Error, Offer, OfferRequest, Request, RequestId, RevokeRequest, Rollup, Swap,
-    Wallet,
+    Command, Daemon, Error, Invoice, InvoiceRequest, Offer, OfferRequest, Request, RequestId,
+    RevokeRequest, Rollup, Swap, Wallet,
 };
 
 use super::answers::{Answer, Body, Problems};
-use crate::wallet::effects::{Accepted, EffectRow, Funded, Offered, Revoked, Withdrew};
+use crate::wallet::balance::InvoiceTerms;
+use crate::wallet::effects::{
+    Accepted, EffectRow, Funded, Invoiced, Offered, Paid, Revoked, Withdrew,
+};
 use crate::wallet::outcome::{Done, Failure, judge_command};
 use crate::wallet::session::lifetime_ms;
-use crate::wallet::{funding, swaps};
+use crate::wallet::{funding, payments, swaps};
 
 type Ended = Answer<Done<EffectRow>>;
 
@@ -82,6 +85,31 @@ pub struct RevokeCall {
     /// Every offer, order and quote that the phrase ever signed.
     #[serde(default)]
     all: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct InvoiceCall {
+    request_id: String,
+    amount: String,
+    asset: String,
+    /// As in "90s" [default: 7d].
+    expires: Option<String>,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ReadInvoiceCall {
+    /// An invoice's `file`, or a string that holds its text.
+    file: Value,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PayCall {
+    request_id: String,
+    /// An invoice's `file`, or a string that holds its text.
+    file: Value,
 }
 
 /// Mint test tokens, and deposit them with enough FEE.
@@ -152,6 +180,42 @@ pub async fn accept(State(daemon): State<Daemon>, Body(call): Body<AcceptCall>) 
     run(&daemon, &call.request_id, false, |_| Ok(request)).await
 }
 
+/// Issue an invoice, which whoever gets its `file` can pay in private.
+#[utoipa::path(
+    post, path = "/invoice", request_body = InvoiceCall,
+    responses((status = 200, description = "Done", body = Done<Invoiced>), Problems)
+)]
+pub async fn invoice(State(daemon): State<Daemon>, Body(call): Body<InvoiceCall>) -> Ended {
+    let funds = daemon.trader().rollup().funds(&call.amount, &call.asset).context("amount")?;
+    let lifetime = call.expires.as_deref().unwrap_or(payments::USUAL_LIFETIME);
+    let lifetime_ms = lifetime_ms(lifetime).context("expires")?;
+    let request = Request::Invoice(InvoiceRequest { funds, lifetime_ms, label: String::new() });
+    run(&daemon, &call.request_id, false, |_| Ok(request)).await
+}
+
+/// Check that an invoice is whole, and show what it asks for. It has no effect.
+#[utoipa::path(
+    post, path = "/invoice/read", request_body = ReadInvoiceCall,
+    responses((status = 200, description = "Its terms", body = InvoiceTerms), Problems)
+)]
+pub async fn read_invoice(
+    State(daemon): State<Daemon>,
+    Body(call): Body<ReadInvoiceCall>,
+) -> Answer<InvoiceTerms> {
+    let rollup = daemon.trader().rollup();
+    Ok(Json(InvoiceTerms::of(&rollup, &invoice_in(&rollup, &call.file)?)))
+}
+
+/// Pay an invoice.
+#[utoipa::path(
+    post, path = "/pay", request_body = PayCall,
+    responses((status = 200, description = "Done", body = Done<Paid>), Problems)
+)]
+pub async fn pay(State(daemon): State<Daemon>, Body(call): Body<PayCall>) -> Ended {
+    let request = Request::Pay(invoice_in(&daemon.trader().rollup(), &call.file)?.into());
+    run(&daemon, &call.request_id, false, |_| Ok(request)).await
+}
+
 /// Make offers unusable by spending their notes, or with `all` everything that was ever signed.
 #[utoipa::path(
     post, path = "/revoke", request_body = RevokeCall,
@@ -186,8 +250,15 @@ async fn run(
 }
 
 fn read_offer(rollup: &Rollup, file: &Value) -> anyhow::Result<Box<Offer>> {
-    let text = file.as_str().map_or_else(|| file.to_string(), String::from);
-    Ok(Offer::from_text(text.as_bytes(), rollup).context("file")?.into())
+    Ok(Offer::from_text(text_of(file).as_bytes(), rollup).context("file")?.into())
+}
+
+fn invoice_in(rollup: &Rollup, file: &Value) -> anyhow::Result<Invoice> {
+    Invoice::from_text(text_of(file).as_bytes(), rollup).context("file")
+}
+
+fn text_of(file: &Value) -> String {
+    file.as_str().map_or_else(|| file.to_string(), String::from)
 }
 
 impl FundsCall {

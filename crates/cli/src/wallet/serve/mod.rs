@@ -132,6 +132,9 @@ impl Command {
             .routes(routes!(commands::faucet))
             .routes(routes!(commands::deposit))
             .routes(routes!(commands::withdraw))
+            .routes(routes!(commands::invoice))
+            .routes(routes!(commands::read_invoice))
+            .routes(routes!(commands::pay))
             .routes(routes!(commands::offer))
             .routes(routes!(commands::accept));
         if self.trade_only {

@@ -92,6 +92,7 @@ impl Secrets {
                 Activity::Deposit(note) | Activity::Exit(note) => bridged.extend(held(note)),
                 Activity::Withdrawal(withdrawal) => bridged.extend([withdrawal.amount]),
                 Activity::Trade(swap) => all.extend([swap.give.amount, swap.get.amount]),
+                Activity::Paid(paid) | Activity::Received(paid, _) => all.extend([paid.amount]),
                 Activity::Move | Activity::Foreign(_) => {}
             });
             all.extend(scanner.notes().flat_map(|found| held(found.note.balances)));

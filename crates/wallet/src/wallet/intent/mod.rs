@@ -21,7 +21,8 @@ pub use self::keeping::Unfinished;
 pub(super) use self::keeping::unreported_name;
 pub use self::outcome::{Cost, Effect, Exited, Outcome, Untold, Verdict, Withdrawn};
 pub use self::request::{
-    Amount, BadRequestId, Command, OfferRequest, Request, RequestId, RevokeRequest, WithdrawRequest,
+    Amount, BadRequestId, Command, InvoiceRequest, OfferRequest, Request, RequestId, RevokeRequest,
+    WithdrawRequest,
 };
 use crate::note::add;
 use crate::{Offer, Totals};

@@ -8,7 +8,7 @@ use veil_protocol::{AccountId, Receipt, Withdrawal};
 
 use super::claim::Claim;
 use crate::wallet::Error;
-use crate::{Offer, Totals};
+use crate::{Invoice, Offer, Totals};
 
 /// The result of [`Wallet::run`](crate::Wallet::run).
 #[must_use = "until it is reported, the same request counts as a rerun of this one"]
@@ -69,7 +69,7 @@ pub enum Effect {
     Withdrew(Withdrawn),
     /// The offer is open.
     Offered(Box<Offer>),
-    /// The swap has this receipt.
+    /// The swap or the payment has this receipt.
     Accepted(Receipt),
     /// These of the directory's open offers can never be taken.
     Revoked(Vec<Offer>),
@@ -80,6 +80,8 @@ pub enum Effect {
     /// The swap is final, and the operator cannot be asked for its receipt. So is a withdrawal, if this
     /// has one, but that is reported as [`Self::Withdrew`].
     Settled(Option<Withdrawal>),
+    /// The invoice is open.
+    Invoiced(Box<Invoice>),
 }
 
 /// A withdrawal that has its receipts.

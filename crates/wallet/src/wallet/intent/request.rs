@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::Call;
 use veil_protocol::{AccountId, Asset, Slot};
 
-use crate::{Offer, Swap};
+use crate::{Invoice, Offer, Swap};
 
 /// A request, and how to treat it.
 #[derive(Clone)]
@@ -48,6 +48,10 @@ pub enum Request {
     Transfer(WithdrawRequest),
     /// Withdraw everything if the operator works, and go on to [`Self::Exit`] with what it does not pay.
     Leave,
+    /// Ask for a private payment.
+    Invoice(InvoiceRequest),
+    /// Pay an invoice.
+    Pay(Box<Invoice>),
 }
 
 /// How much of an asset.
@@ -78,6 +82,17 @@ pub struct OfferRequest {
     /// How long it stays open.
     pub lifetime_ms: u64,
     /// Tells equal offers apart, such as the name of the file that it is for.
+    pub label: String,
+}
+
+/// An invoice to issue.
+#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct InvoiceRequest {
+    /// What it asks for.
+    pub funds: Slot,
+    /// How long it stays open.
+    pub lifetime_ms: u64,
+    /// Tells equal invoices apart, such as the name of the file that it is for.
     pub label: String,
 }
 
@@ -116,6 +131,8 @@ impl Request {
             Self::Exit | Self::Leave => "exit",
             Self::Fund(_) => "fund",
             Self::Transfer(_) => "transfer",
+            Self::Invoice(_) => "invoice",
+            Self::Pay(_) => "pay",
         }
     }
 

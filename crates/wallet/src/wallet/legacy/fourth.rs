@@ -1,5 +1,7 @@
 //! The state of release 0.4.0. Every earlier one is brought to this first.
 
+use std::collections::BTreeSet;
+
 use borsh::BorshDeserialize;
 use veil_market::OrderId;
 use veil_protocol::{Commitment, Nullifier};
@@ -15,6 +17,20 @@ use crate::wallet::state::{
     self, Doubt, Elsewhere, Flight, Grievance, Landmark, OpenOffer, Payout, Reservation, Sending,
     Unconfirmed,
 };
+use crate::{Cursor, Found, UnpaidKeys};
+
+#[derive(BorshDeserialize)]
+pub(super) struct Checkpoint {
+    pub cursor: Cursor,
+    pub notes: Vec<Found>,
+    pub doubted: BTreeSet<Nullifier>,
+}
+
+impl From<Checkpoint> for crate::Checkpoint {
+    fn from(Checkpoint { cursor, notes, doubted }: Checkpoint) -> Self {
+        Self { cursor, notes, doubted, unpaid: UnpaidKeys::default() }
+    }
+}
 
 #[derive(Default, BorshDeserialize)]
 pub(super) struct State {

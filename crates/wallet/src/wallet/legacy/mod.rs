@@ -23,10 +23,10 @@ pub(super) fn migrate(
     vault: &Vault,
     rollup: &Rollup,
 ) -> Result<(Checkpoint, State), VaultError> {
-    let (checkpoint, state): (_, fourth::State) = match stored.version {
+    let (checkpoint, state): (fourth::Checkpoint, fourth::State) = match stored.version {
         1 => {
             let ((cursor, notes), state) = stored.parse()?;
-            let checkpoint = Checkpoint { cursor, notes, doubted: Default::default() };
+            let checkpoint = fourth::Checkpoint { cursor, notes, doubted: Default::default() };
             (checkpoint, first::migrate(state, vault, rollup)?)
         }
         2 => {
@@ -39,6 +39,7 @@ pub(super) fn migrate(
         }
         _ => stored.parse()?,
     };
+    let checkpoint = Checkpoint::from(checkpoint);
     let mut state = State::from(state);
     state.sightings = handing_over::sightings_of(&checkpoint, &state);
     Ok((checkpoint, state))

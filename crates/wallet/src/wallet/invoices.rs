@@ -1,0 +1,104 @@
+//! Issuing invoices, each under a key that every device of the owner watches.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use veil_protocol::{Height, Lapse, Nullifier};
+
+use super::connection::ask;
+use super::taking::{HalfTerms, OtherHalf};
+use super::view::View;
+use super::{Error, InvoiceRequest, Wallet};
+use crate::{Activity, Invoice, Outgoing, Prepared, Purse, PurseError, Rollup};
+
+impl Wallet {
+    /// Whether anyone could still pay `invoice`, whoever issued it.
+    pub async fn is_payable(&mut self, invoice: &Invoice) -> Result<bool, Error> {
+        self.running = None;
+        let mut view = self.sync_to_act().await?;
+        view.operator = Ok(view.operator?);
+        let spend = ask(self.connection.gateway()?.lookup(&[invoice.nullifier])).await?.pop();
+        Ok(spend.flatten().is_none() && !invoice.terms().has_expired(&view))
+    }
+
+    /// This directory's invoices that can still be paid.
+    pub(super) fn open_invoices(&self, view: &View) -> impl Iterator<Item = &Invoice> {
+        self.state.invoices.iter().filter(|invoice| {
+            view.ahead.unpaid().has(&invoice.nullifier) && !invoice.terms().has_expired(view)
+        })
+    }
+
+    pub(super) async fn invoice(&mut self, request: &InvoiceRequest) -> Result<Invoice, Error> {
+        let mut view = self.sync_to_act().await?;
+        self.require_operator(&mut view)?;
+        // Until then, a folder of an earlier release could scan past the payment and never find it.
+        if !self.rollup().takes_orders() {
+            return Err(Error::InvoicesTooNew);
+        }
+        let number = self.free_invoice_key(&view)?;
+        let expiry =
+            self.rollup().expiry(view.height(), Duration::from_millis(request.lifetime_ms));
+        let lapse = view.now().and_then(|now| {
+            let until = now.saturating_add(request.lifetime_ms.div_ceil(1000));
+            Some((until, Lapse::new(until, now)?))
+        });
+        let invoice =
+            Invoice::sign(&self.seed, self.rollup(), number, request.funds, expiry, lapse)?;
+        self.begin_afresh();
+        let unpaid = self.settled.unpaid();
+        self.state
+            .invoices
+            .retain(|old| old.nullifier != invoice.nullifier && unpaid.has(&old.nullifier));
+        self.state.invoices.push(invoice.clone());
+        Ok(invoice)
+    }
+
+    /// Only the keys that the final ledger leads to will do, as a receipt can be broken.
+    fn free_invoice_key(&self, view: &View) -> Result<u64, Error> {
+        let unpaid = self.settled.unpaid();
+        let mut keys = Vec::from_iter(unpaid.nullifiers());
+        // A folder goes round the keys from a random one, so that it seldom meets another folder's.
+        let last = self
+            .state
+            .invoices
+            .last()
+            .map_or_else(|| Nullifier(rand::random()), |last| last.nullifier);
+        keys.sort_by_key(|key| (*key <= last, *key));
+        let issued = self.state.invoices.iter().map(|invoice| (invoice.nullifier, invoice.expiry));
+        let expiries = HashMap::<_, _>::from_iter(issued);
+        let free = keys.iter().filter(|key| {
+            view.ahead.unpaid().has(key)
+                && expiries.get(key).is_none_or(|expiry| view.has_passed(*expiry))
+        });
+        // Whoever holds an expired invoice can see its key spent, so unused keys go first.
+        let chosen = free.min_by_key(|key| expiries.get(key));
+        chosen.and_then(|key| unpaid.number_of(key)).ok_or(Error::TooManyInvoices(keys.len()))
+    }
+}
+
+impl OtherHalf for Invoice {
+    const GONE: Error = Error::InvoiceGone;
+    const EXPIRED: Error = Error::InvoiceExpired;
+    const UNSOUND: Error = Error::InvoiceUnsound;
+    const OWN: Error = Error::OwnInvoice;
+
+    fn terms(&self) -> HalfTerms {
+        HalfTerms {
+            nullifier: self.nullifier,
+            expiry: self.expiry,
+            until: self.until,
+            mark: self.payment_mark(),
+            activity: Activity::Paid(self.funds),
+            price: self.funds,
+        }
+    }
+
+    fn complete(
+        &self,
+        purse: &mut Purse,
+        rollup: &Rollup,
+        expiry: Height,
+    ) -> Result<Prepared<Outgoing>, PurseError> {
+        purse.pay(rollup, self, expiry)
+    }
+}

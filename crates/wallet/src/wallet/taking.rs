@@ -1,0 +1,125 @@
+//! Completing a swap whose other half someone else has signed, as an offer or as an invoice.
+
+use veil_api::gateway::Spend;
+use veil_protocol::{Breach, Height, Nullifier, PostedLeg, Receipt, Refusal, Slot};
+
+use super::borrowing::spent_by;
+use super::connection::ask;
+use super::flight::explain_own;
+use super::notes::Notes;
+use super::view::View;
+use super::{Error, Wallet};
+use crate::{Activity, BadAnswer, Mark, Outgoing, Prepared, Purse, PurseError, Rollup};
+
+/// An offer or an invoice. The constants say in its own words why it cannot be taken.
+pub(super) trait OtherHalf: Sync {
+    const GONE: Error;
+    const EXPIRED: Error;
+    const UNSOUND: Error;
+    const OWN: Error;
+
+    fn terms(&self) -> HalfTerms;
+
+    /// Signs the taker's half, and joins the two.
+    fn complete(
+        &self,
+        purse: &mut Purse,
+        rollup: &Rollup,
+        expiry: Height,
+    ) -> Result<Prepared<Outgoing>, PurseError>;
+}
+
+pub(super) struct HalfTerms {
+    /// The note that the other half spends.
+    pub nullifier: Nullifier,
+    pub expiry: Height,
+    /// The Unix second after which the operator refuses it.
+    pub until: Option<u64>,
+    /// That of the taker's leg.
+    pub mark: Mark,
+    /// What the taker's history will show.
+    pub activity: Activity,
+    /// What the taker gives.
+    pub price: Slot,
+}
+
+impl HalfTerms {
+    pub fn has_expired(&self, view: &View) -> bool {
+        self.expiry < view.height()
+            || self.until.zip(view.now()).is_some_and(|(until, now)| now > until)
+    }
+}
+
+impl Wallet {
+    /// Takes `half`, and returns with the receipt. Taking it again gives the same receipt.
+    pub(super) async fn take<H: OtherHalf>(&mut self, half: &H) -> Result<Receipt, Error> {
+        let mut view = self.sync_to_act().await?;
+        self.end_doubts(&mut view).await?;
+        if self.intent().payments.is_empty() {
+            let terms = half.terms();
+            self.require_operator(&mut view)?;
+            if view.ahead.input(&terms.nullifier).is_some() {
+                return Err(H::OWN);
+            }
+            if let Some(receipt) = self.taken_before::<H>(&terms).await? {
+                self.running.iter_mut().for_each(|running| running.repeated = true);
+                return Ok(receipt);
+            }
+            if terms.has_expired(&view) {
+                return Err(H::EXPIRED);
+            }
+            let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
+            let plan = |wallet: &Self, _: &View, notes: Notes| {
+                let actions = wallet.plan(&notes, |purse| half.complete(purse, &rollup, soon))?;
+                let spent = spent_by(actions.moves.iter().chain([&actions.then]));
+                Ok((actions, spent))
+            };
+            let actions = self.plan_on_loan(&mut view, Some(terms.price), plan).await?;
+            // Apart, so that a refusal of the swap is known to be about the other half.
+            self.send(&mut view, actions.moves).await.map_err(explain_own)?;
+            self.pay(&mut view, actions.then, explain_swap::<H>).await?;
+        }
+        Ok(self.intent().payments[0].0.clone())
+    }
+
+    /// The receipt, if this wallet has taken the half. An error if anything else has spent its note.
+    async fn taken_before<H: OtherHalf>(
+        &self,
+        terms: &HalfTerms,
+    ) -> Result<Option<Receipt>, Error> {
+        let spend = ask(self.connection.gateway()?.lookup(&[terms.nullifier])).await?.pop();
+        let (receipt, posted) = match spend.flatten() {
+            None => return Ok(None),
+            Some(Spend::Other) => return Err(H::GONE),
+            Some(Spend::Action { receipt, posted }) => (self.rollup().verify(receipt)?, posted),
+        };
+        let (makers, takers): (Vec<&PostedLeg>, Vec<_>) =
+            posted.legs().iter().partition(|leg| leg.nullifier() == terms.nullifier);
+        let is_promised = |leg: &PostedLeg| receipt.promises(&leg.nullifier(), &leg.commitment);
+        if makers.is_empty() || !posted.legs().iter().all(is_promised) {
+            return Err(BadAnswer::WrongAction.into());
+        }
+        let Some(taker) = takers.first() else { return Err(H::GONE) };
+        // Equal offers can stand on one note, and the mark tells which of them was taken. A leg of
+        // release 0.2.0 has none.
+        let was_another = Mark::is_any_acceptance(&self.seed, &taker.key, &taker.salt)
+            && !terms.mark.is_on(&self.seed, &taker.key, &taker.salt);
+        let events = self.own_events_since(receipt.promise.batch, [taker.nullifier()])?;
+        let is_own = events
+            .iter()
+            .any(|event| event.id == taker.nullifier() && event.activity == terms.activity);
+        if is_own && !was_another { Ok(Some((*receipt).clone())) } else { Err(H::GONE) }
+    }
+}
+
+/// Puts the refusal of a swap, whose second leg is the other half, in the user's terms.
+fn explain_swap<H: OtherHalf>(error: Error) -> Error {
+    match error {
+        Error::Refused(Refusal::Spent { leg: 1 }) => H::GONE,
+        Error::Refused(Refusal::Expired { .. } | Refusal::Lapsed) => H::EXPIRED,
+        Error::Refused(Refusal::Invalid(Breach::SameNoteTwice)) => H::OWN,
+        Error::Refused(Refusal::Invalid(Breach::FeeChanged)) => Error::OfferForOtherFee,
+        Error::Refused(Refusal::UnknownNote { leg: 1 } | Refusal::Invalid(_)) => H::UNSOUND,
+        other => explain_own(other),
+    }
+}

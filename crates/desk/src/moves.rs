@@ -14,6 +14,7 @@ use crate::planner::Move;
 
 pub(crate) struct Mover<'a> {
     pub seed: &'a Seed,
+    pub dating_seed: Seed,
     pub chain: &'a ChainId,
     pub rng: &'a mut StdRng,
     pub flat_fee: Fee,
@@ -66,7 +67,14 @@ impl Mover<'_> {
         // Each leg names the other, or anyone could take what it gives for nothing.
         let terms = half.terms(&balances, self.expiry, Some(other.nullifier()))?;
         let (_, after) = terms.fill(&balances, half.fill())?;
-        let salt = move_salt(self.seed, &head.posted_key(), self.time, self.rng.random(), is_shown);
+        let salt = move_salt(
+            self.seed,
+            &self.dating_seed,
+            &head.posted_key(),
+            self.time,
+            self.rng.random(),
+            is_shown,
+        );
         let (order, keys) = self.seed.order(self.chain, KeyKind::Schnorr, head, terms, salt);
         let successor = Note { head: keys.head(held.nullifier()), balances: after };
         let signed = held.keys.sign(self.chain, order, None);

@@ -81,13 +81,18 @@ impl Tag {
 /// The salt of one leg of a move. If its successor `is_shown` to exchanges, the salt says so.
 pub(crate) fn move_salt(
     seed: &Seed,
+    dating_seed: &Seed,
     name: &PublicKey,
     time: Time,
     random: u64,
     is_shown: bool,
 ) -> Salt {
-    let salt =
-        Moment::salt(seed, name, SystemTime::UNIX_EPOCH + Duration::from_micros(time.0), random);
+    let salt = Moment::salt(
+        dating_seed,
+        name,
+        SystemTime::UNIX_EPOCH + Duration::from_micros(time.0),
+        random,
+    );
     if is_shown { Mark::Order.stamped(seed, name, salt) } else { salt }
 }
 
@@ -140,7 +145,7 @@ mod tests {
         let seed = Seed::from_entropy(&[1]);
         let name = PublicKey([3; 32]);
         for is_shown in [false, true] {
-            let salt = move_salt(&seed, &name, Time(5), 6, is_shown);
+            let salt = move_salt(&seed, &seed, &name, Time(5), 6, is_shown);
             assert_eq!(exposure_in(&seed, &name, &salt) == Exposure::Shown, is_shown);
         }
     }

@@ -1,28 +1,36 @@
 //! Everything that an owner derives from the recovery phrase.
 
 use std::io::{Read, Result, Write};
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use zeroize::{Zeroize, Zeroizing};
 
 use crate::change::wrapped;
+use crate::curve::Point;
 use crate::encoding::keyed_stream;
 use crate::note_signature::message_of;
-use crate::schnorr::{Scalar, SecretKey};
+use crate::schnorr::{Scalar, SecretKey, key_hash};
 use crate::{
-    ChainId, Elements, KeyKind, Lock, NoteHead, NoteOrigin, NoteSignature, Nullifier, Order,
-    Origin, Pad, PublicKey, Salt, Secret, SignedOrder, SigningKey, Terms, Withdrawal, hash_of,
-    hidden_debug,
+    AccountId, ChainId, Elements, KeyKind, Lock, NoteHead, NoteOrigin, NoteSignature, Nullifier,
+    Order, Origin, Pad, PublicKey, RulesVersion, Salt, Secret, SignedOrder, SigningKey, Terms,
+    ViewKey, Withdrawal, hash_of, hidden_debug,
 };
 
 const SUCCESSOR_DOMAIN: &str = "veil/successor-keys";
 
 /// Stands where stored Ed25519 keys have their material.
 const STORED_SCHNORR: [u8; 32] = *b"veil/schnorr note keys follow...";
+/// The same for keys that come from a view key.
+const STORED_WATCHED: [u8; 32] = *b"veil/watched note keys follow...";
 
-/// An owner's root secret.
+/// An owner's root secret, or else a view key that stands in for it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Seed([u8; 32]);
+pub struct Seed {
+    secret: [u8; 32],
+    #[borsh(skip)]
+    watched: Option<Arc<ViewKey>>,
+}
 
 /// The one-time signing key and the secret of a note.
 #[derive(Clone)]
@@ -34,8 +42,13 @@ pub struct NoteKeys {
 
 #[derive(Clone)]
 enum Signer {
-    Ed25519 { material: Zeroizing<[u8; 32]>, key: SigningKey },
+    Ed25519 {
+        material: Zeroizing<[u8; 32]>,
+        key: SigningKey,
+    },
     Schnorr(SecretKey),
+    /// A view key gives only what is added to the spending key. Nobody accepts its signatures.
+    Watched(SecretKey),
 }
 
 hidden_debug!(Seed, NoteKeys);
@@ -43,12 +56,50 @@ hidden_debug!(Seed, NoteKeys);
 impl Seed {
     /// The seed of the phrase that encodes `entropy`.
     pub fn from_entropy(entropy: &[u8]) -> Self {
-        Self(hash_of("veil/seed", &entropy))
+        Self { secret: hash_of("veil/seed", &entropy), watched: None }
+    }
+
+    /// Follows the owner's Schnorr notes, and can sign for none of them or of its accounts.
+    pub fn watching(view_key: ViewKey) -> Self {
+        Self { secret: hash_of("veil/watcher", &view_key.secret), watched: Some(view_key.into()) }
+    }
+
+    /// `None` for the seed of a phrase.
+    pub fn watched(&self) -> Option<&ViewKey> {
+        self.watched.as_deref()
+    }
+
+    pub fn view_key(
+        &self,
+        chain: &ChainId,
+        accounts: [AccountId; 2],
+        unmarked_accounts: Vec<AccountId>,
+    ) -> ViewKey {
+        let spending_point = match self.watched() {
+            Some(view_key) => view_key.spending_point,
+            None => SecretKey::new(*self.spending_key(chain)).point().cells(),
+        };
+        ViewKey {
+            chain: *chain,
+            secret: *self.view_secret(chain),
+            spending_point,
+            accounts,
+            unmarked_accounts,
+        }
+    }
+
+    /// The seed under which a salt tells when its leg was signed. From the fifth rules on, a view key
+    /// gives it too.
+    pub fn for_dating(&self, chain: &ChainId, version: RulesVersion) -> Self {
+        if version < RulesVersion::Fifth {
+            return self.clone();
+        }
+        Self { secret: *read_key(&mut self.viewed(chain, "veil/dating-seed", &())), watched: None }
     }
 
     /// The key of the owner's base-ledger account.
     pub fn account_key(&self) -> SigningKey {
-        SigningKey::from_bytes(&read_key(&mut keyed_stream(&self.0, "veil/account", &())))
+        SigningKey::from_bytes(&read_key(&mut keyed_stream(&self.secret, "veil/account", &())))
     }
 
     pub fn deposit_keys(&self, chain: &ChainId, kind: KeyKind, origin: &Origin) -> NoteKeys {
@@ -74,18 +125,22 @@ impl Seed {
         if kind == KeyKind::Ed25519 || self.ladder_salt(key, *salt) != *salt {
             return self.note_keys(chain, kind, SUCCESSOR_DOMAIN, &input);
         }
-        let view_key = self.view_key(chain);
+        self.ladder_keys(chain, key, salt)
+    }
+
+    fn ladder_keys(&self, chain: &ChainId, key: &PublicKey, salt: &Salt) -> NoteKeys {
+        let view_key = self.view_secret(chain);
         let step =
             Scalar::from_stream(&mut keyed_stream(&view_key, "veil/ladder-key", &(chain, key)));
-        let secret = &mut keyed_stream(&view_key, "veil/ladder-secret", &input);
-        NoteKeys::schnorr(*self.spending_key(chain) + step, Secret(Elements::from_stream(secret)))
+        let secret = &mut keyed_stream(&view_key, "veil/ladder-secret", &(chain, key, salt));
+        self.schnorr_keys(chain, step, Secret(Elements::from_stream(secret)))
     }
 
     /// Stamps the last three bytes of `salt`. All such salts give the note under `key` the same
     /// Schnorr key for its successor, so one revocation covers them. Its secret still differs.
     pub fn ladder_salt(&self, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
         let (head, stamp) = salt.split_first_chunk_mut::<5>().expect("a salt has 8 bytes");
-        keyed_stream(&self.0, "veil/ladder-salt", &(key, *head)).fill(stamp);
+        keyed_stream(&self.secret, "veil/ladder-salt", &(key, *head)).fill(stamp);
         Salt(salt)
     }
 
@@ -105,14 +160,19 @@ impl Seed {
     }
 
     /// The keys that an earlier release gave the successor, if `salt` is on the ladder. It knew no
-    /// ladder, and one of its salts in 2^24 is there by chance.
+    /// ladder, and one of its salts in 2^24 is there by chance. A view key cannot tell which salts are
+    /// on the ladder, so for one these are always the ladder's keys.
     pub fn successor_before_ladders(
         &self,
         chain: &ChainId,
         key: &PublicKey,
         salt: &Salt,
     ) -> Option<NoteKeys> {
-        (self.ladder_salt(key, *salt) == *salt)
+        let is_on_ladder = self.ladder_salt(key, *salt) == *salt;
+        if self.watched.is_some() && !is_on_ladder {
+            return Some(self.ladder_keys(chain, key, salt));
+        }
+        is_on_ladder
             .then(|| self.note_keys(chain, KeyKind::Schnorr, SUCCESSOR_DOMAIN, &(chain, key, salt)))
     }
 
@@ -120,10 +180,10 @@ impl Seed {
     pub fn pad(&self, chain: &ChainId, key: &PublicKey, salt: &Salt) -> Pad {
         let stream = |secret| keyed_stream(secret, "veil/pad", &(chain, key, salt));
         Pad(match key.kind() {
-            KeyKind::Ed25519 => Elements::from_stream(&mut stream(&self.0)),
+            KeyKind::Ed25519 => Elements::from_stream(&mut stream(&self.secret)),
             KeyKind::Schnorr => {
                 let mut words = [[0; 4]; 7];
-                stream(&self.view_key(chain)).fill(words.as_flattened_mut());
+                stream(&self.view_secret(chain)).fill(words.as_flattened_mut());
                 wrapped(words.map(u32::from_le_bytes))
             }
         })
@@ -151,16 +211,30 @@ impl Seed {
         domain: &str,
         value: &impl BorshSerialize,
     ) -> Zeroizing<blake3::OutputReader> {
-        keyed_stream(&self.view_key(chain), domain, &(chain, value))
+        keyed_stream(&self.view_secret(chain), domain, &(chain, value))
     }
 
     /// With the spending key's point, it gives every Schnorr note's name, secret and pad (rule V10).
-    fn view_key(&self, chain: &ChainId) -> Zeroizing<[u8; 32]> {
-        read_key(&mut keyed_stream(&self.0, "veil/view-key", chain))
+    fn view_secret(&self, chain: &ChainId) -> Zeroizing<[u8; 32]> {
+        match self.watched() {
+            Some(view_key) => view_key.secret.into(),
+            None => read_key(&mut keyed_stream(&self.secret, "veil/view-key", chain)),
+        }
+    }
+
+    /// The keys whose scalar is the spending key plus `offset`.
+    fn schnorr_keys(&self, chain: &ChainId, offset: Scalar, secret: Secret) -> NoteKeys {
+        let Some(view_key) = self.watched() else {
+            return NoteKeys::schnorr(*self.spending_key(chain) + offset, secret);
+        };
+        let offset = SecretKey::new(offset);
+        let point = Point::from_cells(view_key.spending_point).plus(offset.point());
+        let key = PublicKey::of_name(&key_hash(&point).start());
+        NoteKeys { signer: Signer::Watched(offset), key, secret }
     }
 
     fn spending_key(&self, chain: &ChainId) -> Zeroizing<Scalar> {
-        Scalar::from_stream(&mut keyed_stream(&self.0, "veil/spending-key", chain)).into()
+        Scalar::from_stream(&mut keyed_stream(&self.secret, "veil/spending-key", chain)).into()
     }
 
     fn note_keys(
@@ -172,12 +246,12 @@ impl Seed {
     ) -> NoteKeys {
         match kind {
             KeyKind::Ed25519 => {
-                NoteKeys::from_material(*read_key(&mut keyed_stream(&self.0, domain, input)))
+                NoteKeys::from_material(*read_key(&mut keyed_stream(&self.secret, domain, input)))
             }
             KeyKind::Schnorr => {
-                let stream = &mut keyed_stream(&self.view_key(chain), domain, input);
-                let scalar = *self.spending_key(chain) + Scalar::from_stream(stream);
-                NoteKeys::schnorr(scalar, Secret(Elements::from_stream(stream)))
+                let stream = &mut keyed_stream(&self.view_secret(chain), domain, input);
+                let offset = Scalar::from_stream(stream);
+                self.schnorr_keys(chain, offset, Secret(Elements::from_stream(stream)))
             }
         }
     }
@@ -214,7 +288,7 @@ impl NoteKeys {
     pub fn material(&self) -> Zeroizing<[u8; 32]> {
         match &self.signer {
             Signer::Ed25519 { material, .. } => material.clone(),
-            Signer::Schnorr(key) => Zeroizing::new(key.scalar().to_bytes()),
+            Signer::Schnorr(key) | Signer::Watched(key) => Zeroizing::new(key.scalar().to_bytes()),
         }
     }
 
@@ -242,7 +316,7 @@ impl NoteKeys {
                 let message = order.salt.message(chain, &order.digest(), withdrawal);
                 NoteSignature::Ed25519(key.sign_bytes(&message))
             }
-            Signer::Schnorr(key) => {
+            Signer::Schnorr(key) | Signer::Watched(key) => {
                 NoteSignature::Schnorr(key.sign(&order.message(chain, withdrawal)))
             }
         };
@@ -253,7 +327,9 @@ impl NoteKeys {
     pub(crate) fn sign_in(&self, domain: &str, value: &impl BorshSerialize) -> NoteSignature {
         match &self.signer {
             Signer::Ed25519 { key, .. } => NoteSignature::Ed25519(key.sign(domain, value)),
-            Signer::Schnorr(key) => NoteSignature::Schnorr(key.sign(&message_of(domain, value))),
+            Signer::Schnorr(key) | Signer::Watched(key) => {
+                NoteSignature::Schnorr(key.sign(&message_of(domain, value)))
+            }
         }
     }
 }
@@ -264,6 +340,9 @@ impl BorshSerialize for NoteKeys {
         match &self.signer {
             Signer::Ed25519 { material, .. } => material.serialize(writer),
             Signer::Schnorr(key) => (STORED_SCHNORR, key.scalar(), self.secret).serialize(writer),
+            Signer::Watched(offset) => {
+                (STORED_WATCHED, offset.scalar(), self.key, self.secret).serialize(writer)
+            }
         }
     }
 }
@@ -275,6 +354,10 @@ impl BorshDeserialize for NoteKeys {
                 let (scalar, secret) = BorshDeserialize::deserialize_reader(reader)?;
                 Ok(Self::schnorr(scalar, secret))
             }
+            STORED_WATCHED => {
+                let (offset, key, secret) = BorshDeserialize::deserialize_reader(reader)?;
+                Ok(Self { signer: Signer::Watched(SecretKey::new(offset)), key, secret })
+            }
             material => Ok(Self::from_material(material)),
         }
     }
@@ -282,7 +365,7 @@ impl BorshDeserialize for NoteKeys {
 
 impl Drop for Seed {
     fn drop(&mut self) {
-        self.0.zeroize();
+        self.secret.zeroize();
     }
 }
 

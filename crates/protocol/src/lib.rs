@@ -45,6 +45,7 @@ mod signature;
 mod standing;
 mod state;
 pub mod tree;
+mod view_key;
 mod witness;
 
 pub use action::{Action, CheckedAction, Spend};
@@ -88,6 +89,7 @@ pub use signature::{AccountId, PublicKey, Signature, SigningKey};
 pub use standing::{SignedStandingOrder, StandingOrder};
 pub use state::{RollupState, Statement, Violation};
 pub use tree::{Frontier, MultiProof};
+pub use view_key::{ViewKey, ViewKeyError};
 pub use witness::{InputSource, Witness};
 
 /// The number of a base-ledger block.

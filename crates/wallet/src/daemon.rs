@@ -100,7 +100,10 @@ impl Daemon {
         let _all = shared.commands.acquire_many(COMMANDS_MAX as u32).await;
         shared.commands.close();
         let _ = timeout(SHORT_PATIENCE, shared.host.stop()).await;
-        cancelled.map(drop)
+        match cancelled {
+            Err(Error::WatchOnly) => Ok(()),
+            cancelled => cancelled.map(drop),
+        }
     }
 
     /// Returns only if the desk has had to stop, because the folder cannot be read.

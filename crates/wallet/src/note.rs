@@ -181,7 +181,7 @@ pub(crate) fn are_both_own(seed: &Seed, chain: &ChainId, legs: &[ScanLeg]) -> bo
     changes.is_some_and(|(first, second)| (first.give, first.get) == (second.get, second.give))
 }
 
-fn decrypt(seed: &Seed, chain: &ChainId, leg: &ScanLeg) -> Option<Change> {
+pub(crate) fn decrypt(seed: &Seed, chain: &ChainId, leg: &ScanLeg) -> Option<Change> {
     Change::decrypt(leg.key.kind(), &leg.ciphertext, &seed.pad(chain, &leg.key, &leg.salt))
 }
 

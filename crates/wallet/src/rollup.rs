@@ -8,7 +8,7 @@ use veil_api::ledger::{ClockMark, LedgerClient, LedgerError, LedgerStatus};
 use veil_chain::FINALITY_DEPTH;
 use veil_protocol::{
     Asset, ChainId, Charter, Commitment, Fee, Genesis, HEIGHT_LIMIT, Height, KeyKind, Nullifier,
-    Receipt, RollupState, SealingKey, Slot, Token,
+    Receipt, RollupState, RulesVersion, SealingKey, Seed, Slot, Token,
 };
 
 use crate::amount::{AmountError, format_amount, parse_amount};
@@ -170,7 +170,12 @@ impl Rollup {
 
     /// Whether the chain has started the fifth rules, without which it has no orders and no lines.
     pub fn takes_orders(&self) -> bool {
-        self.charter().version() >= veil_protocol::RulesVersion::Fifth
+        self.charter().version() >= RulesVersion::Fifth
+    }
+
+    /// What masks the moment and an acceptance's mark in the salts of `seed` at this `height`.
+    pub(crate) fn dating_seed(&self, seed: &Seed, height: Height) -> Seed {
+        seed.for_dating(&self.chain, self.charter().version_at(height))
     }
 
     /// The flat fee that the action behind `receipt` paid.

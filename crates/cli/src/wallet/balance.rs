@@ -35,6 +35,8 @@ pub struct BalanceReport {
     ledger_accounts: Vec<LedgerAccount>,
     unfinished: Vec<Unfinished>,
     up_to_date: bool,
+    /// The folder has only a view key. It sees no open order or offer, so `available` includes their funds.
+    watch_only: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -121,6 +123,7 @@ impl BalanceReport {
                 .collect(),
             unfinished: balance.unfinished.iter().map(unfinished).collect(),
             up_to_date: balance.up_to_date,
+            watch_only: wallet.is_watch_only(),
         }
     }
 
@@ -146,6 +149,10 @@ impl BalanceReport {
         lines.extend(self.offers.iter().map(|offer| format!("Open offer: {offer}")));
         lines.extend(self.invoices.iter().map(|invoice| format!("Open invoice: {invoice}")));
         lines.push(format!("Ledger account: {}", self.account));
+        lines.extend(
+            self.watch_only
+                .then(|| "This folder only watches, and sees no open orders or offers.".into()),
+        );
         lines
     }
 }

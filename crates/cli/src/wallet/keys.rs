@@ -1,12 +1,12 @@
-//! `new` and `restore`.
+//! `new`, `restore`, `view-key` and `watch`.
 
 use std::io::{IsTerminal, stdin};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
 use veil_disk::durable;
-use veil_protocol::Address;
-use veil_wallet::{Phrase, Vault, VaultError, Wallet};
+use veil_protocol::{Address, ViewKey};
+use veil_wallet::{Error, Phrase, Vault, VaultError, Wallet};
 use zeroize::Zeroizing;
 
 use super::{Session, balance, phrase_prompt};
@@ -36,14 +36,44 @@ pub fn new(session: &Session) -> anyhow::Result<()> {
 
 pub async fn restore(session: &Session) -> anyhow::Result<()> {
     let phrase = Zeroizing::new(read_phrase()?.parse::<Phrase>()?.to_string());
+    rebuild(session, &phrase).await
+}
+
+pub async fn view_key(session: &Session) -> anyhow::Result<()> {
+    let view_key = Zeroizing::new(session.open().await?.view_key().await?.to_string());
+    if !session.output.json {
+        notice!(
+            "Whoever has this key sees all that the wallet has done and will do. It cannot spend, and cannot be revoked."
+        );
+    }
+    session.output.print(&json!({ "view_key": view_key.as_str() }), view_key.as_str())
+}
+
+pub async fn watch(session: &Session) -> anyhow::Result<()> {
+    let text = match stdin().is_terminal() {
+        true => rpassword::prompt_password("View key: ")?.into(),
+        false => {
+            pasted::read_text(stdin()).context("cannot read the view key from standard input")?
+        }
+    };
+    let view_key: ViewKey = text.parse()?;
+    ensure!(
+        view_key.chain == *session.connect().await?.rollup().chain(),
+        Error::ViewKeyOfOtherChain
+    );
+    rebuild(session, &Zeroizing::new(view_key.to_string())).await
+}
+
+/// Makes the folder from `secret`, which is a phrase or a view key, and shows its balance.
+async fn rebuild(session: &Session, secret: &str) -> anyhow::Result<()> {
     let connection = session.connect().await?;
-    // With the same phrase, this resumes a restore that was interrupted.
+    // With the same secret, this resumes a restore that was interrupted.
     let vault = if Vault::exists(&session.dir) {
         session.unlock()?
     } else {
-        session.create(&phrase, None)?
+        session.create(secret, None)?
     };
-    ensure!(vault.phrase() == *phrase, VaultError::Exists(session.dir.clone()));
+    ensure!(vault.phrase() == secret, VaultError::Exists(session.dir.clone()));
     let mut wallet = Wallet::open(vault, connection).await?;
     let found = wallet.restore().await?;
     balance::print(session, wallet, &found)

@@ -55,6 +55,10 @@ enum Verb {
     New,
     /// Read a recovery phrase on standard input, and rebuild the wallet from the ledger alone.
     Restore,
+    /// Show a key that lets someone watch this wallet, and spend nothing.
+    ViewKey,
+    /// Read a view key on standard input, and make a wallet that only shows balances and history.
+    Watch,
     /// Get test tokens and deposit them with enough FEE. Returns when they can be traded.
     Fund(funding::Fund),
     /// Get test tokens into the wallet's ledger account.
@@ -134,6 +138,8 @@ impl Verb {
         match self {
             Self::New => keys::new(session)?,
             Self::Restore => keys::restore(session).await?,
+            Self::ViewKey => keys::view_key(session).await?,
+            Self::Watch => keys::watch(session).await?,
             Self::Fund(command) => command.run(session).await?,
             Self::Transfer(command) => command.run(session).await?,
             Self::Faucet(command) => command.run(session).await?,

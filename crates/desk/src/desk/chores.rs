@@ -49,12 +49,16 @@ impl Desk {
     }
 
     pub(super) fn mover(&mut self) -> Mover<'_> {
+        let charter = &self.chain.charter;
         Mover {
             flat_fee: self.flat_fee(),
             expiry: self.expiry(MOVE_LIFETIME),
             time: self.clock.at(self.now),
             seed: &self.seed,
-            chain: self.chain.charter.chain(),
+            dating_seed: self
+                .seed
+                .for_dating(charter.chain(), charter.version_at(self.chain.height)),
+            chain: charter.chain(),
             rng: &mut self.rng,
         }
     }

@@ -6,7 +6,7 @@ use std::fmt;
 use std::str::FromStr;
 
 use bip39::{Language, Mnemonic};
-use veil_protocol::Seed;
+use veil_protocol::{Seed, ViewKey};
 use zeroize::Zeroizing;
 
 use self::sheet::Sheet;
@@ -36,6 +36,17 @@ pub enum PhraseError {
          columns, number them"
     )]
     Checksum,
+    /// It was given in the place of a phrase.
+    #[error("this is a view key, not a recovery phrase; give it to `veil wallet watch`")]
+    ViewKey,
+}
+
+/// The seed of a directory, whose `secret` is a phrase or a view key.
+pub(crate) fn seed_in(secret: &str) -> Result<Seed, PhraseError> {
+    match ViewKey::is_meant_by(secret).then(|| secret.parse()) {
+        Some(Ok(view_key)) => Ok(Seed::watching(view_key)),
+        _ => Ok(secret.parse::<Phrase>()?.seed()),
+    }
 }
 
 impl Phrase {
@@ -69,6 +80,9 @@ impl FromStr for Phrase {
     type Err = PhraseError;
 
     fn from_str(text: &str) -> Result<Self, PhraseError> {
+        if ViewKey::is_meant_by(text) {
+            return Err(PhraseError::ViewKey);
+        }
         let sheet = Sheet::read(text);
         if ![12, 15, 18, 21, Self::WORDS].contains(&sheet.words.len()) {
             return Err(PhraseError::WordCount(sheet.words.len()));

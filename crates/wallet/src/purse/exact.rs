@@ -6,6 +6,7 @@ use veil_desk::{ExactLeg, Moment};
 use veil_protocol::{Breach, Fee, Fill, Height, Lapse, Nullifier, Seed, Slot, Withdrawal};
 
 use super::Draft;
+use crate::recovery::{payout_key, payout_slot};
 use crate::{Mark, OwnedNote, Rollup};
 
 /// Exactly what one leg is to do.
@@ -47,11 +48,23 @@ impl Exact {
     pub fn draft(&self, seed: &Seed, rollup: &Rollup, note: &OwnedNote) -> Result<Drafted, Breach> {
         let leg = ExactLeg { give: self.give, get: self.get, fee: self.fee };
         let fill = leg.fill();
-        let terms = leg.terms(&note.balances, self.expiry, self.counterparty)?;
+        let mut terms = leg.terms(&note.balances, self.expiry, self.counterparty)?;
+        if self
+            .withdrawal
+            .is_some_and(|paid| paid.payee == payout_key(seed, &note.nullifier()).public())
+        {
+            terms.get_slot = payout_slot(terms.give_slot);
+            terms.get_asset = note.balances.slot(terms.get_slot).asset;
+        }
         let (_, balances) = terms.fill(&note.balances, fill)?;
+        let dating = rollup.dating_seed(seed, rollup.final_height());
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
-        let salt = Moment::salt(seed, &note.key(), SystemTime::now(), rand::random());
-        let salt = self.mark.map_or(salt, |mark| mark.stamped(seed, &note.key(), salt));
+        let salt = Moment::salt(&dating, &note.key(), SystemTime::now(), rand::random());
+        let salt = match self.mark {
+            Some(mark @ Mark::Acceptance(_)) => mark.stamped(&dating, &note.key(), salt),
+            Some(mark) => mark.stamped(seed, &note.key(), salt),
+            None => salt,
+        };
         let head = note.head();
         let salt = self.lapse.map_or(salt, |lapse| lapse.salt(&head, &terms));
         let (order, keys) = seed.order(rollup.chain(), rollup.key_kind(), head, terms, salt);

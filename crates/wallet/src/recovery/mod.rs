@@ -4,6 +4,7 @@
 //! looks each one up in a table, and does real work only for its own. Only settled legs
 //! move it on, which is why refused trades and second devices cannot lead it astray.
 
+mod accounts;
 mod event;
 #[cfg(test)]
 mod generated;
@@ -19,10 +20,11 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::{BatchHead, Excerpt, Item, ScanAction, ScanBatch, ScanLeg};
 use veil_protocol::{
-    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, Seed, SigningKey, SpentBy,
-    Withdrawal, hash_of,
+    AccountId, Balances, ChainId, Change, Deposit, Nullifier, PublicKey, Seed, SpentBy, Withdrawal,
 };
 
+pub use self::accounts::{exit_key, payout_key};
+pub(crate) use self::accounts::{is_payout, main_accounts, payout_slot};
 pub use self::event::{Activity, Event};
 pub use self::ledger::recover_all;
 pub(crate) use self::ledger::{add_unsettled, off_thread};
@@ -95,18 +97,6 @@ pub struct Scanner {
     trail: Option<Vec<Succession>>,
 }
 
-/// The key of the fresh ledger account that a withdrawal from `note` pays by default. It follows from
-/// what the withdrawal posts, so there is nothing to count, and no two devices pick the same.
-pub fn payout_key(seed: &Seed, note: &Nullifier) -> SigningKey {
-    SigningKey::from_bytes(&hash_of("veil/payout-account", &(seed, note)))
-}
-
-/// The key of the ledger account that sends the owner's forced exits, and is paid by them. Nothing
-/// on the ledger ties it to the account that deposited.
-pub fn exit_key(seed: &Seed) -> SigningKey {
-    SigningKey::from_bytes(&hash_of("veil/exit-account", seed))
-}
-
 impl Succession {
     /// When it filled a standing order, in Unix milliseconds. A first fill does not say.
     pub fn filled_at(&self) -> Option<u64> {
@@ -125,9 +115,7 @@ impl Checkpoint {
 impl Scanner {
     /// Scans for `seeds`, which must differ, from `checkpoint` on.
     pub fn new(rollup: &Rollup, seeds: Vec<Seed>, checkpoint: Checkpoint) -> Self {
-        let own = |(seed, owner): (&Seed, _)| {
-            [seed.account_key(), exit_key(seed)].map(|key| (key.public(), owner))
-        };
+        let own = |(seed, owner): (&Seed, _)| main_accounts(seed).map(|account| (account, owner));
         let accounts = seeds.iter().zip(0..).flat_map(own).collect();
         let (chain, cursor) = (*rollup.chain(), checkpoint.cursor);
         let ((notes, keys, parked, revoking), doubted) = (Default::default(), checkpoint.doubted);
@@ -286,8 +274,7 @@ impl Scanner {
             return;
         };
         if let Some(Withdrawal { payee, .. }) = withdrawal
-            && *payee
-                == payout_key(&self.seeds[some_owner], &Nullifier::of_key(&legs[0].key)).public()
+            && is_payout(&self.seeds[some_owner], &self.chain, &legs[0], payee)
         {
             self.accounts.insert(*payee, some_owner);
             self.payouts.entry(*payee).or_insert(0);

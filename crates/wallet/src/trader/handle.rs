@@ -7,6 +7,7 @@ use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use veil_desk::Permit;
 use veil_market::ExchangeId;
+use veil_protocol::ViewKey;
 
 use super::error::TradeError;
 use super::host::{Host, Role};
@@ -159,6 +160,15 @@ impl Trader {
         }
     }
 
+    /// A view key does not give the key under which the sequencers know the owner's orders.
+    pub(super) fn require_phrase(&self) -> Result<(), Error> {
+        if ViewKey::is_meant_by(self.shared.vault.phrase()) {
+            Err(Error::WatchOnly)
+        } else {
+            Ok(())
+        }
+    }
+
     pub(crate) fn is_daemon(&self) -> bool {
         self.shared.role == Role::Daemon
     }
@@ -173,6 +183,9 @@ impl Trader {
 
     /// The outer error means that no desk has had the question.
     pub(super) async fn deliver(&self, question: Question) -> Result<Replied, Error> {
+        if matches!(question, Question::Call { .. }) {
+            self.require_phrase()?;
+        }
         let connected = self.given.unwrap_or_else(Instant::now);
         let seat = self.seat_for(&question).await?;
         let arrival = self.arrival.unwrap_or(Arrival { connected, ..Arrival::now() });

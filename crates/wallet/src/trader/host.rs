@@ -25,8 +25,9 @@ use super::listing::{self, Kept};
 use super::messages::{Arrival, Event, Past, Present, Question, Replied, Reply};
 use super::records::Records;
 use super::views::{News, Reach};
+use crate::phrase::seed_in;
 use crate::recovery::off_thread;
-use crate::{Connection, Error, Phrase, Vault, VaultError};
+use crate::{Connection, Error, Vault, VaultError};
 
 /// A reader that falls this far behind is told so, and misses news.
 const NEWS_QUEUED: usize = 1 << 16;
@@ -170,7 +171,7 @@ impl Start {
     fn engine(&self) -> Result<(Engine, mpsc::Receiver<(Stream, trading::Event)>), Error> {
         let Self { vault, connection, runtime, events, .. } = self;
         let rollup = connection.rollup();
-        let seed = vault.phrase().parse::<Phrase>()?.seed();
+        let seed = seed_in(vault.phrase())?;
         let (records, loaded) =
             Records::open(vault, rollup, self.is_saved.then(|| events.clone()))?;
         let kept = Kept::load(vault, rollup);

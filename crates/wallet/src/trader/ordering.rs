@@ -109,6 +109,7 @@ impl Trader {
 
     /// The id of the order that a call with this request id places.
     pub fn order_id(&self, request_id: &str) -> Result<OrderId, Error> {
+        self.require_phrase()?;
         let seed = self.shared.vault.phrase().parse::<Phrase>()?.seed();
         Ok(order_id(&seed, self.rollup().chain(), request_id))
     }

@@ -28,6 +28,7 @@ impl Trader {
 
     /// The open orders and quotes of all devices, and `with_ended` the last 1,024 that have ended.
     pub async fn orders(&self, with_ended: bool) -> Result<Orders, Error> {
+        self.require_phrase()?;
         let up_to_date = self.catch_up().await?;
         let summaries = ask!(self, Question::Present(Present::Orders { with_ended }) => Orders)?;
         let orders = summaries.iter().filter_map(Order::of);
@@ -85,6 +86,7 @@ impl Trader {
 
     /// The order that `name` means. A whole id is taken as it is.
     pub async fn order_named(&self, name: &OrderName) -> Result<OrderId, Error> {
+        self.require_phrase()?;
         if let Some(id) = name.whole() {
             return Ok(id);
         }

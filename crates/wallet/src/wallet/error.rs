@@ -122,6 +122,15 @@ pub enum Error {
     #[error("invoices need the fifth rules, which this chain has not started")]
     InvoicesTooNew,
 
+    #[error("this folder has only a view key, so it can neither spend nor see open orders")]
+    WatchOnly,
+    #[error("the view key is for another chain")]
+    ViewKeyOfOtherChain,
+    #[error(
+        "this phrase has had notes from before the third rules, which no view key can follow; pay its funds to a new phrase, and watch that"
+    )]
+    TooOldToWatch,
+
     #[error("too many commands are waiting for the wallet; try again in 1 s")]
     TooManyCommands,
 
@@ -189,6 +198,8 @@ impl Error {
                 | Self::OfferForOtherFee
                 | Self::OwnOffer
                 | Self::NotOpen
+                | Self::WatchOnly
+                | Self::TooOldToWatch
                 | Self::InvoiceGone
                 | Self::InvoiceExpired
                 | Self::InvoiceUnsound

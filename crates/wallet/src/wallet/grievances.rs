@@ -24,6 +24,7 @@ impl Wallet {
     /// Challenges `receipt`, or with `None` each of the wallet's that is broken or overdue. Collects
     /// the compensation, whoever challenged first, and returns once that is final. Safe to repeat.
     pub async fn challenge(&mut self, receipt: Option<Receipt>) -> Result<Vec<Challenged>, Error> {
+        self.require_phrase()?;
         let view = self.sync_to_read().await?;
         let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
         let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);

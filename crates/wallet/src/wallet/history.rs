@@ -11,7 +11,7 @@ use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
 use veil_desk::Moment;
 use veil_market::{Market, OrderId};
-use veil_protocol::{Nullifier, SpentBy};
+use veil_protocol::{Height, Nullifier, SpentBy};
 
 use super::entries::{Entry, OrderTag, Status, read_segment};
 use super::state::{State, state_file};
@@ -60,7 +60,7 @@ impl Wallet {
                 false => Status::Receipted,
             };
             Entry {
-                signed: self.moment_of(&held.event, held.own_leg()),
+                signed: self.moment_of(&held.event, held.own_leg(), held.receipt.promise.height()),
                 ..Entry::promised(held, status)
             }
         });
@@ -77,11 +77,17 @@ impl Wallet {
     }
 
     /// When `leg` of `event` was signed. That is not when an offer or an order filled.
-    pub(super) fn moment_of(&self, event: &Event, leg: Option<&ScanLeg>) -> Option<Moment> {
+    pub(super) fn moment_of(
+        &self,
+        event: &Event,
+        leg: Option<&ScanLeg>,
+        height: Height,
+    ) -> Option<Moment> {
         let ScanLeg { key, salt, .. } = leg?;
+        let dating = self.rollup().dating_seed(&self.seed, height);
         let was_sent_at_once = matches!(event.activity, Activity::Move | Activity::Withdrawal(_))
-            || Mark::is_any_acceptance(&self.seed, key, salt);
-        was_sent_at_once.then(|| Moment::of(&self.seed, key, salt))
+            || Mark::is_any_acceptance(&dating, key, salt);
+        was_sent_at_once.then(|| Moment::of(&dating, key, salt))
     }
 
     /// Whether `event`, in which the owner has this leg, is a fill of an order that any device signed.

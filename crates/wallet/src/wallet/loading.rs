@@ -7,9 +7,10 @@ use super::connection::Connection;
 use super::error::Error;
 use super::state::{State, state_file, used_file};
 use super::{Wallet, legacy};
+use crate::phrase::seed_in;
 use crate::trader::Trader;
 use crate::vault::Stored;
-use crate::{Checkpoint, Phrase, Rollup, Scanner, Vault, VaultError};
+use crate::{Checkpoint, Rollup, Scanner, Vault, VaultError};
 
 impl Wallet {
     /// Loads what `vault` knows of the chain behind `connection`.
@@ -24,7 +25,10 @@ impl Wallet {
         connection: Connection,
         trader: Trader,
     ) -> Result<Self, Error> {
-        let seed = vault.phrase().parse::<Phrase>()?.seed();
+        let seed = seed_in(vault.phrase())?;
+        if seed.watched().is_some_and(|view_key| view_key.chain != *connection.rollup().chain()) {
+            return Err(Error::ViewKeyOfOtherChain);
+        }
         let (settled, state) = load(&vault, &connection, &seed).await?;
         Ok(Self::with_state(vault, connection, trader, seed, settled, state))
     }

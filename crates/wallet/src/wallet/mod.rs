@@ -46,6 +46,7 @@ mod sync;
 mod taking;
 mod transactions;
 mod view;
+mod watching;
 mod withdraw;
 
 use parking_lot::Mutex;
@@ -65,6 +66,7 @@ pub use self::intent::{
 };
 use self::state::{State, state_file, used_file};
 pub use self::statement::{Happening, Line, Selection};
+use crate::recovery::main_accounts;
 use crate::trader::Trader;
 use crate::{Rollup, Scanner, Vault, VaultError};
 
@@ -98,7 +100,7 @@ impl Wallet {
 
     /// The owner's ledger account, which pays for deposits.
     pub fn account(&self) -> AccountId {
-        self.seed.account_key().public()
+        main_accounts(&self.seed)[0]
     }
 
     /// Lets other commands use the directory until this wallet next needs it. Call it before anything

@@ -54,9 +54,10 @@ impl Wallet {
         let leg = leg.filter(|leg| receipt.promises(&leg.nullifier(), &leg.commitment));
         let leg = ScanLeg::from(leg.ok_or(BadAnswer::WrongAction)?);
         let made = OwnedNote::split_off(&self.seed, self.rollup().chain(), &leg);
+        let dating = self.rollup().dating_seed(&self.seed, receipt.promise.height());
         Ok(Some(Split {
             note: made.ok_or(BadAnswer::WrongAction)?.0,
-            signed: Moment::of(&self.seed, &leg.key, &leg.salt),
+            signed: Moment::of(&dating, &leg.key, &leg.salt),
             batch: receipt.promise.batch,
             height: receipt.promise.height(),
         }))

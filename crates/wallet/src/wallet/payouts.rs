@@ -15,7 +15,7 @@ use veil_protocol::{AccountId, Height, Nullifier, SigningKey, Withdrawal};
 use super::dealings::HIDING_BLOCKS;
 use super::state::Payout;
 use super::{Error, Wallet};
-use crate::recovery::{exit_key, payout_key};
+use crate::recovery::{exit_key, is_payout, main_accounts, payout_key};
 
 impl Payout {
     pub fn account(&self) -> AccountId {
@@ -60,7 +60,7 @@ impl Payout {
 
 impl Wallet {
     pub(super) fn exit_account(&self) -> AccountId {
-        exit_key(&self.seed).public()
+        main_accounts(&self.seed)[1]
     }
 
     /// The wallet's own account, its exit account, and the fresh ones that have been used since.
@@ -71,8 +71,10 @@ impl Wallet {
 
     /// Also the unused ones, and those that withdrawals with receipts are about to pay.
     pub(super) fn all_accounts(&self) -> impl Iterator<Item = AccountId> {
-        let withdrawing = self.state.receipted.iter().filter(|held| held.withdrawal.is_some());
-        let coming = withdrawing.map(|held| payout_key(&self.seed, &held.event.id).public());
+        let coming = self.state.receipted.iter().filter_map(|held| {
+            let payee = held.withdrawal?.payee;
+            is_payout(&self.seed, self.rollup().chain(), held.own_leg()?, &payee).then_some(payee)
+        });
         let paid = self.state.payouts.iter().map(Payout::account);
         [self.account(), self.exit_account()].into_iter().chain(paid).chain(coming)
     }
@@ -98,7 +100,7 @@ impl Wallet {
                 return None;
             };
             let (note, unused_to) = (Nullifier::of_key(&leg.key), Some(opened));
-            let is_own = payout_key(&self.seed, &note).public() == withdrawal.payee;
+            let is_own = is_payout(&self.seed, self.rollup().chain(), &leg, &withdrawal.payee);
             let received = Vec::new();
             is_own.then_some(Payout {
                 note,

@@ -260,7 +260,7 @@ impl Wallet {
                 self.note_final_withdrawal(step.leg, paid, excerpt.head.height);
             }
             let entry = Entry {
-                signed: self.moment_of(&event, step.map(|step| &step.leg)),
+                signed: self.moment_of(&event, step.map(|step| &step.leg), excerpt.head.height),
                 link: step
                     .filter(|step| self.is_fill(&event, step))
                     .map(|step| Link::of(&step.leg)),

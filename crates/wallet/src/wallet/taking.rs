@@ -102,8 +102,9 @@ impl Wallet {
         let Some(taker) = takers.first() else { return Err(H::GONE) };
         // Equal offers can stand on one note, and the mark tells which of them was taken. A leg of
         // release 0.2.0 has none.
-        let was_another = Mark::is_any_acceptance(&self.seed, &taker.key, &taker.salt)
-            && !terms.mark.is_on(&self.seed, &taker.key, &taker.salt);
+        let dating = self.rollup().dating_seed(&self.seed, receipt.promise.height());
+        let was_another = Mark::is_any_acceptance(&dating, &taker.key, &taker.salt)
+            && !terms.mark.is_on(&dating, &taker.key, &taker.salt);
         let events = self.own_events_since(receipt.promise.batch, [taker.nullifier()])?;
         let is_own = events
             .iter()

@@ -17,6 +17,9 @@ impl Wallet {
         let (wait, verb, id) = (command.wait, command.request.verb(), command.id.clone());
         self.running = None;
         self.warnings.lock().clear();
+        if let Err(refusal) = self.require_phrase() {
+            return Outcome::undone(refusal, Verdict::Refused);
+        }
         let claim = match self.begin(command).await {
             Ok(claim) => claim,
             Err(error) => {

@@ -1,0 +1,50 @@
+//! View keys, and the directories that are made from them.
+
+use veil_api::ledger::Item;
+use veil_protocol::{DEADLINE_BLOCKS, KeyKind, RulesVersion, ViewKey};
+
+use super::state::Payout;
+use super::{Error, Wallet};
+use crate::OwnedNote;
+use crate::recovery::main_accounts;
+
+impl Wallet {
+    /// What a directory needs to show this owner's balances and history, and to spend nothing.
+    pub async fn view_key(&mut self) -> Result<ViewKey, Error> {
+        if let Some(view_key) = self.seed.watched() {
+            return Ok(view_key.clone());
+        }
+        self.running = None;
+        self.sync_with_ledger().await?;
+        let (chain, scanned) = (self.rollup().chain(), self.settled.cursor().batch);
+        let deposits = self.deposits_by(self.named_accounts(), (0, scanned)).await?;
+        let is_unreadable = |(_, item): &(u32, Item)| {
+            let Item::Deposit { deposit, .. } = item else { return false };
+            let note = OwnedNote::deposited(&self.seed, chain, deposit);
+            note.is_some_and(|note| note.key().kind() == KeyKind::Ed25519)
+        };
+        if deposits.iter().flat_map(|excerpt| &excerpt.items).any(is_unreadable) {
+            return Err(Error::TooOldToWatch);
+        }
+        // No release that left its withdrawals unmarked works under the fifth rules.
+        let charter = self.rollup().charter();
+        let unmarked = self.state.payouts.iter().filter(|payout| {
+            let signed_after = payout.block.saturating_sub(2 * DEADLINE_BLOCKS);
+            charter.version_at(signed_after) < RulesVersion::Fifth
+        });
+        Ok(self.seed.view_key(
+            chain,
+            main_accounts(&self.seed),
+            unmarked.map(Payout::account).collect(),
+        ))
+    }
+
+    /// Whether the directory was made from a view key.
+    pub fn is_watch_only(&self) -> bool {
+        self.seed.watched().is_some()
+    }
+
+    pub(super) fn require_phrase(&self) -> Result<(), Error> {
+        if self.is_watch_only() { Err(Error::WatchOnly) } else { Ok(()) }
+    }
+}

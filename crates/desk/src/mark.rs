@@ -6,6 +6,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{PublicKey, Salt, Seed, hash_of};
 
+use crate::moment::{Moment, MomentKey};
+
 /// A maker may sign a million orders on one key, and no two should share a successor.
 const RANDOM_BYTES: usize = 5;
 /// A taker signs few, and needs the room to tell one offer from another.
@@ -27,6 +29,8 @@ pub enum Mark {
     Quote,
     /// It pays the withdrawal whose request id has this tag.
     Request(RequestTag),
+    /// An [`Self::Acceptance`] that also tells the maker its moment.
+    DatedAcceptance([u8; 32], MomentKey),
 }
 
 /// Stands for a request id in a salt, all but the moment of which it fills.
@@ -67,6 +71,10 @@ impl Mark {
     pub fn stamped(self, seed: &Seed, key: &PublicKey, Salt(mut salt): Salt) -> Salt {
         if self == Self::Quote {
             return seed.ladder_salt(key, Salt(salt));
+        }
+        if let Self::DatedAcceptance(hash, moment_key) = self {
+            let salt = Self::Acceptance(hash).stamped(seed, key, Salt(salt));
+            return moment_key.tell(Moment::of(seed, key, &salt), key, salt);
         }
         if let Self::Request(tag) = self {
             // Masking and unmasking are one operation.

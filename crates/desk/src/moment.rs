@@ -9,10 +9,49 @@ use veil_protocol::{PublicKey, Salt, Seed, hash_of};
 const TICK_MICROS: u64 = 250;
 /// Three bytes of ticks last 70 minutes, and a batch lives for ten.
 const PERIOD_TICKS: u64 = 1 << 24;
+/// The other side of a swap is told so many of a moment's highest bits, which give a quarter second.
+const TOLD_BITS: u32 = 14;
+const TOLD_TICKS: u64 = PERIOD_TICKS >> TOLD_BITS;
+/// They are the last bits of the salt.
+const TOLD_SHIFT: u32 = u64::BITS - TOLD_BITS;
 
 /// A time by the signer's clock, modulo the period.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Moment(u32);
+
+/// Comes with an offer or an invoice, so that whoever takes it can tell its maker when that was.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct MomentKey([u8; 16]);
+
+impl MomentKey {
+    /// That of the maker's leg which posts `key` and `salt`.
+    pub fn of(seed: &Seed, key: &PublicKey, salt: &Salt) -> Self {
+        Self(hash_of("veil/moment-key", &(seed, key, salt)).as_chunks().0[0])
+    }
+
+    /// Ends the taker's `salt` with `moment`.
+    pub(crate) fn tell(self, moment: Moment, key: &PublicKey, salt: Salt) -> Salt {
+        let told = (u64::from(moment.0) / TOLD_TICKS) ^ self.mask(key);
+        let start = u64::from_le_bytes(salt.0) & (u64::MAX >> TOLD_BITS);
+        Salt((start | told << TOLD_SHIFT).to_le_bytes())
+    }
+
+    /// What the taker's leg under `key` and `salt` has told.
+    pub fn told(self, key: &PublicKey, salt: &Salt) -> Moment {
+        let told = (u64::from_le_bytes(salt.0) >> TOLD_SHIFT) ^ self.mask(key);
+        Moment((told * TOLD_TICKS + TOLD_TICKS / 2) as u32)
+    }
+
+    fn mask(self, key: &PublicKey) -> u64 {
+        u64::from_le_bytes(hash_of("veil/told-moment", &(self, key)).as_chunks().0[0]) >> TOLD_SHIFT
+    }
+}
+
+impl std::fmt::Debug for MomentKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("MomentKey(hidden)")
+    }
+}
 
 impl Moment {
     /// A salt that starts with the moment `now`, masked so that only the seed can read it.

@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_desk::Mark;
 use veil_protocol::{ChainId, Encoded, Format, Height, Nullifier, Salt, SealedLeg, Slot, hash_of};
 
+use crate::Timing;
+
 /// A request that anyone who holds it may pay, once, until it expires.
 ///
 /// Its leg spends an empty note that only the payee can sign for, and gives nothing. The payer's
@@ -18,8 +20,8 @@ pub struct Invoice {
     pub allowance: u32,
     /// The greatest height of a batch that may hold the payment.
     pub expiry: Height,
-    /// The Unix second after which the operator refuses it.
-    pub until: Option<u64>,
+    /// Its end by the clock, and how the payer dates the payment.
+    pub timing: Timing,
     /// That of the empty note.
     pub nullifier: Nullifier,
     /// What the payee's leg will post beside its key.
@@ -47,7 +49,7 @@ impl Invoice {
 
     /// The mark of a leg that pays it.
     pub(crate) fn payment_mark(&self) -> Mark {
-        Mark::Acceptance(hash_of("veil/paid-invoice", &self.leg))
+        Mark::DatedAcceptance(hash_of("veil/paid-invoice", &self.leg), self.timing.moment_key)
     }
 }
 

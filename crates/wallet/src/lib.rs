@@ -35,7 +35,7 @@ pub use invoice::{Invoice, InvoiceId};
 pub use invoice_file::InvoiceFileError;
 pub use market::MarketError;
 pub use note::{OwnedNote, Totals, totals};
-pub use offer::{Offer, Swap};
+pub use offer::{Offer, Swap, Timing};
 pub use offer_file::OfferFileError;
 pub use pasted_json::PASTED_BYTES_MAX;
 pub use phrase::{Phrase, PhraseError};

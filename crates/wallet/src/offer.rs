@@ -1,7 +1,9 @@
 //! One half of a direct swap, as it travels from maker to taker.
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_desk::Mark;
+use veil_desk::{Mark, MomentKey};
 use veil_protocol::{ChainId, Encoded, Format, Height, Nullifier, SealedLeg, Slot, hash_of};
 
 /// An exact swap, seen from one side.
@@ -17,7 +19,7 @@ pub struct Swap {
 ///
 /// The taker need not trust the public terms: its own order holds it to them, and the operator
 /// refuses the pair if the sealed leg says otherwise.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Offer<L = SealedLeg> {
     /// The only chain on which the offer is good.
     pub chain: ChainId,
@@ -29,16 +31,69 @@ pub struct Offer<L = SealedLeg> {
     pub nullifier: Nullifier,
     /// The maker's order and balances, which only the operator can read once they are sealed.
     pub leg: L,
+    /// `None` in an offer from before the fifth rules.
+    pub timing: Option<Timing>,
+}
+
+/// What the two sides of an offer or an invoice tell each other about the time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Timing {
+    /// The Unix second after which the operator refuses it.
+    pub until: Option<u64>,
+    /// Under this, the taker tells the maker when it signed.
+    pub moment_key: MomentKey,
 }
 
 impl Encoded for Offer {
-    const FORMAT: Format = Format { name: "offer", version: 1, bytes_max: 1200 };
+    const FORMAT: Format = Format { name: "offer", version: 2, bytes_max: 1200 };
+
+    fn own_version(&self) -> Option<u8> {
+        Some(if self.timing.is_some() { 2 } else { 1 })
+    }
+
+    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
+        (version == 1).then(|| body.to_vec())
+    }
+}
+
+/// An offer with no timing has the bytes that every release gave it. Before its nullifier, any other
+/// has [`Nullifier::MAX`], which is no note's, and the timing.
+impl BorshSerialize for Offer {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.chain, self.swap, self.expiry).serialize(writer)?;
+        if let Some(timing) = self.timing {
+            (Nullifier::MAX, timing).serialize(writer)?;
+        }
+        (self.nullifier, &self.leg).serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Offer {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (chain, swap, expiry) = BorshDeserialize::deserialize_reader(reader)?;
+        let (timing, nullifier) = match Nullifier::deserialize_reader(reader)? {
+            Nullifier::MAX => {
+                (Some(Timing::deserialize_reader(reader)?), Nullifier::deserialize_reader(reader)?)
+            }
+            nullifier => (None, nullifier),
+        };
+        Ok(Self {
+            chain,
+            swap,
+            expiry,
+            nullifier,
+            leg: SealedLeg::deserialize_reader(reader)?,
+            timing,
+        })
+    }
 }
 
 impl Offer {
     /// The mark of a leg that takes it.
     pub(crate) fn acceptance_mark(&self) -> Mark {
-        Mark::Acceptance(hash_of("veil/accepted-offer", &self.leg))
+        let hash = hash_of("veil/accepted-offer", &self.leg);
+        self.timing
+            .map_or(Mark::Acceptance(hash), |timing| Mark::DatedAcceptance(hash, timing.moment_key))
     }
 }
 

@@ -171,8 +171,10 @@ impl OpenOffer {
 
 impl InvoiceTerms {
     pub fn of(rollup: &Rollup, invoice: &Invoice) -> Self {
-        let by_clock =
-            invoice.until.and_then(|until| UNIX_EPOCH.checked_add(Duration::from_secs(until)));
+        let by_clock = invoice
+            .timing
+            .until
+            .and_then(|until| UNIX_EPOCH.checked_add(Duration::from_secs(until)));
         let by_height = rollup.expires_at(invoice.expiry);
         Self {
             id: invoice.id().to_string(),

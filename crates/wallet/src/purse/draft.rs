@@ -3,13 +3,14 @@
 //! Signing and sealing are three quarters of a trade's work and need nothing from the purse. A bot
 //! that shares one purse among threads does them after letting go of it.
 
+use veil_desk::MomentKey;
 use veil_protocol::{
     Action, Balances, Breach, ChainId, Fill, Leg, NoteKeys, Nullifier, Order, Salt, SealedLeg,
-    Withdrawal,
+    Seed, Withdrawal,
 };
 
 use super::{Outgoing, PurseError, Ticket};
-use crate::{Offer, Rollup};
+use crate::{Offer, Rollup, Timing};
 
 /// One leg, with the key that is to sign it.
 #[derive(Debug)]
@@ -34,6 +35,13 @@ impl Draft {
         self.order.salt
     }
 
+    /// What lets its owner date the swap, if this leg is given out for someone to take.
+    pub(super) fn timing(&self, seed: &Seed, rollup: &Rollup) -> Timing {
+        let dating = rollup.dating_seed(seed, rollup.final_height());
+        let moment_key = MomentKey::of(&dating, &self.order.head.posted_key(), &self.order.salt);
+        Timing { until: None, moment_key }
+    }
+
     pub(super) fn sign(self, chain: &ChainId) -> Leg {
         let signed = self.keys.sign(chain, self.order, self.withdrawal.as_ref());
         Leg { signed, balances: self.balances }
@@ -45,9 +53,9 @@ impl Offer<Draft> {
     ///
     /// It fails only on a chain whose sealing key is unusable. Take the offer's ticket back then.
     pub fn seal(self, rollup: &Rollup) -> Result<Offer<SealedLeg>, PurseError> {
-        let Self { chain, swap, expiry, nullifier, leg } = self;
+        let Self { chain, swap, expiry, nullifier, leg, timing } = self;
         let leg = rollup.sealing_key().seal_offer(&leg.sign(&chain), rollup.final_height());
-        Ok(Offer { chain, swap, expiry, nullifier, leg: leg.ok_or(Breach::BadSeal)? })
+        Ok(Offer { chain, swap, expiry, nullifier, leg: leg.ok_or(Breach::BadSeal)?, timing })
     }
 }
 

@@ -61,7 +61,9 @@ impl Exact {
         // Fresh for every order: a retry must not share a pad or a successor with the first try.
         let salt = Moment::salt(&dating, &note.key(), SystemTime::now(), rand::random());
         let salt = match self.mark {
-            Some(mark @ Mark::Acceptance(_)) => mark.stamped(&dating, &note.key(), salt),
+            Some(mark @ (Mark::Acceptance(_) | Mark::DatedAcceptance(..))) => {
+                mark.stamped(&dating, &note.key(), salt)
+            }
             Some(mark) => mark.stamped(seed, &note.key(), salt),
             None => salt,
         };

@@ -101,7 +101,9 @@ impl Purse {
         let exact = Exact { lapse, ..swap_leg(swap, rollup.maker_fee(), expiry)? };
         Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, leg, _)| {
             let nullifier = leg.order.head.nullifier();
-            (ticket, Offer { chain: *rollup.chain(), swap, expiry, nullifier, leg })
+            // Until the fifth rules, the taker may have a release that cannot read a timing.
+            let timing = rollup.takes_orders().then(|| leg.timing(&self.seed, rollup));
+            (ticket, Offer { chain: *rollup.chain(), swap, expiry, nullifier, leg, timing })
         }))
     }
 

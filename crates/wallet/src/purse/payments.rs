@@ -4,7 +4,7 @@ use veil_protocol::{Breach, Fee, Height, Lapse, Nullifier, Seed, Slot};
 
 use super::exact::Exact;
 use super::{Acceptance, Outgoing, Prepared, Purse, PurseError};
-use crate::{Invoice, OwnedNote, Rollup};
+use crate::{Invoice, OwnedNote, Rollup, Timing};
 
 /// An invoice stays good until the fee has fallen by this factor. Beyond that, its allowance could
 /// hide a second payment.
@@ -32,10 +32,11 @@ impl Invoice {
         let note = OwnedNote::invoiced(seed, &chain, number);
         let draft = exact.draft(seed, rollup, &note)?.draft;
         let salt = draft.salt();
+        let timing = Timing { until, ..draft.timing(seed, rollup) };
         // Unlike an offer, it outlasts a change of the fee, as the payer pays all of that.
         let leg = rollup.sealing_key().seal(&draft.sign(&chain)).ok_or(Breach::BadSeal)?;
         let allowance = fee.units().unsigned_abs() as u32;
-        Ok(Self { chain, funds, allowance, expiry, until, nullifier: note.nullifier(), salt, leg })
+        Ok(Self { chain, funds, allowance, expiry, timing, nullifier: note.nullifier(), salt, leg })
     }
 }
 

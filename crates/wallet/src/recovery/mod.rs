@@ -46,6 +46,8 @@ pub struct Found {
 #[derive(Clone, Copy)]
 pub(crate) struct Succession {
     pub leg: ScanLeg,
+    /// The other leg of a swap, if the scan has it.
+    pub other: Option<ScanLeg>,
     pub successor: Nullifier,
     pub spent_by: SpentBy,
 }
@@ -288,7 +290,13 @@ impl Scanner {
             let (owner, before) =
                 input.map_or((some_owner, Balances::EMPTY), |i| (i.owner, i.note.balances));
             let position = first_position.map(|first| first + side as u64);
-            let change = self.follow(owner, input.map(|input| &input.note), leg, position);
+            let change = self.follow(
+                owner,
+                input.map(|input| &input.note),
+                leg,
+                legs.get(1 - side),
+                position,
+            );
             let event = || Event::of_leg(leg, &before, change, withdrawal);
             (input.is_some() || change.is_some()).then(|| (owner, event()))
         });
@@ -349,6 +357,7 @@ impl Scanner {
         owner: usize,
         spent: Option<&OwnedNote>,
         leg: &ScanLeg,
+        other: Option<&ScanLeg>,
         position: Option<u64>,
     ) -> Option<Change> {
         let (note, change, spent_by) = match spent {
@@ -356,7 +365,12 @@ impl Scanner {
             None => OwnedNote::split_off(&self.seeds[owner], &self.chain, leg)?,
         };
         if let Some(trail) = &mut self.trail {
-            trail.push(Succession { leg: *leg, successor: note.nullifier(), spent_by });
+            trail.push(Succession {
+                leg: *leg,
+                other: other.copied(),
+                successor: note.nullifier(),
+                spent_by,
+            });
         }
         self.keep(Found { owner, note, position });
         Some(change)

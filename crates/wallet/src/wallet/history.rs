@@ -9,14 +9,15 @@ use tokio::time::sleep;
 use veil_api::gateway;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
-use veil_desk::Moment;
+use veil_desk::{Moment, MomentKey};
 use veil_market::{Market, OrderId};
-use veil_protocol::{Height, Nullifier, SpentBy};
+use veil_protocol::{Height, Nullifier, RulesVersion, SpentBy};
 
 use super::entries::{Entry, OrderTag, Status, read_segment};
 use super::state::{State, state_file};
 use super::view::View;
 use super::{Error, Wallet};
+use crate::note::decrypt;
 use crate::recovery::Succession;
 use crate::{Activity, Event, Mark, Swap, VaultError};
 
@@ -59,10 +60,11 @@ impl Wallet {
                 false if view.is_overdue(&held.receipt) => Status::Overdue,
                 false => Status::Receipted,
             };
-            Entry {
-                signed: self.moment_of(&held.event, held.own_leg(), held.receipt.promise.height()),
-                ..Entry::promised(held, status)
-            }
+            let signed = held.own_leg().and_then(|own| {
+                let other = held.legs.iter().find(|leg| *leg != own);
+                self.moment_of(&held.event, own, other, held.receipt.promise.height())
+            });
+            Entry { signed, ..Entry::promised(held, status) }
         });
         // The exit of a note that a receipt has spent will pay nothing.
         let standing = self.state.receipted.iter().filter(|held| !held.disowned);
@@ -76,18 +78,32 @@ impl Wallet {
         queued.chain(receipted).collect()
     }
 
-    /// When `leg` of `event` was signed. That is not when an offer or an order filled.
+    /// When the later of the two sides signed for `event`, in which the owner has the leg `own`. That
+    /// is not when an order filled.
     pub(super) fn moment_of(
         &self,
         event: &Event,
-        leg: Option<&ScanLeg>,
+        own: &ScanLeg,
+        other: Option<&ScanLeg>,
         height: Height,
     ) -> Option<Moment> {
-        let ScanLeg { key, salt, .. } = leg?;
+        let ScanLeg { key, salt, .. } = own;
         let dating = self.rollup().dating_seed(&self.seed, height);
         let was_sent_at_once = matches!(event.activity, Activity::Move | Activity::Withdrawal(_))
             || Mark::is_any_acceptance(&dating, key, salt);
-        was_sent_at_once.then(|| Moment::of(&dating, key, salt))
+        if was_sent_at_once {
+            return Some(Moment::of(&dating, key, salt));
+        }
+        let taker =
+            other.filter(|_| self.rollup().charter().version_at(height) >= RulesVersion::Fifth)?;
+        let (Activity::Trade(Swap { get, .. }) | Activity::Received(get, _)) = event.activity
+        else {
+            return None;
+        };
+        // A fill of an order is under another pad.
+        let change = decrypt(&self.seed, self.rollup().chain(), own)?;
+        (change.get == get.amount)
+            .then(|| MomentKey::of(&dating, key, salt).told(&taker.key, &taker.salt))
     }
 
     /// Whether `event`, in which the owner has this leg, is a fill of an order that any device signed.

@@ -86,7 +86,7 @@ impl OtherHalf for Invoice {
         HalfTerms {
             nullifier: self.nullifier,
             expiry: self.expiry,
-            until: self.until,
+            until: self.timing.until,
             mark: self.payment_mark(),
             activity: Activity::Paid(self.funds),
             price: self.funds,

@@ -15,7 +15,9 @@ use super::taking::{HalfTerms, OtherHalf};
 use super::view::View;
 use super::{Error, OfferRequest, RequestId, Wallet};
 use crate::planner::Shortfall;
-use crate::{Activity, Mark, Offer, Outgoing, OwnedNote, Prepared, Purse, PurseError, Rollup};
+use crate::{
+    Activity, Mark, Offer, Outgoing, OwnedNote, Prepared, Purse, PurseError, Rollup, Timing,
+};
 
 impl OpenOffer {
     /// Past its expiry an offer could be filled only late, and spending its note ends even that.
@@ -50,7 +52,7 @@ impl Wallet {
         }
         view.operator = Ok(view.operator?);
         let spend = ask(self.connection.gateway()?.lookup(&[offer.nullifier])).await?.pop();
-        Ok(spend.flatten().is_none() && offer.expiry >= view.height())
+        Ok(spend.flatten().is_none() && !offer.terms().has_expired(&view))
     }
 
     pub(super) async fn offer(&mut self, request: &OfferRequest) -> Result<Offer, Error> {
@@ -157,7 +159,8 @@ impl Wallet {
         let mut purse = Purse::new(self.seed.clone(), [note]);
         let drafted = purse.draft_lapsing_offer(self.rollup(), request.swap, expiry, lapse)?.then.1;
         let salt = drafted.leg.salt();
-        let offer = drafted.seal(self.rollup())?;
+        let timing = drafted.timing.map(|timing| Timing { until, ..timing });
+        let offer = Offer { timing, ..drafted }.seal(self.rollup())?;
         self.state.signatures.add_leg(key, salt, expiry);
         self.loans.are_open = true;
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });
@@ -175,7 +178,7 @@ impl OtherHalf for Offer {
         HalfTerms {
             nullifier: self.nullifier,
             expiry: self.expiry,
-            until: None,
+            until: self.timing.and_then(|timing| timing.until),
             mark: self.acceptance_mark(),
             activity: Activity::Trade(self.swap.mirrored()),
             price: self.swap.get,

@@ -260,7 +260,9 @@ impl Wallet {
                 self.note_final_withdrawal(step.leg, paid, excerpt.head.height);
             }
             let entry = Entry {
-                signed: self.moment_of(&event, step.map(|step| &step.leg), excerpt.head.height),
+                signed: step.and_then(|step| {
+                    self.moment_of(&event, &step.leg, step.other.as_ref(), excerpt.head.height)
+                }),
                 link: step
                     .filter(|step| self.is_fill(&event, step))
                     .map(|step| Link::of(&step.leg)),

@@ -85,7 +85,9 @@ impl ClusterDir {
         loop {
             match quote(&mut wallet).await.map_err(anyhow::Error::downcast) {
                 Ok(()) => fs::write(self.maker_progress(), QUOTING)?,
-                Err(Ok(Error::NoFunds | Error::NoFeeTokens | Error::SetAside)) => {
+                Err(Ok(
+                    Error::NoFunds | Error::NoFeeTokens | Error::SetAside | Error::FeesSetAside,
+                )) => {
                     let more = Command { wait: true, ..fund.clone().into() };
                     wallet.run(more).await.into_result().err().inspect(|error| notice!("{error}"));
                 }

@@ -15,7 +15,7 @@ const HEADINGS: [&str; 8] =
 
 #[derive(clap::Args)]
 pub struct Command {
-    /// Print CSV, with the same columns as --json.
+    /// Print CSV, with the same columns as --json. It lists the moves too, so that it adds up to the balance.
     #[arg(long, conflicts_with = "json")]
     csv: bool,
     /// List only the latest N entries [default: all, but 30 for a table at a terminal].
@@ -34,7 +34,8 @@ pub struct Command {
 
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let Self { csv, since, until: before, all: moves, .. } = self;
+        let Self { csv, since, until: before, all, .. } = self;
+        let moves = all || csv;
         anyhow::ensure!(
             before.is_none_or(|before| since < Some(before)),
             "--until is before --since"

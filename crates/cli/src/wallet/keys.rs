@@ -1,4 +1,4 @@
-//! `new`, `restore`, `view-key` and `watch`.
+//! The commands that make a wallet, and those that show or change its secrets.
 
 use std::io::{IsTerminal, stdin};
 
@@ -23,15 +23,30 @@ pub fn new(session: &Session) -> anyhow::Result<()> {
     };
     let words = Zeroizing::new(vault.phrase().to_owned());
     drop(vault);
-    let words = words.as_str();
+    show_phrase(session, &words)?;
+    Ok(durable::remove(&unshown)?)
+}
+
+pub fn phrase(session: &Session) -> anyhow::Result<()> {
+    let vault = session.peek()?;
+    ensure!(!ViewKey::is_meant_by(vault.phrase()), Error::WatchOnly);
+    show_phrase(session, vault.phrase())
+}
+
+pub fn passphrase(session: &Session) -> anyhow::Result<()> {
+    session.change_passphrase()?;
+    let text = "The passphrase is changed. Older copies of the folder still open with the old one.";
+    session.output.print(&json!({ "outcome": "done" }), text)
+}
+
+fn show_phrase(session: &Session, words: &str) -> anyhow::Result<()> {
     let account = Address(words.parse::<Phrase>()?.seed().account_key().public());
     if !session.output.json {
         notice!(
             "Write these words down. They alone bring the funds back, for anyone who has them."
         );
     }
-    session.output.print(&json!({ "phrase": words, "account": account.to_string() }), words)?;
-    Ok(durable::remove(&unshown)?)
+    session.output.print(&json!({ "phrase": words, "account": account.to_string() }), words)
 }
 
 pub async fn restore(session: &Session) -> anyhow::Result<()> {

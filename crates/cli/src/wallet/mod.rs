@@ -4,6 +4,7 @@ mod balance;
 mod cancel;
 mod challenge;
 mod effects;
+mod error_codes;
 mod funding;
 mod history;
 mod history_rows;
@@ -55,6 +56,10 @@ enum Verb {
     New,
     /// Read a recovery phrase on standard input, and rebuild the wallet from the ledger alone.
     Restore,
+    /// Show the recovery phrase again.
+    Phrase,
+    /// Change the passphrase, to one from VEIL_NEW_PASSPHRASE or a prompt.
+    Passphrase,
     /// Show a key that lets someone watch this wallet, and spend nothing.
     ViewKey,
     /// Read a view key on standard input, and make a wallet that only shows balances and history.
@@ -138,6 +143,8 @@ impl Verb {
         match self {
             Self::New => keys::new(session)?,
             Self::Restore => keys::restore(session).await?,
+            Self::Phrase => keys::phrase(session)?,
+            Self::Passphrase => keys::passphrase(session)?,
             Self::ViewKey => keys::view_key(session).await?,
             Self::Watch => keys::watch(session).await?,
             Self::Fund(command) => command.run(session).await?,

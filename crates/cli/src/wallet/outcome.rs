@@ -12,6 +12,7 @@ use veil_wallet::{
 
 use super::Session;
 use super::effects::{self, EffectRow};
+use super::error_codes::ErrorCode;
 use super::session::Funds;
 use super::shown::Shown;
 use crate::describe;
@@ -59,6 +60,8 @@ struct ErrorRow {
     /// The outcome again.
     #[schema(value_type = String)]
     kind: Verdict,
+    code: ErrorCode,
+    /// For people. Its words may change in any release.
     message: String,
     /// `null` unless the cause is one that passes.
     retry_after_ms: Option<u32>,
@@ -225,6 +228,7 @@ impl Failure {
         let (fee, moves) = self.paid.as_deref().cloned().unzip();
         let error = ErrorRow {
             kind: self.verdict,
+            code: ErrorCode::of(&self.cause),
             message: self.message(),
             retry_after_ms: self.cause.downcast_ref().and_then(Error::retry_after_ms),
             repeated: self.repeated,
@@ -234,6 +238,26 @@ impl Failure {
             warnings: self.warnings.to_vec(),
         };
         FailureReport { outcome: self.verdict, error }
+    }
+}
+
+impl FailureReport {
+    pub fn with_code(mut self, code: ErrorCode) -> Self {
+        self.error.code = code;
+        self
+    }
+
+    /// Drops each clause of advice that names a command or a flag, which an API's caller has no use for.
+    pub fn without_commands(mut self) -> Self {
+        let shortened = self.error.message.lines().map(|line| {
+            let mut clauses = line.split("; ");
+            let cause = clauses.next();
+            let advice =
+                clauses.filter(|clause| !clause.contains("`veil ") && !clause.contains(" --"));
+            Vec::from_iter(cause.into_iter().chain(advice)).join("; ")
+        });
+        self.error.message = Vec::from_iter(shortened).join("\n");
+        self
     }
 }
 
@@ -294,6 +318,22 @@ mod tests {
     use veil_protocol::Unavailable;
 
     use super::*;
+
+    #[test]
+    fn an_error_has_the_code_of_its_cause_and_the_api_advises_no_command() {
+        let report =
+            |error: Error| Failure::from(anyhow::Error::from(error).context("pay")).report();
+        for (error, code) in [
+            (Error::SetAside, "funds_locked"),
+            (Error::FeesSetAside, "fee_locked"),
+            (Error::Unproven(Error::InvoiceGone.into()), "already_taken"),
+            (TradeError::NotPlaced(veil_market::Cause::WouldTake).into(), "would_take"),
+        ] {
+            assert_eq!(json!(report(error))["error"]["code"], code);
+        }
+        let shown = json!(report(Error::NoFunds).without_commands());
+        assert_eq!(shown["error"]["message"], "pay: the wallet holds too little of that asset");
+    }
 
     #[test]
     fn a_script_can_tell_a_passing_refusal_from_a_failure() {

@@ -22,6 +22,7 @@ use crate::known_nodes::KnownNodes;
 use crate::{Output, Target, describe};
 
 const PASSPHRASE_VARIABLE: &str = "VEIL_PASSPHRASE";
+const NEW_PASSPHRASE_VARIABLE: &str = "VEIL_NEW_PASSPHRASE";
 /// Outlasts a change of leader, without keeping a person long at a ledger that is down.
 pub const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
 /// A cancel waits this long for the ledger, and then goes by what the folder last heard of it.
@@ -175,6 +176,13 @@ impl Session {
         Ok(vault)
     }
 
+    pub fn change_passphrase(&self) -> anyhow::Result<()> {
+        // A wrong old one is refused before anyone types a new one twice.
+        self.peek()?;
+        let new = read_passphrase(NEW_PASSPHRASE_VARIABLE, true)?;
+        Ok(Vault::change_passphrase(&self.dir, self.passphrase(false)?, &new)?)
+    }
+
     /// Connects to the ledger, and to the operator if that is named.
     pub async fn connect(&self) -> anyhow::Result<Connection> {
         self.require_target()?;
@@ -247,10 +255,7 @@ impl Session {
         if let Some(passphrase) = self.passphrase.get() {
             return Ok(passphrase);
         }
-        let passphrase = match std::env::var_os(PASSPHRASE_VARIABLE) {
-            Some(given) => given.into_string().ok().context("the passphrase is not UTF-8")?.into(),
-            None => prompt_for_passphrase(is_new)?,
-        };
+        let passphrase = read_passphrase(PASSPHRASE_VARIABLE, is_new)?;
         Ok(self.passphrase.get_or_init(|| passphrase))
     }
 }
@@ -259,13 +264,15 @@ fn tell(notice: Notice) {
     notice!("{notice}");
 }
 
-fn prompt_for_passphrase(is_new: bool) -> anyhow::Result<Zeroizing<String>> {
+/// It comes from the environment's `variable`, or else from a prompt.
+fn read_passphrase(variable: &str, is_new: bool) -> anyhow::Result<Zeroizing<String>> {
+    if let Some(given) = std::env::var_os(variable) {
+        return Ok(given.into_string().ok().context("the passphrase is not UTF-8")?.into());
+    }
     let prompt = |text| {
         crate::stderr::flush();
         let typed = rpassword::prompt_password(text).map(Zeroizing::new);
-        typed.ok().with_context(|| {
-            format!("no terminal to ask for the passphrase; set {PASSPHRASE_VARIABLE}")
-        })
+        typed.ok().with_context(|| format!("no terminal to ask for the passphrase; set {variable}"))
     };
     let passphrase = prompt(if is_new { "New passphrase: " } else { "Passphrase: " })?;
     ensure!(!is_new || prompt("Again: ")? == passphrase, "the passphrases differ; try again");

@@ -1,8 +1,10 @@
 //! The wallet directory: files encrypted under a passphrase, used by one process at a time.
 //!
-//! The file `key` is written once. It holds `MAGIC || version || Argon2id costs || salt` and then
-//! the sealed phrase. Every other file is sealed under the same key with its name as context.
+//! The file `key` gives the phrase and the data key. Every other file is sealed under that key, with
+//! its name as context.
 
+mod error;
+mod key_file;
 mod log;
 
 use std::fs::{self, File, OpenOptions, TryLockError};
@@ -11,69 +13,19 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use argon2::{Algorithm, Argon2, Params, Version};
 use borsh::{BorshDeserialize, BorshSerialize};
-use unicode_normalization::UnicodeNormalization;
 use veil_disk::{DataKey, OpenError, durable};
 use zeroize::Zeroizing;
 
+pub use self::error::VaultError;
+use self::key_file::Secrets;
 pub(crate) use self::log::Log;
 use crate::recovery::off_thread;
 
-const MAGIC: &[u8] = b"veilwallet";
-const KEY_VERSION: u8 = 1;
-/// Of every other file.
+/// Of every file but the key's.
 const VERSION: u8 = 5;
 const KEY_FILE: &str = "key";
 const LOCK_FILE: &str = "lock";
-/// A damaged header must not make the wallet allocate or hash without bound.
-const MAX_COST: Cost = Cost { memory_kib: 1 << 21, passes: 16 };
-
-/// Why a wallet directory could not be used.
-#[derive(Debug, thiserror::Error)]
-pub enum VaultError {
-    /// No wallet was ever made there.
-    #[error("no wallet in {0}; make one with `veil wallet new` or `veil wallet restore`")]
-    Missing(PathBuf),
-    /// Making a wallet there would destroy a key.
-    #[error("{0} already holds a wallet; choose another directory with --wallet")]
-    Exists(PathBuf),
-    /// An empty passphrase protects nothing.
-    #[error("the passphrase is empty; choose one, at the prompt or in VEIL_PASSPHRASE")]
-    EmptyPassphrase,
-    /// The key file did not open.
-    #[error("wrong passphrase; if it is lost, run `veil wallet restore` in a new directory")]
-    WrongPassphrase,
-    /// Another process kept the lock.
-    #[error("another command is using the wallet in {0}; try again when it has finished")]
-    Busy(PathBuf),
-    /// Another process keeps the wallet's quotes.
-    #[error("the wallet in {0} is being served already; stop that `veil wallet serve` first")]
-    Served(PathBuf),
-    /// Written by a later release.
-    #[error("{0} has format version {1}, which this release cannot read; upgrade veil")]
-    UnknownVersion(PathBuf, u8),
-    /// A file fails its checks.
-    #[error("{0} is damaged; run `veil wallet restore` in a new directory")]
-    Damaged(PathBuf),
-    /// The file system failed.
-    #[error(transparent)]
-    Io(#[from] io::Error),
-}
-
-/// How much work one guess at the passphrase takes.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct Cost {
-    memory_kib: u32,
-    passes: u32,
-}
-
-#[derive(BorshSerialize, BorshDeserialize)]
-struct KeyFile {
-    cost: Cost,
-    salt: [u8; 16],
-    sealed_phrase: Vec<u8>,
-}
 
 /// An unlocked wallet directory. Other processes wait until it is dropped.
 pub struct Vault {
@@ -102,8 +54,6 @@ impl Stored<'_> {
 impl Vault {
     /// How long to wait for another process to finish with the directory.
     const PATIENCE: Duration = Duration::from_secs(60);
-    /// RFC 9106's choice for machines with little memory.
-    const COST: Cost = Cost { memory_kib: 64 * 1024, passes: 3 };
 
     /// Whether `dir` holds a wallet.
     pub fn exists(dir: &Path) -> bool {
@@ -112,22 +62,32 @@ impl Vault {
 
     /// Stores `phrase` in a new wallet directory. Never overwrites a wallet.
     pub fn create(dir: &Path, passphrase: &str, phrase: &str) -> Result<Self, VaultError> {
-        if passphrase.is_empty() {
-            return Err(VaultError::EmptyPassphrase);
-        }
+        let (secrets, file) = Secrets::create(passphrase, phrase)?;
         durable::create_dir(dir)?;
         let lock = lock(dir, Self::PATIENCE)?;
         if Self::exists(dir) {
             return Err(VaultError::Exists(dir.to_owned()));
         }
-        let (cost, salt) = (Self::COST, rand::random());
-        let key =
-            stretch(&spellings(passphrase)[0], &salt, cost).expect("the default cost is valid");
-        let sealed_phrase = key.seal(KEY_FILE.as_bytes(), phrase.as_bytes());
-        let body = encode(KEY_VERSION, &KeyFile { cost, salt, sealed_phrase });
-        durable::write(&dir.join(KEY_FILE), &[MAGIC, &body].concat())?;
-        let phrase = phrase.to_owned().into();
-        Ok(Self { dir: dir.to_owned(), key, salt, phrase, lock: Some(lock), observer: None })
+        durable::write(&dir.join(KEY_FILE), &file)?;
+        Ok(Self { lock: Some(lock), ..Self::with_secrets(dir, secrets) })
+    }
+
+    /// Has the wallet in `dir` open with `new` in place of `old`. No other file changes, so programs
+    /// that have it open go on.
+    pub fn change_passphrase(dir: &Path, old: &str, new: &str) -> Result<(), VaultError> {
+        let _lock = lock(dir, Self::PATIENCE)?;
+        Ok(durable::write(&dir.join(KEY_FILE), &secrets_in(dir, old)?.sealed_under(new)?)?)
+    }
+
+    fn with_secrets(dir: &Path, Secrets { data_key, identity, phrase }: Secrets) -> Self {
+        Self {
+            dir: dir.to_owned(),
+            key: DataKey::new(*data_key),
+            salt: identity,
+            phrase,
+            lock: None,
+            observer: None,
+        }
     }
 
     /// Unlocks the wallet in `dir`, waiting a while if another process is using it.
@@ -138,32 +98,10 @@ impl Vault {
 
     /// [`Self::open`] at once, for a cancel. It has yet to [take the directory](Self::take_back).
     pub fn open_unlocked(dir: &Path, passphrase: &str) -> Result<Self, VaultError> {
-        let path = dir.join(KEY_FILE);
-        let bytes = read(&path)?.ok_or_else(|| VaultError::Missing(dir.to_owned()))?;
-        let damaged = || VaultError::Damaged(path.clone());
-        let file: KeyFile = match bytes.strip_prefix(MAGIC).and_then(<[u8]>::split_first) {
-            Some((&KEY_VERSION, body)) => borsh::from_slice(body).map_err(|_| damaged())?,
-            Some((&version, _)) => return Err(VaultError::UnknownVersion(path, version)),
-            None => return Err(damaged()),
-        };
-        for spelling in spellings(passphrase).iter() {
-            let key = stretch(spelling, &file.salt, file.cost).ok_or_else(damaged)?;
-            if let Ok(phrase) = key.open(KEY_FILE.as_bytes(), &file.sealed_phrase) {
-                let phrase = String::from_utf8(phrase).map_err(|_| damaged())?.into();
-                return Ok(Self {
-                    dir: dir.to_owned(),
-                    key,
-                    salt: file.salt,
-                    phrase,
-                    lock: None,
-                    observer: None,
-                });
-            }
-        }
-        Err(VaultError::WrongPassphrase)
+        Ok(Self::with_secrets(dir, secrets_in(dir, passphrase)?))
     }
 
-    /// The recovery phrase.
+    /// The recovery phrase, or the view key of a directory that only watches.
     pub fn phrase(&self) -> &str {
         &self.phrase
     }
@@ -306,30 +244,10 @@ impl Vault {
     }
 }
 
-/// Systems encode one accent in different ways, so a new key is made from the first of these, the
-/// NFKC form. Up to release 0.2.0 a key was made from whichever form was typed.
-fn spellings(typed: &str) -> Zeroizing<Vec<String>> {
-    let forms =
-        [typed.nfkc().collect(), typed.into(), typed.nfc().collect(), typed.nfd().collect()];
-    let mut distinct = Zeroizing::new(Vec::new());
-    for form in Zeroizing::<[String; 4]>::new(forms).iter() {
-        if !distinct.contains(form) {
-            distinct.push(form.clone());
-        }
-    }
-    distinct
-}
-
-fn stretch(passphrase: &str, salt: &[u8; 16], cost: Cost) -> Option<DataKey> {
-    if cost.memory_kib > MAX_COST.memory_kib || cost.passes > MAX_COST.passes {
-        return None;
-    }
-    let params = Params::new(cost.memory_kib, cost.passes, 1, None).ok()?;
-    let mut key = Zeroizing::new([0; 32]);
-    Argon2::new(Algorithm::Argon2id, Version::V0x13, params)
-        .hash_password_into(passphrase.as_bytes(), salt, key.as_mut())
-        .ok()?;
-    Some(DataKey::new(*key))
+fn secrets_in(dir: &Path, passphrase: &str) -> Result<Secrets, VaultError> {
+    let path = dir.join(KEY_FILE);
+    let bytes = read(&path)?.ok_or_else(|| VaultError::Missing(dir.to_owned()))?;
+    Secrets::open(&bytes, passphrase, &path)
 }
 
 fn lock(dir: &Path, patience: Duration) -> Result<File, VaultError> {
@@ -399,16 +317,23 @@ mod tests {
             [composed, decomposed, full_width, "cafe"].map(opens),
             [true, true, true, false]
         );
+    }
 
-        // As release 0.2.0 wrote it.
-        for (chosen, typed) in
-            [(decomposed, composed), (decomposed, decomposed), (full_width, full_width)]
-        {
-            let (cost, salt) = (Cost { memory_kib: 8, passes: 1 }, [0; 16]);
-            let sealed_phrase = stretch(chosen, &salt, cost).unwrap().seal(b"key", b"phrase");
-            let body = borsh::to_vec(&(1u8, KeyFile { cost, salt, sealed_phrase })).unwrap();
-            fs::write(dir.path().join(KEY_FILE), [MAGIC, &body].concat()).unwrap();
-            assert!(opens(typed), "{chosen} as {typed}");
+    #[test]
+    fn a_new_passphrase_opens_the_same_files_and_the_old_one_no_longer_does() {
+        let dir = tempfile::tempdir().unwrap();
+        let vault = Vault::create(dir.path(), "first", "phrase").unwrap();
+        vault.save("notes", &7u8).unwrap();
+        let identity = vault.identity();
+        drop(vault);
+        for (old, new) in [("first", "second"), ("second", "third")] {
+            assert!(Vault::change_passphrase(dir.path(), new, "other").is_err());
+            assert!(Vault::change_passphrase(dir.path(), old, "").is_err());
+            Vault::change_passphrase(dir.path(), old, new).unwrap();
+            assert!(matches!(Vault::open(dir.path(), old), Err(VaultError::WrongPassphrase)));
+            let vault = Vault::open(dir.path(), new).unwrap();
+            assert_eq!((vault.phrase(), vault.identity()), ("phrase", identity));
+            assert_eq!(vault.require::<u8>("notes").unwrap(), 7);
         }
     }
 

@@ -41,6 +41,7 @@ impl Wallet {
     async fn rebuild_nullifiers(&self, batches: u64) -> Result<NullifierSet, Error> {
         self.connection.notify(Notice::Waiting(
             "the nullifier set to be rebuilt from the ledger; an auditor could spare you that",
+            None,
         ));
         let location = Location::new(self.vault.dir());
         let location =

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use tokio::time::{sleep, timeout};
 use veil_api::ledger::LedgerStatus;
-use veil_chain::Header;
+use veil_chain::{FINALITY_DEPTH, Header};
 use veil_protocol::{Height, Note, Nullifier, Receipt, RollupState};
 
 use super::connection::ask;
@@ -23,6 +23,9 @@ const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 /// A working operator seals even a quiet batch within twelve.
 pub(super) const SEALING_BLOCKS: u32 = 24;
+const QUIET_BATCH_BLOCKS: u32 = SEALING_BLOCKS / 2;
+/// A sealed batch takes about this long to be proven, posted and final.
+const SETTLING_BLOCKS: u32 = 3 + FINALITY_DEPTH;
 const RANDOM_PAUSE_MAX: Duration = Duration::from_secs(4);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
@@ -57,7 +60,9 @@ impl Wallet {
         self.save()?;
         self.release();
         if std::mem::replace(&mut self.awaited, goal.name()) != goal.name() {
-            self.connection.notify(Notice::Waiting(goal.name()));
+            let block_time = self.rollup().genesis().block_time();
+            let time = goal.blocks(self.rollup().final_height()).map(|blocks| block_time * blocks);
+            self.connection.notify(Notice::Waiting(goal.name(), time));
         }
         let reached = self.connection.reach(goal).await;
         self.take_directory().await?;
@@ -67,6 +72,21 @@ impl Wallet {
 }
 
 impl Goal {
+    /// How many blocks it takes on a quiet chain whose nodes all work. A busy one is faster.
+    fn blocks(&self, final_height: Height) -> Option<u32> {
+        let to_settle = |opened: Height| {
+            (opened + QUIET_BATCH_BLOCKS).saturating_sub(final_height) + SETTLING_BLOCKS
+        };
+        match self {
+            Self::Block(_) | Self::TakenIn(_) => Some(1),
+            Self::Finality(_) => Some(FINALITY_DEPTH),
+            Self::Settled(receipt, _) => Some(to_settle(receipt.promise.height())),
+            Self::Confirmation { .. } => Some(to_settle(final_height)),
+            Self::Distance(_) => Some(QUIET_BATCH_BLOCKS + 1),
+            Self::InboxDrained | Self::LedgerBack | Self::AnotherTry => None,
+        }
+    }
+
     fn name(&self) -> &'static str {
         match self {
             Self::Block(_) => "a ledger block",

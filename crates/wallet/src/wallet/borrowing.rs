@@ -38,7 +38,7 @@ impl Wallet {
                     }
                     tries >= TRIES_BEFORE_QUEUEING
                 }
-                Err(Error::SetAside) if wanted.is_some() => true,
+                Err(Error::SetAside | Error::FeesSetAside) if wanted.is_some() => true,
                 Err(error) => return Err(error),
             };
             if let Some(funds) = wanted.take_if(|_| should_gather) {

@@ -45,8 +45,8 @@ pub struct Connection {
 pub enum Notice {
     /// A long scan has reached `batch` of `batches`.
     Scanning { batch: u64, batches: u64 },
-    /// The command waits for this.
-    Waiting(&'static str),
+    /// The command waits for this, which should take no longer than that, if the wallet can tell.
+    Waiting(&'static str, Option<Duration>),
     /// The operator did not answer, or not to the end.
     OperatorSilent,
     /// There is no gateway to ask.
@@ -217,7 +217,11 @@ impl fmt::Display for Notice {
         const EARLIER: &str = "an action that an earlier command left unanswered";
         match self {
             Self::Scanning { batch, batches } => write!(f, "scanned {batch} of {batches} batches"),
-            Self::Waiting(what) => write!(f, "waiting for {what}"),
+            Self::Waiting(what, None) => write!(f, "waiting for {what}"),
+            Self::Waiting(what, Some(time)) => match time.as_millis().div_ceil(1000) {
+                seconds @ ..120 => write!(f, "waiting for {what}, up to about {seconds} s"),
+                seconds => write!(f, "waiting for {what}, up to about {} minutes", seconds.div_ceil(60)),
+            },
             Self::OperatorSilent => f.write_str(
                 "the operator did not answer, so recent trades that this wallet has no receipt for \
                  show only once they are final",

@@ -66,9 +66,13 @@ pub enum Error {
     )]
     DepositArriving,
     #[error(
-        "the funds or fee tokens for this are set aside for an open offer or order; free them with `veil wallet revoke` or `veil wallet cancel`"
+        "the funds for this are set aside for an open offer or order; free them with `veil wallet revoke` or `veil wallet cancel`"
     )]
     SetAside,
+    #[error(
+        "the fee tokens for this are set aside for an open offer or order; deposit more, or free them with `veil wallet revoke` or `veil wallet cancel`"
+    )]
+    FeesSetAside,
     #[error(
         "the funds or fee tokens for this may back another device's order, and the operator did not list the open orders; try again, or end every order with `veil wallet revoke --all`"
     )]
@@ -188,6 +192,7 @@ impl Error {
                 | Self::NoFunds
                 | Self::DepositArriving
                 | Self::SetAside
+                | Self::FeesSetAside
                 | Self::MaybeOrdered
                 | Self::Exiting
                 | Self::Withdrawing

@@ -78,6 +78,9 @@ impl Wallet {
             pool.extend_from_slice(more);
             match (attempt(&pool), obstacle) {
                 (Err(PurseError::Short(still)), _) => shortfall = still,
+                (_, Some(Error::SetAside)) if shortfall == Shortfall::Fees => {
+                    return Err(Error::FeesSetAside);
+                }
                 (_, Some(obstacle)) => return Err(obstacle),
                 (planned, None) => {
                     self.warn(Notice::SpendsOfferedNote);

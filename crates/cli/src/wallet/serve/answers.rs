@@ -11,6 +11,7 @@ use veil_market::RequestFault;
 use veil_wallet::trader::{self, TradeError};
 use veil_wallet::{Error, Verdict};
 
+use crate::wallet::error_codes::ErrorCode;
 use crate::wallet::outcome::{Failure, FailureReport};
 
 pub type Answer<T> = Result<Json<T>, Problem>;
@@ -44,7 +45,14 @@ pub enum Problems {
 
 impl Problem {
     pub fn new(status: StatusCode, message: impl Into<String>) -> Self {
-        Self(status, Failure::from(anyhow::Error::msg(message.into())).report().into())
+        let code = match status {
+            StatusCode::UNAUTHORIZED => ErrorCode::Unauthorized,
+            StatusCode::FORBIDDEN => ErrorCode::Forbidden,
+            StatusCode::SERVICE_UNAVAILABLE | StatusCode::TOO_MANY_REQUESTS => ErrorCode::Busy,
+            _ => ErrorCode::InvalidRequest,
+        };
+        let report = Failure::from(anyhow::Error::msg(message.into())).report();
+        Self(status, report.with_code(code).into())
     }
 }
 
@@ -70,7 +78,7 @@ impl From<Failure> for Problem {
             (_, error) if error.is_none_or(is_mistake) => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };
-        Self(status, failure.report().into())
+        Self(status, failure.report().without_commands().into())
     }
 }
 

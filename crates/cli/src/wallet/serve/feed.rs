@@ -271,7 +271,7 @@ impl Notices {
     pub fn listener(&self) -> impl Fn(Notice) + Send + Sync + use<> {
         let notices = self.0.clone();
         move |notice| {
-            if !matches!(notice, Notice::Waiting(_)) {
+            if !matches!(notice, Notice::Waiting(..)) {
                 notice!("{notice}");
                 let _ = notices.send(notice.to_string());
             }

@@ -14,6 +14,7 @@ use crate::wallet::balance::BalanceReport;
 use crate::wallet::history_rows::HistoryReport;
 use crate::wallet::markets::{BookReport, MarketsReport};
 use crate::wallet::order_rows::{self, OrderDetails, OrdersReport};
+use crate::wallet::times;
 
 const USUAL_ENTRIES: usize = 1000;
 
@@ -23,6 +24,10 @@ const USUAL_ENTRIES: usize = 1000;
 pub struct Latest {
     /// How many of the latest entries to list [default: 1000].
     last: Option<u64>,
+    /// Start with this day in UTC, as in 2027-01-31, or with this time in RFC 3339.
+    since: Option<String>,
+    /// End with this day or time, and include it.
+    until: Option<String>,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -76,7 +81,9 @@ pub async fn history(
     Query(latest): Query<Latest>,
 ) -> Answer<HistoryReport> {
     let count = latest.last.map_or(USUAL_ENTRIES, |last| last as usize);
-    let selection = Selection { moves: true, last: Some(count), ..Selection::default() };
+    let since = latest.since.as_deref().map(times::start_of).transpose().context("since")?;
+    let before = latest.until.as_deref().map(times::end_of).transpose().context("until")?;
+    let selection = Selection { since, before, moves: true, last: Some(count) };
     let read = daemon.with_wallet(async move |wallet| {
         let mut lines = Vec::new();
         let keep = |part| {

@@ -55,7 +55,19 @@ fn only_a_program_with_the_token_is_served_and_a_trade_only_token_moves_nothing_
     forbidden.sort();
     assert!(!document.to_string().contains("allOf"), "generators cannot nest these");
     assert_eq!(daemon.call("PUT /quotes", &json!({})).0, 405);
-    assert_eq!(forbidden, ["/accept", "/deposit", "/faucet", "/offer", "/withdraw"]);
+    assert_eq!(
+        forbidden,
+        [
+            "/accept",
+            "/deposit",
+            "/faucet",
+            "/invoice",
+            "/invoice/read",
+            "/offer",
+            "/pay",
+            "/withdraw"
+        ]
+    );
 
     let order = json!({ "request_id": "1", "market": "ETH/USDC", "side": "sell", "amount": "1", "price": "5" });
     for (field, value, cause) in [

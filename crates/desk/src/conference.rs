@@ -5,7 +5,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Market, OrderId, Time};
-use veil_protocol::{HeldNote, Nullifier, PostedLeg, Receipt, Withdrawal};
+use veil_protocol::{Height, HeldNote, Nullifier, PostedLeg, PublicKey, Receipt, Salt, Withdrawal};
 
 use crate::call::{Balance, LoanId};
 use crate::names::Exposure;
@@ -48,6 +48,16 @@ pub struct Holdings {
     pub balances: Vec<Balance>,
     /// As [`crate::Desk::has_searched`].
     pub has_searched: bool,
+    /// The legs of its moves that have not been made, and still could be.
+    pub unmade: Vec<UnmadeLeg>,
+}
+
+/// Enough of a signed leg to work out the keys of the note that it would make.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct UnmadeLeg {
+    pub key: PublicKey,
+    pub salt: Salt,
+    pub expiry: Height,
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]

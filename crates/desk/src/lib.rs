@@ -73,7 +73,7 @@ pub use call::{
     Traded, Wish,
 };
 pub use checked::Checked;
-pub use conference::{Briefing, Holding, Holdings, Sighting, Spend};
+pub use conference::{Briefing, Holding, Holdings, Sighting, Spend, UnmadeLeg};
 pub use desk::{Desk, PRICES_MAX};
 pub use exact::ExactLeg;
 pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};

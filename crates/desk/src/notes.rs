@@ -7,14 +7,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::OrderId;
-use veil_protocol::{HeldNote, KeyKind, PublicKey, STEP_LIMIT, Salt};
+use veil_protocol::{
+    Action, DEADLINE_BLOCKS, Height, HeldNote, KeyKind, PublicKey, STEP_LIMIT, Salt,
+};
 
 use crate::call::LoanId;
+use crate::conference::UnmadeLeg;
 use crate::names::Exposure;
 use crate::pool::{Entry, Fitness, Key, Pool, Use};
 
 /// A line is left while it has this many steps to spare.
 const STEPS_SPARE: u32 = 1 << 12;
+/// A note remembers the legs of its latest sixteen moves, so that refusals cannot swell its records.
+const UNMADE_LEGS_MAX: usize = 32;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Holder {
@@ -32,6 +37,8 @@ pub(crate) struct Kept {
     pub run: Option<(PublicKey, Salt)>,
     pub exposure: Exposure,
     pub holder: Option<Holder>,
+    /// Both legs of each move that has been signed from it, for an exit to revoke their successors.
+    pub unmade: Vec<UnmadeLeg>,
 }
 
 #[derive(Default)]
@@ -53,7 +60,14 @@ impl Holder {
 
 impl Kept {
     pub fn new(held: HeldNote, exposure: Exposure) -> Self {
-        Self { name: held.note.head.posted_key(), held, run: None, exposure, holder: None }
+        Self {
+            name: held.note.head.posted_key(),
+            held,
+            run: None,
+            exposure,
+            holder: None,
+            unmade: Vec::new(),
+        }
     }
 
     pub fn key(&self) -> Key {
@@ -147,6 +161,19 @@ impl Notes {
             kept.exposure = Exposure::Shown;
             self.changed.insert(*key);
         }
+    }
+
+    /// Takes note of a move from the note under `key`, signed at the final `height`.
+    pub fn note_move(&mut self, key: &Key, action: &Action, height: Height) {
+        let Some(kept) = self.kept.get_mut(key) else { return };
+        // A batch that is late can still hold a move that has just expired.
+        kept.unmade.retain(|leg| leg.expiry + DEADLINE_BLOCKS >= height);
+        kept.unmade.extend(action.legs().iter().map(|leg| {
+            let order = &leg.signed.order;
+            UnmadeLeg { key: order.head.posted_key(), salt: order.salt, expiry: action.expiry() }
+        }));
+        kept.unmade.drain(..kept.unmade.len().saturating_sub(UNMADE_LEGS_MAX));
+        self.changed.insert(*key);
     }
 
     pub fn set_holder(&mut self, key: &Key, holder: Option<Holder>) {

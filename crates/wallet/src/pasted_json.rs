@@ -6,11 +6,15 @@ use serde::de::DeserializeOwned;
 pub const PASTED_BYTES_MAX: u64 = 64 << 10;
 
 /// Takes the document out of a message, which may have wrapped or quoted its lines, and curled its quotes.
+/// It never picks one of two.
 pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
     let (text, ..) = encoding_rs::UTF_8.decode(bytes);
-    let document = text.get(text.find('{')?..=text.rfind('}')?)?;
     let is_margin = |c: char| c == '>' || c.is_whitespace();
-    let lines = document.split(['\r', '\n']).map(|line| line.trim_start_matches(is_margin));
+    let lines = text.split(['\r', '\n']).map(|line| line.trim_start_matches(is_margin));
     let words: Vec<_> = lines.flat_map(str::split_whitespace).collect();
-    serde_json::from_str(&words.join(" ").replace(['“', '”', '„', '«', '»'], "\"")).ok()
+    let text = words.join(" ").replace(['“', '”', '„', '«', '»'], "\"");
+    let mut documents = text.match_indices('{').filter_map(|(start, _)| {
+        T::deserialize(&mut serde_json::Deserializer::from_str(&text[start..])).ok()
+    });
+    documents.next().filter(|_| documents.next().is_none())
 }

@@ -21,7 +21,7 @@ fn rows(trader: &Trader, flags: &str) -> Vec<Value> {
 }
 
 #[track_caller]
-fn assert_explains_the_balance(trader: &Trader) {
+pub fn assert_explains_the_balance(trader: &Trader) {
     let (mut told, mut held, balance) = (Sums::new(), Sums::new(), trader.json("balance"));
     for row in rows(trader, "--all") {
         let place = if row["place"] == "rollup" { "rollup" } else { "ledger" };

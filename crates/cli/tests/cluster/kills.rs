@@ -17,8 +17,8 @@ use rustix::fs::inotify::{self, CreateFlags, WatchFlags};
 use serde_json::Value;
 use veil_protocol::Slot;
 use veil_wallet::{
-    Amount, Command, Effect, Offer, OfferRequest, Request, RevokeRequest, Rollup, Swap, Verdict,
-    WithdrawRequest,
+    Amount, Command, Effect, Invoice, Offer, OfferRequest, Request, RevokeRequest, Rollup, Swap,
+    Verdict, WithdrawRequest,
 };
 
 use crate::harness::{Cluster, Trader, block_on, copy_dir, eventually, sentence, success};
@@ -270,6 +270,21 @@ fn an_offer_is_made_once_and_taken_once() {
     let taken = taker.kill_everywhere(|n| Request::Accept(maker.offer(&n.to_string())), |_, _| ());
     assert_eq!(taker.settled("T1")[0], 100_000 + 7 * taken);
     assert_eq!(maker.settled("T2")[0], 100_000 + 3 * taken);
+}
+
+#[test]
+fn an_invoice_is_paid_once() {
+    let cluster = reorganizing_cluster();
+    let payer = Owner::new(&cluster, ["a", "b"]);
+    let payee = Trader { cluster: &cluster, name: "payee" };
+    payee.json("new");
+    let pay = |n| {
+        let file = payee.json(&format!("invoice 7 T1 --out invoice-{n}"))["file"].to_string();
+        Request::Pay(Invoice::from_text(file.as_bytes(), &payer.rollup).unwrap().into())
+    };
+    let paid = payer.kill_everywhere(pay, |_, _| ());
+    assert_eq!(payer.settled("T1")[0], 100_000 - 7 * paid);
+    assert!(payee.holds().ends_with(&format!("FEE, {} T1", 7 * paid)));
 }
 
 #[test]

@@ -34,6 +34,7 @@ mod order_table;
 mod outages;
 mod outcomes;
 mod outrunning;
+mod payments;
 mod privacy;
 mod processes;
 mod rebuilding;

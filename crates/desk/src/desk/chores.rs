@@ -42,6 +42,9 @@ impl Desk {
             latest.insert(step.from, sent);
             latest.extend(step.to.map(|key| (key, got)));
         }
+        for (step, (_, action)) in moves.iter().zip(&signed) {
+            self.notes.note_move(&step.from, action, self.chain.height);
+        }
         let ends = self.now + if signed.is_empty() { COOLING } else { PATIENCE };
         let payer = self.calls.served;
         self.chores.insert(number, Chore { moves: signed, pace: Pace::default(), ends, payer });

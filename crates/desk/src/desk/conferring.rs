@@ -30,6 +30,7 @@ impl Desk {
             notes: self.notes.iter().map(holding).collect(),
             balances: self.balances(),
             has_searched: self.has_searched(),
+            unmade: self.notes.iter().flat_map(|kept| &kept.unmade).copied().collect(),
         }
     }
 

@@ -154,7 +154,10 @@ impl Desk {
             SpentBy::PlainOrder => {
                 let kept = Kept::new(successor, exposure_in(&self.seed, &leg.key, &leg.salt));
                 undo.made.push(kept.name);
-                let key = self.keep_note(Kept { holder: spent.heir(), ..kept });
+                // A chore's later moves were signed ahead, on this successor.
+                let is_in_chore = matches!(spent.holder, Some(Holder::Chore(_)));
+                let unmade = if is_in_chore { spent.unmade.clone() } else { Vec::new() };
+                let key = self.keep_note(Kept { holder: spent.heir(), unmade, ..kept });
                 return Some(Made { key, undo });
             }
             SpentBy::FirstFill(_) => (Some((leg.key, leg.salt)), None),

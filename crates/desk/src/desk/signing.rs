@@ -191,6 +191,7 @@ impl Desk {
             to.as_ref(),
             Shown { sender: is_sender, receiver: true },
         )?;
+        self.notes.note_move(&step.from, &action, self.chain.height);
         let sealed = self.chain.move_key.and_then(|key| key.seal_action(&action));
         let sealed = FundingMove::Sealed(sealed.ok_or(Breach::BadSeal)?);
         Ok((if is_sender { sent } else { got }, Some(sealed)))

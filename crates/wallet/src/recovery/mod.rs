@@ -11,6 +11,8 @@ mod generated;
 pub(crate) mod guided;
 mod ledger;
 #[cfg(test)]
+mod payment_tests;
+#[cfg(test)]
 mod tests;
 mod unpaid;
 pub(crate) mod unseen;

@@ -358,7 +358,7 @@ mod tests {
 
         fs::write(dir.path().join("two"), [9]).unwrap();
         assert!(matches!(vault.load::<u8>("two"), Err(VaultError::UnknownVersion(_, 9))));
-        fs::write(dir.path().join(KEY_FILE), [MAGIC, &[9]].concat()).unwrap();
+        fs::write(dir.path().join(KEY_FILE), b"veilwallet\x09").unwrap();
         assert!(matches!(Vault::open(dir.path(), "pass"), Err(VaultError::UnknownVersion(_, 9))));
     }
 }

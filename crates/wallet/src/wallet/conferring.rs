@@ -54,6 +54,7 @@ impl Wallet {
             view.at_desk.entry(nullifier).or_insert(busy);
         }
         view.desk_balances = holdings.balances;
+        view.unmade_legs = holdings.unmade;
     }
 
     /// Frees the notes that the running command has borrowed, but for those that it keeps.

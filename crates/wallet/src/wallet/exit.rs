@@ -106,7 +106,9 @@ impl Wallet {
             let demanded = opened.iter().map(|(_, note)| note).chain(&revoked);
             let demanded =
                 Vec::from_iter(demanded.filter(|note| !view.is_parked(&note.nullifier())));
-            let closures = self.closures(&demanded);
+            let unmade =
+                self.state.signatures.adopt(&self.seed, &self.connection.rollup, &view.unmade_legs);
+            let closures = self.closures(demanded.iter().map(|note| &note.keys).chain(&unmade));
             let ahead =
                 self.keys_ahead(view, demanded.into_iter().filter(|note| note.place().is_none()));
             let plain = revoked.into_iter().filter(|note| note.place().is_none());
@@ -207,14 +209,14 @@ impl Wallet {
         has_funds && self.state.leaving.as_ref().is_some_and(|it| it.owes_prod(view.height()))
     }
 
-    /// One for each line that `notes` are on or could begin. Nothing on the ledger shows which of them
+    /// One for each line that the notes with these `keys` are on or could begin. Nothing on the ledger shows which of them
     /// another device has signed an order on.
-    fn closures(&self, notes: &[&OwnedNote]) -> Vec<LineClosure> {
+    fn closures<'a>(&self, keys: impl Iterator<Item = &'a NoteKeys>) -> Vec<LineClosure> {
         if !self.rollup().takes_orders() {
             return Vec::new();
         }
         let chain = self.rollup().chain();
-        let keys = BTreeMap::from_iter(notes.iter().map(|note| (note.keys.key(), &note.keys)));
+        let keys = BTreeMap::from_iter(keys.map(|keys| (keys.key(), keys)));
         keys.iter()
             .filter_map(|(key, keys)| keys.close_line(chain, self.seed.trail(chain, key)))
             .collect()

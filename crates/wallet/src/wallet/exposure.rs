@@ -60,7 +60,11 @@ impl Exposures {
     }
 
     /// Reads what a leg says of its successor.  
-    pub fn follow(&mut self, seed: &Seed, Succession { leg, successor, spent_by }: &Succession) {
+    pub fn follow(
+        &mut self,
+        seed: &Seed,
+        Succession { leg, successor, spent_by, .. }: &Succession,
+    ) {
         let is_marked = |mark: Mark| mark.is_on(seed, &leg.key, &leg.salt);
         let exposure = match () {
             () if *spent_by != SpentBy::PlainOrder => Exposure::Ordered,

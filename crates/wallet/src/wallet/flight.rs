@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::timeout;
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{
-    Action, Breach, Envelope, Fee, Height, Order, Receipt, Refusal, Submission, Withdrawal,
+    Action, Breach, Envelope, Fee, Height, Receipt, Refusal, Submission, Withdrawal,
 };
 
 use super::state::Flight;
@@ -38,8 +38,7 @@ impl Wallet {
         let (fee, intent) = (self.rollup().flat_fee(), self.running_name().cloned());
         for envelope in actions.iter().flat_map(Submission::legs) {
             if let Envelope::Open(leg) = envelope {
-                let Order { head, salt, terms, .. } = leg.signed.order;
-                self.state.signatures.add_leg(head.key, salt, terms.expiry);
+                self.state.signatures.add_order(&leg.signed.order);
             }
         }
         let flight = Flight { actions, fee, intent };

@@ -9,7 +9,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::ScanLeg;
-use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, PublicKey, Salt, Seed};
+use veil_desk::UnmadeLeg;
+use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, Order, PublicKey, Salt, Seed};
 
 use crate::{Mark, Rollup};
 
@@ -47,8 +48,27 @@ impl Signed {
 }
 
 impl Signatures {
+    pub fn add_order(&mut self, order: &Order) {
+        self.add_leg(order.head.posted_key(), order.salt, order.terms.expiry);
+    }
+
     pub fn add_leg(&mut self, key: PublicKey, salt: Salt, expiry: Height) {
         self.add_chain(key, salt, (1, Mark::Order), expiry);
+    }
+
+    /// Adds those of the desk's `legs` that it lacks. Returns their successors, on which orders may
+    /// have been signed.
+    pub fn adopt(&mut self, seed: &Seed, rollup: &Rollup, legs: &[UnmadeLeg]) -> Vec<NoteKeys> {
+        let mut successors = Vec::new();
+        let settled = rollup.settled().height;
+        for &UnmadeLeg { key, salt, expiry } in legs.iter().filter(|leg| leg.expiry >= settled) {
+            let mut known = self.0.get(&Nullifier::of_key(&key)).into_iter().flatten();
+            if known.all(|signed| signed.salt != salt) {
+                self.add_leg(key, salt, expiry);
+                successors.push(seed.successor_keys(rollup.chain(), KeyKind::Schnorr, &key, &salt));
+            }
+        }
+        successors
     }
 
     pub fn add_chain(
@@ -156,6 +176,23 @@ mod tests {
 
     fn revoked(signatures: &mut Signatures, rollup: &Rollup) -> Vec<PublicKey> {
         signatures.take_successors(&seed(1), rollup, usize::MAX).iter().map(NoteKeys::key).collect()
+    }
+
+    #[test]
+    fn an_exit_revokes_the_successor_of_a_move_off_a_line_whoever_signed_it() {
+        let rollup = &Operator::new().rollup;
+        let run = veil_protocol::RunSecrets::deserialize(&mut &[0; 256][..]).unwrap();
+        let terms = veil_protocol::Terms::deserialize(&mut &[0; 256][..]).unwrap();
+        let (head, salt) = (run.step(3).head, Salt([7; 8]));
+        let (order, successor) = seed(1).order(rollup.chain(), KeyKind::Schnorr, head, terms, salt);
+        let mut signatures = Signatures::default();
+        signatures.add_order(&order);
+        assert_eq!(revoked(&mut signatures, rollup), [successor.key()]);
+
+        let mut signatures = Signatures::default();
+        let unmade = [UnmadeLeg { key: head.posted_key(), salt, expiry: EXPIRY }];
+        assert_eq!([(); 2].map(|()| signatures.adopt(&seed(1), rollup, &unmade).len()), [1, 0]);
+        assert_eq!(revoked(&mut signatures, rollup), [successor.key()]);
     }
 
     #[test]

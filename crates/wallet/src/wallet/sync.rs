@@ -235,6 +235,7 @@ impl Wallet {
             is_behind,
             at_desk: HashMap::new(),
             desk_balances: Vec::new(),
+            unmade_legs: Vec::new(),
             knows_orders: !self.rollup().takes_orders(),
             followed_at: None,
         };

@@ -6,7 +6,7 @@ use std::time::Instant;
 use veil_api::ledger::LedgerStatus;
 use veil_api::sequencer::SequencerStatus;
 use veil_chain::Header;
-use veil_desk::{Balance, Holding};
+use veil_desk::{Balance, Holding, UnmadeLeg};
 use veil_protocol::RollupState;
 use veil_protocol::{Asset, Height, Nullifier, Receipt};
 
@@ -27,6 +27,7 @@ pub(super) struct View {
     /// The notes as the desk last had them. There are none if it has not answered.
     pub at_desk: HashMap<Nullifier, Holding>,
     pub desk_balances: Vec<Balance>,
+    pub unmade_legs: Vec<UnmadeLeg>,
     /// The desk has read every device's open orders, or the chain takes none.
     pub knows_orders: bool,
     /// The scan has not reached the last final batch of `ledger`.

@@ -165,6 +165,10 @@ pub fn show(
         (Effect::Revoked(offers), Request::Revoke(request)) => {
             revoked(rollup, request, offers, cost).map(EffectRow::Revoked)
         }
+        (Effect::Revoked(_), Request::RevokeInvoice(invoice)) => {
+            let value = Revoked { revoked: Vec::new(), receipts: in_hex(&cost.moves) };
+            Shown { value: EffectRow::Revoked(value), text: format!("Revoked {}.", invoice.id()) }
+        }
         (Effect::Exited(exited), _) => left(rollup, exited).map(EffectRow::Left),
         _ => anyhow::bail!("the wallet has saved another kind of outcome for this request"),
     })

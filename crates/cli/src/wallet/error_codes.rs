@@ -84,7 +84,7 @@ impl ErrorCode {
             DepositArriving | NotTakenIn => Self::DepositPending,
             AccountShort { .. } | NothingToDeposit => Self::InsufficientLedgerFunds,
             SpentElsewhere | OfferNoteSpent => Self::NoteSpent,
-            OfferGone | InvoiceGone | NotOpen => Self::AlreadyTaken,
+            OfferGone | InvoiceGone | NotOpen | InvoiceNotOpen => Self::AlreadyTaken,
             OfferExpired | InvoiceExpired | OfferForOtherFee => Self::Expired,
             OwnOffer | OwnInvoice => Self::SelfTrade,
             OfferUnsound

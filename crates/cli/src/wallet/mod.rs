@@ -84,7 +84,7 @@ enum Verb {
     Offer(swaps::Offer),
     /// Take an offer, and return with the receipt.
     Accept(swaps::Accept),
-    /// Take back offers that nobody has accepted, or with --all everything that was ever signed.
+    /// Take back open offers or an invoice, or with --all every offer and order that was ever signed.
     Revoke(swaps::Revoke),
     /// Buy on an exchange. Returns once the order has filled or rests.
     Buy(orders::Place),

@@ -4,7 +4,9 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use veil_disk::durable;
-use veil_wallet::{Effect, OfferRequest, Request, RevokeRequest, Rollup, Swap, Wallet};
+use veil_wallet::{
+    Effect, Invoice, InvoiceFileError, OfferRequest, Request, RevokeRequest, Rollup, Swap, Wallet,
+};
 
 use super::Session;
 use super::outcome::{self, Ended, Naming};
@@ -41,7 +43,7 @@ pub struct Accept {
 
 #[derive(clap::Args)]
 pub struct Revoke {
-    /// The offer's file. Without one, every open offer is revoked.
+    /// The file of an offer or an invoice. Without one, every open offer is revoked.
     file: Option<PathBuf>,
     /// Make every offer and order that the phrase ever signed unusable, on whatever device. It
     /// spends every note, for one fee for each two.
@@ -117,15 +119,26 @@ impl Revoke {
         let mut wallet = self.naming.open(session, "revoke").await?;
         let unstarted = |cause| self.naming.unstarted(session, "revoke", cause);
         let request = match &self.file {
-            Some(file) => {
-                RevokeRequest::Offer(read_offer(file, wallet.rollup()).map_err(unstarted)?.into())
-            }
-            None if self.all => RevokeRequest::Everything,
-            None => RevokeRequest::Offers,
+            Some(file) => passed_files::read(file, "file")
+                .and_then(|text| {
+                    revocation(&text, wallet.rollup()).with_context(|| file.display().to_string())
+                })
+                .map_err(unstarted)?,
+            None if self.all => Request::Revoke(RevokeRequest::Everything),
+            None => Request::Revoke(RevokeRequest::Offers),
         };
-        outcome::run(session, &mut wallet, self.naming.command(Request::Revoke(request), false))
-            .await
+        outcome::run(session, &mut wallet, self.naming.command(request, false)).await
     }
+}
+
+/// The request that ends the offer or the invoice in `text`.
+pub fn revocation(text: &[u8], rollup: &Rollup) -> anyhow::Result<Request> {
+    Ok(match Invoice::from_text(text, rollup) {
+        Err(InvoiceFileError::NotAnInvoice | InvoiceFileError::IsAnOffer) => Request::Revoke(
+            RevokeRequest::Offer(veil_wallet::Offer::from_text(text, rollup)?.into()),
+        ),
+        invoice => Request::RevokeInvoice(invoice?.into()),
+    })
 }
 
 /// Two folders that run one request sign the same swap on one note.
@@ -144,5 +157,9 @@ async fn is_free(path: &Path, wallet: &mut Wallet) -> anyhow::Result<bool> {
 
 fn read_offer(path: &Path, rollup: &Rollup) -> anyhow::Result<veil_wallet::Offer> {
     let text = passed_files::read(path, "offer")?;
+    ensure!(
+        Invoice::from_text(&text, rollup).is_err(),
+        "this is an invoice, not an offer; pay it with `veil wallet pay`"
+    );
     veil_wallet::Offer::from_text(&text, rollup).with_context(|| path.display().to_string())
 }

@@ -84,6 +84,11 @@ fn daemons_issue_read_and_pay_invoices() {
     payer.done_in_time("POST /pay", json!({ "request_id": "1", "file": file }));
     assert_eq!(payee.get("/balance")["available"][1]["amount"], "2.5");
     assert_eq!(payee.get("/history?since=2001-01-01")["history"][0]["kind"], "payment");
+    let call = json!({ "request_id": "2", "amount": "1", "asset": "USDC" });
+    let second = json!({ "request_id": "3", "file": payee.done("POST /invoice", call)["file"] });
+    payee.done_in_time("POST /revoke", second.clone());
+    assert_eq!(payer.call("POST /pay", &second).1["error"]["code"], "already_taken");
+    assert_eq!(payee.get("/balance")["invoices"], json!([]));
     assert_eq!(payee.get("/history?until=2001-01-01")["history"], json!([]));
 }
 

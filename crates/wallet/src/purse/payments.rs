@@ -4,6 +4,7 @@ use veil_protocol::{Breach, Fee, Height, Lapse, Nullifier, Seed, Slot};
 
 use super::exact::Exact;
 use super::{Acceptance, Outgoing, Prepared, Purse, PurseError};
+use crate::planner::{Move, Need};
 use crate::{Invoice, OwnedNote, Rollup, Timing};
 
 /// An invoice stays good until the fee has fallen by this factor. Beyond that, its allowance could
@@ -41,6 +42,20 @@ impl Invoice {
 }
 
 impl Purse {
+    /// Signs a move that spends the `empty` note of one of the owner's invoices, so that nobody can pay it.
+    pub(crate) fn void_invoice(
+        &mut self,
+        rollup: &Rollup,
+        empty: &OwnedNote,
+        expiry: Height,
+    ) -> Result<Prepared<Outgoing>, PurseError> {
+        let need = Need { give: None, get: None, fee: rollup.fee() };
+        self.prepare(rollup, need, expiry, |purse, from| {
+            let step = Move { from, to: None, send: None, from_pays: rollup.flat_fee().units() };
+            Ok(purse.move_into(rollup, (&step, empty), [None; 2], expiry)?.0)
+        })
+    }
+
     /// Signs the other half of `invoice`.
     pub fn pay(
         &mut self,

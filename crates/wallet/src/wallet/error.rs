@@ -120,7 +120,11 @@ pub enum Error {
     #[error("this wallet issued the invoice; send it to the payer")]
     OwnInvoice,
     #[error(
-        "this wallet has {0} invoices that are open or not yet final, which is its limit; wait for one to be paid or to expire"
+        "the invoice is not open in this wallet: it was paid or revoked, has expired, or was issued with another phrase; see `veil wallet history`"
+    )]
+    InvoiceNotOpen,
+    #[error(
+        "this wallet has {0} invoices that are open or not yet final, which is its limit; revoke one, or wait for one to be paid or to expire"
     )]
     TooManyInvoices(usize),
     #[error("invoices need the fifth rules, which this chain has not started")]
@@ -209,6 +213,7 @@ impl Error {
                 | Self::InvoiceExpired
                 | Self::InvoiceUnsound
                 | Self::OwnInvoice
+                | Self::InvoiceNotOpen
                 | Self::TooManyInvoices(_)
                 | Self::InvoicesTooNew
                 | Self::AccountShort { .. }

@@ -3,9 +3,12 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use veil_protocol::{Height, Lapse, Nullifier};
+use veil_protocol::{Height, Lapse, Nullifier, Refusal, Slot};
 
+use super::borrowing::spent_by;
 use super::connection::ask;
+use super::flight::explain_own;
+use super::notes::Notes;
 use super::taking::{HalfTerms, OtherHalf};
 use super::view::View;
 use super::{Error, InvoiceRequest, Wallet};
@@ -51,6 +54,35 @@ impl Wallet {
             .retain(|old| old.nullifier != invoice.nullifier && unpaid.has(&old.nullifier));
         self.state.invoices.push(invoice.clone());
         Ok(invoice)
+    }
+
+    /// Spends the key of `invoice` in a move.
+    pub(super) async fn revoke_invoice(&mut self, invoice: &Invoice) -> Result<(), Error> {
+        let mut view = self.sync_to_act().await?;
+        if self.intent().has_spent(&invoice.nullifier) {
+            return Ok(());
+        }
+        self.require_operator(&mut view)?;
+        // The key of one that is past its last block may have a new invoice.
+        let empty = view.ahead.input(&invoice.nullifier);
+        let empty = empty
+            .filter(|note| note.is_empty() && invoice.expiry >= view.height())
+            .ok_or(Error::InvoiceNotOpen)?;
+        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
+        let plan = |wallet: &Self, _: &View, notes: Notes| {
+            let moves = wallet
+                .plan(&notes, |purse| purse.void_invoice(&rollup, &empty, soon))?
+                .into_actions();
+            let spent = spent_by(&moves);
+            Ok((moves, spent))
+        };
+        let moves = self.plan_on_loan(&mut view, Some(Slot::default()), plan).await?;
+        self.begin_afresh();
+        self.intent_mut().doomed = vec![invoice.nullifier];
+        match self.send(&mut view, moves).await {
+            Err(Error::Refused(Refusal::Spent { leg: 1 })) => Err(Error::InvoiceNotOpen),
+            sent => sent.map_err(explain_own),
+        }
     }
 
     /// Only the keys that the final ledger leads to will do, as a receipt can be broken.

@@ -79,7 +79,7 @@ pub struct AcceptCall {
 #[serde(deny_unknown_fields)]
 pub struct RevokeCall {
     request_id: String,
-    /// One offer's `file` [default: every open offer].
+    /// The `file` of one offer or invoice [default: every open offer].
     #[schema(value_type = Option<Object>)]
     file: Option<Value>,
     /// Every offer, order and quote that the phrase ever signed.
@@ -222,12 +222,13 @@ pub async fn pay(State(daemon): State<Daemon>, Body(call): Body<PayCall>) -> End
     responses((status = 200, description = "Done", body = Done<Revoked>), Problems)
 )]
 pub async fn revoke(State(daemon): State<Daemon>, Body(call): Body<RevokeCall>) -> Ended {
-    let request = Request::Revoke(match (&call.file, call.all) {
+    let request = match (&call.file, call.all) {
         (Some(_), true) => return Err(anyhow::anyhow!("give `file` or `all`, and not both").into()),
-        (Some(file), _) => RevokeRequest::Offer(read_offer(&daemon.trader().rollup(), file)?),
-        (None, true) => RevokeRequest::Everything,
-        (None, false) => RevokeRequest::Offers,
-    });
+        (Some(file), _) => swaps::revocation(text_of(file).as_bytes(), &daemon.trader().rollup())
+            .context("file")?,
+        (None, true) => Request::Revoke(RevokeRequest::Everything),
+        (None, false) => Request::Revoke(RevokeRequest::Offers),
+    };
     run(&daemon, &call.request_id, false, |_| Ok(request)).await
 }
 

@@ -52,6 +52,8 @@ pub enum Request {
     Invoice(InvoiceRequest),
     /// Pay an invoice.
     Pay(Box<Invoice>),
+    /// Spend an invoice's key, so that it can never be paid.
+    RevokeInvoice(Box<Invoice>),
 }
 
 /// How much of an asset.
@@ -127,7 +129,7 @@ impl Request {
             Self::Withdraw(_) => "withdraw",
             Self::Offer(_) => "offer",
             Self::Accept(_) => "accept",
-            Self::Revoke(_) => "revoke",
+            Self::Revoke(_) | Self::RevokeInvoice(_) => "revoke",
             Self::Exit | Self::Leave => "exit",
             Self::Fund(_) => "fund",
             Self::Transfer(_) => "transfer",

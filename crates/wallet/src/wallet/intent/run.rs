@@ -125,6 +125,10 @@ impl Wallet {
             Request::Accept(offer) => Effect::Accepted(self.take(&*offer).await?),
             Request::Invoice(request) => Effect::Invoiced(self.invoice(&request).await?.into()),
             Request::Pay(invoice) => Effect::Accepted(self.take(&*invoice).await?),
+            Request::RevokeInvoice(invoice) => {
+                self.revoke_invoice(&invoice).await?;
+                Effect::Revoked(Vec::new())
+            }
             Request::Revoke(what) => Effect::Revoked(self.revoke(&what).await?),
             Request::Fund(funds) => Effect::Deposited(self.fund(&funds).await?),
             Request::Transfer(request) => Effect::Transferred(self.transfer(request).await?),

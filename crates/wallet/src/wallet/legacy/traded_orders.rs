@@ -116,6 +116,7 @@ fn old_form(request: &trader::OrderRequest) -> Option<OrderRequest> {
     let limit = match request.limit {
         trader::Limit::Price(price) => Limit::Price(price),
         trader::Limit::Slippage(millionths) => Limit::Slippage(millionths),
+        trader::Limit::Delegated(_) => return None,
     };
     (!request.is_fill_or_kill && request.stop.is_none()).then_some(OrderRequest {
         market,

@@ -123,6 +123,8 @@ pub enum Limit {
     Price(Rate),
     /// This many millionths worse than the best price when the call arrived.
     Slippage(u32),
+    /// The worst price of a quote that only the delegate of a mandate will state.
+    Delegated(Rate),
 }
 
 /// A resting order that never takes, and moves within its `limit` without a signature.

@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use veil_api::trading::Rejection;
-use veil_market::{FromExchange, GuardId};
+use veil_market::{FromExchange, GuardId, Mandate};
 use veil_protocol::PublicKey;
 use veil_rpc::Unsent;
 
@@ -21,6 +21,8 @@ struct Seat {
     number: u32,
     /// The last that it said was present.
     guard: Option<GuardId>,
+    /// A delegate hears only what this shows.
+    mandate: Option<Arc<Mandate>>,
 }
 
 /// What waits to be written to one stream.
@@ -41,11 +43,17 @@ pub enum Outgoing {
 
 impl Audience {
     /// Returns false if the trader has signed in on this stream already.
-    pub fn join(&self, trader: PublicKey, outbox: &Arc<Outbox>, number: u32) -> bool {
+    pub fn join(
+        &self,
+        trader: PublicKey,
+        outbox: &Arc<Outbox>,
+        number: u32,
+        mandate: Option<Arc<Mandate>>,
+    ) -> bool {
         let mut traders = self.0.lock();
         let seats = traders.entry(trader).or_insert_with(|| Vec::with_capacity(1));
-        let is_new = !seats.iter().any(|seat| seat.is_on(outbox));
-        seats.extend(is_new.then(|| Seat { outbox: outbox.clone(), number, guard: None }));
+        let is_new = !seats.iter().any(|seat| seat.is_on(outbox) && seat.mandate == mandate);
+        seats.extend(is_new.then(|| Seat { outbox: outbox.clone(), number, guard: None, mandate }));
         is_new
     }
 
@@ -72,7 +80,9 @@ impl Audience {
         for (trader, message) in messages {
             let Some(seats) = traders.get(&trader) else { continue };
             for (seat, message) in seats.iter().zip(std::iter::repeat_n(message, seats.len())) {
-                seat.outbox.push(Outgoing::Item(seat.number, message));
+                if seat.mandate.as_ref().is_none_or(|mandate| mandate.shows(&message)) {
+                    seat.outbox.push(Outgoing::Item(seat.number, message));
+                }
             }
         }
     }

@@ -23,6 +23,7 @@ mod event;
 mod funding_move;
 mod ids;
 mod listing;
+mod mandate;
 mod meeting;
 mod open;
 mod order;
@@ -43,6 +44,7 @@ pub use event::{ChainTerms, Entry, Event, FillFault, Image, OrderFill, Timer, Tr
 pub use funding_move::{FundingMove, MoveKey};
 pub use ids::{Era, ExchangeId, MemberId, OrderId, RowId, Term, Time};
 pub use listing::{Listing, SignedListing};
+pub use mandate::Mandate;
 pub use meeting::{MAKER, Meeting, Offer, TAKER};
 pub use open::Open;
 pub use order::{Flaw, Kind, LimitOrder, Market, Pair, Prices, Rate, Side};

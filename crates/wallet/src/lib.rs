@@ -11,6 +11,7 @@ mod best_price;
 mod daemon;
 mod invoice;
 mod invoice_file;
+pub mod mandate;
 mod market;
 mod note;
 mod offer;

@@ -10,10 +10,10 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 use tonic::Status;
-use veil_market::ToExchange;
+use veil_market::{Mandate, ToExchange};
 use veil_protocol::{Encoded, SigningKey};
 
-use super::proto::{Item, TraderMessage};
+use super::proto::{Item, SignIn, TraderMessage};
 use super::stream::{Heard, Member, Outbound, Traders};
 use super::wire::{Challenge, MESSAGE_BYTES_FULL, MESSAGE_ITEMS_MAX};
 
@@ -42,12 +42,13 @@ pub struct Guest {
     /// What is heard for it has this number, which must not be that of one of the link's own keys.
     pub number: usize,
     pub key: Arc<SigningKey>,
+    /// With one, `key` is its delegate's.
+    pub mandate: Option<Arc<Mandate>>,
 }
 
 struct Queued {
     trader: usize,
-    /// Only a guest has one.
-    key: Option<Arc<SigningKey>>,
+    guest: Option<Guest>,
     message: ToExchange,
 }
 
@@ -85,13 +86,16 @@ impl Link {
     /// Queues a message of the trader with this number. It is lost if the stream breaks or has
     /// stalled, so repeat whatever gets no answer.
     pub fn send(&self, trader: usize, message: ToExchange) {
-        let _ = self.queue.try_send(vec![Queued { trader, key: None, message }]);
+        let _ = self.queue.try_send(vec![Queued { trader, guest: None, message }]);
     }
 
     /// The same for the `messages` of guests. No other message comes between them.
     pub fn send_as(&self, messages: Vec<(Guest, ToExchange)>) {
-        let queued =
-            |(Guest { number, key }, message)| Queued { trader: number, key: Some(key), message };
+        let queued = |(guest, message): (Guest, _)| Queued {
+            trader: guest.number,
+            guest: Some(guest),
+            message,
+        };
         let _ = self.queue.try_send(messages.into_iter().map(queued).collect());
     }
 
@@ -144,9 +148,15 @@ impl<Tag: Clone> Dialler<Tag> {
 impl Register<'_> {
     /// Adds `queued` to a `message`, and its trader's sign-in if that is due. Returns its size.
     fn pack(&mut self, queued: Queued, message: &mut TraderMessage) -> usize {
-        let place = queued.key.map_or(queued.trader, |key| {
+        let place = queued.guest.map_or(queued.trader, |guest| {
             *self.guests.entry(queued.trader).or_insert_with(|| {
-                message.sign_ins.push(self.challenge.sign(&key));
+                let mandate = guest
+                    .mandate
+                    .iter()
+                    .flat_map(|mandate| borsh::to_vec(&**mandate))
+                    .flatten()
+                    .collect();
+                message.sign_ins.push(SignIn { mandate, ..self.challenge.sign(&guest.key) });
                 let mut traders = self.traders.lock();
                 traders.push(queued.trader);
                 traders.len() - 1

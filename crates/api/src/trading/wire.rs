@@ -1,7 +1,9 @@
 //! What both ends of a stream must agree on.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::ExchangeId;
+use veil_market::{ExchangeId, Mandate};
 use veil_protocol::{ChainId, Encoded, Format, PublicKey, SigningKey};
 
 use super::proto::SignIn;
@@ -44,6 +46,8 @@ pub enum Rejection {
     Overloaded,
     #[error("this member does not lead; send it to the one that does")]
     NotLeading,
+    #[error("the mandate does not allow this message")]
+    BeyondMandate,
 }
 
 impl Encoded for Rejection {
@@ -57,6 +61,7 @@ impl Challenge {
             trader: trader.public().0.to_vec().into(),
             signature: [signature.point, signature.scalar].concat().into(),
             is_bound: self.is_bound,
+            ..SignIn::default()
         }
     }
 
@@ -65,5 +70,16 @@ impl Challenge {
         let trader: PublicKey = borsh::from_slice(&sign_in.trader).ok()?;
         let signature = borsh::from_slice(&sign_in.signature).ok()?;
         trader.has_signed(SIGN_IN_DOMAIN, self, &signature).then_some(trader)
+    }
+
+    /// The trader that `sign_in` is for, and the mandate if its signer is only a delegate.
+    pub fn principal(&self, sign_in: &SignIn) -> Option<(PublicKey, Option<Arc<Mandate>>)> {
+        let signer = self.signer(sign_in)?;
+        if sign_in.mandate.is_empty() {
+            return Some((signer, None));
+        }
+        let mandate: Mandate = borsh::from_slice(&sign_in.mandate).ok()?;
+        (mandate.delegate == signer && mandate.is_signed(&self.chain))
+            .then(|| (mandate.trader, Some(mandate.into())))
     }
 }

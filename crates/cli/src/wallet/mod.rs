@@ -9,6 +9,7 @@ mod funding;
 mod history;
 mod history_rows;
 mod keys;
+mod mandates;
 mod markets;
 mod order_rows;
 mod order_status;
@@ -96,6 +97,10 @@ enum Verb {
     Cancel(cancel::Command),
     /// Change an open order's price or amount.
     Replace(orders::Replace),
+    /// Sign a quote's worst price and size, and write a file that lets another machine move it.
+    Mandate(mandates::Mandate),
+    /// Move the quotes of mandates, as JSON lines on standard input say. It needs no wallet.
+    Quote(mandates::Quote),
     /// List the tokens, and the markets that have resting orders.
     Markets,
     /// Show the best prices at which a market can be traded.
@@ -163,6 +168,8 @@ impl Verb {
             Self::Orders(command) => command.run(session).await?,
             Self::Cancel(command) => command.run(session).await?,
             Self::Replace(command) => command.run(session).await?,
+            Self::Mandate(command) => command.run(session).await?,
+            Self::Quote(command) => command.run(session).await?,
             Self::Markets => markets::list(session).await?,
             Self::Book(command) => command.run(session).await?,
             Self::History(command) => command.run(session).await?,

@@ -29,6 +29,7 @@ mod liar;
 mod light;
 mod lines;
 mod load;
+mod mandates;
 mod operating;
 mod order_table;
 mod outages;

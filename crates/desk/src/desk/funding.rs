@@ -157,7 +157,7 @@ impl Desk {
         let planner = self.planner();
         let need = self.need_of(order, &terms, fills);
         let Slot { asset, amount } = need.funds;
-        let room = if order.wanted.is_quote { QUOTE_ROOM } else { 1 };
+        let room = if order.work.quote.is_some() { QUOTE_ROOM } else { 1 };
         let bare = self.notes.pool.bare(asset, amount, amount.saturating_mul(room));
         if let Some(note) = bare.filter(|_| need.fees == 0) {
             let size = terms.size.saturating_mul(note.held(asset) / amount);
@@ -186,7 +186,7 @@ impl Desk {
             self.notes.pool.get(from).map_or(0, |note| note.held(give.asset) - need.of(give.asset));
         let idle = self.available(give.asset).min(surplus.into()) / SHARE;
         let more = (idle / u128::from(give.amount.max(1))).min((QUOTE_ROOM - 1).into()) as u64;
-        let size = terms.size.checked_mul(1 + more).filter(|_| order.wanted.is_quote);
+        let size = terms.size.checked_mul(1 + more).filter(|_| order.work.quote.is_some());
         size.map(|size| LimitOrder { size, ..terms })
             .filter(|terms| terms.total().is_ok())
             .unwrap_or(terms)

@@ -13,8 +13,8 @@ impl Desk {
     /// Answers the calls that wait for it to rest, or to stand as stated.
     pub(super) fn answer_if_placed(&mut self, order: &mut Order) {
         let is_quiet = order.work.attempt.is_none() && !order.is_cancelled;
-        let has_entered =
-            order.rests(self.now) || (order.awaits_stop() && order.open_row().is_some());
+        let has_entered = order.rests(self.now)
+            || ((order.awaits_stop() || order.is_foreign_quote()) && order.open_row().is_some());
         order.has_stood |= has_entered;
         let is_stated = order.work.quote.as_ref().is_some_and(|quote| quote.is_settled);
         let is_due = |caller: &mut Caller| match caller.awaits {

@@ -210,7 +210,7 @@ impl Desk {
             Err(failure) => return Some(Err(failure)),
         };
         let price = match place.limit {
-            Limit::Price(price) => Ok(price),
+            Limit::Price(price) | Limit::Delegated(price) => Ok(price),
             Limit::Slippage(_) if !place.is_immediate() => {
                 return Some(Err(Failure::Contradictory));
             }
@@ -244,6 +244,7 @@ impl Desk {
         };
         let mut order = Order::new(Ticket {
             exchange,
+            is_quote: matches!(place.limit, Limit::Delegated(_)),
             is_fill_or_kill: place.is_fill_or_kill,
             stop,
             deadline: self.clock.at(call.arrived) + lifetime,

@@ -7,7 +7,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use tonic::{Status, Streaming};
 use veil_api::trading::proto::{Item, SignIn, TraderMessage};
 use veil_api::trading::{Challenge, MESSAGE_ITEMS_MAX, Rejection};
-use veil_market::{Ask, REQUEST_IDS_MAX, ToExchange};
+use veil_market::{Ask, Mandate, REQUEST_IDS_MAX, ToExchange};
 use veil_protocol::{DecodeError, Encoded, PublicKey};
 use veil_rpc::{Binding, Client};
 
@@ -26,9 +26,16 @@ pub struct Reading<'a> {
     /// It counts this client's signed-in traders, as if each were a stream.
     pub seats: Arc<Client>,
     /// Those who have signed in, by their numbers.
-    pub traders: Vec<(PublicKey, OwnedSemaphorePermit)>,
+    pub traders: Vec<SignedIn>,
     /// How many items have come.
     pub items: u64,
+}
+
+pub struct SignedIn {
+    pub trader: PublicKey,
+    /// With one, it is only a delegate of that trader.
+    mandate: Option<Arc<Mandate>>,
+    _seat: OwnedSemaphorePermit,
 }
 
 impl Reading<'_> {
@@ -72,20 +79,21 @@ impl Reading<'_> {
         };
         let unbound = challenge(false, self.challenge);
         let bound = self.binding.map(|binding| challenge(true, binding.0));
-        let signer =
-            move |sign_in: &SignIn| if sign_in.is_bound { bound? } else { unbound }.signer(sign_in);
+        let signer = move |sign_in: &SignIn| {
+            if sign_in.is_bound { bound? } else { unbound }.principal(sign_in)
+        };
         let count = sign_ins.len();
         let signers = self.stream.check(count, move || Vec::from_iter(sign_ins.iter().map(signer)));
         for signer in signers.await {
             let unsigned =
                 || Status::unauthenticated("sign the challenge, for this chain and exchange");
-            let trader = signer.ok_or_else(unsigned)?;
+            let (trader, mandate) = signer.ok_or_else(unsigned)?;
             let too_many = |_| Status::resource_exhausted("too many traders from this address");
             let seat = self.seats.open_stream().map_err(too_many)?;
-            if !shared.audience.join(trader, outbox, self.traders.len() as u32) {
+            if !shared.audience.join(trader, outbox, self.traders.len() as u32, mandate.clone()) {
                 return Err(Status::invalid_argument("a trader signs in only once on a stream"));
             }
-            self.traders.push((trader, seat));
+            self.traders.push(SignedIn { trader, mandate, _seat: seat });
         }
         Ok(())
     }
@@ -118,11 +126,15 @@ impl Reading<'_> {
     }
 
     fn decode(&self, item: &Item) -> Result<(PublicKey, ToExchange), Rejection> {
-        let (trader, _) = self.traders.get(item.trader as usize).ok_or(Rejection::NotSignedIn)?;
+        let SignedIn { trader, mandate, .. } =
+            self.traders.get(item.trader as usize).ok_or(Rejection::NotSignedIn)?;
         let message = ToExchange::decode(&item.body).map_err(|error| match error {
             DecodeError::Oversized { .. } => Rejection::Oversized,
             _ => Rejection::Malformed,
         })?;
+        if mandate.as_ref().is_some_and(|mandate| !mandate.allows(&message)) {
+            return Err(Rejection::BeyondMandate);
+        }
         let named = match &message {
             ToExchange::Open(open) => &open.ticket.trader,
             ToExchange::Request(signed) => match &signed.request.ask {

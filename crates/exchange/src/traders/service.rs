@@ -19,7 +19,7 @@ use veil_rpc::{CallersSocket, ClientLimits, Clients, Role, Unsent, require_role}
 
 use super::checking::check;
 use super::line::Line;
-use super::reading::Reading;
+use super::reading::{Reading, SignedIn};
 use super::stream::Stream;
 use super::writing::{Messages, write};
 use crate::audience::{Outbox, Outgoing};
@@ -161,7 +161,7 @@ impl Service {
     /// Cancel on disconnect need not wait for a guard to lapse once its stream has closed.
     async fn sign_out(&self, Reading { stream, traders, items, .. }: Reading<'_>) {
         let outbox = stream.outbox.clone();
-        let gone = Vec::from_iter(traders.into_iter().filter_map(|(trader, _seat)| {
+        let gone = Vec::from_iter(traders.into_iter().filter_map(|SignedIn { trader, .. }| {
             let guard = self.shared.audience.leave(&trader, &outbox)?;
             Some(Checked { number: items, trader, verdict: Verdict::Gone(guard) })
         }));

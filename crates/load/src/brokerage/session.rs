@@ -117,7 +117,11 @@ impl Session {
             fills: Vec::new(),
             outbox: Vec::new(),
             errands: Errands::new(office.courier.clone(), trader),
-            guest: Guest { number: trader as usize, key: trader_key(&seed, &office.chain).into() },
+            guest: Guest {
+                number: trader as usize,
+                key: trader_key(&seed, &office.chain).into(),
+                mandate: None,
+            },
             office,
             seed,
             history,

@@ -127,7 +127,7 @@ impl Kept {
 }
 
 /// `None` unless a gateway gives one that a receipt key in force has signed.
-pub(super) async fn fetch(connection: &Connection) -> Option<Arc<Listing>> {
+pub(crate) async fn fetch(connection: &Connection) -> Option<Arc<Listing>> {
     let signed = timeout(PATIENCE, connection.gateway().ok()?.listing()).await.ok()?.ok()?;
     let rollup = connection.rollup();
     let charter = rollup.charter();

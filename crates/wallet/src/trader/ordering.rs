@@ -6,6 +6,7 @@ use tokio::sync::oneshot;
 use tokio::time::timeout;
 use veil_desk::{Effect, Failure, Outcome as Ending, Status, Summary, Wish, order_id};
 use veil_market::{Cause, OrderId, Side};
+use veil_protocol::Seed;
 
 use super::claims::Run;
 use super::error::TradeError;
@@ -13,6 +14,7 @@ use super::handle::Trader;
 use super::messages::{Called, Question, Reply};
 use super::requests::{Cancel, OrderRequest, ReplaceRequest};
 use super::views::Order;
+use crate::mandate::Grant;
 use crate::{Cost, Error, Notice, Outcome, Phrase, RequestId, Verdict};
 
 /// A cancel waits this long for its claim, and then goes without one.
@@ -109,9 +111,17 @@ impl Trader {
 
     /// The id of the order that a call with this request id places.
     pub fn order_id(&self, request_id: &str) -> Result<OrderId, Error> {
+        Ok(order_id(&self.seed()?, self.rollup().chain(), request_id))
+    }
+
+    /// What another machine needs to move `order`, which was placed with a delegated limit.
+    pub fn grant(&self, order: &Order) -> Result<Grant, Error> {
+        Ok(Grant::new(&self.seed()?, self.rollup().chain(), order.id, order.exchange, order.terms))
+    }
+
+    fn seed(&self) -> Result<Seed, Error> {
         self.require_phrase()?;
-        let seed = self.shared.vault.phrase().parse::<Phrase>()?.seed();
-        Ok(order_id(&seed, self.rollup().chain(), request_id))
+        Ok(self.shared.vault.phrase().parse::<Phrase>()?.seed())
     }
 
     /// The order that a call with this request id has placed, if one has.

@@ -1,0 +1,209 @@
+//! Mandates: `mandate` for the owner, and `quote` for the machine that holds one.
+
+use std::io::{BufRead, Read, stdin};
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use tokio::sync::mpsc;
+use veil_disk::durable;
+use veil_market::{Kind, Side};
+use veil_wallet::Rollup;
+use veil_wallet::mandate::{Delegate, DelegateNews, Grant, MandateError};
+use veil_wallet::trader::{Limit, OrderRequest};
+
+use super::outcome::{self, Ended, Naming, judge};
+use super::session::lifetime_ms;
+use super::{Session, order_rows, passed_files};
+use crate::{Output, describe};
+
+const LINE_BYTES_MAX: u64 = 4096;
+const LINES: Output = Output { json: true };
+
+#[derive(clap::Args)]
+pub struct Mandate {
+    #[arg(value_parser = ["buy", "sell"])]
+    side: String,
+    /// The most of the base asset that may be traded in all.
+    #[arg(allow_negative_numbers = true)]
+    amount: String,
+    /// The market, as in ETH/USDC.
+    #[arg(value_name = "BASE/QUOTE")]
+    market: String,
+    /// The worst price that may be quoted.
+    #[arg(long, value_name = "PRICE", allow_negative_numbers = true)]
+    limit: String,
+    /// Where to write the mandate. Anyone who has the file can move the quote.
+    #[arg(long, value_name = "FILE")]
+    out: PathBuf,
+    /// How long the mandate lasts.
+    #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = lifetime_ms)]
+    expires: u64,
+    #[command(flatten)]
+    naming: Naming,
+}
+
+#[derive(clap::Args)]
+#[command(
+    after_help = r#"Each line of input is like {"order": "ID", "price": "2010", "amount": "1"}."#
+)]
+pub struct Quote {
+    /// Files that `veil wallet mandate` wrote.
+    #[arg(required = true)]
+    files: Vec<PathBuf>,
+}
+
+/// One line of `quote`'s input.
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Setting {
+    order: String,
+    /// With no price and no amount, the quote leaves the book.
+    price: Option<String>,
+    amount: Option<String>,
+}
+
+/// One line of its output.
+#[derive(Serialize)]
+struct QuoteRow {
+    order: String,
+    price: Option<String>,
+    amount: String,
+    filled: String,
+    reason: Option<String>,
+}
+
+impl Mandate {
+    pub async fn run(self, session: &Session) -> Ended {
+        let verb = self.side.as_str();
+        let unstarted = |cause| self.naming.unstarted(session, verb, cause);
+        let path = passed_files::out_path(&self.out).map_err(unstarted)?;
+        let exchange = session.target.named_exchange().map_err(unstarted)?;
+        let trader = self.naming.trader(session, verb).await?;
+        let rollup = trader.rollup();
+        // An earlier mandate's order stays among the owner's, so its file is no loss.
+        if !passed_files::is_blank(&path).is_ok_and(|is_blank| is_blank)
+            && read_grant(&path, &rollup).is_err()
+        {
+            return Err(unstarted(anyhow!(
+                "{} holds something that is no mandate; give another --out",
+                self.out.display()
+            )));
+        }
+        let request = OrderRequest { exchange, ..self.request(&rollup)? };
+        let placed = trader.place(request, self.naming.request_id.as_ref()).await;
+        trader.release();
+        let judged = judge(&rollup, placed, |order| {
+            let written = durable::write(&path, trader.grant(&order)?.to_text().as_bytes());
+            written.context("the order is placed, but its mandate cannot be written")?;
+            let mut shown = order_rows::with_fills(&rollup, &order);
+            shown.text += &format!(
+                "\nIt is off the book until `veil wallet quote {}` gives it a price.",
+                self.out.display()
+            );
+            Ok(shown)
+        });
+        outcome::print(session, judged)
+    }
+
+    fn request(&self, rollup: &Rollup) -> anyhow::Result<OrderRequest> {
+        let market = rollup.market(&self.market)?;
+        let side = if self.side == "buy" { Side::Buy } else { Side::Sell };
+        let size = rollup.funds(&self.amount, rollup.symbol(market.base))?.amount;
+        let limit = rollup.price(&self.limit, market).context("--limit")?;
+        Ok(OrderRequest {
+            limit: Limit::Delegated(limit),
+            kind: Kind::PostOnly,
+            lifetime_ms: self.expires,
+            ..OrderRequest::limit(market, side, size, limit)
+        })
+    }
+}
+
+impl Quote {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let connection = session.connect().await?;
+        let rollup = connection.rollup();
+        let grants = self.files.iter().map(|path| read_grant(path, rollup));
+        let grants = grants.collect::<anyhow::Result<Vec<_>>>()?;
+        let mut delegate = Delegate::open(&connection, grants.clone()).await?;
+        let mut lines = input_lines();
+        loop {
+            tokio::select! {
+                news = delegate.next() => LINES.print(&QuoteRow::new(rollup, &grants, news)?, "")?,
+                line = lines.recv() => {
+                    let Some(line) = line else { break };
+                    if let Err(error) = set(&mut delegate, rollup, &grants, &line) {
+                        LINES.print(&json!({ "error": describe(&error), "line": line.trim() }), "")?;
+                    }
+                }
+            }
+        }
+        delegate.close().await;
+        Ok(())
+    }
+}
+
+impl QuoteRow {
+    fn new(rollup: &Rollup, grants: &[Grant], news: DelegateNews) -> Result<Self, MandateError> {
+        let order = news.quote.to_string();
+        let market = grant_for(grants, &order)?.terms.market;
+        let (price, amount) = news.standing.ok().flatten().unzip();
+        Ok(Self {
+            order,
+            price: price.map(|price| rollup.show_price(price, market)),
+            amount: rollup.decimal(market.base, amount.unwrap_or(0)),
+            filled: rollup.decimal(market.base, news.filled),
+            reason: news.standing.err().map(|reason| reason.to_string()),
+        })
+    }
+}
+
+fn set(
+    delegate: &mut Delegate,
+    rollup: &Rollup,
+    grants: &[Grant],
+    line: &str,
+) -> anyhow::Result<()> {
+    let Setting { order, price, amount } = serde_json::from_str(line)?;
+    let grant = grant_for(grants, &order)?;
+    let market = grant.terms.market;
+    let off_book = (grant.terms.price, 0);
+    let read = || {
+        ensure!(price.is_some() == amount.is_some(), "give both a price and an amount, or neither");
+        let Some((price, amount)) = price.zip(amount) else { return Ok(off_book) };
+        Ok((
+            rollup.price(&price, market)?,
+            rollup.funds(&amount, rollup.symbol(market.base))?.amount,
+        ))
+    };
+    // A bot that meant to move its quote must not be left with the old price.
+    let wanted = read();
+    let (price, amount) = *wanted.as_ref().unwrap_or(&off_book);
+    delegate.set(grant.quote(), price, amount)?;
+    wanted.map(drop)
+}
+
+fn grant_for<'a>(grants: &'a [Grant], order: &str) -> Result<&'a Grant, MandateError> {
+    grants.iter().find(|grant| grant.quote().to_string() == order).ok_or(MandateError::NoSuchQuote)
+}
+
+fn read_grant(path: &Path, rollup: &Rollup) -> anyhow::Result<Grant> {
+    Grant::from_text(&passed_files::read(path, "mandate")?, rollup)
+        .with_context(|| path.display().to_string())
+}
+
+/// The runtime would wait for a read of its own when it stops, so this has a plain thread.
+fn input_lines() -> mpsc::Receiver<String> {
+    let (sender, lines) = mpsc::channel(1);
+    std::thread::spawn(move || {
+        let mut line = String::new();
+        while let Ok(1..) = stdin().lock().take(LINE_BYTES_MAX).read_line(&mut line) {
+            if sender.blocking_send(std::mem::take(&mut line)).is_err() {
+                return;
+            }
+        }
+    });
+    lines
+}

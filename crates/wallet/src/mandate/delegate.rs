@@ -1,0 +1,259 @@
+//! States quotes under mandates, and states them again each second and to each new leader.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use tokio::sync::mpsc;
+use tokio::time::{Interval, MissedTickBehavior, interval};
+use veil_api::trading::{Event, Guest, Link, Member, Traders};
+use veil_market::{
+    ExchangeId, FromExchange, GUARD_LIFETIME, OffBook, OrderId, Rate, Set, Term, Time, ToExchange,
+};
+
+use super::grant::{Grant, MandateError};
+use crate::Connection;
+use crate::trader::fetch_listing;
+
+const RENEWAL: Duration = Duration::from_secs(1);
+const EVENTS_MAX: usize = 1024;
+
+/// Its quotes leave the book four seconds after [`Self::next`] was last awaited.
+pub struct Delegate {
+    quotes: Vec<Quote>,
+    members: Vec<MemberLink>,
+    events: mpsc::Receiver<(usize, Event)>,
+    /// The log's latest time, and when it was heard.
+    clock: Option<(Time, Instant)>,
+    renewals: Interval,
+    news: VecDeque<DelegateNews>,
+}
+
+/// What an exchange has said of a quote. Only the owner can check it.
+#[derive(Clone, Copy, PartialEq)]
+pub struct DelegateNews {
+    /// The quote's id.
+    pub quote: OrderId,
+    /// Its price and the base units that are open, `None` if nothing is to be, or why it cannot stand.
+    pub standing: Result<Option<(Rate, u64)>, OffBook>,
+    /// The base units that it has traded in all.
+    pub filled: u64,
+}
+
+struct MemberLink {
+    exchange: ExchangeId,
+    link: Link,
+    term: Option<Term>,
+}
+
+struct Quote {
+    grant: Grant,
+    guest: Guest,
+    price: Rate,
+    /// What is to be open, beyond the fills that were known when it was set.
+    amount: u64,
+    /// `None` until an exchange has said what the quote has traded.
+    filled_at_set: Option<u64>,
+    filled: Option<u64>,
+    revision: u64,
+    /// The first revision of the latest setting. Results of earlier ones are out of date.
+    first_revision: u64,
+    result: Option<Result<(), OffBook>>,
+    told: Option<DelegateNews>,
+}
+
+impl Delegate {
+    /// Starts to connect to each member of the exchanges of `grants`. Every quote starts off the book.
+    pub async fn open(connection: &Connection, grants: Vec<Grant>) -> Result<Self, MandateError> {
+        if BTreeSet::from_iter(grants.iter().map(Grant::quote)).len() < grants.len() {
+            return Err(MandateError::Twice);
+        }
+        let listing = fetch_listing(connection).await.ok_or(MandateError::NoExchange)?;
+        let authority = connection.authority().ok_or(MandateError::NoExchange)?;
+        let traders = Traders {
+            chain: *connection.rollup().chain(),
+            keys: Arc::new([]),
+            watch_prices: false,
+        };
+        let (sender, events) = mpsc::channel(EVENTS_MAX);
+        let mut members = Vec::new();
+        for exchange in BTreeSet::from_iter(grants.iter().map(|grant| grant.exchange)) {
+            let listed = Member::all(&listing.directory, exchange, authority);
+            if listed.is_empty() {
+                return Err(MandateError::NoExchange);
+            }
+            for member in listed {
+                let link = Link::open(member, traders.clone(), members.len(), sender.clone());
+                members.push(MemberLink { exchange, link, term: None });
+            }
+        }
+        let quotes = grants
+            .into_iter()
+            .enumerate()
+            .map(|(number, grant)| Quote::new(number, grant))
+            .collect();
+        let mut renewals = interval(RENEWAL);
+        renewals.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        Ok(Self { quotes, members, events, clock: None, renewals, news: VecDeque::new() })
+    }
+
+    /// Puts `amount` base units of a quote at `price`, or as many as its mandate has left. Zero takes
+    /// it off the book, and so does a price that is refused.
+    pub fn set(&mut self, id: OrderId, price: Rate, amount: u64) -> Result<(), MandateError> {
+        let number = self.quotes.iter().position(|quote| quote.grant.quote() == id);
+        let number = number.ok_or(MandateError::NoSuchQuote)?;
+        let quote = &mut self.quotes[number];
+        let is_allowed = quote.grant.terms.improved_to(price).is_some();
+        match is_allowed {
+            true => quote.set(price, amount),
+            false => quote.set(quote.price, 0),
+        }
+        self.state(number);
+        is_allowed.then_some(()).ok_or(MandateError::BeyondLimit)
+    }
+
+    /// Waits for a quote to change. It is safe to drop the future.
+    pub async fn next(&mut self) -> DelegateNews {
+        loop {
+            if let Some(news) = self.news.pop_front() {
+                return news;
+            }
+            tokio::select! {
+                Some((member, event)) = self.events.recv() => self.hear(member, event),
+                _ = self.renewals.tick() => self.state_all(),
+            }
+        }
+    }
+
+    /// Takes every quote off the book. The mandates stay good.
+    pub async fn close(mut self) {
+        self.quotes.iter_mut().for_each(|quote| quote.set(quote.price, 0));
+        self.state_all();
+        drop(self.events);
+        futures::future::join_all(self.members.into_iter().map(|member| member.link.close())).await;
+    }
+
+    fn hear(&mut self, member: usize, event: Event) {
+        let Event::Heard(heard) = event else {
+            self.members[member].term = None;
+            return;
+        };
+        let before = (self.members[member].term, self.clock.is_some());
+        for news in heard.news {
+            match news {
+                FromExchange::Leading(term) => self.members[member].term = term,
+                FromExchange::Clock(signed) => {
+                    self.clock = Some((signed.moment.time, Instant::now()))
+                }
+                _ => {}
+            }
+        }
+        if before != (self.members[member].term, self.clock.is_some()) {
+            self.state_all();
+        }
+        for (number, message) in heard.items {
+            let quote = &mut self.quotes[number];
+            let was_waiting = quote.filled_at_set.is_none() && quote.amount > 0;
+            quote.hear(message);
+            if was_waiting {
+                quote.set(quote.price, quote.amount);
+                self.state(number);
+            } else {
+                self.news.extend(quote.take_news());
+            }
+        }
+    }
+
+    fn state_all(&mut self) {
+        (0..self.quotes.len()).for_each(|number| self.state(number));
+    }
+
+    fn state(&mut self, number: usize) {
+        let quote = &mut self.quotes[number];
+        let members = self.members.iter().filter(|member| member.exchange == quote.grant.exchange);
+        let Some(MemberLink { link, term: Some(term), .. }) =
+            members.max_by_key(|member| member.term)
+        else {
+            return;
+        };
+        let Some(now) = self.clock.map(|(time, heard)| time + heard.elapsed()) else { return };
+        // The time puts it after every revision of a delegate that ran earlier.
+        quote.revision = now.0.max(quote.revision + 1);
+        let Quote { revision, price, .. } = *quote;
+        let set = Set {
+            id: quote.grant.quote(),
+            term: *term,
+            revision,
+            price,
+            total: quote.total(),
+            until: now + GUARD_LIFETIME,
+        };
+        link.send_as(vec![(quote.guest.clone(), ToExchange::Set(set))]);
+    }
+}
+
+impl Quote {
+    fn new(number: usize, grant: Grant) -> Self {
+        Self {
+            guest: Guest {
+                number,
+                key: grant.key().into(),
+                mandate: Some(grant.mandate.clone().into()),
+            },
+            price: grant.terms.price,
+            grant,
+            amount: 0,
+            filled_at_set: None,
+            filled: None,
+            revision: 0,
+            first_revision: 0,
+            result: None,
+            told: None,
+        }
+    }
+
+    fn set(&mut self, price: Rate, amount: u64) {
+        self.price = price;
+        self.amount = amount;
+        self.filled_at_set = self.filled;
+        self.first_revision = self.revision + 1;
+        self.result = None;
+        self.told = None;
+    }
+
+    /// A setting that was refused must not come back by a renewal. One that only lapsed may.
+    fn is_refused(&self) -> bool {
+        self.result.is_some_and(|result| {
+            result.is_err_and(|cause| !matches!(cause, OffBook::Expired | OffBook::NoSuchQuote))
+        })
+    }
+
+    fn total(&self) -> u64 {
+        let filled = self.filled_at_set.filter(|_| self.amount > 0 && !self.is_refused());
+        filled.map_or(0, |filled| filled.saturating_add(self.amount).min(self.grant.terms.size))
+    }
+
+    fn hear(&mut self, message: FromExchange) {
+        match message {
+            FromExchange::Fill(fill, _) => self.filled = self.filled.max(Some(fill.after.filled)),
+            FromExchange::Stated { revision, filled, result, .. } => {
+                // An exchange that has no such quote knows nothing of its fills either.
+                if result != Err(OffBook::NoSuchQuote) || self.filled.is_none() {
+                    self.filled = Some(filled);
+                }
+                if revision >= self.first_revision && !self.is_refused() {
+                    self.result = Some(result);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn take_news(&mut self) -> Option<DelegateNews> {
+        let filled = self.filled?;
+        let open = self.total().saturating_sub(filled);
+        let standing = self.result?.map(|()| (open > 0).then_some((self.price, open)));
+        let news = DelegateNews { quote: self.grant.quote(), standing, filled };
+        (self.told.replace(news) != Some(news)).then_some(news)
+    }
+}

@@ -36,7 +36,7 @@ A mark says which notes were made for orders. But a wallet that cannot pay for a
 It costs two entries of postage, and the closure of an unused line shows nothing that the note's exit does not.
 
 One round now ends any number of orders from the phrase alone, where chains needed two. So the rule against a long order on the unsettled first fill of another is gone.
-One bound got worse. The desk saves nothing before it sends a move, so an exit cannot revoke the successor of a move that got no answer. Such a move expires in two minutes.
+One bound got worse. The desk saves nothing before it sends a move, so an exit cannot revoke the successor of a move that got no answer. Such a move expires in two minutes. That was [mended later](bugs/exit_misses_unmade_move.md).
 
 ### A plain note keeps its bytes
 

@@ -12,7 +12,7 @@ The clocks ride on the replicas' existing calls about disk space. The ledger sti
 
 **Cost.** Two more questions to the exchange for each order with new fills.
 
-**Open.** A taken offer has no exchange, and an exchange forgets old orders. Those rows keep their batch's time, as the manual says. `tests/repro/forgotten_fill_misdated.py` is expected to fail for a forgotten fill. It [has its `order`](unseen_order_unnamed.md) now.
+**Open.** An exchange forgets old orders. Those rows keep their batch's time, as the manual says. `tests/repro/forgotten_fill_misdated.py` is expected to fail for a forgotten fill. It [has its `order`](unseen_order_unnamed.md) now.
 A first link's salt has only a hash of the order's id, and the exchange alone knows when it matched.
 
 **What would not do.** Only the taker knows when it took an offer, and its leg has no room to tell the maker. Its salt already holds that moment for its own devices, and which offer it took.
@@ -23,3 +23,7 @@ notes the time of an offer that needed no move. The offer's own salt could not c
 time of the taking to within 2.5 s, which no maker can know.
 
 **Since the order table.** The log decides each id for all exchanges. `tests/repro/wallet_cannot_know.py` needs a rebuild to lose the id, and its old case passes in `copied_folder_orders_again.py`.
+
+**Fixed since: the taker tells the maker.** "What would not do" was wrong on one point. The taker lacks a mask that the maker's phrase can undo only until the offer brings one. It now brings a key that follows from the maker's leg, and the taker
+masks 14 bits of its moment with that. They take the place of 14 of the 24 bits that said which offer it took, and still do that job, as the key differs between offers. Two offers with the very same order are told apart by the other ten.
+A taker can lie, but only within the life of the batch. `tests/repro/taken_offer_dated_early.py` now asks for the time of the taking, also in a restored folder.

@@ -1,4 +1,4 @@
-"""An offer is taken while its maker is away. Its row must not be dated before the offer was made, and must say that its time is approximate."""
+"""An offer is taken while its maker is away. Every folder of both sides must date it when it was taken."""
 
 from datetime import datetime
 
@@ -15,20 +15,21 @@ def scenario():
             # This opens a batch well before the offer.
             steadily(taker, "withdraw", 1, "USDC")
             time.sleep(3)
-            file, before = c.scratch / name, time.time()
+            file = c.scratch / name
             steadily(maker, "offer", "--give", 1, "ETH", "--get", 1, "USDC", "--out", file)
+            time.sleep(3)
+            before = time.time()
             steadily(taker, "accept", file)
-            row = maker.history("trade")[-1]
-            shown = datetime.fromisoformat(row["time"]).timestamp()
-            check(
-                shown >= int(before),
-                f"an offer on a note that was {name} is dated before it was made",
-            )
-            check(row.get("approximate_time"), "the maker's row claims to know the time")
-            check(
-                not taker.history("trade")[-1].get("approximate_time"), "the taker's row does not"
-            )
-        return "each row said what it knew"
+            after = time.time()
+            for folder in maker, taker, maker.restored(f"{name}-restored"):
+                row = folder.history("trade")[-1]
+                shown = datetime.fromisoformat(row["time"]).timestamp()
+                check(
+                    before - 1.2 <= shown <= after + 0.2,
+                    f"an offer on a note that was {name} is not dated when it was taken",
+                )
+                check(not row["approximate_time"], "a row does not know its time")
+        return "each row had the time of the taking"
 
 
 main(scenario)

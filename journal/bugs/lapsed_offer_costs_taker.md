@@ -12,5 +12,5 @@ Between the two, the taker's swap is sent and refused, and the wallet [proves th
 **The fix that was put off.** The offer's file could state the time, so that a taker refuses before signing. A false time would only cost the maker a trade. The saved request and its outcome would have to carry the time too,
 so that a repeat gives the same file, and that needs a migration of the wallet's state.
 
-**Fixed since.** Under the fifth rules an offer states its time, and the taker compares that with the operator's clock before it signs. No migration was needed: the addition starts with a nullifier that no note has, so older offers keep their bytes.
-The test no longer waits for the height, and `an_offer_that_the_clock_has_ended_costs_its_taker_nothing` has blocks so long that only the clock can have ended it.
+**Fixed since.** Under the fifth rules an offer states its time, and the taker compares that with the operator's clock before it signs. No migration was needed: a stored offer's addition starts with an id that no chain has, so older offers keep their bytes.
+The test no longer waits for the height, and `an_offer_that_the_clock_has_ended_costs_its_taker_nothing` stalls the ledger, so that only the clock can have ended it.

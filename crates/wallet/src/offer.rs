@@ -6,6 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_desk::{Mark, MomentKey};
 use veil_protocol::{ChainId, Encoded, Format, Height, Nullifier, SealedLeg, Slot, hash_of};
 
+/// Stands where a stored offer with no timing has its chain's id.
+const TIMING_FOLLOWS: ChainId = ChainId(*b"veil/an offer's timing follows..");
+
 /// An exact swap, seen from one side.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Swap {
@@ -45,46 +48,29 @@ pub struct Timing {
 }
 
 impl Encoded for Offer {
-    const FORMAT: Format = Format { name: "offer", version: 2, bytes_max: 1200 };
-
-    fn own_version(&self) -> Option<u8> {
-        Some(if self.timing.is_some() { 2 } else { 1 })
-    }
-
-    fn migrate(version: u8, body: &[u8]) -> Option<Vec<u8>> {
-        (version == 1).then(|| body.to_vec())
-    }
+    const FORMAT: Format = Format { name: "offer", version: 1, bytes_max: 1200 };
 }
 
-/// An offer with no timing has the bytes that every release gave it. Before its nullifier, any other
-/// has [`Nullifier::MAX`], which is no note's, and the timing.
+/// An offer with no timing has the bytes that every release gave it.
 impl BorshSerialize for Offer {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.chain, self.swap, self.expiry).serialize(writer)?;
         if let Some(timing) = self.timing {
-            (Nullifier::MAX, timing).serialize(writer)?;
+            (TIMING_FOLLOWS, timing).serialize(writer)?;
         }
-        (self.nullifier, &self.leg).serialize(writer)
+        (self.chain, self.swap, self.expiry, self.nullifier, &self.leg).serialize(writer)
     }
 }
 
 impl BorshDeserialize for Offer {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
-        let (chain, swap, expiry) = BorshDeserialize::deserialize_reader(reader)?;
-        let (timing, nullifier) = match Nullifier::deserialize_reader(reader)? {
-            Nullifier::MAX => {
-                (Some(Timing::deserialize_reader(reader)?), Nullifier::deserialize_reader(reader)?)
+        let (timing, chain) = match ChainId::deserialize_reader(reader)? {
+            TIMING_FOLLOWS => {
+                (Some(Timing::deserialize_reader(reader)?), ChainId::deserialize_reader(reader)?)
             }
-            nullifier => (None, nullifier),
+            chain => (None, chain),
         };
-        Ok(Self {
-            chain,
-            swap,
-            expiry,
-            nullifier,
-            leg: SealedLeg::deserialize_reader(reader)?,
-            timing,
-        })
+        let (swap, expiry, nullifier, leg) = BorshDeserialize::deserialize_reader(reader)?;
+        Ok(Self { chain, swap, expiry, nullifier, leg, timing })
     }
 }
 

@@ -1,7 +1,7 @@
 //! Offers as text, for a file or a message.
 
 use serde::{Deserialize, Serialize};
-use veil_protocol::{DecodeError, Encoded, Height, pasted_hex};
+use veil_protocol::{DecodeError, Encoded, Height, checked_hex, pasted_checked_hex, pasted_hex};
 
 use crate::{Offer, Rollup, pasted_json};
 
@@ -29,6 +29,9 @@ struct OfferFile {
     maker_gets: String,
     expires_at_height: Height,
     offer: String,
+    /// It stands apart, so that a program which knows nothing of it can read the rest.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    timing: Option<String>,
 }
 
 impl Offer {
@@ -42,6 +45,10 @@ impl Offer {
         let file: OfferFile = pasted_json::read(text).ok_or(OfferFileError::NotAnOffer)?;
         let offer =
             Self::decode(&pasted_hex(&file.offer).map_err(|_| OfferFileError::NotAnOffer)?)?;
+        let read = |text: &str| borsh::from_slice(&pasted_checked_hex(text)?).ok();
+        let timing =
+            file.timing.as_deref().map(|text| read(text).ok_or(OfferFileError::NotAnOffer));
+        let offer = Self { timing: timing.transpose()?, ..offer };
         if offer.chain != *rollup.chain() {
             return Err(OfferFileError::WrongChain);
         }
@@ -51,8 +58,9 @@ impl Offer {
     fn file(&self, rollup: &Rollup) -> OfferFile {
         let [maker_gives, maker_gets] =
             [self.swap.give, self.swap.get].map(|funds| rollup.show(funds.asset, funds.amount));
-        let offer = hex::encode(self.encode());
-        OfferFile { maker_gives, maker_gets, expires_at_height: self.expiry, offer }
+        let offer = hex::encode(Self { timing: None, ..self.clone() }.encode());
+        let timing = self.timing.map(|timing| checked_hex(&veil_chain::encode(&timing)));
+        OfferFile { maker_gives, maker_gets, expires_at_height: self.expiry, offer, timing }
     }
 }
 

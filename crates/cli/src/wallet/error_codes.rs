@@ -151,6 +151,7 @@ impl ErrorCode {
         match failure {
             Failure::OtherTerms => Self::RequestIdReused,
             Failure::Earlier(_) => Self::RefusedEarlier,
+            Failure::Forbidden(_) => Self::Forbidden,
             Failure::NoFunds => Self::InsufficientFunds,
             Failure::NoFees | Failure::NotSpent => Self::InsufficientFee,
             Failure::NoPrice => Self::Unmatched,

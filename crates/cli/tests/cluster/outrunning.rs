@@ -1,8 +1,10 @@
 //! An operator that fills an owner's order just ahead of each exit, and hides that it has.
 
+use std::collections::BTreeSet;
+
 use futures::TryStreamExt;
 use serde_json::{Value, json};
-use veil_protocol::QueuedExit;
+use veil_protocol::{InboxEntry, Nullifier, PublicKey, QueuedExit};
 
 use crate::harness::{
     Cluster, Trader, await_deposits, block_on, eventually, sentence, stderr, tokens,
@@ -124,4 +126,25 @@ fn one_round_is_enough_however_many_orders_stand_on_each_others_unsettled_fills(
     }
     outrun(&copy, &mallory);
     assert_eq!(tokens(&leave_with_the_operator_gone(&copy)), "60 USDC, 0.4 ETH");
+}
+
+#[test]
+fn an_exit_covers_the_successors_of_a_move_that_was_never_made() {
+    let cluster = Cluster::up("--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    alice.await_final();
+    // The exchange declines the order, and has been given the move that makes its note.
+    alice.fails("buy 1 ETH/USDC --price 12.345678", "tick");
+    alice.json_from_the_ledger("exit --wait");
+    let inbox = block_on(async { cluster.ledger().inbox(0).await.unwrap() });
+    let revoked = BTreeSet::from_iter(inbox.iter().filter_map(|arrival| match arrival.entry {
+        InboxEntry::Exit(exit) => Some(exit.nullifier),
+        _ => None,
+    }));
+    let closed = BTreeSet::from_iter(inbox.iter().filter_map(|arrival| match arrival.entry {
+        InboxEntry::Closure(line) => Some(Nullifier::of_key(&PublicKey::of_name(&line.owner))),
+        _ => None,
+    }));
+    assert_eq!(revoked.intersection(&closed).count(), 3, "the note, and both successors");
 }

@@ -73,13 +73,6 @@ fn offers_end_cleanly_and_two_devices_share_one_phrase() {
     eventually("expiry", || {
         (laptop.json("balance")["offers"] == serde_json::json!([])).then_some(())
     });
-    // The maker's list also goes by the clock, but a taker sees only the height in the file.
-    let file = std::fs::read(cluster.path("expired")).unwrap();
-    let file: serde_json::Value = serde_json::from_slice(&file).unwrap();
-    let expiry = file["expires_at_height"].as_u64().unwrap();
-    eventually("the offer's last block", || {
-        (cluster.json("ledger status")["final_height"].as_u64().unwrap() > expiry).then_some(())
-    });
     carol.fails("accept expired", "expired");
     assert_eq!(carol.holds(), "1 FEE, 5 ETH");
 
@@ -111,4 +104,18 @@ fn offers_end_cleanly_and_two_devices_share_one_phrase() {
         carol.fails(line, cause);
     }
     assert_eq!(carol.holds(), "1 FEE, 5 ETH");
+}
+
+#[test]
+fn an_offer_that_the_clock_has_ended_costs_its_taker_nothing() {
+    let cluster = Cluster::up("--block-time 1s");
+    // She cannot pay for a move, so her offer needs no receipt while the ledger is stalled.
+    let (alice, _) = cluster.trader("alice", "10 USDC 0.0012 FEE");
+    let (bob, _) = cluster.trader("bob", "5 ETH 1 FEE");
+    await_deposits(&[&alice, &bob]);
+    cluster.json("ledger set --stalled true");
+    alice.json("offer --give 10 USDC --get 1 ETH --out offer --expires 3s");
+    eventually("its end", || alice.json("balance")["offers"][0].is_null().then_some(()));
+    assert_eq!(bob.ends("accept offer", "refused")["code"], "expired");
+    assert_eq!(bob.holds(), "1 FEE, 5 ETH");
 }

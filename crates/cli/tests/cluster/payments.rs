@@ -119,7 +119,7 @@ fn a_view_key_shows_the_same_balances_and_history_and_spends_nothing() {
     alice.json("deposit 10 USDC --wait");
     alice.await_final();
 
-    // Only a folder that knew an order has its id, and the time of its first fill.
+    // Only a folder that knew an order has the time of its first fill.
     let rows = |folder: &Trader| folder.json("history --all")["history"].clone();
     let late = watch("late");
     assert_eq!(rows(&late), rows(&cluster.restore("restored", &phrase).0));

@@ -118,6 +118,7 @@ impl Desk {
             made: vec![kept.name],
             partner: None,
             fill: None,
+            run: None,
         };
         self.journal.put(Subject::Spend(leg.key), Fact::Spend(Some(undo.into())));
         self.check_note(kept.key());

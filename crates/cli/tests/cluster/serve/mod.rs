@@ -61,6 +61,7 @@ fn only_a_program_with_the_token_is_served_and_a_trade_only_token_moves_nothing_
             "/accept",
             "/deposit",
             "/faucet",
+            "/fund",
             "/invoice",
             "/invoice/read",
             "/offer",

@@ -72,7 +72,7 @@ fn read_config(text: &str) -> anyhow::Result<NodeConfig> {
 }
 
 /// A node's configuration, and its folder, from which the paths in it start.
-pub(crate) fn load(config: &Path) -> anyhow::Result<(NodeConfig, PathBuf)> {
+pub fn load(config: &Path) -> anyhow::Result<(NodeConfig, PathBuf)> {
     let path = std::path::absolute(config)?;
     let text = crate::pasted::read_file(&path)?;
     let config = read_config(&text).with_context(|| format!("in {}", path.display()))?;

@@ -1,0 +1,61 @@
+#!/usr/bin/env bash
+# Sends fills straight to a local group of sequencers, and prints what each of their threads pays for one.
+# The sequencers are real. The other nodes have a stand-in for proofs, so this says nothing of settlement.
+set -euo pipefail
+
+if [[ $# -lt 3 ]]; then
+  cat >&2 <<'END'
+Usage: benches/order-log.sh RESTING_ORDERS SECONDS RATE...
+Needs jq, and `cargo build --release --bin veil --example order_log`. VEIL and DRIVER name those programs.
+FLAGS go to `veil cluster up`. DURING is run beside each run.
+END
+  exit 2
+fi
+veil=${VEIL:-target/release/veil}
+driver=${DRIVER:-target/release/examples/order_log}
+work=$(mktemp -d)
+cluster=$work/cluster
+trap 'jobs -p | xargs -r kill || true; "$veil" cluster down --dir "$cluster" >/dev/null; rm -rf "$work"' EXIT
+
+# nodes FILTER
+nodes() { "$veil" cluster status --dir "$cluster" --json | jq -r ".nodes[] | $1" || true; }
+
+# Prints each thread's node, its name and the clock ticks that it has used.
+ticks() {
+  while read -r name pid; do
+    sed -E "s/^[0-9]+ \((.*)\)/$name \1/" /proc/"$pid"/task/*/stat 2>/dev/null || true
+  done <"$work/measured" | awk '{ sub(/-?[0-9]+$/, "", $2); print $1, $2, $14 + $15 }'
+}
+
+# costs FILLS
+costs() {
+  ticks | awk -v scale="$((1000000 / $(getconf CLK_TCK)))" -v fills="$1" '
+    { used[$1 " " $2] += (FILENAME == "-" ? $3 : -$3) * scale / fills }
+    END { for (thread in used) if (used[thread] >= 0.3) print thread, used[thread] }' "$work/before" - | sort |
+    awk '{ all[$1] += $3; parts[$1] = parts[$1] sprintf(", %s %.1f", $2, $3) }
+      END { for (node in all) printf "  %s: %.1f us a fill%s\n", node, all[node], parts[node] }' | sort
+}
+
+read -ra flags <<<"${FLAGS:-}"
+"$veil" cluster up --dir "$cluster" --detach --builders 1 --gateways 1 --exchange-members 1 \
+  --proof-cost 0s --block-time 3s --provers 1 --prover-slots 32 "${flags[@]}" >/dev/null
+nodes 'select(.role == "sequencer") | "\(if .leader then "leader" else .name end) \(.pid)"' >"$work/measured"
+member=$(nodes 'select(.role == "exchange").name')
+nodes 'select(.role | test("exchange|ledger|builder|prover")) | "\(.name) \(.pid)"' >"$work/replaced"
+while read -r name pid; do
+  kill "$pid"
+  flock "$cluster/$name/node.pid" true
+  [[ $name == "$member" ]] && continue
+  "$driver" settle "$cluster/$name/node.toml" &
+  [[ $name != builder* ]] || echo "$name $!" >>"$work/measured"
+done <"$work/replaced"
+
+"$driver" trade "$cluster" "$member" "$@" | while read -r line; do
+  if [[ $line == start ]]; then
+    ticks >"$work/before"
+    "${DURING:-true}" "$work/measured" </dev/null &
+  else
+    echo "$line"
+    costs "${line%% *}"
+  fi
+done

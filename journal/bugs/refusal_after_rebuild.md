@@ -25,3 +25,14 @@ after the rebuild. The sequencers see the same bytes in both, and refusing in bo
 A copy that [waited in a paused gateway](paused_gateway_revives_refused.md) was the way in which that could happen with honest parties, and is now marked as a resend.
 
 So this is one case of [losing most disks](known-4-most-disks-lost.md): a refusal is kept by the same majority as a receipt. `a_refusal_outlasts_a_rebuild_even_for_a_copy_that_is_not_marked_as_a_resend` is expected to fail.
+
+## Two later designs, neither built
+
+[A review](../limits-review.md#a-refused-action-that-is-taken-after-a-rebuild) showed that this can be fixed at a price. A model then traced what two designs would take.
+
+| Design | Price |
+|---|---|
+| After a rebuild, take only a move on an earlier note | The sequencers mark the earlier notes at every fence, and a power cut of ten minutes makes one. So each such cut would end every offer and cost a fee for every note. It needs a new refusal, and a retry through a move in each of the wallet's payments, offers, acceptances and withdrawals, in `Purse`, the load tool and the fault harness. Any other client could spend nothing until it was rewritten |
+| Refuse an action on earlier notes if it expires within ten minutes of the fence | It is a few lines, and covers all that the wallet sends, as that is signed for ten minutes. But `veil load` signs for five, and any client may. All of such a client's new actions would be refused for the other five minutes after each fence. An action that is signed for longer would still be taken |
+
+The second trades a rare wrong answer for a certain outage. The first is right, but should wait until a loss of the log can be told from a long power cut.

@@ -42,7 +42,7 @@ same reason would break the promise that a power cut loses none. So only a rebui
 **The leader does not trust its wall clock.** With the wall clock in each entry, a new leader an hour ahead would fire every timer, and the log's time would then
 stand still for an hour under the next. With a steady clock alone, a machine that was suspended overnight would misdate fills for ever. So the leader steers by
 1%, and steps only as far as the ledger's replicas agree. At a break it takes the wall clock. The ledger's time was weighed there and dropped: after a power cut
-its latest block is old, and the clock would jump again under the first new orders.
+its latest block is old, and the clock would jump again under the first new orders. It now [asks the ledger's replicas](bugs/clock_ahead_at_break.md).
 
 **A listing comes from an entry of its own.** The time of the last entry would tell anyone when the last order was placed. For the same reason an exchange hears only
 of regular beats, and of entries that concern it. Calls that arrive together share an entry.
@@ -70,4 +70,3 @@ depended on that estimate.
 - The leader reads its own entries back from the log, and so prepares each order twice.
 - A cancel that comes through another exchange is not shown to the row's exchange first. Holding it would stall the carrier's parcels.
 - Nothing limits the rate of an exchange's useless commands, or of its images.
-- A leader whose wall clock is far ahead at a break moves the log's time ahead for good.

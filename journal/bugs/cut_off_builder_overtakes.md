@@ -19,6 +19,17 @@ the whole group each must show what it holds, and one that stays silent for thre
 
 **Not chosen.** A parent root in the endorsement does not help, as the lost batch and the new one have the same parent. A fence after every start would add a minute to each power cut.
 
-**What remains.** A backup that is under ten minutes old gets no fence if [no witness](young_backup_lacks_receipt.md) knows of more.
-A builder that joined after it is not awaited, so its batch can still settle: `a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt` is expected to fail.
-Chains that lack the fourth rules have no empty batch, and so [wait for their upgrade](old_rules_ignore_lost_receipt.md).
+## A builder that the backup does not know
+
+A backup that is under ten minutes old gets no fence if [no witness](young_backup_lacks_receipt.md) knows of more. A builder that joined after it is not awaited. It could then break the new receipts in two ways.
+
+- **It went on posting while no sequencer answered.** It now does so only once the ledger has a piece of a batch from after it joined, or of every batch that it has heard of. Either shows the restored sequencers their loss, and they make a fence.
+  A poster sends a batch's data as soon as it has that, so this holds back only a builder that has got nothing through since it started.
+- **It came back, and was chosen to post because it had built the most.** The sequencers also stopped sealing when they heard of its batches. Now a log that has given later receipts goes on sealing, and neither chooses that builder nor names it as a source of batches.
+  Trading stays shut until one of the later batches is final, which makes the lost ones void. A builder is chosen only after the core has compared it with the log, which takes one more report at its start.
+
+The tests are `a_new_builder_posts_alone_only_once_the_ledger_would_expose_a_backup_that_lacks_it` and `a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt`.
+
+A list of builders beside the genesis file was not chosen, as a backup of a whole machine takes that back too.
+
+**What remains.** If the builder that comes back is the only one, it must be restarted before the later receipts can settle. Chains that lack the fourth rules have no empty batch, and so [wait for their upgrade](old_rules_ignore_lost_receipt.md).

@@ -19,7 +19,7 @@ If the lost batch waited in the ledger's pool, or with a cut-off builder that th
 **Cost.** A gateway decodes one receipt in each message of answers. Pieces that a lost history left behind cost a fence at each start of the whole group, until the chain has passed their numbers.
 
 **What remains.** If every gateway that [heard of](slow_gateway_misses_backup.md) a lost receipt has [lost its file](restarted_gateway_misses_backup.md) too, no node may know of it. That past and a power cut leave the same disks and memories, so no rule can tell them apart.
-A lost batch can then overtake only from a cut-off builder that joined after the backup and had posted none of it. `a_young_backup_is_noticed_though_no_other_node_remembers_what_it_lacks` is expected to fail.
+A cut-off builder that joined after the backup [does not post](cut_off_builder_overtakes.md#a-builder-that-the-backup-does-not-know) the lost batch. `a_young_backup_is_noticed_though_no_other_node_remembers_what_it_lacks` is expected to fail.
 
 | Not chosen | Why |
 |---|---|

@@ -168,7 +168,10 @@ impl Builder {
             Self { service, sequencers, disk_room, recovery_room, unsettled_bytes_max, built };
         let (reporter, id) = (builder.clone(), rand::random());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-            reporter.sequencers.keep_reporting(|| reporter.report(id, &url)).await
+            reporter
+                .sequencers
+                .keep_reporting(|| reporter.report(id, &url), || reporter.shown_batches())
+                .await
         }));
         Ok((builder, working))
     }
@@ -195,6 +198,11 @@ impl Builder {
     /// The same, but for a sequencer.
     pub fn own_need(&self) -> Option<&'static str> {
         self.service.need()
+    }
+
+    fn shown_batches(&self) -> u64 {
+        let tip = self.service.statuses.borrow();
+        tip.as_ref().map_or(0, |tip| tip.status.offered_batches.max(tip.status.head.rollup.batches))
     }
 
     fn report(&self, builder: u64, url: &str) -> BuilderReport {

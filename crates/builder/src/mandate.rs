@@ -2,6 +2,9 @@
 //!
 //! The leading sequencer decides. Receipts fall due whether or not there is one, so without it a
 //! follower decides, and without any sequencer the builder that was posting goes on.
+//!
+//! But silent sequencers may be running, on a backup that does not know this builder and so has not
+//! waited for it. It therefore goes on alone only once the ledger would show them their loss.
 
 use std::time::{Duration, Instant};
 
@@ -13,20 +16,27 @@ pub struct Mandate {
     told_at: Option<Instant>,
     /// How long that lasts while no sequencer can give another.
     unattended_for: Duration,
+    leaders_answers: usize,
+    /// The batches that were stored when the log had learned of this builder.
+    known_from: Option<u64>,
+    stored: u64,
 }
 
 impl Mandate {
     pub fn new(unattended_for: Duration) -> Self {
-        Self { told_at: None, unattended_for }
+        Self { told_at: None, unattended_for, leaders_answers: 0, known_from: None, stored: 0 }
     }
 
     /// Takes `member`'s part of each sequencer's last answer, or silence, and returns the new end.
+    /// The ledger has at least a piece of `shown` batches.
     pub fn renew(
         &mut self,
         heard: &[Option<ReportReply>],
         member: usize,
         asked_at: Instant,
+        shown: u64,
     ) -> Option<Instant> {
+        self.count_batches(heard, member);
         let has_leader = heard.iter().flatten().any(|it| it.posts.is_some() || it.knows_leader);
         let stands_in = |reply: &Option<ReportReply>| reply.as_ref()?.stands_in;
         let deputy = heard.iter().position(|reply| stands_in(reply).is_some());
@@ -38,7 +48,19 @@ impl Mandate {
             self.told_at = posts.then_some(asked_at);
         }
         let is_attended = has_leader || deputy.is_some();
-        Some(self.told_at? + if is_attended { LEASE } else { self.unattended_for.max(LEASE) })
+        let is_shown = shown >= self.stored || self.known_from.is_some_and(|first| shown > first);
+        let goes_on = is_shown && !is_attended;
+        Some(self.told_at? + if goes_on { self.unattended_for.max(LEASE) } else { LEASE })
+    }
+
+    fn count_batches(&mut self, heard: &[Option<ReportReply>], member: usize) {
+        let Some(reply) = &heard[member] else { return };
+        self.stored = self.stored.max(reply.stored_batches);
+        self.leaders_answers += usize::from(reply.posts.is_some());
+        // A leader logs a builder at its first report, ahead of any batch that it seals later.
+        if self.leaders_answers > 1 {
+            self.known_from.get_or_insert(self.stored);
+        }
     }
 }
 
@@ -51,7 +73,7 @@ mod tests {
         let (mut mandate, start) = (Mandate::new(Duration::from_secs(600)), Instant::now());
         let end = |(second, heard): (u64, &[_; 3])| {
             let asked_at = start + Duration::from_secs(second);
-            let ends = [0, 1, 2].map(|member| mandate.renew(heard, member, asked_at));
+            let ends = [0, 1, 2].map(|member| mandate.renew(heard, member, asked_at, 0));
             ends[2].map(|end| (end - start).as_secs())
         };
         (0..).zip(rounds).map(end).collect()
@@ -78,6 +100,17 @@ mod tests {
             [deputy(false), deputy(true), None],
         ];
         assert_eq!(ends(&rounds), [None, None, Some(5), None]);
+    }
+
+    #[test]
+    fn a_new_builder_posts_alone_only_once_the_ledger_would_expose_a_backup_that_lacks_it() {
+        let (mut mandate, start) = (Mandate::new(Duration::from_secs(600)), Instant::now());
+        for stored_batches in [4, 4, 9] {
+            let reply = leader(true).map(|reply| ReportReply { stored_batches, ..reply });
+            mandate.renew(&[reply], 0, start, 4);
+        }
+        let ends = [4, 5].map(|shown| mandate.renew(&[None], 0, start, shown).unwrap() - start);
+        assert_eq!(ends, [LEASE, Duration::from_secs(600)]);
     }
 
     #[test]

@@ -117,9 +117,13 @@ impl Sequencers {
         self.bulk[member].clone()
     }
 
-    /// Never returns.
-    pub async fn keep_reporting(&self, report: impl Fn() -> BuilderReport) {
-        let report = &report;
+    /// Never returns. `shown` counts the batches of which the ledger has at least a piece.
+    pub async fn keep_reporting(
+        &self,
+        report: impl Fn() -> BuilderReport,
+        shown: impl Fn() -> u64,
+    ) {
+        let (report, shown) = (&report, &shown);
         join_all(self.control.iter().cloned().enumerate().map(|(member, mut stub)| async move {
             let mut stamp = None;
             loop {
@@ -136,7 +140,8 @@ impl Sequencers {
                 if std::mem::replace(&mut stamp, answered).is_none() && answered.is_some() {
                     continue;
                 }
-                let until = self.mandate.lock().renew(&self.heard.borrow(), member, asked_at);
+                let until =
+                    self.mandate.lock().renew(&self.heard.borrow(), member, asked_at, shown());
                 if self.leads_until.send_replace(until).is_some() != until.is_some() {
                     let posts = until.is_some();
                     tracing::info!(posts, "the lead among the builders has changed");

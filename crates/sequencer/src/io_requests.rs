@@ -10,6 +10,7 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
+use veil_api::limits::SILENCE_MAX;
 use veil_market::{Directory, Era, Time};
 use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
@@ -24,6 +25,7 @@ use crate::saved_rules::{RulesFile, SavedRules};
 const TICK: Duration = Duration::from_millis(20);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
 const BREAK_SURVEYS: usize = 3;
+const CLOCK_PATIENCE: Duration = Duration::from_millis(250);
 const PURGE_BLOCKS: u32 = 10;
 
 /// Where each part of the core's [`Surroundings`] comes from.
@@ -55,6 +57,9 @@ impl Senses {
             let leading = self.leadership.borrow_and_update().leading;
             if std::mem::replace(&mut led, leading.is_some()) != led {
                 tracing::info!(leading, "the lead has changed");
+            }
+            if let Some(summary) = &*core.summary.borrow() {
+                *self.builders.cleared.lock() = summary.cleared_builders.clone();
             }
             let (ledger, final_blocks) = self.ledger.borrow_and_update().clone();
             let mut testimony = *self.testimony.borrow_and_update();
@@ -114,7 +119,8 @@ pub async fn run(
                 propose(&replica, entry.epoch, codec.encode_for_table(&entry)).await;
             }
             IoRequest::LookForBreak { epoch, since } => {
-                reads.spawn(look_for_break(replica.clone(), epoch, since, core.clone()));
+                let (replica, ledger, core) = (replica.clone(), ledger.clone(), core.clone());
+                reads.spawn(look_for_break(replica, ledger, epoch, since, core));
             }
             IoRequest::ReadInbox { from } => {
                 reads.spawn(read_inbox(ledger.clone(), from, core.clone()));
@@ -132,7 +138,13 @@ async fn propose(replica: &Replica<()>, epoch: u64, entry: Bytes) {
     }
 }
 
-async fn look_for_break(replica: Replica<()>, epoch: u64, since: Option<u64>, core: CoreHandle) {
+async fn look_for_break(
+    replica: Replica<()>,
+    ledger: LedgerClient,
+    epoch: u64,
+    since: Option<u64>,
+    core: CoreHandle,
+) {
     let mut is_unbroken = false;
     if let Some(index) = since {
         // A false break suspends every order, and a member that is slow to answer counts against the
@@ -146,7 +158,21 @@ async fn look_for_break(replica: Replica<()>, epoch: u64, since: Option<u64>, co
             );
         }
     }
-    core.send(Input::LookedForBreak { epoch, is_unbroken, next_era: Era(rand::random()) }).await;
+    let break_ended = if is_unbroken { None } else { Some(confirmed_time(&ledger).await) };
+    core.send(Input::LookedForBreak { epoch, break_ended, next_era: Era(rand::random()) }).await;
+}
+
+/// A time that both this machine's clock and the ledger's have reached. Only clocks can tell how
+/// long a break was, and the log's time never goes back, so no single one is believed.
+async fn confirmed_time(ledger: &LedgerClient) -> Time {
+    let mut patience = CLOCK_PATIENCE;
+    loop {
+        if let Some(theirs) = ledger.unix_time(patience).await {
+            return Time(0) + theirs.min(unix_time());
+        }
+        patience = SILENCE_MAX.min(2 * patience);
+        tokio::time::sleep(CLOCK_PATIENCE).await;
+    }
 }
 
 async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {
@@ -157,22 +183,27 @@ async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {
 }
 
 /// Copies the markets' rules to `file` whenever the log's are later than those that it has.
-pub async fn save_rules(core: CoreHandle, file: RulesFile, mut saved_at: Time) -> Infallible {
+pub async fn save_rules(
+    core: CoreHandle,
+    file: RulesFile,
+    saved: watch::Sender<Time>,
+) -> Infallible {
     let copy = |ordering: &OrderingState| {
         let orders = ordering.orders();
         SavedRules { set_at: orders.record.rules_set_at, markets: orders.table().markets() }
     };
     loop {
         tokio::time::sleep(TICK).await;
+        let saved_at = *saved.borrow();
         let set_at = core.summary.borrow().as_ref().map(|summary| summary.table.rules_set_at);
         if set_at > Some(saved_at)
             && let Some(rules) = core.read(copy).await.filter(|rules| rules.set_at > saved_at)
         {
-            saved_at = rules.set_at;
-            let file = file.clone();
+            let (file, set_at) = (file.clone(), rules.set_at);
             if let Ok(Err(error)) = veil_host::blocking(move || file.write(rules)).await {
                 tracing::warn!("cannot keep a copy of the markets' rules: {error}");
             }
+            saved.send_replace(set_at);
         }
     }
 }

@@ -53,6 +53,8 @@ pub struct Node {
     /// The parcels that failed the second check.
     pub bad_parcels: Counter,
     pub witnesses: Witnesses,
+    /// The time of the markets' rules that were last copied beside the genesis file.
+    pub rules_saved_at: watch::Receiver<veil_market::Time>,
     /// The ledger's height when a rebuild was first ordered, until it begins.
     pub rebuild_asked_at: parking_lot::Mutex<Option<Height>>,
 }

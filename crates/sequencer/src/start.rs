@@ -143,7 +143,8 @@ pub async fn start(
     let witnesses = Witnesses::new(replica.clone());
     let rules_file = RulesFile::beside(&config.genesis, genesis_rules.chain);
     let saved_rules = Arc::new(rules_file.read());
-    shells.spawn(io_requests::save_rules(core.clone(), rules_file, saved_rules.set_at));
+    let (saved, rules_saved_at) = watch::channel(saved_rules.set_at);
+    shells.spawn(io_requests::save_rules(core.clone(), rules_file, saved));
     let senses = Senses {
         testimony: witnesses.testimony.subscribe(),
         replica: replica.clone(),
@@ -191,6 +192,7 @@ pub async fn start(
         archive: Archive::new(batches.clone(), builders.clone(), ledger, tip.clone()),
         bad_parcels: Default::default(),
         witnesses,
+        rules_saved_at,
         rebuild_asked_at: Default::default(),
         block_time,
         codec,

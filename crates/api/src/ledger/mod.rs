@@ -161,6 +161,23 @@ impl LedgerClient {
         self.status_unless(Some(seen.revision)).await
     }
 
+    /// The Unix time by the middle clock of the replicas that answer, or the earlier of two.
+    pub async fn unix_time(&self, patience: Duration) -> Option<Duration> {
+        let ask = |position: usize| {
+            let mut stub = self.replicas.clients()[position].clone();
+            async move {
+                let asking = tokio::time::timeout(patience, stub.get_room(proto::RoomRequest {}));
+                let unix_ms = asking.await.ok()?.ok()?.into_inner().unix_ms;
+                Some((Duration::from_millis(unix_ms), Instant::now()))
+            }
+        };
+        let asked = Vec::from_iter(self.replicas.positions().into_iter().map(ask));
+        let heard = futures::future::join_all(asked).await.into_iter().flatten();
+        let mut clocks = Vec::from_iter(heard.map(|(time, at)| time + at.elapsed()));
+        clocks.sort_unstable();
+        clocks.get(clocks.len().checked_sub(1)? / 2).copied()
+    }
+
     /// The latest blocks, final or not, ending at the head.
     pub async fn latest_headers(&self) -> Result<Vec<Header>, LedgerError> {
         let request = proto::LatestHeadersRequest {};

@@ -4,6 +4,7 @@ mod holdings;
 mod roster;
 mod service;
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -26,6 +27,8 @@ pub struct Builders {
     identity: Identity,
     stamps: Stamps,
     pub holdings: Holdings,
+    /// Those that the core has compared with its log. No other may post, or pass batches on.
+    pub cleared: Mutex<Arc<[u64]>>,
     /// The one that runs inside this sequencer.
     own: Option<BuilderStub>,
     /// If so, those that may run inside the others.
@@ -51,6 +54,7 @@ impl Builders {
             identity,
             stamps: Stamps::new(Instant::now()),
             holdings: Holdings::default(),
+            cleared: Mutex::default(),
             own,
             siblings,
             roster: Mutex::default(),
@@ -130,7 +134,7 @@ impl Builders {
         let malformed = || Status::invalid_argument("the report is malformed");
         let outlook =
             (!outlook.is_empty()).then(|| Outlook::decode(&outlook).ok_or_else(malformed));
-        let outlook = outlook.transpose()?;
+        let outlook = outlook.transpose()?.filter(|_| self.cleared.lock().contains(&builder));
         let mut roster = self.roster.lock();
         let way = if url.is_empty() || roster.knows(builder) {
             None

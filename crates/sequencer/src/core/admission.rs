@@ -74,12 +74,12 @@ impl Admission {
 
     /// Why nothing may be said from this log, if that is so.
     pub(super) fn doubt(&self, ordering: &OrderingState, now: Instant) -> Option<Unavailable> {
-        let has_displaced =
-            self.surroundings().is_some_and(|it| has_displaced_receipt(it, ordering));
+        let has_displaced = self.agreement.has_superseded
+            || self.surroundings().is_some_and(|it| has_displaced_receipt(it, ordering));
         self.doubt_of_batches(ordering, now).or(has_displaced.then_some(Unavailable::BehindLedger))
     }
 
-    /// See [`Agreement::doubt`] and [`Fencing::doubt`]. A displaced receipt is no reason to stop
+    /// See [`Agreement::doubt`] and [`Fencing::doubt`]. A displaced receipt or batch is no reason to stop
     /// sealing, as what took its place has been promised too.
     pub(super) fn doubt_of_batches(
         &self,

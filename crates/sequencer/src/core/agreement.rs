@@ -2,11 +2,12 @@
 //! gone back to a backup.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use veil_protocol::{Height, RollupState, Unavailable};
 
 use super::messages::{Holding, Surroundings};
-use crate::ordering::OrderingState;
+use crate::ordering::{OrderingState, State};
 
 /// More than can pass while a tip is fresh, even at the shortest block time.
 const LAG_BLOCKS_MAX: Height = 10;
@@ -18,6 +19,9 @@ pub struct Agreement {
     followers: BTreeSet<u64>,
     /// The final inbox entries when the ledger was first heard. A lost log may have had them all.
     first_inbox: Option<u64>,
+    /// See [`Self::supersedes`]. All other builders that have been heard are `cleared` to work.
+    pub has_superseded: bool,
+    pub cleared: Arc<[u64]>,
 }
 
 impl Agreement {
@@ -32,6 +36,11 @@ impl Agreement {
             })
         });
         self.followers = follows.map(|it| it.builder).collect();
+        let holdings = surroundings.holdings.iter().flatten();
+        let (superseded, cleared): (Vec<_>, Vec<_>) =
+            holdings.partition(|holding| self.supersedes(holding, surroundings, ordering));
+        self.has_superseded = !superseded.is_empty();
+        self.cleared = cleared.into_iter().map(|holding| holding.builder).collect();
     }
 
     /// Whether the builder holds no batch that the log lacks and the ledger could take after `last`.
@@ -41,6 +50,19 @@ impl Agreement {
                 && self.followers.contains(&holding.builder);
             is_ahead || built.height < last.height || ordering.leads_to(built)
         })
+    }
+
+    /// Whether the builder holds lost batches, in whose place the log has since given receipts. Those
+    /// receipts must settle first, which makes its batches void.
+    fn supersedes(
+        &self,
+        holding: &Holding,
+        surroundings: &Surroundings,
+        ordering: &OrderingState,
+    ) -> bool {
+        let last = surroundings.ledger.as_ref().map(|tip| &tip.status.finalized.rollup);
+        is_older(holding, ordering)
+            && last.is_some_and(|last| !self.accepts(holding, ordering, last))
     }
 
     /// Whether every deposit that an earlier log can have called live has its note again.
@@ -77,10 +99,18 @@ impl Agreement {
             return Some(Unavailable::BehindLedger);
         }
         let Some(holdings) = &surroundings.holdings else { return Some(Unavailable::NoBuilder) };
-        let holds_other_batches =
-            holdings.iter().any(|it| !self.accepts(it, ordering, &last.rollup));
+        let holds_other_batches = holdings
+            .iter()
+            .any(|held| !self.accepts(held, ordering, &last.rollup) && !is_older(held, ordering));
         holds_other_batches.then_some(Unavailable::BehindLedger)
     }
+}
+
+/// Whether the log has a receipt that is not final, and is later than all of the builder's batches.
+fn is_older(holding: &Holding, ordering: &OrderingState) -> bool {
+    let State { open, backlog, .. } = ordering.state();
+    let latest = if open.actions.is_empty() { backlog.latest_receipt() } else { Some(open.height) };
+    holding.built.as_ref().is_some_and(|built| Some(built.height) < latest)
 }
 
 /// Whether the log has not reached the place of a gateway's receipt.

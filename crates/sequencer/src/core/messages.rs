@@ -45,7 +45,8 @@ pub enum Input {
     /// The reply to [`Output::LookForBreak`], with a random name for the next era.
     LookedForBreak {
         epoch: u64,
-        is_unbroken: bool,
+        /// The time now, if there was a break.
+        break_ended: Option<Time>,
         next_era: Era,
     },
     /// The keeper has stored the next batch.
@@ -209,6 +210,8 @@ pub struct Summary {
     pub lacks_batches: bool,
     /// A gateway has a receipt that the log lacks, and has not given up.
     pub lacks_receipt: bool,
+    /// The builders whose batches cannot break a receipt of this log.
+    pub cleared_builders: Arc<[u64]>,
     /// Until it is set, a deposit that is not live may have been before.
     pub has_earlier_deposits: bool,
     /// The height of the block that the ledger must be seen to have.

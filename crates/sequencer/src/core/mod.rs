@@ -80,9 +80,9 @@ impl Core {
                 leader.table.take(call, message, &self.ordering, now, outputs);
             }
             (Input::Call { call, .. }, _) => outputs.push(Output::Publish(Bulletin::Close(call))),
-            (Input::LookedForBreak { epoch, is_unbroken, next_era }, Some(leader)) => {
+            (Input::LookedForBreak { epoch, break_ended, next_era }, Some(leader)) => {
                 if epoch == leader.epoch {
-                    leader.table.breaks.learn(is_unbroken, next_era);
+                    leader.table.learn_of_break(break_ended, next_era, now);
                 }
             }
             (Input::Stored(frontiers), _) => self.ordering.mark_stored(frontiers, now),
@@ -120,6 +120,7 @@ impl Core {
                 agreement::lacks_receipt(it, ordering)
                     || agreement::has_displaced_receipt(it, ordering)
             }),
+            cleared_builders: self.admission.agreement.cleared.clone(),
             has_earlier_deposits: self.admission.agreement.has_earlier_deposits(ordering),
             anchor: state.anchor.map(|(height, _)| height),
             height: state.height.max(ledger_height),

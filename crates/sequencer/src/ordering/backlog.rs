@@ -39,6 +39,10 @@ impl Backlog {
         self.batches.range(self.first_of(latest)..).find_map(|(_, height)| *height)
     }
 
+    pub fn latest_receipt(&self) -> Option<Height> {
+        self.batches.iter().rev().find_map(|(_, height)| *height)
+    }
+
     fn first_of(&self, latest: u64) -> usize {
         self.batches.len().saturating_sub(latest as usize)
     }

@@ -157,10 +157,15 @@ impl Orders for Service {
         require_role(&request, &[Role::Admin])?;
         let mut logged =
             self.log(Interest::Result, Call::Operator(request.get_ref().parse()?)).await?;
-        match logged.receive().await?.parse::<Option<Fault>>()? {
-            Some(fault) => Err(Status::failed_precondition(fault.to_string())),
-            None => Ok(Response::new(Operated {})),
+        if let Some(fault) = logged.receive().await?.parse::<Option<Fault>>()? {
+            return Err(Status::failed_precondition(fault.to_string()));
         }
+        // The operator may go back to a backup as soon as a halt is answered.
+        let set_at =
+            self.node.core.summary.borrow().as_ref().ok_or_else(Node::loading)?.table.rules_set_at;
+        let mut saved_at = self.node.rules_saved_at.clone();
+        saved_at.wait_for(|saved_at| *saved_at >= set_at).await.map_err(|_| Node::loading())?;
+        Ok(Response::new(Operated {}))
     }
 
     async fn get_status(

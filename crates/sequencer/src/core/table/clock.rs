@@ -9,6 +9,8 @@ use veil_market::Time;
 
 /// It runs fast or slow by at most one part in this many.
 const SLEW_PARTS: u32 = 100;
+/// It does not run fast once it is this far past the ledger's latest block.
+const LEAD_MAX: Duration = Duration::from_secs(15);
 
 #[derive(Clone, Copy)]
 pub struct LogClock {
@@ -23,7 +25,8 @@ impl LogClock {
         let elapsed = now - self.at;
         let steady = self.time + elapsed;
         let slew = elapsed / SLEW_PARTS;
-        let steered = (Time(0) + wall).clamp(steady - slew, steady + slew);
+        let goal = (Time(0) + wall).min(steady.max(Time(0) + ledger + LEAD_MAX));
+        let steered = goal.clamp(steady - slew, steady + slew);
         steered.max(Time(0) + wall.min(ledger))
     }
 }
@@ -41,6 +44,7 @@ mod tests {
         };
         assert_eq!(after_100_s(5100, 5090), 5100);
         assert_eq!(after_100_s(9000, 5090), 5101);
+        assert_eq!(after_100_s(9000, 5080), 5100);
         assert_eq!(after_100_s(1000, 5090), 5099);
         assert_eq!(after_100_s(5100, 9000), 5100);
         assert_eq!(after_100_s(9000, 8990), 8990);

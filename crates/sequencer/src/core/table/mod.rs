@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use veil_api::limits::worth_sending;
 use veil_api::orders::FromLog;
-use veil_market::{Credit, MATCH_FILLS_MAX, OperatorCommand, Time};
+use veil_market::{Credit, Era, MATCH_FILLS_MAX, OperatorCommand, Time};
 use veil_orders::{Applied, Input, VerifiedParcel, VerifiedRequest};
 use veil_protocol::{Refusal, Unavailable};
 
@@ -137,6 +137,13 @@ impl TableLeader {
         }
     }
 
+    pub fn learn_of_break(&mut self, ended: Option<Time>, next_era: Era, now: Instant) {
+        self.breaks.learn(ended.is_none(), next_era);
+        if let Some(ended) = ended {
+            self.clock = LogClock { time: self.clock.time.max(ended), at: now };
+        }
+    }
+
     /// Who waits for `entry`, if it is this leader's. One that has not yet heard of its fall applies
     /// its successor's entries too.
     pub fn callers_of(
@@ -229,9 +236,6 @@ impl TableLeader {
 
     fn begin_era(&mut self, step: &mut Step) {
         if let Some(input) = self.breaks.propose(step.ordering, step.admission.has_noticed_loss()) {
-            // Nothing but the wall clock can tell how long the break was.
-            let time = self.clock.time.max(Time(0) + step.admission.unix_time());
-            self.clock = LogClock { time, at: step.now };
             self.propose(vec![input], Proposed::default(), false, step);
         }
     }

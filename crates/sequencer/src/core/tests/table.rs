@@ -36,7 +36,8 @@ impl World {
 
     fn learn_of_break(&mut self, is_unbroken: bool, era: u64) {
         let epoch = self.surroundings.leading.unwrap();
-        self.step(Input::LookedForBreak { epoch, is_unbroken, next_era: Era(era) });
+        let break_ended = (!is_unbroken).then_some(Time(0) + self.surroundings.unix_time);
+        self.step(Input::LookedForBreak { epoch, break_ended, next_era: Era(era) });
         self.commit();
     }
 

@@ -5,8 +5,9 @@ use veil_protocol::Action;
 use super::*;
 use crate::ordering::Entry;
 
-/// Builder 3 joins before or after a backup. It is then cut off with a batch that the backup lacks.
-fn restore_without_a_builder(is_in_backup: bool) {
+/// Builder 3 joins before a backup. It is then cut off with a batch that the backup lacks.
+#[test]
+fn a_cut_off_builder_that_a_backup_knows_breaks_no_later_receipt() {
     let ((mut lost, chain), (mut backup, _)) = (World::settled(), World::settled());
     lost.hear(&[1, 2, 3]);
     lost.send(0, 0, &chain);
@@ -14,9 +15,7 @@ fn restore_without_a_builder(is_in_backup: bool) {
     assert_eq!(lost.placed(), 1);
     let held = lost.core.ordering().state().open.clone();
 
-    if is_in_backup {
-        backup.hear(&[1, 2, 3]);
-    }
+    backup.hear(&[1, 2, 3]);
     backup.restart();
     backup.hear(&[1, 2]);
     backup.reach(8, |_| ());
@@ -33,16 +32,24 @@ fn restore_without_a_builder(is_in_backup: bool) {
     assert!(!can_settle, "a receipt was given in the place of a batch that can still settle");
 }
 
+/// `cut_off_builder_overtakes.md`. While it is cut off, its mandate keeps it from posting.
 #[test]
-fn a_cut_off_builder_that_a_backup_knows_breaks_no_later_receipt() {
-    restore_without_a_builder(true);
-}
-
-/// `cut_off_builder_overtakes.md`
-#[test]
-#[should_panic(expected = "in the place of a batch that can still settle")]
 fn a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt() {
-    restore_without_a_builder(false);
+    let (mut backup, chain) = World::settled();
+    let lost = RollupState { batches: 2, height: 5, ..backup.status().head.rollup.clone() };
+    backup.restart();
+    backup.hear(&[1, 2]);
+    backup.reach(8, |_| ());
+    backup.send(0, 0, &chain);
+    backup.commit();
+    assert_eq!(backup.placed(), 1);
+
+    backup.surroundings.holdings.as_mut().unwrap().push(holding(3, &lost));
+    backup.wait(Duration::from_mins(3));
+    backup.commit();
+    let summary = backup.core.summary(backup.now);
+    assert_eq!((summary.doubt, summary.sealed_batches), (Some(Unavailable::BehindLedger), 2));
+    assert_eq!(*summary.cleared_builders, [1, 2]);
 }
 
 /// `known-19-dishonest-sequencer.md`

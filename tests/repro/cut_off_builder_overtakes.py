@@ -39,8 +39,8 @@ def scenario():
         until(lambda: alice.attempt("withdraw", 10, "USDC").code == 0, "Alice's receipt")
         to_ledger.cut()
         until(lambda: c.log("builder-0").count("aggregated") > groups, "a proof", 120)
-        c.kill(*sequencers, "gateway-0")
-        # Or the gateway would show them the receipt that they have lost.
+        c.cut_power(*sequencers, "gateway-0")
+        # Or their memos or the gateway would show them the receipt that they have lost.
         (c.home("gateway-0") / "keys" / "last-receipt").unlink(missing_ok=True)
         for link in to_sequencers:
             link.cut()

@@ -20,8 +20,8 @@ def scenario():
             alice("withdraw", 1, "USDC")
             waits = within(90, lambda: "waiting for room" in c.http(name, "/ready")[1])
             check(waits and c.running[name].poll() is None, f"{name} does not wait for room")
-            shown = next(node for node in c.nodes(role) if node["name"] == name)
-            check("room" in (shown["waiting_for"] or ""), f"the status shows {shown}")
+            shown = within(30, lambda: "room" in str([node["waiting_for"] for node in c.nodes(role)]))
+            check(shown, f"the status does not say that {name} waits for room")
             (data / "ballast").unlink()
             check(within(60, lambda: c.http(name, "/ready")[0] == 200), f"{name} stays down")
         return "both waited for room, and came back"

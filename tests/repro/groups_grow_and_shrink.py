@@ -70,7 +70,7 @@ def scenario():
         check(found == [node["monitor"] for node in nodes], f"Prometheus is told of {found}")
 
         for daemon in seller, buyer:
-            daemon.call("DELETE", "/orders")
+            daemon.post("/cancel", all=True)
         bought = fills()
         for daemon in seller, buyer:
             daemon.kill()

@@ -141,12 +141,10 @@ impl<'a> Join<'a> {
     }
 
     fn resumed_floor(&self, reports: &[Option<Report>]) -> Option<Floor> {
-        resumption::decide(
-            reports,
-            self.node.seating(),
-            self.node.config.member,
-            self.node.memo.witness(),
-        )
+        let is_released =
+            |run: &u64| reports.iter().flatten().any(|report| report.released.contains(run));
+        let witnesses = self.node.memo.witnesses(is_released);
+        resumption::decide(reports, self.node.seating(), self.node.config.member, witnesses)
     }
 
     /// Waits for the log to reach the floor, and then for the machine to reach the leader's state.
@@ -215,11 +213,12 @@ impl<'a> Join<'a> {
         }
         let reports = reports_in(&answers);
         let members = self.node.roster.members.borrow().clone();
-        let is_witnessed =
-            self.parting.as_ref().is_some_and(|Parting { run, witness, roster, .. }| {
-                matches!(answers.get(*witness), Some(Ok((_, parted))) if *parted == Some(*run))
-                    && *roster == members
-            });
+        let is_witnessed = self.parting.as_ref().is_some_and(|parting| {
+            let speaks = |witness: usize| {
+                matches!(&answers[witness], Ok((_, parted)) if *parted == Some(parting.run))
+            };
+            parting.roster == members && parting.witnesses.iter().all(speaks)
+        });
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         let floor = decide(&reports, Seating::of(&members), uptime, is_witnessed);
         let floor = floor.or_else(|waiting| self.resumed_floor(&reports).ok_or(waiting));

@@ -100,6 +100,7 @@ impl Life {
             raft: Default::default(),
             is_surveying: true.into(),
             resizing: Default::default(),
+            leaving: self.leaving.clone(),
             standing: Mutex::new(Standing {
                 condition,
                 floor: None,

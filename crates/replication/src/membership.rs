@@ -10,6 +10,8 @@ use veil_rpc::{MEMBERS_MAX, Member, Stage};
 pub(crate) struct Seats(u8);
 
 impl Seats {
+    pub const NONE: Self = Self(0);
+
     pub fn first(count: usize) -> Self {
         (0..count.min(MEMBERS_MAX)).collect()
     }

@@ -11,7 +11,8 @@ use parking_lot::Mutex;
 use veil_disk::durable::at;
 
 use crate::files::blocking;
-use crate::testimony::Run;
+use crate::membership::Seats;
+use crate::testimony::{Released, Run};
 use crate::types::{Ballot, Incarnation, Incarnations, Milestone, Position};
 use crate::{Config, record};
 
@@ -19,7 +20,7 @@ use crate::{Config, record};
 const INCARNATION: &str = "incarnation";
 /// Every note is padded to this. One write within a page then replaces the last note whole, even if
 /// the process is killed during it.
-const NOTE_BYTES: usize = 256;
+const NOTE_BYTES: usize = 512;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Note {
@@ -27,8 +28,11 @@ struct Note {
     ballot: Ballot,
     last: Position,
     incarnations: Incarnations,
-    /// Of the last [parting](crate::parting), until a later run has heard from it.
-    witness: Option<usize>,
+    /// Of the last [parting](crate::parting), until a later run has heard from one.
+    witnesses: Seats,
+    /// The run that named them.
+    parted: u64,
+    released: Released,
     /// It is a fact about the group, so it outlasts a [renunciation](Memo::renounce).
     milestone: Option<Milestone>,
 }
@@ -104,7 +108,7 @@ impl Memo {
     pub fn confirm(&self) -> io::Result<()> {
         self.state.lock().is_claim = false;
         self.change(|note| {
-            note.witness = None;
+            note.witnesses = Seats::NONE;
             note.incarnations[self.member].iter_mut().for_each(|own| own.resumptions += 1);
         })
     }
@@ -155,12 +159,27 @@ impl Memo {
         self.state.lock().note.milestone
     }
 
-    pub fn note_witness(&self, witness: usize) -> io::Result<()> {
-        self.change(|note| note.witness = Some(witness))
+    pub fn note_witnesses(&self, witnesses: Seats) -> io::Result<()> {
+        self.change(|note| (note.witnesses, note.parted) = (witnesses, self.fresh.id))
     }
 
-    pub fn witness(&self) -> Option<usize> {
-        self.state.lock().note.witness
+    /// None, if the run that named them `is_released`.
+    pub fn witnesses(&self, is_released: impl Fn(&u64) -> bool) -> Seats {
+        let note = self.state.lock().note;
+        if is_released(&note.parted) { Seats::NONE } else { note.witnesses }
+    }
+
+    pub fn note_released(&self, run: Run) -> io::Result<()> {
+        self.change(|note| {
+            if !note.released.contains(&(run as u64)) {
+                note.released.rotate_right(1);
+                note.released[0] = run as u64;
+            }
+        })
+    }
+
+    pub fn released(&self) -> Released {
+        self.state.lock().note.released
     }
 
     pub fn note_incarnation(&self, member: usize, incarnation: Incarnation) -> io::Result<()> {

@@ -10,6 +10,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{LogIdOptionExt, ReadPolicy};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
 
 use crate::applier::Raft;
 use crate::disk::Disk;
@@ -51,6 +52,8 @@ pub(crate) struct Node {
     pub is_surveying: tokio::sync::Mutex<bool>,
     /// Locked while the operator's order to remove members is judged.
     pub resizing: tokio::sync::Mutex<()>,
+    /// Cancelled when the member begins to stop in order.
+    pub leaving: CancellationToken,
     pub standing: Mutex<Standing>,
     pub leadership: watch::Sender<Leadership>,
     /// Raft learns it only at the end of each run of entries, which may be long.
@@ -112,6 +115,7 @@ impl Node {
             is_unbroken,
             running_since,
             incarnations,
+            released: self.memo.released(),
         }
     }
 

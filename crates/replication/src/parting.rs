@@ -1,35 +1,43 @@
-//! How a member of three that stopped in order shows that it has forgotten nothing since.
+//! How a member that stopped in order shows that it has forgotten nothing since.
 //!
-//! It names one other member as its *witness*, and writes that down with the end of its log. Any later
-//! run must ask the witness before it takes part, even one that [resumes](crate::resumption). So if the
-//! witness has heard of no other run, the disk is the latest. Unlike a memo, this outlasts a reboot.
+//! It names *witnesses*, who make a majority with it, and writes that down with the end of its log. Any
+//! later run must ask one of them before it takes part, even one that [resumes](crate::resumption). So if
+//! none has heard of another run, the disk is the latest. Unlike a memo, this outlasts a reboot.
+//!
+//! A witness that stops can speak no more. It then *releases* the member, which can resume without it.
 
 use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::future::select_ok;
-use tokio::time::timeout;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout_at};
 use veil_rpc::Member;
 
 use crate::files::blocking;
-use crate::membership::Membership;
+use crate::membership::{Membership, Seats};
 use crate::node::Node;
 use crate::peers::Client;
 use crate::record;
 use crate::survey::{Condition, Report};
 use crate::testimony::Run;
 use crate::types::{Ballot, Position};
+use crate::wire::Part;
 
 const FILE: &str = "parting";
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
+/// If the whole group is being stopped, the others have begun to by then, and decline to be witnesses.
+const FULL_STOP_TIME: Duration = Duration::from_millis(300);
+/// Once there are enough witnesses, the others get this long to hear of the stop.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What a member's disk says of its last orderly stop.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Parting {
     pub run: Run,
-    pub witness: usize,
+    pub witnesses: Seats,
     ballot: Ballot,
     last: Position,
     /// With other members, a later run need not have asked the witness.
@@ -42,21 +50,25 @@ impl Parting {
         let Report { condition, ballot, last, .. } = node.report();
         let roster = node.roster.members.borrow().clone();
         let taken = node.seating().taken;
-        let is_one_of_three = taken.len() == 3 && node.membership() == Membership::of(taken);
-        if !is_one_of_three || condition != Condition::Current {
+        if taken.len() < 3
+            || node.membership() != Membership::of(taken)
+            || condition != Condition::Current
+        {
             return Ok(());
         }
-        let run = node.roster.run;
-        let call = |mut client: Client, request| async move { client.part(request).await };
-        let asked = node.others().iter().map(|seat| &node.peers[seat]).map(|peer| {
-            Box::pin(async move { peer.ask::<(), _>(&run, call).await.map(|()| peer.member) })
-        });
-        let Ok(Ok((witness, _))) = timeout(WITNESS_TIMEOUT, select_ok(asked)).await else {
+        sleep(FULL_STOP_TIME).await;
+        let released =
+            node.others().iter().flat_map(|seat| node.peers[seat].testimony.lock().unasked());
+        let (run, released) = (node.roster.run, Vec::from_iter(released));
+        // A larger group that stops one by one must not come to depend on the last two.
+        let is_in_turn = taken.len() > 3 && !released.is_empty();
+        let witnesses = announce(node, &Part { run, released }, taken.len() / 2).await;
+        if witnesses.len() < taken.len() / 2 || is_in_turn {
             return Ok(());
-        };
-        node.memo.note_witness(witness)?;
+        }
+        node.memo.note_witnesses(witnesses)?;
         node.disk.log()?.sync().await?;
-        let (path, parting) = (path(node), Self { run, witness, ballot, last, roster });
+        let (path, parting) = (path(node), Self { run, witnesses, ballot, last, roster });
         blocking(move || record::write(&path, &parting)).await
     }
 
@@ -67,6 +79,23 @@ impl Parting {
         let is_whole = matches!(condition, Condition::Restarted | Condition::Resuming);
         (is_whole && (ballot, last) == (parting.ballot, parting.last)).then_some(parting)
     }
+}
+
+/// Tells the others, and returns the first that can be witnesses, up to the number `needed`.
+async fn announce(node: &Node, part: &Part, needed: usize) -> Seats {
+    let call = |mut client: Client, request| async move { client.part(request).await };
+    let ask = |seat: usize| async move {
+        node.peers[seat].ask(part, call).await.unwrap_or(false).then_some(seat)
+    };
+    let mut answers = FuturesUnordered::from_iter(node.others().iter().map(ask));
+    let (mut witnesses, mut deadline) = (Vec::new(), Instant::now() + WITNESS_TIMEOUT);
+    while let Ok(Some(witness)) = timeout_at(deadline, answers.next()).await {
+        witnesses.extend(witness);
+        if witnesses.len() >= needed {
+            deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
+        }
+    }
+    witnesses.into_iter().take(needed).collect()
 }
 
 fn path(node: &Node) -> PathBuf {

@@ -13,13 +13,13 @@ use std::time::Duration;
 use crate::membership::{Seating, Seats};
 use crate::survey::{self, Condition, Floor, Report};
 
-/// The floor of the member `own`, if it can resume. The majority must include its `witness`, which
+/// The floor of the member `own`, if it can resume. The majority must include one of its `witnesses`, who
 /// would otherwise still [speak for](crate::parting) a copy of its disk.
 pub(crate) fn decide(
     reports: &[Option<Report>],
     seating: Seating,
     own: usize,
-    witness: Option<usize>,
+    witnesses: Seats,
 ) -> Option<Floor> {
     reports[own].filter(|report| report.condition == Condition::Resuming)?;
     let floor = survey::decide(reports, seating, Duration::ZERO, true).ok()?;
@@ -42,7 +42,7 @@ pub(crate) fn decide(
     let is_enough = |members: &Seats| {
         survey::is_quorum(*members, seating, floor.lineup.latest)
             && members.has(own)
-            && witness.is_none_or(|witness| members.has(witness) || !seating.taken.has(witness))
+            && (witnesses.is_empty() || !(witnesses - (seating.taken - *members)).is_empty())
     };
     seating.taken.subsets().filter(is_enough).find(agree).map(|_| floor)
 }

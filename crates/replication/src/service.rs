@@ -23,7 +23,7 @@ use crate::survey::Condition;
 use crate::types::{Ballot, Incarnation};
 use crate::wire::proto::replication_server::{Replication, ReplicationServer};
 use crate::wire::{
-    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Piece,
+    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Part, Piece,
     SurveyReply, SurveyRequest, VoteReply, VoteRequest,
 };
 use crate::{append, resizing, takeover, trust};
@@ -158,6 +158,8 @@ impl Replication for Service {
         let report = report.filter(|report| report.condition != Condition::Amended);
         let caller = Caller::of(request.metadata()).and_then(|it| self.node.peers.get(it.member));
         let parted = caller.and_then(|caller| caller.testimony.lock().before(run));
+        // A witness that stops may have released that run already.
+        let parted = parted.filter(|_| !self.node.leaving.is_cancelled());
         let (roster, introduction) = (own.members.borrow().clone(), self.node.memo.introduction());
         answer(&SurveyReply {
             report,
@@ -169,9 +171,11 @@ impl Replication for Service {
     }
 
     async fn part(&self, request: Request<Frame>) -> Answer {
-        let (caller, run) = (self.require_member(&request)?, request.get_ref().open()?);
+        let caller = self.require_member(&request)?;
+        let Part { run, released } = request.get_ref().open()?;
+        released.into_iter().try_for_each(|run| self.node.memo.note_released(run))?;
         self.node.peers[caller.member].testimony.lock().note_parting(run);
-        answer(&())
+        answer(&!self.node.leaving.is_cancelled())
     }
 
     async fn append(

@@ -13,6 +13,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::era::Origin;
 use crate::membership::{Membership, Seating, Seats};
 use crate::needs::Lacks;
+use crate::testimony::Released;
 use crate::types::{Ballot, Incarnations, Lineup, Position};
 
 /// A candidate ignores votes that arrive later than this after it first asked. So once a member has
@@ -73,6 +74,7 @@ pub(crate) struct Report {
     /// See [`crate::breaks`]. `None` until the member's log has reached its floor.
     pub running_since: Option<u64>,
     pub incarnations: Incarnations,
+    pub released: Released,
 }
 
 impl Report {
@@ -91,6 +93,7 @@ impl Report {
             is_unbroken: false,
             running_since: None,
             incarnations: Incarnations::default(),
+            released: Released::default(),
         }
     }
 

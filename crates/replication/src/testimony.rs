@@ -7,6 +7,9 @@ const PARTINGS_KEPT: usize = 64;
 /// Names one start of a member.
 pub(crate) type Run = u128;
 
+/// The latest runs whose witnesses have stopped without speaking for them. Half of a run names it.
+pub(crate) type Released = [u64; 3];
+
 /// What a witness remembers of another member. It is not stored, as its own disk may be an old one.
 #[derive(Default)]
 pub(crate) struct Testimony {
@@ -22,6 +25,11 @@ impl Testimony {
             self.parted.push_front(run);
             self.next = None;
         }
+    }
+
+    /// The run that stopped in order, if no other has asked since.
+    pub fn unasked(&self) -> Option<Run> {
+        self.parted.front().copied().filter(|_| self.next.is_none())
     }
 
     /// The run that stopped in order, if `asker` is the first to ask since.

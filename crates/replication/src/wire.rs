@@ -60,6 +60,14 @@ pub(crate) struct SurveyReply {
     pub milestone: Option<Milestone>,
 }
 
+/// Says that the caller stops in order.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Part {
+    pub run: Run,
+    /// The runs that it has seen stop, and has never spoken for.
+    pub released: Vec<Run>,
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Append {
     ballot: Ballot,

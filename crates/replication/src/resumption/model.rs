@@ -27,6 +27,10 @@ enum Omitted {
     Incarnations,
     OthersIncarnations,
     TheWitness,
+    /// A witness releases a member even if a later run has asked it.
+    WhoHasAsked,
+    /// One witness of two is enough to speak for a disk.
+    TheSecondWitness,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -48,13 +52,17 @@ struct Note {
     log: Log,
     /// `None` also stands for an incarnation of which no memo is left.
     incarnations: [Option<Machine>; MINORITY_MAX],
-    witness: Option<u8>,
+    witnesses: Seats,
+    /// Whether those saw the member's latest orderly stop, which is the one that they can release.
+    parted_last: bool,
 }
 
 /// What a witness knows of an orderly stop, for as long as it would speak for the disk of that time.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 struct Testimony {
     log: Log,
+    /// All who saw that stop.
+    witnesses: Seats,
     is_disk_in_use: bool,
     was_asked: bool,
 }
@@ -66,7 +74,7 @@ struct Member {
     note: Note,
     other_machine: Option<Note>,
     /// By witness.
-    testimonies: [Option<Testimony>; 3],
+    testimonies: [Option<Testimony>; SIZE_MAX],
 }
 
 type World = [Member; SIZE_MAX];
@@ -79,7 +87,12 @@ struct Model {
     omitted: Omitted,
 }
 
-const NO_NOTE: Note = Note { log: Log::Empty, incarnations: [None; MINORITY_MAX], witness: None };
+const NO_NOTE: Note = Note {
+    log: Log::Empty,
+    incarnations: [None; MINORITY_MAX],
+    witnesses: Seats::NONE,
+    parted_last: false,
+};
 
 impl Member {
     fn notes(&mut self) -> impl Iterator<Item = &mut Note> {
@@ -90,8 +103,8 @@ impl Member {
 impl Model {
     /// The number of states, or `None` if a majority can go on without a committed entry.
     fn explore(self) -> Option<usize> {
-        let (log, testimonies) = (Log::Whole, [None; 3]);
-        let note = Note { log, incarnations: [Some(Machine::This); MINORITY_MAX], witness: None };
+        let (log, testimonies) = (Log::Whole, [None; SIZE_MAX]);
+        let note = Note { log, incarnations: [Some(Machine::This); MINORITY_MAX], ..NO_NOTE };
         let member = Member { condition: Current, log, note, other_machine: None, testimonies };
         let (mut open, mut seen) = (vec![[member; SIZE_MAX]], HashSet::new());
         let majorities = Vec::from_iter(majorities(self.size));
@@ -102,15 +115,20 @@ impl Model {
                 majority.iter().find(|member| world[**member].log == Log::Whole)?;
                 next.push(commit(world, majority));
             }
+            next.extend((1..self.size).map(|witness| self.release(world, witness)));
             for member in 0..self.restarting {
                 next.extend(self.restarts(world, member));
                 let answers = (0..1 << self.size).filter(|set| set >> member & 1 == 1);
                 next.extend(answers.map(|set| self.survey(world, member, set)));
             }
-            // Members that never restart are alike, so their order is of no account.
+            // Members that never restart are alike, unless some are witnesses, so their order is of no account.
             for world in &mut next {
-                world[self.restarting..self.size]
-                    .sort_by_key(|member| (member.log, member.note.incarnations));
+                self.drop_lone_witnesses(world);
+                let is_named = world[0].notes().any(|note| !note.witnesses.is_empty());
+                if !is_named && world[0].testimonies.iter().all(Option::is_none) {
+                    world[self.restarting..self.size]
+                        .sort_by_key(|member| (member.log, member.note.incarnations));
+                }
             }
             open.extend(next.into_iter().filter(|world| seen.insert(*world)));
         }
@@ -122,17 +140,48 @@ impl Model {
     }
 
     fn restarts(self, world: World, own: usize) -> Vec<World> {
-        let can_part = self.size == 3 && own == 0 && world[own].condition == Current;
-        let witnesses = (0..self.size).filter(|member| can_part && *member != own);
-        let mut worlds = Vec::from_iter(
-            witnesses.map(Some).chain([None]).map(|witness| stop(world, own, witness)),
-        );
+        let can_part = own == 0 && world[own].condition == Current;
+        let others = (Seats::first(self.size) - Seats::only(own)).subsets();
+        let witnesses =
+            others.filter(|set| set.is_empty() || (can_part && set.len() == self.size / 2));
+        let mut worlds = Vec::from_iter(witnesses.map(|witnesses| stop(world, own, witnesses)));
         if self.is_in_minority(own) {
             worlds = worlds.into_iter().flat_map(|world| with_any_disk(world, own)).collect();
             worlds.extend(worlds.clone().into_iter().map(|world| change_machines(world, own)));
         }
         let starts = |world| [false, true].map(|has_rebooted| self.start(world, own, has_rebooted));
         worlds.into_iter().flat_map(starts).collect()
+    }
+
+    /// The witness stops in order, and its word reaches member 0.
+    fn release(self, mut world: World, witness: usize) -> World {
+        let Some(testimony) = world[0].testimonies[witness].take() else { return world };
+        if !testimony.was_asked || self.omitted == Omitted::WhoHasAsked {
+            for note in world[0].notes() {
+                if note.parted_last && note.witnesses == testimony.witnesses {
+                    (note.witnesses, note.parted_last) = (Seats::NONE, false);
+                }
+            }
+        }
+        world
+    }
+
+    /// One that has lost a fellow can never speak again, so the model forgets it.
+    fn drop_lone_witnesses(self, world: &mut World) {
+        let all = world[0].testimonies;
+        let is_whole = |seen: &Testimony| {
+            seen.witnesses
+                .iter()
+                .all(|fellow| all[fellow].is_some_and(|other| other.witnesses == seen.witnesses))
+        };
+        let can_release = |seen: &Testimony| {
+            let notes = [Some(world[0].note), world[0].other_machine];
+            notes.iter().flatten().any(|note| note.parted_last && note.witnesses == seen.witnesses)
+        };
+        let counts = |seen: &Testimony| {
+            is_whole(seen) || can_release(seen) || self.omitted == Omitted::TheSecondWitness
+        };
+        world[0].testimonies = all.map(|testimony| testimony.filter(counts));
     }
 
     fn start(self, mut world: World, own: usize, has_rebooted: bool) -> World {
@@ -160,7 +209,7 @@ impl Model {
     /// The members in the set of bits `answering` answer `own`.
     fn survey(self, mut world: World, own: usize, answering: u32) -> World {
         let answers = |member: &usize| answering >> member & 1 == 1;
-        let mut is_witnessed = !self.is_in_minority(own);
+        let mut speaking = 0;
         for other in (0..self.size).filter(answers).filter(|other| *other != own) {
             for (hearer, member) in [(own, other), (other, own)] {
                 if self.is_in_minority(member) && world[member].condition != Resuming {
@@ -169,7 +218,7 @@ impl Model {
             }
             if let Some(Some(testimony)) = world[own].testimonies.get_mut(other) {
                 testimony.was_asked = true;
-                is_witnessed |= testimony.is_disk_in_use;
+                speaking += usize::from(testimony.is_disk_in_use);
             }
         }
         if world[own].condition == Current {
@@ -179,9 +228,11 @@ impl Model {
             (0..self.size).filter(answers).find(|member| world[*member].condition == Current);
         let report = |member| answers(&member).then(|| self.report(&world, member, own, leader));
         let reports = Vec::from_iter((0..self.size).map(report));
-        let witness = world[own].note.witness.filter(|_| self.omitted != Omitted::TheWitness);
+        let needed = if self.omitted == Omitted::TheSecondWitness { 1 } else { self.size / 2 };
+        let is_witnessed = speaking >= needed || !self.is_in_minority(own);
+        let witnesses = world[own].note.witnesses.filter(|_| self.omitted != Omitted::TheWitness);
         let seating = Seating::founding(self.size);
-        let resumed = decide(&reports, seating, own, witness.map(usize::from));
+        let resumed = decide(&reports, seating, own, witnesses);
         let surveyed = || survey::decide(&reports, seating, Duration::MAX, is_witnessed).ok();
         let Some(floor) = resumed.or_else(surveyed) else { return world };
         if world[own].condition == Resuming && resumed.is_none() {
@@ -189,7 +240,8 @@ impl Model {
         }
         let Member { condition, log, note, .. } = &mut world[own];
         *log = [Log::Empty, Log::Stale, Log::Whole][floor.last.index as usize];
-        (*condition, note.log, note.witness) = (Current, *log, None);
+        (*condition, note.log, note.witnesses, note.parted_last) =
+            (Current, *log, Seats::NONE, false);
         world
     }
 
@@ -215,6 +267,7 @@ impl Model {
             lacks: Default::default(),
             is_unbroken: false,
             running_since: None,
+            released: Default::default(),
             incarnations: std::array::from_fn(incarnation),
         }
     }
@@ -241,37 +294,41 @@ fn commit(mut world: World, majority: &[usize]) -> World {
     world
 }
 
-/// An orderly stop has a `witness`, and a crash has none.
-fn stop(mut world: World, own: usize, witness: Option<usize>) -> World {
+/// An orderly stop has `witnesses`, and a crash has none.
+fn stop(mut world: World, own: usize, witnesses: Seats) -> World {
     for member in &mut world {
         member.testimonies.get_mut(own).map(Option::take);
     }
+    world[own].notes().for_each(|note| note.parted_last &= witnesses.is_empty());
     let Member { log, note, testimonies, .. } = &mut world[own];
     for testimony in testimonies.iter_mut() {
         testimony.take_if(|testimony| testimony.was_asked);
     }
-    if let Some(witness) = witness {
+    if !witnesses.is_empty() {
         testimonies.iter_mut().flatten().for_each(|testimony| testimony.is_disk_in_use = false);
-        testimonies[witness] =
-            Some(Testimony { log: *log, is_disk_in_use: true, was_asked: false });
-        note.witness = Some(witness as u8);
+        let seen = Testimony { log: *log, witnesses, is_disk_in_use: true, was_asked: false };
+        witnesses.iter().for_each(|witness| testimonies[witness] = Some(seen));
+        (note.witnesses, note.parted_last) = (witnesses, true);
     }
     world
 }
 
 /// The member's own disk, an empty or old one, or its copy from a stop that a witness has seen.
 fn with_any_disk(world: World, own: usize) -> Vec<World> {
-    let with = |log: Log, witness: Option<usize>| {
+    let with = |log: Log, witnesses: Seats| {
         let mut world = world;
         world[own].log = log;
-        for (member, testimony) in world[own].testimonies.iter_mut().enumerate() {
-            testimony.iter_mut().for_each(|seen| seen.is_disk_in_use = witness == Some(member));
+        for seen in world[own].testimonies.iter_mut().flatten() {
+            seen.is_disk_in_use = seen.witnesses == witnesses;
         }
         world
     };
-    let testimonies = world[own].testimonies.into_iter().enumerate();
-    let copies = testimonies.filter_map(|(witness, seen)| Some(with(seen?.log, Some(witness))));
-    [world, with(Log::Empty, None), with(Log::Stale, None)].into_iter().chain(copies).collect()
+    let testimonies = world[own].testimonies.into_iter().flatten();
+    let copies = testimonies.map(|seen| with(seen.log, seen.witnesses));
+    [world, with(Log::Empty, Seats::NONE), with(Log::Stale, Seats::NONE)]
+        .into_iter()
+        .chain(copies)
+        .collect()
 }
 
 fn change_machines(mut world: World, own: usize) -> World {
@@ -311,7 +368,13 @@ fn no_order_of_two_members_restarts_loses_a_commit_unless_each_checks_only_its_o
 
 #[test]
 fn a_commit_is_lost_without_any_one_part_of_the_rule() {
-    for omitted in [Omitted::ComparingTheDisk, Omitted::Incarnations, Omitted::TheWitness] {
+    for omitted in [
+        Omitted::ComparingTheDisk,
+        Omitted::Incarnations,
+        Omitted::TheWitness,
+        Omitted::WhoHasAsked,
+    ] {
         assert_eq!(Model { omitted, ..THREE }.explore(), None, "{omitted:?}");
     }
+    assert_eq!(Model { restarting: 1, omitted: Omitted::TheSecondWitness, ..FIVE }.explore(), None);
 }

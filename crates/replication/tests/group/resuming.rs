@@ -2,12 +2,13 @@
 
 use std::fs;
 
+use futures::future::join_all;
 use veil_replication::Tuning;
 
 use crate::cables::Cables;
 use crate::client::{Client, assert_waits};
 use crate::disks::copy_tree;
-use crate::harness::Group;
+use crate::harness::{Group, block_on};
 use crate::rejoining::stop_in_order;
 
 const STOPS: [fn(&mut Group, usize); 2] = [Group::kill, stop_in_order];
@@ -53,6 +54,33 @@ fn two_of_three_stop_in_order_and_reboot_in_turn_just_after_the_third_has_died()
     client.check(&group);
 }
 
+#[test]
+fn three_of_five_stop_in_order_and_reboot_in_turn_after_the_others_have_died() {
+    let (mut group, mut client) = running(5);
+    [3, 4].into_iter().for_each(|member| group.kill(member));
+    for member in 0..3 {
+        stop_in_order(&mut group, member);
+        group.reboot(member);
+        group.start(member).unwrap();
+        group.wait_ready(member);
+        client.write(&group, 10);
+    }
+    client.check(&group);
+}
+
+#[test]
+fn any_two_of_three_go_on_after_all_have_stopped_in_order_at_once() {
+    let (mut group, mut client) = running(3);
+    for missing in 0..3 {
+        block_on(join_all((0..3).map(|member| group.replica(member).shutdown())));
+        (0..3).for_each(|member| group.kill(member));
+        (0..3).filter(|member| *member != missing).for_each(|member| group.start(member).unwrap());
+        client.write(&group, 10);
+        group.start_all();
+    }
+    client.check(&group);
+}
+
 /// Stops every member in turn, and has all but the `missing` go on.
 fn go_on_after_a_full_stop(size: usize, stop: fn(&mut Group, usize), missing: &[usize]) {
     let (mut group, mut client) = running(size);
@@ -74,7 +102,7 @@ fn any_majority_goes_on_after_a_crash_of_the_whole_group() {
 
 #[test]
 fn a_majority_that_lacks_no_witness_goes_on_after_an_orderly_stop_of_the_whole_group() {
-    for (size, missing) in [(3, &[0][..]), (5, &[4]), (5, &[0, 2])] {
+    for (size, missing) in [(3, &[0][..]), (3, &[1]), (5, &[4]), (5, &[0, 2]), (5, &[3, 4])] {
         go_on_after_a_full_stop(size, stop_in_order, missing);
     }
 }

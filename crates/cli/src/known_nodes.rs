@@ -42,12 +42,24 @@ impl KnownNodes {
     /// moved or left must not outlast this process.
     pub fn keep_newcomers(self, directory: &Directory) {
         let earlier = self.latest.clone();
-        let with_earlier = move |found: &[NodeUrl]| {
-            let rest = earlier.iter().filter(|url| !found.contains(url));
-            let room = earlier.len().max(2 * MEMBERS_MAX);
-            found.iter().chain(rest).take(room).cloned().collect()
-        };
+        let with_earlier = move |found: &[NodeUrl]| found_first(found, &earlier);
         tokio::spawn(self.store(directory.newcomers(), with_earlier));
+    }
+
+    /// Puts those at `addresses` first that are new, and returns whether any is.
+    pub fn take_in(&mut self, addresses: &[String]) -> bool {
+        let Some(like) = self.latest.first() else { return false };
+        let urls = addresses
+            .iter()
+            .take(MEMBERS_MAX)
+            .flat_map(|address| NodeUrl::new(like.role(), address, like.authority()));
+        let found = Vec::from_iter(urls.filter(|url| !self.latest.contains(url)));
+        if !found.is_empty() {
+            self.latest = found_first(&found, &self.latest);
+            // A folder that cannot keep them is told again by the next command.
+            let _ = settings::write(&self.path, self);
+        }
+        !found.is_empty()
     }
 
     async fn store(
@@ -69,4 +81,10 @@ impl KnownNodes {
             }
         }
     }
+}
+
+/// The oldest of a long list make room.
+fn found_first(found: &[NodeUrl], earlier: &[NodeUrl]) -> Vec<NodeUrl> {
+    let rest = earlier.iter().filter(|url| !found.contains(url));
+    found.iter().chain(rest).take(earlier.len().max(2 * MEMBERS_MAX)).cloned().collect()
 }

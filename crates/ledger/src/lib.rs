@@ -10,6 +10,7 @@ mod archive;
 mod barred;
 mod clock;
 mod dropped;
+mod gateways;
 mod group_time;
 mod import;
 mod index;
@@ -42,6 +43,7 @@ use veil_replication::Replica;
 use veil_rpc::Identity;
 
 pub use crate::archive::ColdStorage;
+pub use crate::gateways::GATEWAYS_FILE;
 pub use crate::import::{ImportError, Imported, import};
 pub use crate::ledger::Misfit;
 pub use crate::limits::ClientLimits;
@@ -138,9 +140,18 @@ pub async fn run_with(
     let meter = limits::Meter::new(config.limits, &monitor);
     let (report_flaw, flaws) = tokio::sync::mpsc::channel(1);
     let reads = reads::Reads::new(replica.clone(), shared.clone(), report_flaw.clone());
-    let service =
-        service::Service::new(&genesis, replica.clone(), reads, meter, peers.clone(), room.clone());
-    let routes = custody.add_routes(replica.add_routes(Routes::new(service.into_server())));
+    let gateways = gateways::Gateways::beside(&config.genesis);
+    let service = service::Service::new(
+        &genesis,
+        gateways.clone(),
+        replica.clone(),
+        reads,
+        meter,
+        peers.clone(),
+        room.clone(),
+    );
+    let routes = gateways.add_routes(Routes::new(service.into_server()));
+    let routes = custody.add_routes(replica.add_routes(routes));
 
     let archive_files = || shared.view().iter().flat_map(|view| view.archive.files()).collect();
     let set_lacking = |need, is_lacking| replica.set_lacking(need, is_lacking);

@@ -16,6 +16,7 @@ use veil_chain::{Hash, encode};
 use veil_protocol::{AccountId, Encoded, Genesis, Height, Nullifier};
 use veil_replication::Replica;
 
+use crate::gateways::Gateways;
 use crate::group_time::own_unix_ms;
 use crate::index::{Index, Scans};
 use crate::ledger::AdminError;
@@ -34,6 +35,7 @@ type ReadPage = fn(&Index, &[AccountId], (Height, u64)) -> io::Result<proto::Acc
 
 pub struct Service {
     genesis: Bytes,
+    gateways: Gateways,
     replica: Replica<Output>,
     reads: Reads,
     meter: Meter,
@@ -45,6 +47,7 @@ pub struct Service {
 impl Service {
     pub fn new(
         genesis: &Genesis,
+        gateways: Gateways,
         replica: Replica<Output>,
         reads: Reads,
         meter: Meter,
@@ -53,6 +56,7 @@ impl Service {
     ) -> Self {
         Self {
             genesis: genesis.encode().into(),
+            gateways,
             replica,
             reads,
             meter,
@@ -98,7 +102,10 @@ impl ledger_server::Ledger for Service {
         request: Request<proto::GenesisRequest>,
     ) -> Reply<proto::GenesisReply> {
         self.meter.charge(&request, 0)?;
-        Ok(Response::new(proto::GenesisReply { genesis: self.genesis.clone() }))
+        Ok(Response::new(proto::GenesisReply {
+            genesis: self.genesis.clone(),
+            added_gateways: self.gateways.addresses(),
+        }))
     }
 
     async fn get_status(

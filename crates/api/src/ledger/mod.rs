@@ -97,6 +97,7 @@ pub struct LedgerClient {
     /// Whether it asks a second replica while the first is silent. A node's calls are too large for that.
     hedges: bool,
     detour: detour::Detour,
+    added_gateways: std::sync::Arc<parking_lot::Mutex<Vec<String>>>,
     /// Set if it believes only what a majority says.
     voters: Option<vote::Voters>,
 }
@@ -111,6 +112,7 @@ impl LedgerClient {
             patience: PATIENCE,
             hedges: identity.is_none(),
             detour: Default::default(),
+            added_gateways: Default::default(),
             voters: None,
         })
     }
@@ -143,10 +145,18 @@ impl LedgerClient {
     /// Commands ask for this first, so it also steers the client away from a hung replica.
     pub async fn genesis(&self) -> Result<Genesis, LedgerError> {
         let ask = |mut stub: Stub| async move { stub.get_genesis(proto::GenesisRequest {}).await };
-        let reply = Self { hedges: true, ..self.clone() }.call(ask).await?;
+        let agree =
+            |one: &proto::GenesisReply, other: &proto::GenesisReply| one.genesis == other.genesis;
+        let reply = Self { hedges: true, ..self.clone() }.call_comparing(ask, agree).await?;
+        *self.added_gateways.lock() = reply.added_gateways;
         let genesis = Genesis::decode(&reply.genesis).map_err(malformed)?;
         genesis.check()?;
         Ok(genesis)
+    }
+
+    /// The addresses of gateways that one replica named with the [genesis](Self::genesis).
+    pub fn added_gateways(&self) -> Vec<String> {
+        self.added_gateways.lock().clone()
     }
 
     pub async fn status(&self) -> Result<LedgerStatus, LedgerError> {

@@ -72,6 +72,9 @@ pub(super) struct Manifest {
     /// See [`veil_explorer::Listing::gateway_changes`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub gateway_changes: Vec<String>,
+    /// The node that `replace` has added a successor for, and has yet to remove.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub succeeded: Option<String>,
     pub nodes: Vec<Node>,
 }
 

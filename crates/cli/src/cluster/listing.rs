@@ -38,16 +38,28 @@ impl ClusterDir {
         self.manifest.gateway_changes.extend(urls.map(|url| url.address().to_owned()));
     }
 
-    /// Sends the list to each gateway but the `added`, whose folders have it.
+    fn added_gateways(&self) -> Vec<String> {
+        let addresses = self.urls(Role::Gateway).into_iter().map(|url| url.address().to_owned());
+        addresses.filter(|address| self.manifest.gateway_changes.contains(address)).collect()
+    }
+
+    /// Sends the list to each gateway and ledger replica but the `added`, whose folders have it.
     pub(super) async fn send_listing(&self, added: &[Node]) -> anyhow::Result<()> {
-        let list = NodeList { json: serde_json::to_vec(&self.listing())?.into() };
+        let list = NodeList {
+            json: serde_json::to_vec(&self.listing())?.into(),
+            added_gateways: self.added_gateways(),
+        };
         let send = async |node: &Node| {
             let channel =
                 veil_rpc::channel(node.url.as_ref()?, Some(&self.admin_identity())).ok()?;
             timeout(PATIENCE, NodesClient::new(channel).store(list.clone())).await.ok()?.ok()
         };
         let is_old = |node: &&Node| added.iter().all(|new| new.name != node.name);
-        join_all(self.with_role(Role::Gateway).filter(is_old).map(async |node| {
+        let needs_it = |node: &&Node| {
+            node.role == Role::Gateway
+                || (node.role == Role::Ledger && !self.manifest.gateway_changes.is_empty())
+        };
+        join_all(self.nodes().iter().filter(needs_it).filter(is_old).map(async |node| {
             // A local one that is down reads its folder when it starts.
             if (!self.is_local() || self.pid(node).is_some()) && send(node).await.is_none() {
                 notice!(
@@ -62,6 +74,10 @@ impl ClusterDir {
 
     /// Brings the copy in each gateway's folder up to date. A running gateway reads it again by itself.
     pub(super) fn copy_listing(&self) -> anyhow::Result<()> {
+        if !self.manifest.gateway_changes.is_empty() {
+            let lines = self.added_gateways().join("\n");
+            self.copy_to_folders(Role::Ledger, veil_ledger::GATEWAYS_FILE, lines.as_bytes())?;
+        }
         self.copy_to_folders(Role::Gateway, LISTING_FILE, &serde_json::to_vec(&self.listing())?)
     }
 }

@@ -17,6 +17,7 @@ mod raise_formats;
 mod rebuild;
 mod remove;
 mod replace;
+mod replace_machine;
 mod restart;
 mod restore;
 mod seats;
@@ -97,6 +98,7 @@ pub enum Command {
     /// gateways of its nodes.
     Publish(Dir),
     /// Move a replica or an exchange's member to a new address, while the cluster goes on trading.
+    /// With a host in place of the name, it replaces every node of that machine.
     Replace {
         #[command(flatten)]
         node: NodeName,
@@ -256,23 +258,29 @@ impl Command {
                 output.print(&serde_json::json!({ "published": true }), text)
             }
             Self::Remove { dir, names, governor } => {
-                remove::remove(dir.open()?, &names, &governor, output).await
+                remove::print(&remove::remove(&mut dir.open()?, &names, &governor).await?, output)
             }
             Self::Replace { node: NodeName { dir, name }, host, without, governor } => {
                 let mut cluster = dir.open()?;
                 let veil = std::env::current_exe()?;
-                let keys = async |cluster: &ClusterDir| governor.two_keys(cluster).await;
-                let node =
-                    replace::replace(&mut cluster, &veil, &name, &host, &without, keys).await?;
+                let nodes = replace_machine::replace(
+                    &mut cluster,
+                    &veil,
+                    &name,
+                    &host,
+                    &without,
+                    &governor,
+                )
+                .await?;
                 match cluster.manifest.local {
                     true => print_status(&cluster, output).await,
                     false => {
                         notice!(
-                            "Once {name} has caught up from this folder, its old certificate is revoked. \
+                            "Once a member has caught up from its new folder, its old certificate is revoked. \
                              If the old machine is in other hands, replace the keys that it held with \
                              `veil operator rotate-key`."
                         );
-                        print_folders(&cluster, &[node], output)
+                        print_folders(&cluster, &nodes, output)
                     }
                 }
             }

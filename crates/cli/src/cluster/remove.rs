@@ -12,31 +12,32 @@ use super::seats;
 use crate::Output;
 use crate::operator::{Courier, GovernorKeys};
 
-/// The list of nodes changes last, so a run that is interrupted can be repeated.
+/// The list of nodes changes last, so a run that is interrupted can be repeated. Returns the
+/// nodes that had not been removed before.
 pub(super) async fn remove(
-    cluster: ClusterDir,
+    cluster: &mut ClusterDir,
     names: &[String],
     governor: &GovernorKeys,
-    output: Output,
-) -> anyhow::Result<()> {
+) -> anyhow::Result<Vec<Node>> {
     cluster.ensure_upgraded()?;
-    let lock = cluster.lock_keys()?;
+    let _lock = cluster.lock_keys()?;
     let names = Vec::from_iter(names.iter().filter(|it| !cluster.manifest.removed.contains(it)));
     let nodes = names.iter().map(|name| cluster.node(name).cloned());
     let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
     let is_leaving = |node: &Node| names.contains(&&node.name);
-    nodes.iter().try_for_each(|node| check_spare(&cluster, node, is_leaving))?;
+    nodes.iter().try_for_each(|node| check_spare(cluster, node, is_leaving))?;
 
     let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
     let quorum = governor.convene(&ledger, Some(cluster.path())).await?;
     let mut rest = cluster.clone();
     rest.manifest.nodes.retain(|node| !is_leaving(node));
     rest.manifest.removed.extend(nodes.iter().map(|node| node.name.clone()));
+    rest.manifest.succeeded.take_if(|name| names.contains(&&*name));
     rest.note_changed_gateways(&nodes);
     for role in seats::REPLICATED {
         if cluster.with_role(role).any(is_leaving) {
             let roster = seats::roster(&rest, role, &[])?;
-            seats::vacate(&cluster, role, &roster).await?;
+            seats::vacate(cluster, role, &roster).await?;
             seats::write(&rest, role, &roster)?;
         }
     }
@@ -59,8 +60,12 @@ pub(super) async fn remove(
     if nodes.iter().any(|node| node.role == Role::Exchange) {
         OrderTable::of(&courier.cluster)?.announce_exchanges().await;
     }
-    drop(lock);
+    *cluster = courier.cluster;
+    Ok(nodes)
+}
 
+pub(super) fn print(nodes: &[Node], output: Output) -> anyhow::Result<()> {
+    let names = Vec::from_iter(nodes.iter().map(|node| &node.name));
     let mut text = "No node accepts the certificate any more.".to_owned();
     if nodes.iter().any(|node| node.role == Role::Gateway) {
         text += " A gateway also holds the unsealing key: if its machine is in other hands, run \

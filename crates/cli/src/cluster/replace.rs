@@ -41,7 +41,10 @@ pub async fn replace(
     cluster.ensure_upgraded()?;
     let _lock = cluster.lock_keys()?;
     let old = cluster.node(name)?.clone();
-    ensure!(old.group().is_some(), "{name} is not a replica; use `veil cluster add` for a new one");
+    ensure!(
+        old.group().is_some(),
+        "{name} is not a replica; name its host to replace that whole machine, or use `veil cluster add` for a new one"
+    );
     ensure!(
         cluster.members(&old).count() > 1 || old.role == Role::Exchange,
         "{name} has no other member to copy its data from, or to tell of its new address; \

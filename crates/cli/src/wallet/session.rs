@@ -53,6 +53,12 @@ pub struct Funds {
     pub units: String,
 }
 
+fn follow_gateways(known: KnownNodes) -> anyhow::Result<GatewayClient> {
+    let directory = Directory::follow(&known.latest, None)?;
+    known.keep_newcomers(&directory);
+    Ok(GatewayClient::over(directory)?)
+}
+
 impl Session {
     pub fn new(dir: PathBuf, given: Target, output: Output) -> Self {
         let recalled = remembered::recall(&dir, &given);
@@ -189,7 +195,13 @@ impl Session {
         if let Some(connection) = self.connection.get() {
             return Ok(connection.clone());
         }
-        let connection = Connection::open(self.ledger()?, self.gateway()?, tell).await?;
+        let ledger = self.ledger()?;
+        let mut connection = Connection::open(ledger.clone(), self.gateway()?, tell).await?;
+        let mut gateways =
+            KnownNodes::recall(&self.dir, self.target.gateway_urls().unwrap_or_default());
+        if gateways.take_in(&ledger.added_gateways()) {
+            connection = Connection::open(ledger, Some(follow_gateways(gateways)?), tell).await?;
+        }
         let connection = self.with_other_nodes(connection)?;
         if Vault::exists(&self.dir) {
             self.remember_target();
@@ -206,12 +218,8 @@ impl Session {
 
     pub fn gateway(&self) -> anyhow::Result<Option<GatewayClient>> {
         let is_named = self.target.cluster.is_some() || !self.target.gateway.is_empty();
-        let connect = || {
-            let known = KnownNodes::recall(&self.dir, self.target.gateway_urls()?);
-            let directory = Directory::follow(&known.latest, None)?;
-            known.keep_newcomers(&directory);
-            Ok(GatewayClient::over(directory)?)
-        };
+        let connect =
+            || follow_gateways(KnownNodes::recall(&self.dir, self.target.gateway_urls()?));
         is_named.then(connect).transpose()
     }
 

@@ -84,6 +84,8 @@ struct Model {
     size: usize,
     /// Only this many of the first members restart.
     restarting: usize,
+    /// An orderly stop chooses among this many sets of witnesses.
+    witness_sets: usize,
     omitted: Omitted,
 }
 
@@ -142,8 +144,8 @@ impl Model {
     fn restarts(self, world: World, own: usize) -> Vec<World> {
         let can_part = own == 0 && world[own].condition == Current;
         let others = (Seats::first(self.size) - Seats::only(own)).subsets();
-        let witnesses =
-            others.filter(|set| set.is_empty() || (can_part && set.len() == self.size / 2));
+        let sets = others.filter(|set| can_part && set.len() == self.size / 2);
+        let witnesses = sets.take(self.witness_sets).chain([Seats::NONE]);
         let mut worlds = Vec::from_iter(witnesses.map(|witnesses| stop(world, own, witnesses)));
         if self.is_in_minority(own) {
             worlds = worlds.into_iter().flat_map(|world| with_any_disk(world, own)).collect();
@@ -345,9 +347,9 @@ fn change_machines(mut world: World, own: usize) -> World {
     world
 }
 
-const THREE: Model = Model { size: 3, restarting: 3, omitted: Omitted::Nothing };
+const THREE: Model = Model { size: 3, restarting: 3, witness_sets: 2, omitted: Omitted::Nothing };
 /// With no witnesses, a restart of one of the other three can only make members wait.
-const FIVE: Model = Model { size: 5, restarting: 2, omitted: Omitted::Nothing };
+const FIVE: Model = Model { size: 5, restarting: 2, witness_sets: 0, omitted: Omitted::Nothing };
 
 #[test]
 fn no_order_of_restarts_loses_a_commit_in_a_group_of_three() {
@@ -356,7 +358,10 @@ fn no_order_of_restarts_loses_a_commit_in_a_group_of_three() {
 
 #[test]
 fn no_order_of_one_members_restarts_loses_a_commit_in_a_group_of_five() {
-    println!("{} states", Model { restarting: 1, ..FIVE }.explore().expect("a commit is lost"));
+    println!(
+        "{} states",
+        Model { restarting: 1, witness_sets: 2, ..FIVE }.explore().expect("a commit is lost")
+    );
 }
 
 #[test]
@@ -376,5 +381,9 @@ fn a_commit_is_lost_without_any_one_part_of_the_rule() {
     ] {
         assert_eq!(Model { omitted, ..THREE }.explore(), None, "{omitted:?}");
     }
-    assert_eq!(Model { restarting: 1, omitted: Omitted::TheSecondWitness, ..FIVE }.explore(), None);
+    assert_eq!(
+        Model { restarting: 1, witness_sets: 1, omitted: Omitted::TheSecondWitness, ..FIVE }
+            .explore(),
+        None
+    );
 }

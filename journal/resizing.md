@@ -42,7 +42,8 @@ It stores only those. My first version stored its whole list, which would have m
 
 Only members that were added after the founding are discovered. A caller that was given some of the founders, or proxies for them, keeps to those.
 
-Gateways tell wallets of each other from the list that the operator's commands send them. Putting them into the charter would also reach a wallet that was away throughout, but adding a gateway would then need two governor keys and a final block.
+Gateways tell wallets of each other from the list that the operator's commands send them. That missed a wallet that was away throughout, so ledger replicas get the addresses too, and give them out with the genesis.
+Putting them into the charter would do both, but adding a gateway would then need two governor keys and a final block.
 
 ## What is left
 

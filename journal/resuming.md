@@ -50,10 +50,22 @@ My first model counted restarts and kept real lengths. It did not finish three r
 **The model found a fault in the rule as I had first written it.** A member whose memo was not confirmed took a new incarnation, but kept what the old memo said of the others. In a group of five it could then confirm another's old machine, ten steps in. It now forgets all of the memo.
 The run for five takes minutes, so the tests run it only on request, and otherwise let one member restart.
 
+## Orderly stops, again
+
+Two cases still waited: two of three after `veil cluster down`, and one of the last three of five after an orderly reboot. Three changes cover them.
+
+- A member waits 300 ms before it looks for witnesses, and one that is stopping declines. So a group that is stopped at once names none. That needs no new rule, as a stop with no witness is like a crash.
+- A witness that stops in order tells the others which runs it has never spoken for, and those resume without it. My first idea, that a stopped witness simply no longer counts, loses a commit: it may be the only one that has heard of a later run. The model has that as `WhoHasAsked`.
+- A larger group names as many witnesses as make a majority with the member. All must speak for it, and a later run meets at least one. A member names none if it has seen another stop and not return, or five that stop one by one would depend on the last two.
+
+With these the model has 238,739 states for three. For five, one member restarts and chooses between two overlapping pairs of witnesses. With all six pairs I stopped it after some minutes, unfinished.
+
+A lease on a witness's word would also free two of three that stopped before the third. It would have to outlast a reboot, so they would wait minutes anyway, and a paused machine could break it.
+
 ## What is left
 
 - After a reboot the old rule holds, and `veil cluster trust-disk` is the way on. It loses nothing if the running members' disks are their latest.
-- After an orderly stop of all three, a missing witness is awaited. The same command is the way on.
+- After three have stopped one by one, the last is awaited. The same command is the way on.
 - A memo that showed its disk to be an old copy was at first only dropped, so a whole group could go back to a backup unnoticed. It now [keeps the latest receipt's place](bugs/memos-show-backup.md).
   Counting such disks as lost would make every restore need `trust-disk`, and starting a new reign unasked would give up the latest data if it turned up later.
 - A machine that is put back to a snapshot of its memory brings its memo back too. Members count their resumptions, so any member that has heard from it since will notice. One that has not cannot, just as when the snapshot has the running process in it.

@@ -17,8 +17,7 @@ def scenario():
             alice("withdraw", 1, "USDC")
 
         c.ready(*group)
-        # After an orderly stop, two of three would wait if the third were a witness.
-        (c.kill if SIZE == 3 else c.stop)(*c.running)
+        c.stop(*c.running)
         c.start(*(name for name in c.running if name != lost[0]))
         trades_after("a stop of every node")
         c.kill(*lost)

@@ -1,4 +1,5 @@
-//! Asks the exchange's other members who has reached them, and decides whether this one gives way.
+//! Asks the exchange's other members who has reached them and how far they are from the sequencers, and
+//! decides whether this one gives way.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};
@@ -53,16 +54,30 @@ async fn compare_once(fellows: &[NodeUrl], config: &Config, shared: &Shared) {
     let asked = Instant::now();
     let answers = join_all(fellows.iter().map(|url| status_of(url, &config.identity))).await;
     let mut reach = shared.reach.lock();
-    let mut has_successor = false;
+    let (mut has_successor, mut nearer) = (false, Vec::new());
     for ready in answers.iter().flatten().filter(|status| status.waiting_for.is_none()) {
         reach.compare(ready, asked);
         has_successor |= !ready.is_shut_off;
+        let round_trip = ready.round_trip_micros.map(Duration::from_micros);
+        if !ready.is_shut_off
+            && round_trip.is_some_and(|time| shared.distance.lock().is_beaten_by(time))
+        {
+            nearer.push(ready);
+        }
     }
-    let gives_way = has_successor && reach.should_give_way(Instant::now());
+    let is_unreached = has_successor && reach.should_give_way(Instant::now());
+    // A standby must claim again once a near member leads, or nobody would take over from that one.
+    let is_far = !nearer.is_empty() && !nearer.iter().any(|member| member.is_leading);
+    let gives_way = is_unreached || is_far;
     if gives_way && !shared.fitness.borrow().gives_way {
-        tracing::warn!(
-            "callers reach other members and not this one, so it leaves the lead to them"
-        );
+        match is_unreached {
+            true => tracing::warn!(
+                "callers reach other members and not this one, so it leaves the lead to them"
+            ),
+            false => {
+                tracing::info!("leaving the lead to a member that is nearer to the sequencers")
+            }
+        }
     }
     shared.fitness.send_modify(|fitness| fitness.gives_way = gives_way);
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -10,6 +11,7 @@ use veil_protocol::ChainId;
 
 use crate::audience::Audience;
 use crate::bulletin::Bulletin;
+use crate::distance::Distance;
 use crate::reach::Reach;
 
 pub struct Shared {
@@ -21,6 +23,7 @@ pub struct Shared {
     pub credit: Arc<Semaphore>,
     pub fitness: watch::Sender<Fitness>,
     pub reach: Mutex<Reach>,
+    pub distance: Mutex<Distance>,
     pub counts: Counts,
 }
 
@@ -30,7 +33,7 @@ pub struct Fitness {
     pub not_following: Option<String>,
     /// Why it has no claim at the sequencers' leader.
     pub not_claiming: Option<String>,
-    /// Callers reach another member better, and that one could lead.
+    /// Another member could lead, and is better reached by callers or nearer to the sequencers.
     pub gives_way: bool,
 }
 
@@ -56,12 +59,22 @@ impl Shared {
             credit: Arc::new(Semaphore::new(0)),
             fitness: watch::Sender::new(fitness),
             reach: Mutex::default(),
+            distance: Mutex::default(),
             counts: Counts::default(),
         }
     }
 
     pub fn is_leading(&self) -> bool {
         self.bulletin.borrow().term().is_some()
+    }
+
+    /// Its usual round trip to the sequencers' leader, while it has a claim there.
+    pub fn round_trip(&self) -> Option<Duration> {
+        let fitness = self.fitness.borrow();
+        self.distance
+            .lock()
+            .median()
+            .filter(|_| fitness.not_claiming.is_none() && !fitness.gives_way)
     }
 
     /// What it needs before it could lead.

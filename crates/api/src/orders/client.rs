@@ -57,6 +57,12 @@ impl OrdersClient {
         Ok(Self { replicas: Failover::new(urls, Some(identity), stub)? })
     }
 
+    /// The replica that last answered.
+    pub fn url_in_use(&self) -> NodeUrl {
+        let (position, _) = self.replicas.current();
+        self.replicas.directory().routes()[position].url()
+    }
+
     /// The exchange's image, and the entries after it. The `nth` replica, counting round, is asked first.
     pub async fn follow(
         &self,

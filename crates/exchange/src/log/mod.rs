@@ -16,6 +16,7 @@ use self::claiming::Claimer;
 use self::following::Follower;
 pub use self::news::{Candidacy, Followed, News};
 use crate::config::{Config, Error};
+use crate::distance;
 use crate::shared::Shared;
 
 pub async fn run(
@@ -30,7 +31,10 @@ pub async fn run(
         Follower { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
     let claimer =
         Claimer { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
+    let measuring =
+        distance::measure(claimer.sequencers.clone(), &config.identity, &shared.distance);
     tokio::select! {
+        failed = measuring => Ok(failed?),
         never = follower.run() => Ok(never),
         never = claimer.run() => Ok(never),
     }

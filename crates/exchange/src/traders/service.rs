@@ -84,6 +84,7 @@ impl Trading for Service {
         Ok(Response::new(MemberStatus {
             is_leading,
             waiting_for,
+            round_trip_micros: self.shared.round_trip().map(|time| time.as_micros() as u64),
             is_shut_off: reach.is_shut_off(now),
             knock_age_ms: reach.age_ms(Sign::Knock, now),
             arrival_age_ms: reach.age_ms(Sign::Arrival, now),

@@ -30,7 +30,7 @@ def replace_in(c):
     shutil.copy(c.dir / "cluster.toml", alice.cluster.dir)
 
     def on(host):
-        return [node["name"] for node in nodes if f"//{host}:" in node["monitor"]]
+        return [node["name"] for node in nodes if node["monitor"].startswith(f"{host}:")]
 
     c.kill(*on(dead))
     made = veil("cluster", "replace", "--dir", c.dir, dead, new)["nodes"]

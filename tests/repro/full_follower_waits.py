@@ -16,11 +16,15 @@ def scenario():
             mounts.callback(subprocess.run, ["umount", "--lazy", data])
             c.start(name)
             c.ready(name)
-            subprocess.run(["dd", "if=/dev/zero", f"of={data}/ballast", "bs=1M"], capture_output=True)
+            subprocess.run(
+                ["dd", "if=/dev/zero", f"of={data}/ballast", "bs=1M"], capture_output=True
+            )
             alice("withdraw", 1, "USDC")
             waits = within(90, lambda: "waiting for room" in c.http(name, "/ready")[1])
             check(waits and c.running[name].poll() is None, f"{name} does not wait for room")
-            shown = within(30, lambda: "room" in str([node["waiting_for"] for node in c.nodes(role)]))
+            shown = within(
+                30, lambda: "room" in str([node["waiting_for"] for node in c.nodes(role)])
+            )
             check(shown, f"the status does not say that {name} waits for room")
             (data / "ballast").unlink()
             check(within(60, lambda: c.http(name, "/ready")[0] == 200), f"{name} stays down")

@@ -1,15 +1,21 @@
-# Seeds of the order path's simulation that fail
+# Seeds of the order path's simulation that failed
 
-**This is open.** Seeds 0 to 10,023 were played at commit acb50243, with `cargo run --release -p veil-order-sim --example seeds FIRST COUNT`, and 32 failed.
+Seeds 0 to 10,023 were played at commit acb50243, with `cargo run --release -p veil-order-sim --example seeds FIRST COUNT`, and 32 failed.
+They were 443, 806, 1191, 1407, 1863, 1987, 2270, 2295, 2835, 2918, 3026, 3055, 3123, 3587, 3687, 3731, 4259, 4467, 4807, 5234, 5983, 7003, 7435, 8038, 8051, 8218, 8247, 8286, 8398, 9139, 9162 and 9515.
+Any change to the desk changes what a seed plays, so each cause has a scripted test in `order-sim`'s `switches.rs`. Each of those failed with its fix taken out.
 
-| Seeds | Failure | State |
-|---|---|---|
-| 19 | Invariant 4: a swept ticket opened | Not traced |
-| 9 | The desk panicked in a sweep that listed an order which had ended | Fixed: the sweep passes over such an order |
-| 2 | An order that fits failed at its deadline | Not traced |
-| 1 | An order traded after its cancel was done | Not traced |
-| 1 | Invariant 3: a second order has one id | Not traced |
+| Seeds | Failure | Cause | Fix | Test |
+|---|---|---|---|---|
+| 19 | A swept ticket opened | A call waited to be signed. Another device swept, and a restore lost the sweep. The ticket was as of its call, but had the era of its signing | A call keeps the era that the desk took for current when it arrived | `a_call_that_waited_through_a_restore_does_not_outlive_the_sweep_that_was_lost` |
+| 9 | The desk panicked | The rerun of a sweep listed an order that had ended | The sweep passes over it | `the_rerun_of_a_killed_sweep_lists_the_order_that_has_ended_meanwhile` |
+| 2 | An order that fits failed | A desk died while it put an order under a guard. The next start signed that order under the dead guard every 55 ms, for ever, and so could not use its note | A record has the guard of the row, and not the wanted one | `an_order_that_was_about_to_be_guarded_at_a_crash_is_left_in_peace` |
 
-They are 443, 806, 1191, 1407, 1863, 1987, 2270, 2295, 2835, 2918, 3026, 3055, 3123, 3587, 3687, 3731, 4259, 4467, 4807, 5234, 5983, 7003, 7435, 8038, 8051, 8218, 8247, 8286, 8398, 9139, 9162 and 9515.
+Seed 8286, in which an id opened twice after a restore, passed with the first fix and was not traced further.
 
-It is not known whether the product or the check is wrong. One guess for the 19 is that a ticket is now as of its call's arrival but has the era of its signing, so it could outlive a sweep that a restore lost.
+In seed 4259 an order traded after its cancel was done. A restore had lost its row before any fill, and a third device, which had been offline with the same call, then placed it.
+That is [a known issue](wallet_cannot_know.md). The check already excused it for an id that had never opened, and now also for one whose rows a restore has lost with no fill.
+
+## Weighed and dropped
+
+Failing every call that arrived before the desk heard of a break would also cover a desk that had heard no clock for five seconds. It would fail the first call after each
+restart of the sequencers, though. What remains needs a sweep and then a whole restore while one call waits, and that call has not been answered, so it may count as the later one.

@@ -1,8 +1,8 @@
 //! The book's state, and what its caller reads of it.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use veil_market::{
     ChainTerms, Command, Credit, ExchangeId, FromExchange, Image, MemberId, Pair, Parcel, Prices,
     RowId, Rules, Term, Time,
@@ -52,7 +52,9 @@ pub struct Book {
 
     pub(crate) orders: HashMap<RowId, Box<Order>>,
     pub(crate) traders: HashMap<PublicKey, Trader>,
-    pub(crate) queues: BTreeMap<Pair, Queue>,
+    pub(crate) queues: HashMap<Pair, Queue>,
+    /// The orders that a change of leader concerns: quotes, guarded orders and those that must end.
+    pub(crate) tended: HashSet<RowId>,
     pub(crate) heard: Heard,
     pub(crate) parked: BTreeSet<(Rank, RowId)>,
     pub(crate) alarms: BTreeSet<(Time, Alarm)>,
@@ -66,7 +68,7 @@ pub struct Book {
     /// The markets whose first waiting order needs word from the log.
     pub(crate) blocked: BTreeSet<Pair>,
     /// The markets that have changed since the last output.
-    pub(crate) unshown: BTreeSet<Pair>,
+    pub(crate) unshown: Vec<Pair>,
     pub(crate) notices: Vec<(PublicKey, FromExchange)>,
 }
 
@@ -84,7 +86,8 @@ impl Book {
             may_have_missed_cancels: false,
             orders: HashMap::default(),
             traders: HashMap::default(),
-            queues: BTreeMap::new(),
+            queues: HashMap::default(),
+            tended: HashSet::default(),
             heard: Heard::default(),
             parked: BTreeSet::new(),
             alarms: BTreeSet::new(),
@@ -93,7 +96,7 @@ impl Book {
             marked: Vec::new(),
             unmatched: BTreeSet::new(),
             blocked: BTreeSet::new(),
-            unshown: BTreeSet::new(),
+            unshown: Vec::new(),
             notices: Vec::new(),
         }
     }
@@ -121,6 +124,9 @@ impl Book {
 
     /// `None` if the chain lacks one of the market's tokens.
     pub fn rules(&self, pair: Pair) -> Option<Rules> {
+        if let Some(queue) = self.queues.get(&pair) {
+            return Some(queue.rules);
+        }
         let market = pair.market();
         let decimals = |asset: veil_protocol::Asset| self.chain.decimals.get(usize::from(asset.0));
         let usual = Rules::usual(market, [*decimals(market.base)?, *decimals(market.quote)?]);
@@ -129,17 +135,12 @@ impl Book {
 
     /// The best prices of [`Pair::market`]. Only the leader's are whole, as only it has the quotes.
     pub fn prices(&self, pair: Pair) -> Prices {
-        let best = |side| self.best(pair, side, Order::is_confirmed).map(|listing| listing.wants);
-        match (best(1).map(|wants| wants.inverse()), best(0)) {
-            // An order is about to be replaced, or a new leader is about to match.
-            (Some(bid), Some(ask)) if bid >= ask => self.queues[&pair].shown,
-            (bid, ask) => Prices { bid, ask },
-        }
+        self.queues.get(&pair).map(Queue::prices).unwrap_or_default()
     }
 
     /// The markets that have had resting orders since the last output.
     pub fn markets(&self) -> impl Iterator<Item = Pair> {
-        self.queues.keys().copied()
+        BTreeSet::from_iter(self.queues.keys().copied()).into_iter()
     }
 
     /// When [`Self::advance`] next has something to do.
@@ -190,9 +191,11 @@ impl Book {
 
     fn take_prices(&mut self) -> Vec<(Pair, Prices)> {
         let mut changed = Vec::new();
-        for pair in std::mem::take(&mut self.unshown) {
-            let prices = self.prices(pair);
+        self.unshown.sort_unstable();
+        for pair in self.unshown.drain(..) {
             let Some(queue) = self.queues.get_mut(&pair) else { continue };
+            let prices = queue.prices();
+            queue.is_unshown = false;
             if std::mem::replace(&mut queue.shown, prices) != prices && self.leadership.is_some() {
                 changed.push((pair, prices));
             }

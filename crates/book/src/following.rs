@@ -94,8 +94,9 @@ impl Book {
 
     fn load(&mut self, image: &Image) {
         image.timers.iter().for_each(|timer| self.set_timer(timer));
+        self.orders.reserve(image.rows.len());
         let mut rows = Vec::from_iter(&image.rows);
-        rows.sort_unstable_by_key(|row| row.place);
+        rows.sort_by_cached_key(|row| row.place);
         rows.into_iter().for_each(|row| self.learn(row));
         self.run();
     }
@@ -137,10 +138,14 @@ impl Book {
             }
             Event::Break => {
                 self.step_down(false);
-                self.change_all(|_| true, |order| order.is_suspended = true);
+                self.change_all(in_rank_order(self.orders.values().map(Box::as_ref)), |order| {
+                    order.is_suspended = true
+                });
             }
             Event::Resumed => {
-                self.change_all(|order| order.is_suspended, |order| order.is_suspended = false)
+                let suspended =
+                    self.orders.values().map(Box::as_ref).filter(|order| order.is_suspended);
+                self.change_all(in_rank_order(suspended), |order| order.is_suspended = false)
             }
             Event::Timer(timer) => self.set_timer(timer),
             Event::Rules(rules) => {
@@ -148,10 +153,11 @@ impl Book {
                 self.rules.insert(pair, *rules);
                 if let Some(queue) = self.queues.get_mut(&pair) {
                     queue.rules = *rules;
+                    // What is left of an order may have become too small.
+                    self.marked.extend(queue.listed.iter().flatten().map(|listing| listing.id));
                 }
                 self.unpark();
                 self.touch(pair);
-                self.change_all(|order| order.pair() == pair && order.logged.fills > 0, |_| {});
             }
             Event::Chain(chain) => self.chain = chain.clone(),
         }
@@ -262,8 +268,7 @@ impl Book {
         if continues {
             return;
         }
-        let is_stated = |order: &Order| order.ticket.is_quote || order.ticket.guard.is_some();
-        self.change_all(is_stated, Order::forget_statements);
+        self.change_all(in_rank_order(self.tended_orders()), Order::forget_statements);
         let mut guarded = Vec::new();
         for (key, trader) in self.traders.iter_mut().filter(|(_, one)| !one.guards.is_empty()) {
             trader.guards.clear();
@@ -276,7 +281,7 @@ impl Book {
         let mut leadership = Leadership::new(term, self.now);
         leadership.guards_due = self.now + GUARD_LIFETIME;
         let is_awaited = |order: &Order| order.is_unstated_quote() || !self.is_guard_present(order);
-        if self.orders.values().any(|order| is_awaited(order)) {
+        if self.tended_orders().any(is_awaited) {
             leadership.matches_from = self.now + RESTATING;
             // Without those orders the best prices are worse, which is not the market's doing.
             leadership.triggers_from = self.now + REPEATING;
@@ -287,17 +292,25 @@ impl Book {
         self.alarms.insert((leadership.matches_from, Alarm::Markets));
         self.alarms.insert((leadership.triggers_from, Alarm::Markets));
         self.leadership = Some(leadership);
-        self.change_all(|order| order.ending.is_some() || order.ticket.guard.is_some(), |_| {});
+        let is_due = |order: &&Order| order.ending.is_some() || order.ticket.guard.is_some();
+        self.marked.extend(in_rank_order(self.tended_orders().filter(is_due)));
         for pair in Vec::from_iter(self.queues.keys().copied()) {
             self.touch(pair);
         }
     }
 
-    /// Changes and marks the chosen orders, in an order that does not depend on hashing.
-    fn change_all(&mut self, is_chosen: impl Fn(&Order) -> bool, change: impl Fn(&mut Order)) {
-        let chosen = self.orders.values().filter(|order| is_chosen(order));
-        let mut chosen = Vec::from_iter(chosen.map(|order| (order.rank, order.id)));
-        chosen.sort_unstable();
-        chosen.into_iter().for_each(|(_, id)| self.change(id, &change));
+    fn tended_orders(&self) -> impl Iterator<Item = &Order> {
+        self.tended.iter().map(|id| &*self.orders[id])
     }
+
+    fn change_all(&mut self, ids: Vec<RowId>, change: impl Fn(&mut Order)) {
+        ids.into_iter().for_each(|id| self.change(id, &change));
+    }
+}
+
+/// What the book does must not depend on hashing.
+fn in_rank_order<'a>(orders: impl Iterator<Item = &'a Order>) -> Vec<RowId> {
+    let mut ranked = Vec::from_iter(orders.map(|order| (order.rank, order.id)));
+    ranked.sort_unstable();
+    ranked.into_iter().map(|(_, id)| id).collect()
 }

@@ -24,9 +24,15 @@ impl Book {
         }
     }
 
+    /// Follows each change to a market's queue.
     pub(crate) fn touch(&mut self, pair: Pair) {
-        self.unmatched.insert(pair);
-        self.unshown.insert(pair);
+        let Some(queue) = self.queues.get_mut(&pair) else { return };
+        if !queue.is_at_rest() {
+            self.unmatched.insert(pair);
+        }
+        if !std::mem::replace(&mut queue.is_unshown, true) {
+            self.unshown.push(pair);
+        }
     }
 
     /// Lets the orders that were parked try again, in their order.

@@ -211,7 +211,12 @@ impl Order {
     }
 
     pub fn listing(&self) -> Listing {
-        Listing { wants: self.wants_at(self.price()), rank: self.rank, id: self.id }
+        Listing {
+            wants: self.wants_at(self.price()),
+            rank: self.rank,
+            id: self.id,
+            is_confirmed: self.is_confirmed(),
+        }
     }
 
     /// The fills that will stand unless the log refuses one.

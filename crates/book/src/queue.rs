@@ -19,6 +19,8 @@ pub struct Listing {
     pub wants: Rate,
     pub rank: Rank,
     pub id: RowId,
+    /// With this, the prices can be read without a visit to any order.
+    pub is_confirmed: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -38,6 +40,8 @@ pub struct Queue {
     pub stops: [BTreeSet<Listing>; 2],
     /// The prices that were last given out.
     pub shown: Prices,
+    /// Whether it has changed since then.
+    pub is_unshown: bool,
 }
 
 impl Rank {
@@ -68,6 +72,7 @@ impl Queue {
             listed: Default::default(),
             stops: Default::default(),
             shown: Prices::default(),
+            is_unshown: false,
         }
     }
 
@@ -84,6 +89,23 @@ impl Queue {
             Stage::Listed(listing) => _ = self.listed[side].insert(listing),
             Stage::Stop(listing) => _ = self.stops[side].insert(listing),
         }
+    }
+
+    pub fn prices(&self) -> Prices {
+        let best = |side: usize| self.listed[side].iter().find(|listing| listing.is_confirmed);
+        match (best(1).map(|bid| bid.wants.inverse()), best(0).map(|ask| ask.wants)) {
+            // An order is about to be replaced, or a new leader is about to match.
+            (Some(bid), Some(ask)) if bid >= ask => self.shown,
+            (bid, ask) => Prices { bid, ask },
+        }
+    }
+
+    /// Whether nothing in it could match or trigger, as after most changes to quotes.
+    pub fn is_at_rest(&self) -> bool {
+        let best = self.listed[0].first().zip(self.listed[1].first());
+        self.waiting.is_empty()
+            && self.stops.iter().all(BTreeSet::is_empty)
+            && best.is_none_or(|(one, other)| !one.crosses(other))
     }
 
     pub fn is_empty(&self) -> bool {

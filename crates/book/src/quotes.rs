@@ -79,7 +79,11 @@ impl Book {
 
     fn would_cross(&self, quote: &Order, set: &Set, counts: impl Fn(&Order) -> bool) -> bool {
         let listing = Listing { wants: quote.wants_at(set.price), ..quote.listing() };
-        self.best(quote.pair(), 1 - quote.side(), counts).is_some_and(|best| listing.crosses(&best))
+        let Some(queue) = self.queues.get(&quote.pair()) else { return false };
+        let others = queue.listed[1 - quote.side()].iter();
+        others
+            .take_while(|other| listing.crosses(other))
+            .any(|other| counts(&self.orders[&other.id]))
     }
 
     /// A quote keeps its rank if it has the same price and is no larger.

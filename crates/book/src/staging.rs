@@ -33,6 +33,9 @@ impl Book {
     pub(crate) fn add(&mut self, order: Order) {
         self.traders.entry(order.ticket.trader).or_default().add(order.pair(), order.id);
         self.marked.push(order.id);
+        if order.ticket.is_quote || order.ticket.guard.is_some() {
+            self.tended.insert(order.id);
+        }
         self.orders.insert(order.id, Box::new(order));
     }
 
@@ -41,6 +44,7 @@ impl Book {
         let order = self.orders.remove(&id)?;
         self.alarms.remove(&(order.alarm, Alarm::Order(id)));
         self.parked.remove(&(order.rank, id));
+        self.tended.remove(&id);
         if let Some(trader) = self.traders.get_mut(&order.ticket.trader) {
             trader.remove(order.pair(), id);
             if trader.is_idle() {
@@ -87,11 +91,12 @@ impl Book {
 
     /// Moves each marked order to where its facts put it.
     pub(crate) fn stage_marked(&mut self) {
-        while !self.marked.is_empty() {
-            for id in std::mem::take(&mut self.marked) {
-                self.restage(id);
-            }
+        let mut next = 0;
+        while let Some(&id) = self.marked.get(next) {
+            self.restage(id);
+            next += 1;
         }
+        self.marked.clear();
     }
 
     fn restage(&mut self, id: RowId) {
@@ -109,9 +114,12 @@ impl Book {
             Some(cause) => self.close(id, cause),
             None => {
                 let stage = self.due_stage(order, &rules);
-                // It may have become firm without moving.
-                self.touch(order.pair());
-                self.move_to(id, stage);
+                if stage == order.stage {
+                    // It may have become firm without moving.
+                    self.touch(order.pair());
+                } else {
+                    self.move_to(id, stage);
+                }
                 self.set_alarm(id);
                 self.announce(id);
             }
@@ -173,6 +181,7 @@ impl Book {
         self.move_to(id, Stage::Off);
         let Some(order) = self.orders.get_mut(&id) else { return };
         order.ending = Some(cause);
+        self.tended.insert(id);
         let is_under_way =
             order.closings > 0 || self.traders[&order.ticket.trader].is_paused_in(order.pair());
         if self.leadership.is_some() && !is_under_way && !order.is_suspended {

@@ -51,8 +51,7 @@ impl Server {
         caller: &Caller,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
         let traffic = socket.traffic.clone();
-        let tls = self.tls.current().await;
-        let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.accept(socket)).await??;
+        let stream = timeout(crate::HANDSHAKE_TIMEOUT, Box::pin(self.tls.accept(socket))).await??;
         let peer = match stream.get_ref().1.peer_certificates() {
             Some(chain) => Some(Peer::admit(Judge::Node(self.tls.files.clone()), chain).await?),
             None => None,

@@ -1,10 +1,11 @@
 //! The way from the matcher to each signed-in trader's streams.
 
-use std::collections::HashMap;
+use std::collections::VecDeque;
 use std::sync::Arc;
 
+use foldhash::HashMap;
 use parking_lot::Mutex;
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use veil_api::trading::Rejection;
 use veil_market::{FromExchange, GuardId, Mandate};
@@ -27,11 +28,18 @@ struct Seat {
 
 /// What waits to be written to one stream.
 pub struct Outbox {
-    queue: mpsc::UnboundedSender<Outgoing>,
-    /// It bounds the queue.
-    unsent: Mutex<Unsent>,
+    queue: Mutex<Queue>,
+    /// Something waits to be taken.
+    pub filled: Notify,
     /// The client has fallen too far behind, and its stream must end.
     pub overflowed: CancellationToken,
+}
+
+struct Queue {
+    waiting: VecDeque<Outgoing>,
+    /// It bounds the queue.
+    unsent: Unsent,
+    has_overflowed: bool,
 }
 
 pub enum Outgoing {
@@ -95,23 +103,40 @@ impl Seat {
 }
 
 impl Outbox {
-    pub fn new(unsent: Unsent) -> (Arc<Self>, mpsc::UnboundedReceiver<Outgoing>) {
-        let (queue, queued) = mpsc::unbounded_channel();
-        let overflowed = CancellationToken::new();
-        (Arc::new(Self { queue, unsent: Mutex::new(unsent), overflowed }), queued)
+    pub fn new(unsent: Unsent) -> Arc<Self> {
+        let queue = Mutex::new(Queue { waiting: VecDeque::new(), unsent, has_overflowed: false });
+        Arc::new(Self { queue, filled: Notify::new(), overflowed: CancellationToken::new() })
     }
 
     pub fn push(&self, outgoing: Outgoing) {
-        let has_room =
-            !self.overflowed.is_cancelled() && self.unsent.lock().add(outgoing.bytes()).is_ok();
-        if !has_room || self.queue.send(outgoing).is_err() {
-            self.overflowed.cancel();
+        let mut queue = self.queue.lock();
+        queue.has_overflowed = queue.has_overflowed || queue.unsent.add(outgoing.bytes()).is_err();
+        if queue.has_overflowed {
+            return self.overflowed.cancel();
+        }
+        queue.waiting.push_back(outgoing);
+        if queue.waiting.len() == 1 {
+            drop(queue);
+            self.filled.notify_one();
         }
     }
 
-    /// Stops counting this much of [`Outgoing::bytes`], which has left the queue.
-    pub fn release(&self, bytes: usize) {
-        self.unsent.lock().remove(bytes);
+    /// Takes what waits, up to about this much of [`Outgoing::bytes`].
+    pub fn take(&self, bytes_max: usize) -> VecDeque<Outgoing> {
+        let mut queue = self.queue.lock();
+        let mut bytes = 0;
+        let fits = |outgoing: &&Outgoing| {
+            let fits = bytes < bytes_max;
+            bytes += if fits { outgoing.bytes() } else { 0 };
+            fits
+        };
+        let count = queue.waiting.iter().take_while(fits).count();
+        queue.unsent.remove(bytes);
+        if count == queue.waiting.len() {
+            return std::mem::take(&mut queue.waiting);
+        }
+        self.filled.notify_one();
+        queue.waiting.drain(..count).collect()
     }
 }
 

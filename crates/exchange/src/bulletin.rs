@@ -3,7 +3,7 @@
 //! It keeps only the latest of each, and a stream keeps only how far it has read. So any number of
 //! streams can watch every market, and a slow one skips prices that have changed again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -88,11 +88,31 @@ impl Reader {
                 self.changes = number + 1;
             }
         }
-        if !self.lacks_prices(bulletin) && self.rung != bulletin.rung {
-            news.extend(bulletin.clock.map(FromExchange::Clock));
-            self.rung = bulletin.rung;
+        if !self.lacks_prices(bulletin) {
+            news.extend(self.read_clock(bulletin));
         }
         news
+    }
+
+    /// Whether it has had the term's first clock, and so all prices up to then.
+    pub fn knows_term(&self, bulletin: &Bulletin) -> bool {
+        self.term == Some(bulletin.term) && self.rung.is_some()
+    }
+
+    /// Only what is new of these `markets`, and the clock. A later [`Self::read`] gives the rest.
+    pub fn skim(&mut self, bulletin: &Bulletin, markets: BTreeSet<Pair>) -> Vec<FromExchange> {
+        let numbers = markets.iter().filter_map(|pair| bulletin.numbers.get(pair));
+        let unread = numbers.filter(|number| self.watches_prices && **number >= self.changes);
+        let prices = unread.map(|number| bulletin.prices[number]);
+        let mut news =
+            Vec::from_iter(prices.map(|(pair, prices)| FromExchange::Prices(pair, prices)));
+        news.extend(self.read_clock(bulletin));
+        news
+    }
+
+    fn read_clock(&mut self, bulletin: &Bulletin) -> Option<FromExchange> {
+        let is_new = std::mem::replace(&mut self.rung, bulletin.rung) != bulletin.rung;
+        bulletin.clock.filter(|_| is_new).map(FromExchange::Clock)
     }
 
     pub fn lacks_prices(&self, bulletin: &Bulletin) -> bool {
@@ -138,6 +158,19 @@ mod tests {
         assert!(read(&mut reader, &first).is_empty());
         assert_eq!(read(&mut Reader::new(false), &first), ["term Some(1)"]);
         assert_eq!(read(&mut reader, &bulletin(2)), ["term None", "term Some(2)"]);
+    }
+
+    #[test]
+    fn a_skim_gives_one_markets_price_and_the_next_reading_misses_none() {
+        let mut bulletin = bulletin(1);
+        let mut reader = Reader::new(true);
+        reader.read(&bulletin);
+        show(&mut bulletin, 1, 10);
+        show(&mut bulletin, 2, 20);
+        let own = Market { base: Asset(2), quote: Asset(0) }.pair();
+        let skimmed = reader.skim(&bulletin, [own].into());
+        assert!(matches!(skimmed[..], [FromExchange::Prices(pair, _)] if pair == own));
+        assert_eq!(read(&mut reader, &bulletin), ["ask 10", "ask 20"]);
     }
 
     #[test]

@@ -7,6 +7,7 @@
 mod checking;
 mod line;
 mod patience;
+mod ration;
 mod reading;
 mod service;
 mod stream;

@@ -22,7 +22,7 @@ use super::line::Line;
 use super::reading::{Reading, SignedIn};
 use super::stream::Stream;
 use super::writing::{Messages, write};
-use crate::audience::{Outbox, Outgoing};
+use crate::audience::Outbox;
 use crate::bulletin::Reader;
 use crate::matcher::{Checked, Chunk, Verdict};
 use crate::reach::Sign;
@@ -109,7 +109,7 @@ impl Service {
         request: &mut Request<Streaming<TraderMessage>>,
         messages: &Messages,
     ) -> Result<(), Status> {
-        let (outbox, queued) = Outbox::new(Unsent::of(request)?);
+        let outbox = Outbox::new(Unsent::of(request)?);
         let stream = Stream {
             shared: self.shared.clone(),
             client: self.clients.of(request)?,
@@ -127,7 +127,7 @@ impl Service {
         };
         let socket = CallersSocket::of(request);
         let ended = tokio::select! {
-            ended = self.converse(&mut reading, request.get_mut(), queued, messages) => ended,
+            ended = self.converse(&mut reading, request.get_mut(), messages) => ended,
             never = self.note_presence(socket) => match never {},
             () = stream.outbox.overflowed.cancelled() => {
                 Err(Status::resource_exhausted("too much lies unread; open a new stream"))
@@ -141,7 +141,6 @@ impl Service {
         &self,
         reading: &mut Reading<'_>,
         inbound: &mut Streaming<TraderMessage>,
-        queued: mpsc::UnboundedReceiver<Outgoing>,
         messages: &Messages,
     ) -> Result<(), Status> {
         let first = timeout(FIRST_MESSAGE_PATIENCE, inbound.message()).await.unwrap_or(Ok(None))?;
@@ -155,7 +154,7 @@ impl Service {
             async { tokio::try_join!(reading.read(inbound), check(stream, &self.matcher)) };
         tokio::select! {
             taken = taking => taken.map(drop),
-            () = write(stream, challenge, reader, queued, messages) => Ok(()),
+            () = write(stream, challenge, reader, messages) => Ok(()),
         }
     }
 

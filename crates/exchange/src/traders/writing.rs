@@ -1,6 +1,6 @@
 //! Gathers a stream's answers and the bulletin's news into messages.
 
-use std::time::Duration;
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use tokio::sync::mpsc;
@@ -8,84 +8,97 @@ use tokio::time::{Instant, sleep_until};
 use tonic::Status;
 use veil_api::trading::MESSAGE_BYTES_FULL;
 use veil_api::trading::proto::{Item, MemberMessage, Rejected};
+use veil_market::{Answer, FromExchange, Pair};
 use veil_protocol::Encoded;
 
+use super::ration::Ration;
 use super::stream::Stream;
 use crate::audience::Outgoing;
 use crate::bulletin::Reader;
 
-/// News alone is sent no sooner than this after the last message. With an answer it goes at once.
-const NEWS_PAUSE: Duration = Duration::from_millis(5);
-
 pub type Messages = mpsc::Sender<Result<MemberMessage, Status>>;
 
 /// Returns once the client has gone.
-pub async fn write(
-    stream: &Stream,
-    mut challenge: Bytes,
-    mut reader: Reader,
-    mut queued: mpsc::UnboundedReceiver<Outgoing>,
-    messages: &Messages,
-) {
+pub async fn write(stream: &Stream, mut challenge: Bytes, mut reader: Reader, messages: &Messages) {
     let mut bulletin = stream.shared.bulletin.subscribe();
-    let mut first = None;
+    let mut ration = Ration::new(Instant::now());
     while let Ok(room) = messages.reserve().await {
-        let mut message = gather(stream, first, &mut queued);
+        let now = Instant::now();
+        let answers = Vec::from(stream.outbox.take(MESSAGE_BYTES_FULL));
+        let mut message = gather(&answers);
         message.challenge = std::mem::take(&mut challenge);
         let news = {
             let latest = bulletin.borrow_and_update();
-            let news = reader.read(&latest);
-            message.has_more_prices = reader.lacks_prices(&latest);
-            news
+            if ration.is_spent(now) && reader.knows_term(&latest) {
+                reader.skim(&latest, BTreeSet::from_iter(answers.iter().filter_map(market_of)))
+            } else {
+                let news = reader.read(&latest);
+                message.has_more_prices = reader.lacks_prices(&latest);
+                ration.take(news.len(), stream.shared.bulletin.receiver_count(), now);
+                news
+            }
         };
-        message.news = news.iter().map(encoded).collect();
-        if message.has_more_prices {
+        message.news = encode_all(&news).collect();
+        if reader.lacks_prices(&bulletin.borrow()) {
             bulletin.mark_changed();
         }
         if message != MemberMessage::default() {
             room.send(Ok(message));
         }
-        let news_due = Instant::now() + NEWS_PAUSE;
+        drop((answers, news));
+        let news_due = now + Ration::pause(stream.shared.bulletin.receiver_count());
         let has_news = async {
-            let _ = bulletin.changed().await;
             sleep_until(news_due).await;
+            let _ = bulletin.changed().await;
         };
-        first = tokio::select! {
-            outgoing = queued.recv() => outgoing,
-            () = has_news => None,
+        tokio::select! {
+            () = stream.outbox.filled.notified() => {}
+            () = has_news => {}
             () = messages.closed() => return,
         };
     }
 }
 
-fn gather(
-    stream: &Stream,
-    first: Option<Outgoing>,
-    queued: &mut mpsc::UnboundedReceiver<Outgoing>,
-) -> MemberMessage {
-    let mut message = MemberMessage::default();
-    let mut waiting = first.into_iter().chain(std::iter::from_fn(|| queued.try_recv().ok()));
-    let mut bytes = 0;
-    while bytes < MESSAGE_BYTES_FULL
-        && let Some(outgoing) = waiting.next()
-    {
-        bytes += outgoing.bytes();
-        match outgoing {
-            Outgoing::Item(trader, item) => {
-                message.items.push(Item { trader, body: encoded(&item) })
-            }
-            Outgoing::Rejected(item, rejection) => {
-                message.rejected.push(Rejected { item, rejection: encoded(&rejection) });
-            }
+fn gather(answers: &[Outgoing]) -> MemberMessage {
+    let mut items = Vec::with_capacity(answers.len());
+    let mut rejections = Vec::new();
+    for answer in answers {
+        match answer {
+            Outgoing::Item(trader, item) => items.push((*trader, item)),
+            Outgoing::Rejected(item, rejection) => rejections.push((*item, rejection)),
         }
     }
-    stream.outbox.release(bytes);
-    message
+    let bodies = encode_all(items.iter().map(|(_, item)| *item));
+    let reasons = encode_all(rejections.iter().map(|(_, rejection)| *rejection));
+    let rejected = rejections.iter().zip(reasons);
+    MemberMessage {
+        items: items.iter().zip(bodies).map(|(&(trader, _), body)| Item { trader, body }).collect(),
+        rejected: rejected.map(|(&(item, _), rejection)| Rejected { item, rejection }).collect(),
+        ..MemberMessage::default()
+    }
 }
 
-/// It allocates only once.
-fn encoded(value: &impl Encoded) -> Bytes {
-    let mut bytes = Vec::with_capacity(1 + borsh::object_length(value).unwrap_or(0));
-    value.encode_onto(&mut bytes);
-    bytes.into()
+/// That of an order which has opened or ended.
+fn market_of(outgoing: &Outgoing) -> Option<Pair> {
+    let Outgoing::Item(_, FromExchange::Answer(signed)) = outgoing else { return None };
+    let row = match &signed.answer {
+        Answer::Open(row) => row,
+        Answer::Ended(ended) => ended.row.as_ref()?,
+        _ => return None,
+    };
+    Some(row.ticket.order.market.pair())
+}
+
+/// The encodings share one buffer.
+fn encode_all<'a, T: Encoded + 'a>(
+    values: impl IntoIterator<Item = &'a T>,
+) -> impl Iterator<Item = Bytes> {
+    let mut buffer = Vec::new();
+    let lengths = Vec::from_iter(values.into_iter().map(|value| {
+        let start = buffer.len();
+        value.encode_onto(&mut buffer);
+        buffer.len() - start
+    }));
+    let mut buffer = Bytes::from(buffer);
+    lengths.into_iter().map(move |length| buffer.split_to(length))
 }

@@ -7,9 +7,8 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::Status;
 use veil_api::trading::Rejection;
-use veil_market::{Decline, Open, ToExchange};
+use veil_market::{Decline, ToExchange};
 use veil_monitor::Stage;
-use veil_protocol::ChainId;
 
 use super::line::{Turn, Waiting};
 use super::stream::Stream;
@@ -28,8 +27,7 @@ pub async fn check(stream: &Stream, matcher: &mpsc::Sender<Chunk>) -> Result<(),
         let Ok(Turn { items, signatures, credit }) = timeout(RECHECK, turn).await else { continue };
         let began = Instant::now();
         Stage::Line.record(began - items[0].since, items.len());
-        let chain = stream.shared.chain;
-        let judged = stream.check(signatures, move || judge(items, &chain)).await;
+        let judged = judge(stream, items).await;
         Stage::FirstCheck.record_since(began, signatures);
 
         let checked_at = Instant::now();
@@ -52,15 +50,26 @@ pub async fn check(stream: &Stream, matcher: &mpsc::Sender<Chunk>) -> Result<(),
 }
 
 /// A request that is not signed gives only its number.
-fn judge(items: Vec<Waiting>, chain: &ChainId) -> Vec<Result<Checked, u64>> {
-    let opens = Vec::from_iter(items.iter().filter_map(|item| match &item.message {
-        ToExchange::Open(open) if !item.is_shed => Some(&**open),
-        _ => None,
-    }));
-    let mut verdicts = Open::check_orders(&opens, chain).into_iter();
+async fn judge(stream: &Stream, items: Vec<Waiting>) -> Vec<Result<Checked, u64>> {
+    let mut opens = Vec::new();
+    let mut requests = Vec::new();
+    for item in &items {
+        match &item.message {
+            ToExchange::Open(open) if !item.is_shed => opens.push(open.clone()),
+            ToExchange::Request(signed) => requests.push(signed.clone()),
+            _ => {}
+        }
+    }
+    let chain = stream.shared.chain;
+    let are_signed = stream.check(requests.len(), move || {
+        Vec::from_iter(requests.iter().map(|signed| signed.is_signed(&chain)))
+    });
+    let (verdicts, are_signed) = tokio::join!(stream.check_orders(opens), are_signed);
+    let mut verdicts = verdicts.into_iter();
+    let mut are_signed = are_signed.into_iter();
     let judge = |Waiting { number, trader, message, is_over_limit, is_shed, .. }| {
         let declined = match &message {
-            ToExchange::Request(signed) if !signed.is_signed(chain) => return Err(number),
+            ToExchange::Request(_) if are_signed.next() != Some(true) => return Err(number),
             ToExchange::Open(open) => {
                 let reason =
                     if is_shed { Some(OVERLOADED) } else { verdicts.next().and_then(Result::err) };

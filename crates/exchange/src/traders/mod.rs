@@ -5,6 +5,7 @@
 //! the largest senders wait longest, and theirs are the orders that are turned away.
 
 mod checking;
+mod lanes;
 mod line;
 mod patience;
 mod ration;

@@ -18,6 +18,7 @@ use veil_host::Workers;
 use veil_rpc::{CallersSocket, ClientLimits, Clients, Role, Unsent, require_role};
 
 use super::checking::check;
+use super::lanes::Lanes;
 use super::line::Line;
 use super::reading::{Reading, SignedIn};
 use super::stream::Stream;
@@ -40,6 +41,7 @@ pub struct Service {
     clients: Arc<Clients>,
     seats: Arc<Clients>,
     workers: Workers,
+    lanes: Lanes,
     matcher: mpsc::Sender<Chunk>,
 }
 
@@ -97,7 +99,9 @@ impl Service {
     pub fn new(shared: Arc<Shared>, limits: ClientLimits, matcher: mpsc::Sender<Chunk>) -> Self {
         let clients = Arc::new(Clients::new(limits));
         let seats = Arc::new(Clients::with_rate(NonZeroU32::MAX, CLIENT_TRADERS_MAX));
-        Self { shared, clients, seats, workers: Workers::new(), matcher }
+        let workers = Workers::new();
+        let lanes = Lanes::start(shared.chain, workers.clone());
+        Self { shared, clients, seats, workers, lanes, matcher }
     }
 
     pub fn routes(self) -> Routes {
@@ -114,6 +118,7 @@ impl Service {
             shared: self.shared.clone(),
             client: self.clients.of(request)?,
             workers: self.workers.clone(),
+            lanes: self.lanes.clone(),
             line: Mutex::new(Line::new(self.shared.credit.clone())),
             outbox,
         };

@@ -6,8 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use parking_lot::Mutex;
 use veil_api::trading::Rejection;
 use veil_host::Workers;
+use veil_market::{Decline, Open};
 use veil_rpc::Client;
 
+use super::lanes::Lanes;
 use super::line::Line;
 use crate::audience::{Outbox, Outgoing};
 use crate::shared::Shared;
@@ -19,6 +21,7 @@ pub struct Stream {
     pub shared: Arc<Shared>,
     pub client: Arc<Client>,
     pub workers: Workers,
+    pub lanes: Lanes,
     pub line: Mutex<Line>,
     pub outbox: Arc<Outbox>,
 }
@@ -36,6 +39,15 @@ impl Stream {
         }
         let _turn = self.client.turn(signatures.div_ceil(SIGNATURES_PER_TURN)).await;
         self.workers.run(job).await
+    }
+
+    /// The same for orders.
+    pub async fn check_orders(&self, opens: Vec<Arc<Open>>) -> Vec<Result<(), Decline>> {
+        if opens.is_empty() {
+            return Vec::new();
+        }
+        let _turn = self.client.turn(opens.len().div_ceil(SIGNATURES_PER_TURN)).await;
+        self.lanes.check(opens).await
     }
 
     pub fn reject(&self, item: u64, rejection: Rejection) {

@@ -20,6 +20,7 @@ mod fellows;
 mod log;
 mod matcher;
 mod metrics;
+mod patience;
 mod reach;
 mod shared;
 mod traders;

@@ -12,6 +12,7 @@ use veil_protocol::ChainId;
 use crate::audience::Audience;
 use crate::bulletin::Bulletin;
 use crate::distance::Distance;
+use crate::patience::Patience;
 use crate::reach::Reach;
 
 pub struct Shared {
@@ -21,6 +22,7 @@ pub struct Shared {
     pub bulletin: watch::Sender<Bulletin>,
     /// It has a permit for each `Open` that the sequencers' credit still allows.
     pub credit: Arc<Semaphore>,
+    pub patience: Arc<Mutex<Patience>>,
     pub fitness: watch::Sender<Fitness>,
     pub reach: Mutex<Reach>,
     pub distance: Mutex<Distance>,
@@ -57,6 +59,7 @@ impl Shared {
             audience: Audience::default(),
             bulletin: watch::Sender::default(),
             credit: Arc::new(Semaphore::new(0)),
+            patience: Arc::default(),
             fitness: watch::Sender::new(fitness),
             reach: Mutex::default(),
             distance: Mutex::default(),

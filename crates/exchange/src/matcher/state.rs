@@ -102,6 +102,7 @@ impl Matcher {
             let is_new_term = bulletin.term() != term;
             if is_new_term {
                 tracing::info!("{}", if term.is_some() { "leading" } else { "standing by" });
+                self.shared.patience.lock().term_began = Some(Instant::now());
                 *bulletin = Bulletin::of_term(term);
                 let markets = self.book.markets().filter(|_| term.is_some());
                 prices = markets.map(|pair| (pair, self.book.prices(pair))).collect();

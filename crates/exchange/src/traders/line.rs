@@ -5,13 +5,14 @@ use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::PollSemaphore;
 use veil_api::trading::Rejection;
 use veil_market::{Ask, ToExchange};
 use veil_protocol::PublicKey;
 
-use super::patience::Patience;
+use crate::patience::Patience;
 
 /// The most items that wait in each of a line's two queues.
 const WAITING_MAX: usize = 1 << 15;
@@ -33,7 +34,7 @@ pub struct Line {
     /// Cancels, sweeps and timers, which overtake whatever has to wait.
     urgent: VecDeque<Waiting>,
     others: VecDeque<Waiting>,
-    patience: Patience,
+    patience: Arc<Mutex<Patience>>,
     credit: PollSemaphore,
     is_closed: bool,
     waker: Waker,
@@ -48,11 +49,11 @@ pub struct Turn {
 }
 
 impl Line {
-    pub fn new(credit: Arc<Semaphore>) -> Self {
+    pub fn new(credit: Arc<Semaphore>, patience: Arc<Mutex<Patience>>) -> Self {
         Self {
             urgent: VecDeque::new(),
             others: VecDeque::new(),
-            patience: Patience::default(),
+            patience,
             credit: PollSemaphore::new(credit),
             is_closed: false,
             waker: Waker::noop().clone(),
@@ -65,8 +66,13 @@ impl Line {
         if queue.len() >= WAITING_MAX {
             return Err(Rejection::Overloaded);
         }
+        if item.is_order() {
+            self.patience.lock().backlog += 1;
+        }
         queue.push_back(item);
-        self.waker.wake_by_ref();
+        if queue.len() == 1 {
+            self.waker.wake_by_ref();
+        }
         Ok(())
     }
 
@@ -99,7 +105,7 @@ impl Line {
             && let Some(next) = self.others.front_mut()
         {
             match next.message {
-                ToExchange::Open(_) if self.patience.is_spent(next.since, now) => {
+                ToExchange::Open(_) if self.patience.lock().is_spent(next.since, now) => {
                     next.is_shed = true;
                     // This gives up any place in the queue for credit.
                     self.credit = self.credit.clone();
@@ -116,9 +122,28 @@ impl Line {
             }
             turn.items.extend(self.others.pop_front());
         }
+        self.count_out(&turn.items);
         // Within one turn nothing has to wait, so nothing overtakes.
         turn.items.sort_by_key(|item| item.number);
         if turn.items.is_empty() { Poll::Pending } else { Poll::Ready(turn) }
+    }
+
+    fn count_out<'a>(&self, items: impl IntoIterator<Item = &'a Waiting>) {
+        if let orders @ 1.. = items.into_iter().filter(|item| item.is_order()).count() {
+            self.patience.lock().backlog -= orders;
+        }
+    }
+}
+
+impl Drop for Line {
+    fn drop(&mut self) {
+        self.count_out(&self.others);
+    }
+}
+
+impl Waiting {
+    fn is_order(&self) -> bool {
+        matches!(self.message, ToExchange::Open(_))
     }
 }
 
@@ -159,7 +184,7 @@ mod tests {
         let ticket = trader.ticket(ExchangeId(0), order, log.table.moment());
         let mut messages = vec![ToExchange::Open(trader.sign(ticket, &held).into()); orders];
         messages.push(ToExchange::Request(trader.request(Ask::Sweep(None), log.table.moment())));
-        let mut line = Line::new(credit.clone());
+        let mut line = Line::new(credit.clone(), Arc::default());
         for (message, number) in messages.into_iter().zip(0..) {
             let trader = trader.key;
             line.push(Waiting {
@@ -182,6 +207,30 @@ mod tests {
         };
         turn.credit.into_iter().for_each(OwnedSemaphorePermit::forget);
         turn.items.iter().map(|item| (item.number, item.is_shed)).collect()
+    }
+
+    #[test]
+    fn many_senders_with_one_order_each_are_an_overload_too() {
+        let credit = Arc::new(Semaphore::new(0));
+        let start = Instant::now();
+        let order = line(&credit, 1, start).others[0].message.clone();
+        let patience = Arc::<Mutex<Patience>>::default();
+        let is_shed_after_300_ms = |tenths| {
+            let since = start + tenths * Duration::from_millis(100);
+            let mut line = Line::new(credit.clone(), patience.clone());
+            line.push(Waiting {
+                number: 0,
+                trader: PublicKey([0; 32]),
+                message: order.clone(),
+                is_over_limit: false,
+                since,
+                is_shed: false,
+            })
+            .unwrap();
+            turn(&mut line, since + Duration::from_millis(300)) == [(0, true)]
+        };
+        assert_eq!((0..30).position(is_shed_after_300_ms), Some(21));
+        assert_eq!(patience.lock().backlog, 0);
     }
 
     #[test]

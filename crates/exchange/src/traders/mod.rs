@@ -7,7 +7,6 @@
 mod checking;
 mod lanes;
 mod line;
-mod patience;
 mod ration;
 mod reading;
 mod service;

@@ -9,16 +9,23 @@ const PROMPT: Duration = Duration::from_millis(20);
 const STANDING: Duration = Duration::from_secs(2);
 /// From then on a longer queue would serve nobody more.
 const OVERLOADED_WAIT_MAX: Duration = Duration::from_millis(50);
+/// Nor would a queue of more orders than this. Four times the capacity fills it within a tenth of a second.
+const BACKLOG_MAX: usize = 8192;
+/// For this long a new leader takes all that has piled up while there was none.
+const CATCHING_UP: Duration = Duration::from_secs(2);
 
-/// That of one queue.
+/// That of all streams together. Many small senders can overload a member, and none have a queue.
 #[derive(Default)]
 pub struct Patience {
     /// The first and the last time that it was found slow, since it last cleared.
     slow: Option<(Instant, Instant)>,
+    /// The orders that wait.
+    pub backlog: usize,
+    pub term_began: Option<Instant>,
 }
 
 impl Patience {
-    /// For the first in the queue, which joined it at `since`.
+    /// For the first in a stream's line, which joined it at `since`.
     pub fn is_spent(&mut self, since: Instant, now: Instant) -> bool {
         // If it joined after the queue was last found slow, the queue has cleared meanwhile.
         let unbroken = self.slow.filter(|(_, last)| since <= *last);
@@ -26,13 +33,24 @@ impl Patience {
         if now - since > PROMPT {
             self.slow = Some((first, now));
         }
-        now - since > if now - first > STANDING { OVERLOADED_WAIT_MAX } else { WAIT_MAX }
+        let is_catching_up = self.term_began.is_some_and(|began| now < began + CATCHING_UP);
+        let is_overloaded = now - first > STANDING || self.backlog > BACKLOG_MAX;
+        now - since > if is_overloaded && !is_catching_up { OVERLOADED_WAIT_MAX } else { WAIT_MAX }
     }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_flood_is_cut_short_at_once_unless_a_new_leader_is_catching_up() {
+        let start = Instant::now();
+        let later = start + Duration::from_millis(60);
+        let flooded = |term_began| Patience { slow: None, backlog: BACKLOG_MAX + 1, term_began };
+        assert!(flooded(None).is_spent(start, later));
+        assert!(!flooded(Some(start)).is_spent(start, later));
+    }
 
     #[test]
     fn a_burst_may_wait_but_a_queue_that_stands_is_cut_short_until_it_has_cleared() {

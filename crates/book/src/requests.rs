@@ -53,18 +53,51 @@ impl Book {
     }
 
     /// Whether the request cancels an order that is here, and whose cancel has not been heard yet.
+    /// Of a sweep's orders, it looks at only as many as a cancel can name.
     pub fn would_end_an_order(&self, request: &Request) -> bool {
         let is_standing = |id: &RowId| self.orders.get(id).is_some_and(|order| !order.is_cancelled);
         match &request.ask {
             Ask::Cancel(ids) => ids.iter().any(|id| is_standing(&RowId::of(&request.trader, *id))),
-            Ask::Sweep(scope) => self.swept_by(request, *scope).any(|id| is_standing(&id)),
+            Ask::Sweep(scope) => {
+                let orders = self.orders_of(&request.trader, *scope).take(REQUEST_IDS_MAX);
+                orders.filter(|id| self.is_swept(id, request)).any(|id| is_standing(&id))
+            }
             Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) => false,
         }
     }
 
-    fn swept_by(&self, sweep: &Request, scope: Option<Pair>) -> impl Iterator<Item = RowId> {
-        let orders = self.traders.get(&sweep.trader).map(|known| known.orders(scope));
-        orders.into_iter().flatten().filter(|id| self.orders[id].ticket.as_of <= sweep.as_of)
+    /// The most orders that the book would visit for `message`, beside those that it names.
+    pub fn visits(&self, key: &PublicKey, message: &ToExchange) -> usize {
+        let trader = || self.traders.get(key);
+        let visited = match message {
+            ToExchange::Present { guard, .. } => {
+                trader().filter(|trader| !trader.guards.contains_key(guard))
+            }
+            ToExchange::Request(signed) => trader().filter(|trader| match signed.request.ask {
+                Ask::Sweep(_) => true,
+                Ask::Timer { deadline, .. } => trader.is_timing_out || self.is_imminent(deadline),
+                _ => false,
+            }),
+            _ => None,
+        };
+        let scope = match message {
+            ToExchange::Request(signed) if let Ask::Sweep(scope) = signed.request.ask => scope,
+            _ => None,
+        };
+        visited.map_or(0, |trader| trader.order_count(scope))
+    }
+
+    /// The log would fire such a timer before this member has followed it.
+    fn is_imminent(&self, deadline: Option<Time>) -> bool {
+        deadline.is_some_and(|deadline| deadline <= self.now + 2 * DEADLINE_MARGIN)
+    }
+
+    fn orders_of(&self, trader: &PublicKey, scope: Option<Pair>) -> impl Iterator<Item = RowId> {
+        self.traders.get(trader).into_iter().flat_map(move |trader| trader.orders(scope))
+    }
+
+    fn is_swept(&self, id: &RowId, sweep: &Request) -> bool {
+        self.orders[id].ticket.as_of <= sweep.as_of
     }
 
     fn open(&mut self, open: Arc<Open>, ticket_hash: TicketHash, fills_max: u32) {
@@ -161,15 +194,13 @@ impl Book {
                 if self.heard.has_room() {
                     self.heard.sweep(trader, *scope, request.as_of, self.now);
                 }
-                for id in Vec::from_iter(self.swept_by(request, *scope)) {
+                let orders = self.orders_of(&trader, *scope);
+                for id in Vec::from_iter(orders.filter(|id| self.is_swept(id, request))) {
                     self.hear_cancel(id);
                 }
                 Pending::Pause(trader, *scope)
             }
-            // The log would fire it before this member has followed it.
-            Ask::Timer { deadline: Some(deadline), .. }
-                if *deadline <= self.now + 2 * DEADLINE_MARGIN =>
-            {
+            Ask::Timer { deadline, .. } if self.is_imminent(*deadline) => {
                 Pending::Pause(trader, None)
             }
             _ => Pending::Nothing,

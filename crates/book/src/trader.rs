@@ -11,6 +11,8 @@ pub const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
 #[derive(Default)]
 pub struct Trader {
     orders: BTreeSet<(Pair, RowId)>,
+    /// How many of them each market has.
+    counts: BTreeMap<Pair, usize>,
     /// The deadline of each timer, by its name.
     pub timers: BTreeMap<u64, Time>,
     /// Until when each guard is present, as heard in this term.
@@ -24,11 +26,19 @@ pub struct Trader {
 
 impl Trader {
     pub fn add(&mut self, pair: Pair, id: RowId) {
-        self.orders.insert((pair, id));
+        *self.counts.entry(pair).or_default() += usize::from(self.orders.insert((pair, id)));
     }
 
     pub fn remove(&mut self, pair: Pair, id: RowId) {
-        self.orders.remove(&(pair, id));
+        let count = self.counts.entry(pair).or_default();
+        *count -= usize::from(self.orders.remove(&(pair, id)));
+        if *count == 0 {
+            self.counts.remove(&pair);
+        }
+    }
+
+    pub fn order_count(&self, scope: Option<Pair>) -> usize {
+        scope.map_or(self.orders.len(), |pair| self.counts.get(&pair).copied().unwrap_or(0))
     }
 
     /// Its orders in one market, or in all.

@@ -12,13 +12,22 @@ use crate::tally::Tally;
 
 const ARRIVAL: Duration = Duration::from_secs(1);
 
-pub fn gather(count: usize, member: &Member, chain: ChainId, tally: &Arc<Tally>) {
+/// They get threads of their own, so that the traders' waits are not this program's.
+pub fn gather(
+    count: usize,
+    member: &Member,
+    chain: ChainId,
+    tally: &Arc<Tally>,
+) -> std::io::Result<()> {
+    let runtime = Box::leak(Box::new(
+        tokio::runtime::Builder::new_multi_thread().worker_threads(4).enable_all().build()?,
+    ));
     for _ in 0..count {
         let keys = Arc::new([SigningKey::from_bytes(&rand::random())]);
         let traders = Traders { chain, keys, watch_prices: true };
         let member = member.clone();
         let tally = tally.clone();
-        tokio::spawn(async move {
+        runtime.spawn(async move {
             sleep_until(tally.start + ARRIVAL).await;
             while watch(&member, &traders, &tally).await.is_err() {
                 tally.count([("client dropped", ARRIVAL)]);
@@ -26,6 +35,7 @@ pub fn gather(count: usize, member: &Member, chain: ChainId, tally: &Arc<Tally>)
             }
         });
     }
+    Ok(())
 }
 
 async fn watch(member: &Member, traders: &Traders, tally: &Tally) -> Result<(), Status> {

@@ -61,7 +61,7 @@ async fn main() -> Result<()> {
     for dealer in seated {
         tokio::spawn(dealer.play(tally.clone()));
     }
-    crowd::gather(options.crowd, &leader, chain, &tally);
+    crowd::gather(options.crowd, &leader, chain, &tally)?;
     sleep_until(start).await;
     let before = Threads::of(&options.pids)?;
     sleep(Duration::from_secs(options.orders.len() as u64)).await;

@@ -17,7 +17,8 @@ pub struct Options {
     /// The immediate orders of each second of the run.
     #[arg(long, value_delimiter = ',', default_value = "0,0,0,0,0")]
     pub orders: Vec<usize>,
-    /// Clients that all connect after one second, sign in and watch every price.
+    /// Clients that all connect after one second, sign in and watch every price. One address has
+    /// the memory for about 6,000.
     #[arg(long, default_value_t = 0)]
     pub crowd: usize,
     /// Processes whose CPU time is shown.

@@ -6,6 +6,7 @@ use std::time::Instant;
 use tokio::sync::OwnedSemaphorePermit;
 use veil_market::{Decline, GuardId, Ticket, ToExchange};
 use veil_protocol::PublicKey;
+use veil_rpc::Client;
 
 use crate::audience::Outbox;
 
@@ -13,6 +14,7 @@ use crate::audience::Outbox;
 pub struct Chunk {
     pub items: Vec<Checked>,
     pub outbox: Arc<Outbox>,
+    pub client: Arc<Client>,
     /// The credit for its `Open`s.
     pub credit: Option<OwnedSemaphorePermit>,
     pub checked_at: Instant,
@@ -28,7 +30,7 @@ pub struct Checked {
 pub enum Verdict {
     Sound {
         message: ToExchange,
-        /// It is a cancel or a sweep past its client's rate limit, and goes on only if it ends an order.
+        /// It is past its client's rate limit, and goes on only if it ends an order.
         is_over_limit: bool,
     },
     Declined(Box<Ticket>, Decline),

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use veil_api::orders::FromLog;
-use veil_market::{Answer, Entry, Event, Fault, MemberId};
+use veil_market::{Answer, Entry, Event, Fault, MemberId, REQUEST_IDS_MAX, ToExchange};
 
 use super::flight::Flight;
 use super::state::Matcher;
@@ -91,7 +91,14 @@ impl Matcher {
                 self.shared.counts.is_paused.store(credit.refusal.is_some(), Relaxed);
                 self.book.set_credit(credit);
             }
-            FromLog::Shown(request) => self.book.show(request),
+            FromLog::Shown(signed) => {
+                // Nobody pays for these visits, and the log takes the request all the same.
+                let visits =
+                    self.book.visits(&signed.request.trader, &ToExchange::Request(signed.clone()));
+                if visits <= REQUEST_IDS_MAX || self.book.would_end_an_order(&signed.request) {
+                    self.book.show(signed);
+                }
+            }
             FromLog::Fault(fault) => {
                 tracing::warn!(%fault, "the sequencers refused a command");
                 // After any other fault, the log takes no more of this term's parcels.

@@ -13,11 +13,17 @@ use crate::audience::Outgoing;
 
 impl Matcher {
     /// Returns how many items the chunk had.
-    pub fn take(&mut self, Chunk { items, outbox, credit, checked_at }: Chunk) -> usize {
+    pub fn take(&mut self, Chunk { items, outbox, client, credit, checked_at }: Chunk) -> usize {
         let count = items.len();
         Stage::Inbox.record_since(checked_at, count);
         credit.into_iter().for_each(|permit| self.permits.spend(permit));
-        for Checked { number, trader, verdict } in items {
+        for Checked { number, trader, mut verdict } in items {
+            if let Verdict::Sound { message, is_over_limit } = &mut verdict
+                && let visits @ 1.. = self.book.visits(&trader, message)
+            {
+                // Only the book knows what this one costs.
+                *is_over_limit |= client.charge(visits, checked_at).is_err();
+            }
             if let Err(rejection) = self.take_item(trader, verdict) {
                 self.shared.counts.rejections.fetch_add(1, Relaxed);
                 outbox.push(Outgoing::Rejected(number, rejection));
@@ -47,6 +53,7 @@ impl Matcher {
             (Verdict::Gone(guard), Some(term)) => {
                 self.book.receive(trader, ToExchange::Present { guard, term, until: Time(0) });
             }
+            (Verdict::Sound { is_over_limit: true, .. }, _) => return Err(Rejection::RateLimited),
             (Verdict::Declined(..), _) if !self.flight.has_room_to_spare() => {
                 return Err(Rejection::Overloaded);
             }

@@ -212,3 +212,21 @@ fn declines_and_requests_in_flight_are_bounded_and_no_bound_stops_an_orders_firs
     let commands = Vec::from_iter(scene.parcels().into_iter().flat_map(|parcel| parcel.commands));
     assert!(matches!(commands[..], [Command::Request(_)]));
 }
+
+#[test]
+fn a_sweep_counts_its_traders_orders_and_a_large_traders_useless_one_is_not_shown_to_the_book() {
+    let mut scene = Scene::leading();
+    let before = scene.log.table.moment();
+    scene.log.commit([]);
+    for _ in 0..300 {
+        let (_, opened) = scene.place();
+        scene.hear_led(&opened);
+    }
+    for (decided, parcels) in [(before, 0), (scene.log.table.moment(), 1)] {
+        let sweep = scene.trader.request(Ask::Sweep(None), decided);
+        let message = ToExchange::Request(sweep.clone());
+        assert_eq!(scene.matcher.book.visits(&scene.trader.key, &message), 300);
+        scene.hear(News::Led(FromLog::Shown(sweep)));
+        assert_eq!(scene.parcels().len(), parcels);
+    }
+}

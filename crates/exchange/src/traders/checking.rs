@@ -43,7 +43,13 @@ pub async fn check(stream: &Stream, matcher: &mpsc::Sender<Chunk>) -> Result<(),
                 Ok(checked) => items.push(checked),
             }
         }
-        let sent = matcher.send(Chunk { items, outbox: stream.outbox.clone(), credit, checked_at });
+        let sent = matcher.send(Chunk {
+            items,
+            outbox: stream.outbox.clone(),
+            client: stream.client.clone(),
+            credit,
+            checked_at,
+        });
         sent.await.map_err(|_| Status::unavailable("this member is stopping"))?;
     }
     Ok(())

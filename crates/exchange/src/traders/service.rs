@@ -171,7 +171,13 @@ impl Service {
             Some(Checked { number: items, trader, verdict: Verdict::Gone(guard) })
         }));
         if !gone.is_empty() {
-            let chunk = Chunk { items: gone, outbox, credit: None, checked_at: Instant::now() };
+            let chunk = Chunk {
+                items: gone,
+                outbox,
+                client: stream.client.clone(),
+                credit: None,
+                checked_at: Instant::now(),
+            };
             let _ = self.matcher.send(chunk).await;
         }
     }

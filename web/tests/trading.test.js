@@ -32,7 +32,14 @@ let app;
  * @param {string} selector
  * @param {string | RegExp} text
  */
-const shows = (selector, text) => page.locator(selector, { hasText: text }).first().waitFor();
+async function shows(selector, text) {
+  try {
+    await page.locator(selector, { hasText: text }).first().waitFor();
+  } catch {
+    const all = (await page.locator("body").innerText()).replace(/\s+/g, " ");
+    assert.fail(`${selector} does not show ${text}. The page has: ${all}`);
+  }
+}
 
 /** @param {string} name */
 const button = (name, within = "body") =>

@@ -22,10 +22,16 @@ PATIENCE_SECONDS = 120
 class Cluster:
     def __init__(self, root: Path) -> None:
         self.root = root
-        self.env = os.environ | {"VEIL_CLUSTER": "cluster", "VEIL_PASSPHRASE": "test", "VEIL_TOKEN": TOKEN}
+        self.env = os.environ | {
+            "VEIL_CLUSTER": "cluster",
+            "VEIL_PASSPHRASE": "test",
+            "VEIL_TOKEN": TOKEN,
+        }
 
     def veil(self, line: str) -> Any:
-        return json.loads(subprocess.check_output([VEIL, *line.split(), "--json"], cwd=self.root, env=self.env))
+        return json.loads(
+            subprocess.check_output([VEIL, *line.split(), "--json"], cwd=self.root, env=self.env)
+        )
 
 
 class Daemon:
@@ -40,7 +46,12 @@ class Daemon:
 
     def start(self) -> None:
         line = f"wallet --wallet {self.name} serve --trade-only --listen 127.0.0.1:{self.port}"
-        self.process = subprocess.Popen([VEIL, *line.split()], cwd=self.cluster.root, env=self.cluster.env, stdout=subprocess.PIPE)
+        self.process = subprocess.Popen(
+            [VEIL, *line.split()],
+            cwd=self.cluster.root,
+            env=self.cluster.env,
+            stdout=subprocess.PIPE,
+        )
         assert self.process.stdout
         self.port = int(self.process.stdout.readline().rpartition(b":")[2])
 
@@ -50,7 +61,11 @@ class Daemon:
 
     def config(self, port: int | None = None, **more: Any) -> dict[str, Any]:
         urls = {"api": f"http://127.0.0.1:{port or self.port}"}
-        return {"urls": urls, "token": TOKEN, "options": {"repeatFor": PATIENCE_SECONDS * 1000}} | more
+        return {
+            "urls": urls,
+            "token": TOKEN,
+            "options": {"repeatFor": PATIENCE_SECONDS * 1000},
+        } | more
 
 
 class Link(socketserver.ThreadingTCPServer):

@@ -34,28 +34,41 @@ def test_any_two_tokens_make_a_market(exchange: veilmarket) -> None:
     assert {MARKET, "T500/ETH"} <= set(exchange.symbols)
 
 
-def test_an_order_is_created_edited_and_cancelled_by_client_ids(exchange: veilmarket, daemon: Daemon) -> None:
+def test_an_order_is_created_edited_and_cancelled_by_client_ids(
+    exchange: veilmarket, daemon: Daemon
+) -> None:
     began = exchange.milliseconds()
     options = {"clientOrderId": "bid/1 &", "postOnly": True}
-    order = checked(exchange, exchange.create_order(MARKET, "limit", "buy", 0.1 + 0.2, 900, options))
+    order = checked(
+        exchange, exchange.create_order(MARKET, "limit", "buy", 0.1 + 0.2, 900, options)
+    )
     assert (order["status"], order["remaining"], order["timeInForce"]) == ("open", 0.3, "PO")
     assert abs(order["timestamp"] - began) < 60_000
 
     restarted = veilmarket(daemon.config())
     found = restarted.fetch_order_with_client_order_id("bid/1 &", MARKET)
     assert (found["id"], found["clientOrderId"]) == (order["id"], "bid/1 &")
-    edited = restarted.edit_order(order["id"], MARKET, "limit", "buy", 0.5, 901, {"clientOrderId": "bid-2"})
+    edited = restarted.edit_order(
+        order["id"], MARKET, "limit", "buy", 0.5, 901, {"clientOrderId": "bid-2"}
+    )
     [listed] = exchange.fetch_open_orders(MARKET)
     assert (listed["id"], listed["clientOrderId"], listed["price"]) == (edited["id"], "bid-2", 901)
     with pytest.raises(ccxt.InvalidOrder):
         exchange.edit_order(edited["id"], MARKET, "limit", "sell", 0.5, 901)
 
-    assert checked(exchange, exchange.cancel_order_with_client_order_id("bid-2"))["status"] == "canceled"
+    assert (
+        checked(exchange, exchange.cancel_order_with_client_order_id("bid-2"))["status"]
+        == "canceled"
+    )
     assert exchange.fetch_open_orders() == []
-    assert {order["id"], edited["id"]} <= {order["id"] for order in exchange.fetch_canceled_orders(MARKET)}
+    assert {order["id"], edited["id"]} <= {
+        order["id"] for order in exchange.fetch_canceled_orders(MARKET)
+    }
 
 
-def test_a_trade_shows_in_orders_trades_and_the_balance(exchange: veilmarket, other: veilmarket) -> None:
+def test_a_trade_shows_in_orders_trades_and_the_balance(
+    exchange: veilmarket, other: veilmarket
+) -> None:
     other.create_limit_buy_order(MARKET, 1, 1990)
     ask = other.create_limit_sell_order(MARKET, 1, 2000)
     eventually(lambda: exchange.fetch_ticker(MARKET)["ask"] == 2000)
@@ -67,7 +80,9 @@ def test_a_trade_shows_in_orders_trades_and_the_balance(exchange: veilmarket, ot
     order = checked(exchange, exchange.create_market_buy_order(MARKET, 1))
     assert (order["type"], order["status"], order["cost"]) == ("market", "closed", 2000)
     [trade] = exchange.fetch_order_trades(order["id"])
-    conventions.test_trade(exchange, {}, "fetchMyTrades", trade, MARKET, exchange.milliseconds(), False)
+    conventions.test_trade(
+        exchange, {}, "fetchMyTrades", trade, MARKET, exchange.milliseconds(), False
+    )
     assert (trade["amount"], trade["price"], trade["takerOrMaker"]) == (1, 2000, "taker")
     assert trade["fee"]["cost"] == order["fee"]["cost"] == 0.0008
     assert exchange.fetch_my_trades(MARKET, limit=1) == [trade]
@@ -121,7 +136,9 @@ def test_other_failures_raise_the_usual_errors(exchange: veilmarket, daemon: Dae
 
 def test_a_call_that_times_out_takes_effect_once(exchange: veilmarket, daemon: Daemon) -> None:
     with lossy_link(daemon, losses=2) as link:
-        order = veilmarket(daemon.config(link.port, timeout=3000)).create_limit_buy_order(MARKET, 1, 900)
+        order = veilmarket(daemon.config(link.port, timeout=3000)).create_limit_buy_order(
+            MARKET, 1, 900
+        )
         assert link.losses == 0
     assert [row["id"] for row in daemon.veil("orders")["orders"]] == [order["id"]]
 
@@ -132,5 +149,7 @@ def test_an_unknown_outcome_names_the_id_to_repeat(exchange: veilmarket, daemon:
         hasty.set_markets(exchange.load_markets())
         with pytest.raises(ccxt.RequestTimeout) as unknown:
             hasty.create_limit_buy_order(MARKET, 1, 900)
-        order = exchange.create_limit_buy_order(MARKET, 1, 900, {"clientOrderId": unknown.value.client_order_id})
+        order = exchange.create_limit_buy_order(
+            MARKET, 1, 900, {"clientOrderId": unknown.value.client_order_id}
+        )
     assert [row["id"] for row in daemon.veil("orders")["orders"]] == [order["id"]]

@@ -22,7 +22,9 @@ async def until(watch: Callable[[], Awaitable[Any]], holds: Callable[[Any], obje
             await asyncio.sleep(0.1)
 
 
-def test_streams_miss_nothing_while_the_bot_is_busy_or_the_wallet_is_down(exchange: veilmarket, other: veilmarket, daemon: Daemon) -> None:
+def test_streams_miss_nothing_while_the_bot_is_busy_or_the_wallet_is_down(
+    exchange: veilmarket, other: veilmarket, daemon: Daemon
+) -> None:
     async def run(bot: pro.veilmarket) -> None:
         first_trades = asyncio.create_task(until(lambda: bot.watch_my_trades(MARKET, limit=1)))
         held = (await until(bot.watch_balance))["ETH"]["total"]
@@ -45,7 +47,9 @@ def test_streams_miss_nothing_while_the_bot_is_busy_or_the_wallet_is_down(exchan
         finally:
             daemon.start()
         trades += await until(lambda: bot.watch_my_trades(MARKET))
-        assert [(trade["amount"], trade["order"]) for trade in trades] == [(amount, ask["id"]) for amount in (1, 2, 3)]
+        assert [(trade["amount"], trade["order"]) for trade in trades] == [
+            (amount, ask["id"]) for amount in (1, 2, 3)
+        ]
         await until(bot.watch_orders, lambda orders: orders[-1]["status"] == "closed")
         await until(bot.watch_balance, lambda balance: balance["ETH"]["total"] == held - 6)
 

@@ -7,7 +7,9 @@ from urllib.request import urlretrieve
 from harness import Daemon
 
 
-def test_the_package_fits_the_types_of_the_api_as_it_is_served(daemon: Daemon, tmp_path: Path) -> None:
+def test_the_package_fits_the_types_of_the_api_as_it_is_served(
+    daemon: Daemon, tmp_path: Path
+) -> None:
     package = Path(__file__).parents[1]
     shutil.copytree(package / "src", tmp_path / "src")
     shutil.copy(package / "pyproject.toml", tmp_path)

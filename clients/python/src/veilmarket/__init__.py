@@ -3,4 +3,12 @@
 from .errors import Denied, Malformed, OutcomeUnknown, Refused, Unavailable, WalletError
 from .wallet import Wallet
 
-__all__ = ["Denied", "Malformed", "OutcomeUnknown", "Refused", "Unavailable", "Wallet", "WalletError"]
+__all__ = [
+    "Denied",
+    "Malformed",
+    "OutcomeUnknown",
+    "Refused",
+    "Unavailable",
+    "Wallet",
+    "WalletError",
+]

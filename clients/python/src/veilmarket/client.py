@@ -73,7 +73,9 @@ class Client(ABC):
     @abstractmethod
     async def _pause(self, seconds: float) -> None: ...
 
-    async def call(self, method: str, target: str, body: Mapping[str, Any] | None = None, repeat: bool = True) -> Any:
+    async def call(
+        self, method: str, target: str, body: Mapping[str, Any] | None = None, repeat: bool = True
+    ) -> Any:
         """Makes any call. One with no outcome is repeated unchanged, so it takes effect once."""
         text = None if body is None else json.dumps(body)
         try:
@@ -110,9 +112,13 @@ class Client(ABC):
     async def fills(self, after: int = 0, limit: int | None = None) -> schemas.FillsReport:
         return cast(schemas.FillsReport, await self._get("/fills", after=after, limit=limit))
 
-    async def orders(self, all: bool = False, request_id: str | None = None) -> schemas.OrdersReport:
+    async def orders(
+        self, all: bool = False, request_id: str | None = None
+    ) -> schemas.OrdersReport:
         """The open orders, or `all` that are known, or the one that a request has placed."""
-        return cast(schemas.OrdersReport, await self._get("/orders", all=all, request_id=request_id))
+        return cast(
+            schemas.OrdersReport, await self._get("/orders", all=all, request_id=request_id)
+        )
 
     async def order(self, id: str) -> schemas.OrderDetails:
         return cast(schemas.OrderDetails, await self._get(f"/orders/{quote(id, safe='')}"))

@@ -70,7 +70,9 @@ class Wallet(Client):
                 )
         except aiohttp.WSServerHandshakeError as error:
             # That error holds the request's headers, and so the token.
-            raise error_of(error.status, f"the feed was refused with status {error.status}") from None
+            raise error_of(
+                error.status, f"the feed was refused with status {error.status}"
+            ) from None
         except (aiohttp.ClientError, OSError) as error:
             raise Unavailable("the wallet did not open the feed") from error
         async with socket:

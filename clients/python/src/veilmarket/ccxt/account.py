@@ -36,30 +36,62 @@ async def id_of(exchange: Base, id: str | None, params: Structure) -> str:
     raise ccxt.OrderNotFound("veilmarket: no order has that clientOrderId")
 
 
-async def fetch_order(exchange: Base, id: str | None, symbol: str | None = None, params: Params = None) -> Structure:
+async def fetch_order(
+    exchange: Base, id: str | None, symbol: str | None = None, params: Params = None
+) -> Structure:
     id = await id_of(exchange, id, read_params(params, "clientOrderId"))
     return structures.order(exchange, await exchange.wallet().order(id))
 
 
-async def fetch_open_orders(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+async def fetch_open_orders(
+    exchange: Base,
+    symbol: str | None = None,
+    since: int | None = None,
+    limit: int | None = None,
+    params: Params = None,
+) -> list[Structure]:
     read_params(params)
     await load(exchange, symbol)
     return structures.select(await listed(exchange, all=False), symbol, since, limit)
 
 
-async def fetch_orders(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+async def fetch_orders(
+    exchange: Base,
+    symbol: str | None = None,
+    since: int | None = None,
+    limit: int | None = None,
+    params: Params = None,
+) -> list[Structure]:
     status = read_params(params, "status").get("status")
     await load(exchange, symbol)
-    orders = [order for order in await listed(exchange, all=True) if status in (None, order["status"])]
+    orders = [
+        order for order in await listed(exchange, all=True) if status in (None, order["status"])
+    ]
     return structures.select(orders, symbol, since, limit)
 
 
-async def fetch_closed_orders(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
-    return await fetch_orders(exchange, symbol, since, limit, {**read_params(params), "status": "closed"})
+async def fetch_closed_orders(
+    exchange: Base,
+    symbol: str | None = None,
+    since: int | None = None,
+    limit: int | None = None,
+    params: Params = None,
+) -> list[Structure]:
+    return await fetch_orders(
+        exchange, symbol, since, limit, {**read_params(params), "status": "closed"}
+    )
 
 
-async def fetch_canceled_orders(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
-    return await fetch_orders(exchange, symbol, since, limit, {**read_params(params), "status": "canceled"})
+async def fetch_canceled_orders(
+    exchange: Base,
+    symbol: str | None = None,
+    since: int | None = None,
+    limit: int | None = None,
+    params: Params = None,
+) -> list[Structure]:
+    return await fetch_orders(
+        exchange, symbol, since, limit, {**read_params(params), "status": "canceled"}
+    )
 
 
 async def latest_trades(
@@ -82,7 +114,13 @@ async def latest_trades(
     return found
 
 
-async def fetch_my_trades(exchange: Base, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+async def fetch_my_trades(
+    exchange: Base,
+    symbol: str | None = None,
+    since: int | None = None,
+    limit: int | None = None,
+    params: Params = None,
+) -> list[Structure]:
     read_params(params)
     await load(exchange, symbol)
     limit = FILLS_IN_PAGE if limit is None and since is None else limit
@@ -95,7 +133,14 @@ async def fetch_my_trades(exchange: Base, symbol: str | None = None, since: int 
     return structures.select(trades, symbol, since, limit)
 
 
-async def fetch_order_trades(exchange: Base, id: str, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+async def fetch_order_trades(
+    exchange: Base,
+    id: str,
+    symbol: str | None = None,
+    since: int | None = None,
+    limit: int | None = None,
+    params: Params = None,
+) -> list[Structure]:
     order = await fetch_order(exchange, id, symbol, params)
     count = len(order["info"]["fills"])
     trades = await latest_trades(exchange, lambda trade: trade["order"] == order["id"], count)

@@ -14,7 +14,9 @@ Arguments = ParamSpec("Arguments")
 Result = TypeVar("Result")
 
 
-def method(operation: Callable[Arguments, Coroutine[Any, Any, Result]]) -> Callable[Arguments, Coroutine[Any, Any, Result]]:
+def method(
+    operation: Callable[Arguments, Coroutine[Any, Any, Result]],
+) -> Callable[Arguments, Coroutine[Any, Any, Result]]:
     @wraps(operation)
     async def run(*args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
         with ccxt_errors():

@@ -63,13 +63,21 @@ class Base(BaseExchange):
                 "dex": True,
                 "rateLimit": 1,
                 "has": dict.fromkeys(SUPPORTED.split(), True)
-                | dict.fromkeys(["margin", "swap", "future", "option", "fetchTrades", "fetchOHLCV"], False),
+                | dict.fromkeys(
+                    ["margin", "swap", "future", "option", "fetchTrades", "fetchOHLCV"], False
+                ),
                 "urls": {"api": "http://127.0.0.1:7878"},
                 "requiredCredentials": {"apiKey": False, "secret": False, "token": True},
                 "precisionMode": ccxt.TICK_SIZE,
                 # The fee is flat and in FEE, which these rates cannot say. Each trade has its own.
-                "fees": {"trading": {"maker": 0.0, "taker": 0.0, "percentage": False, "tierBased": False}},
-                "options": {"markets": [], "defaultSlippage": 0.005, "repeatFor": REPEAT_FOR_SECONDS * 1000},
+                "fees": {
+                    "trading": {"maker": 0.0, "taker": 0.0, "percentage": False, "tierBased": False}
+                },
+                "options": {
+                    "markets": [],
+                    "defaultSlippage": 0.005,
+                    "repeatFor": REPEAT_FOR_SECONDS * 1000,
+                },
             },
         )
         return description
@@ -81,7 +89,9 @@ class Base(BaseExchange):
         fifth_digit = Decimal(1).scaleb(positive("price", price).adjusted() - 4)
         usual = format(min(fifth_digit, Decimal("0.01")), "f")
         tick = rules["tick"] if rules["tick"] and rules["market"] == market["id"] else usual
-        return str(self.decimal_to_precision(decimal("price", price), ccxt.ROUND, tick, ccxt.TICK_SIZE))
+        return str(
+            self.decimal_to_precision(decimal("price", price), ccxt.ROUND, tick, ccxt.TICK_SIZE)
+        )
 
     def _settings(self) -> tuple[str, str, float, float]:
         self.check_required_credentials()

@@ -27,16 +27,20 @@ class BlockingClient(Client):
 
     async def _attempt(self, method: str, target: str, body: str | None) -> Any:
         try:
-            response = self._session.request(method, self.url + target, data=body, headers=self._headers, timeout=self.timeout)
+            response = self._session.request(
+                method, self.url + target, data=body, headers=self._headers, timeout=self.timeout
+            )
         except OSError as error:
             raise silence_of(error) from error
         return result_of(response.status_code, response.content)
 
     async def _pause(self, seconds: float) -> None:
-        time.sleep(seconds)
+        time.sleep(seconds)  # noqa: ASYNC251
 
 
-def method(operation: Callable[Arguments, Coroutine[Any, Any, Result]]) -> Callable[Arguments, Result]:
+def method(
+    operation: Callable[Arguments, Coroutine[Any, Any, Result]],
+) -> Callable[Arguments, Result]:
     @wraps(operation)
     def run(*args: Arguments.args, **kwargs: Arguments.kwargs) -> Result:
         with ccxt_errors():

@@ -23,7 +23,9 @@ async def fetch_markets(exchange: Base, params: Params = None) -> list[Structure
     dollars = [token for token in tokens if "USD" in token.upper()][:1]
     symbols = [prices["market"] for prices in report.get("markets") or []]
     symbols += exchange.options["markets"]
-    symbols += [f"{base}/{quote}" for quote in dollars for base in tokens[:TOKENS_LISTED] if base != quote]
+    symbols += [
+        f"{base}/{quote}" for quote in dollars for base in tokens[:TOKENS_LISTED] if base != quote
+    ]
     books = [await exchange.wallet().book(symbol) for symbol in dict.fromkeys(symbols)]
     return [structures.market(exchange, book, report["tokens"]) for book in books]
 
@@ -49,12 +51,16 @@ async def fetch_ticker(exchange: Base, symbol: str, params: Params = None) -> St
     return (await fetch_tickers(exchange, [symbol], params))[symbol]
 
 
-async def fetch_tickers(exchange: Base, symbols: list[str] | None = None, params: Params = None) -> dict[str, Structure]:
+async def fetch_tickers(
+    exchange: Base, symbols: list[str] | None = None, params: Params = None
+) -> dict[str, Structure]:
     read_params(params)
     await load(exchange, *symbols or [])
     books = [await exchange.wallet().book(symbol) for symbol in symbols or exchange.symbols]
     return {book["market"]: structures.ticker(exchange, book) for book in books}
 
 
-async def fetch_order_book(exchange: Base, symbol: str, limit: int | None = None, params: Params = None) -> Structure:
+async def fetch_order_book(
+    exchange: Base, symbol: str, limit: int | None = None, params: Params = None
+) -> Structure:
     return structures.order_book(await fetch_ticker(exchange, symbol, params))

@@ -22,7 +22,14 @@ class veilmarket(async_support.veilmarket):
             await stream.close()
         await super().close(clean_instance_data)
 
-    async def _watch(self, kind: type[Stream], symbols: list[str], params: Params, since: int | None = None, limit: int | None = None) -> list[Structure]:
+    async def _watch(
+        self,
+        kind: type[Stream],
+        symbols: list[str],
+        params: Params,
+        since: int | None = None,
+        limit: int | None = None,
+    ) -> list[Structure]:
         read_params(params)
         with ccxt_errors():
             await load(self, *symbols)
@@ -35,7 +42,9 @@ class veilmarket(async_support.veilmarket):
                 if updates:
                     return updates
 
-    async def watch_tickers(self, symbols: list[str] | None = None, params: Params = None) -> dict[str, Structure]:
+    async def watch_tickers(
+        self, symbols: list[str] | None = None, params: Params = None
+    ) -> dict[str, Structure]:
         tickers = await self._watch(Tickers, symbols or list(await self.load_markets()), params)
         return {ticker["symbol"]: ticker for ticker in tickers}
 
@@ -44,14 +53,28 @@ class veilmarket(async_support.veilmarket):
     async def watch_ticker(self, symbol: str, params: Params = None) -> Structure:
         return (await self.watch_tickers([symbol], params))[symbol]
 
-    async def watch_order_book(self, symbol: str, limit: int | None = None, params: Params = None) -> Structure:
+    async def watch_order_book(
+        self, symbol: str, limit: int | None = None, params: Params = None
+    ) -> Structure:
         return structures.order_book((await self._watch(Books, [symbol], params))[-1])
 
     async def watch_balance(self, params: Params = None) -> Structure:
         return (await self._watch(Balances, [], params))[-1]
 
-    async def watch_orders(self, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+    async def watch_orders(
+        self,
+        symbol: str | None = None,
+        since: int | None = None,
+        limit: int | None = None,
+        params: Params = None,
+    ) -> list[Structure]:
         return await self._watch(Orders, [symbol] if symbol else [], params, since, limit)
 
-    async def watch_my_trades(self, symbol: str | None = None, since: int | None = None, limit: int | None = None, params: Params = None) -> list[Structure]:
+    async def watch_my_trades(
+        self,
+        symbol: str | None = None,
+        since: int | None = None,
+        limit: int | None = None,
+        params: Params = None,
+    ) -> list[Structure]:
         return await self._watch(Trades, [symbol] if symbol else [], params, since, limit)

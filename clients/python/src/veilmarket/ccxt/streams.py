@@ -63,7 +63,7 @@ class Stream(ABC):
         """Returns its failure, as asyncio would log one that no reader comes for."""
         try:
             await self.follow()
-        except Exception as error:
+        except Exception as error:  # noqa: BLE001
             return error
         raise AssertionError("a feed ends only by failing")
 
@@ -126,7 +126,9 @@ class Orders(Stream):
         self.progress.pop(order["id"], None)
         self.progress[order["id"]] = progress
         if len(self.progress) > UNREAD_MAX:
-            self.progress.pop(next((id for id, (ended, _) in self.progress.items() if ended), ""), None)
+            self.progress.pop(
+                next((id for id, (ended, _) in self.progress.items() if ended), ""), None
+            )
         if self.has_started or not has_ended:
             await self.publish(order["id"], order)
 

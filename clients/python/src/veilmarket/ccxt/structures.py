@@ -28,7 +28,9 @@ def currency(exchange: Base, token: schemas.TokenRow) -> Structure:
     return Structure(exchange.safe_currency_structure(fields))
 
 
-def market(exchange: Base, book: schemas.BookReport, tokens: Sequence[schemas.TokenRow]) -> Structure:
+def market(
+    exchange: Base, book: schemas.BookReport, tokens: Sequence[schemas.TokenRow]
+) -> Structure:
     base, quote = book["market"].split("/")
     rules = book["rules"]
     tick, lot = rules.get("tick") or "0.01", rules["lot"]
@@ -36,7 +38,9 @@ def market(exchange: Base, book: schemas.BookReport, tokens: Sequence[schemas.To
         decimals = next(token["decimals"] for token in tokens if token["symbol"] == base)
         tick, lot = "0.01", f"1e-{decimals}"
     # An order must reach either least, and CCXT's limits must all hold. So it gets just one.
-    least = dict(zip(rules["market"].split("/"), [rules.get("least_amount"), rules["least"]], strict=True))
+    least = dict(
+        zip(rules["market"].split("/"), [rules.get("least_amount"), rules["least"]], strict=True)
+    )
     number = exchange.parse_number
     fields = {
         "id": book["market"],
@@ -77,7 +81,11 @@ def ticker(exchange: Base, prices: schemas.PricesRow) -> Structure:
 def order_book(ticker: Structure) -> Structure:
     """Depth is private, so each side has its best price and no amount."""
     sides = {f"{side}s": [[ticker[side], None]] if ticker[side] else [] for side in ("bid", "ask")}
-    return {**sides, "nonce": None, **{key: ticker[key] for key in ("symbol", "timestamp", "datetime")}}
+    return {
+        **sides,
+        "nonce": None,
+        **{key: ticker[key] for key in ("symbol", "timestamp", "datetime")},
+    }
 
 
 def balance(exchange: Base, report: schemas.BalanceReport) -> Structure:
@@ -89,12 +97,17 @@ def balance(exchange: Base, report: schemas.BalanceReport) -> Structure:
         asset: {"total": total.get(asset, "0"), "free": free.get(asset, "0")}
         for asset in sorted(traded | total.keys())
     }
-    return Structure(exchange.safe_balance({**accounts, "info": report, "timestamp": None, "datetime": None}))
+    return Structure(
+        exchange.safe_balance({**accounts, "info": report, "timestamp": None, "datetime": None})
+    )
 
 
 def order(exchange: Base, row: schemas.OrderRow) -> Structure:
     forces = {"FOK": row["fok"], "IOC": row["ioc"], "PO": row["post_only"], "GTC": True}
-    fee = {"currency": row["fill_fees"]["asset"], "cost": exchange.parse_number(row["fill_fees"]["amount"])}
+    fee = {
+        "currency": row["fill_fees"]["asset"],
+        "cost": exchange.parse_number(row["fill_fees"]["amount"]),
+    }
     fields = {
         "id": row["id"],
         "clientOrderId": row.get("request_id"),
@@ -135,7 +148,9 @@ def trade(exchange: Base, fill: schemas.NumberedFill) -> Structure:
     return Structure(exchange.safe_trade(fields))
 
 
-def select(items: Sequence[Structure], symbol: str | None, since: int | None, limit: int | None) -> list[Structure]:
+def select(
+    items: Sequence[Structure], symbol: str | None, since: int | None, limit: int | None
+) -> list[Structure]:
     """Oldest first. The limit counts from `since`, or else back from the latest."""
     chosen = [item for item in items if symbol in (None, item["symbol"])]
     # An order whose time is not known must not vanish from a bot's view.

@@ -13,16 +13,28 @@ STOPS = ("triggerPrice", "stopPrice", "stopLossPrice")
 OPTIONS = ("clientOrderId", "timeInForce", "postOnly", "slippage", "expires", "exchange", *STOPS)
 
 
-async def create_order(exchange: Base, symbol: str, type: str, side: str, amount: Number, price: Number | None = None, params: Params = None) -> Structure:
+async def create_order(
+    exchange: Base,
+    symbol: str,
+    type: str,
+    side: str,
+    amount: Number,
+    price: Number | None = None,
+    params: Params = None,
+) -> Structure:
     given = read_params(params, *OPTIONS)
     force = str(given.get("timeInForce", "GTC")).upper()
     stops = {decimal(name, given[name]) for name in STOPS if name in given}
     if side not in ("buy", "sell") or type not in ("limit", "market"):
         raise ccxt.InvalidOrder("veilmarket: an order is to buy or sell, at a limit or the market")
     if force not in ("GTC", "IOC", "FOK", "PO") or len(stops) > 1:
-        raise ccxt.InvalidOrder("veilmarket: an order is GTC, IOC, FOK or PO, and has one stop at most")
+        raise ccxt.InvalidOrder(
+            "veilmarket: an order is GTC, IOC, FOK or PO, and has one stop at most"
+        )
     if price is None and (type == "limit" or stops):
-        raise ccxt.ArgumentsRequired("veilmarket: a limit order or a stop needs a price, as its worst")
+        raise ccxt.ArgumentsRequired(
+            "veilmarket: a limit order or a stop needs a price, as its worst"
+        )
     await load(exchange, symbol)
 
     call = OrderCall(
@@ -48,13 +60,24 @@ async def create_order(exchange: Base, symbol: str, type: str, side: str, amount
     return structures.order(exchange, await exchange.wallet().place(**call))
 
 
-async def edit_order(exchange: Base, id: str | None, symbol: str, type: str, side: str, amount: Number | None = None, price: Number | None = None, params: Params = None) -> Structure:
+async def edit_order(
+    exchange: Base,
+    id: str | None,
+    symbol: str,
+    type: str,
+    side: str,
+    amount: Number | None = None,
+    price: Number | None = None,
+    params: Params = None,
+) -> Structure:
     """The new order has a new id. With no `id`, `clientOrderId` names the old order."""
     given = read_params(params, "clientOrderId", "newClientOrderId")
     await load(exchange, symbol)
     old = await exchange.wallet().order(await id_of(exchange, id, given))
     if type != "limit" or symbol != old["market"] or side != old["side"]:
-        raise ccxt.InvalidOrder("veilmarket: an edit can change only a limit order's amount and price")
+        raise ccxt.InvalidOrder(
+            "veilmarket: an edit can change only a limit order's amount and price"
+        )
     new_id = given.get("newClientOrderId", given.get("clientOrderId") if id else None)
     call = ReplaceCall(request_id=new_request_id() if new_id is None else str(new_id), id=old["id"])
     if amount is not None:
@@ -64,7 +87,9 @@ async def edit_order(exchange: Base, id: str | None, symbol: str, type: str, sid
     return structures.order(exchange, await exchange.wallet().replace(**call))
 
 
-async def cancel_order(exchange: Base, id: str | None, symbol: str | None = None, params: Params = None) -> Structure:
+async def cancel_order(
+    exchange: Base, id: str | None, symbol: str | None = None, params: Params = None
+) -> Structure:
     id = await id_of(exchange, id, read_params(params, "clientOrderId"))
     ended = await exchange.wallet().cancel(request_id=new_request_id(), id=id)
     if not ended or ended[0]["status"] != "cancelled":
@@ -72,13 +97,17 @@ async def cancel_order(exchange: Base, id: str | None, symbol: str | None = None
     return structures.order(exchange, ended[0])
 
 
-async def cancel_all_orders(exchange: Base, symbol: str | None = None, params: Params = None) -> list[Structure]:
+async def cancel_all_orders(
+    exchange: Base, symbol: str | None = None, params: Params = None
+) -> list[Structure]:
     read_params(params)
     ended = await exchange.wallet().cancel(request_id=new_request_id(), all=True, market=symbol)
     return [structures.order(exchange, row) for row in ended]
 
 
-async def cancel_all_orders_after(exchange: Base, timeout: int | None, params: Params = None) -> Structure:
+async def cancel_all_orders_after(
+    exchange: Base, timeout: int | None, params: Params = None
+) -> Structure:
     """The timeout is in milliseconds, and 0 stops the timer."""
     read_params(params)
     call = {"after": f"{timeout}ms" if timeout else None}

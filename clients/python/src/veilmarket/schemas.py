@@ -1,0 +1,643 @@
+"""The types of the API. Do not edit them, as they are generated: see pyproject.toml."""
+
+from __future__ import annotations
+
+from typing import Any, Literal, NotRequired, TypeAlias, TypedDict
+
+
+class AcceptCall(TypedDict):
+    file: dict[str, Any]
+    request_id: str
+
+
+class AmountOf(TypedDict):
+    amount: str
+    asset: str
+
+
+class CancelCall(TypedDict):
+    all: NotRequired[bool]
+    hard: NotRequired[bool]
+    id: NotRequired[str | None]
+    market: NotRequired[str | None]
+    request_id: str
+
+
+EndCause: TypeAlias = Literal[
+    "filled",
+    "cancelled",
+    "replaced",
+    "expired",
+    "disconnected",
+    "timer_fired",
+    "unmatched",
+    "would_take",
+    "self_trade",
+    "note_spent",
+    "out_of_fills",
+    "too_small",
+    "fee_raised",
+    "halted",
+    "restored",
+    "frozen",
+    "refused",
+    "upgraded",
+]
+
+
+class Funds(TypedDict):
+    amount: str
+    asset: str
+    units: str
+
+
+class FundsCall(TypedDict):
+    funds: list[AmountOf]
+    request_id: str
+    wait: NotRequired[bool]
+
+
+class LedgerAccount(TypedDict):
+    account: str
+    balances: list[Funds]
+
+
+class Message4(TypedDict):
+    ask: NotRequired[str | None]
+    bid: NotRequired[str | None]
+    market: str
+    type: Literal["prices"]
+
+
+class Message6(TypedDict):
+    exchange: bool
+    ledger: bool
+    silent_exchanges: list[str]
+    type: Literal["status"]
+
+
+class Message7(TypedDict):
+    message: str
+    type: Literal["notice"]
+
+
+class OfferCall(TypedDict):
+    expires: NotRequired[str | None]
+    get: AmountOf
+    give: AmountOf
+    request_id: str
+
+
+OrderStatus: TypeAlias = Literal[
+    "open", "off_book", "suspended", "filled", "cancelled", "replaced", "expired", "unknown", "lost"
+]
+
+
+class PricesRow(TypedDict):
+    ask: NotRequired[str | None]
+    bid: NotRequired[str | None]
+    market: str
+
+
+class QuoteResult(TypedDict):
+    id: NotRequired[str | None]
+    message: NotRequired[str | None]
+    name: str
+    outcome: str
+    retry_after_ms: NotRequired[int | None]
+
+
+class QuotesCancelled(TypedDict):
+    ended_orders: list[str]
+
+
+class QuotesDone(TypedDict):
+    fee: Funds
+    outcome: str
+    repeated: bool
+    results: list[QuoteResult]
+
+
+class ReplaceCall(TypedDict):
+    amount: NotRequired[str | None]
+    id: str
+    price: NotRequired[str | None]
+    request_id: str
+
+
+class RevokeCall(TypedDict):
+    all: NotRequired[bool]
+    file: NotRequired[dict[str, Any] | None]
+    request_id: str
+
+
+class RulesRow(TypedDict):
+    halted: bool
+    least: str
+    least_amount: NotRequired[str | None]
+    lot: str
+    market: str
+    tick: NotRequired[str | None]
+
+
+SideName: TypeAlias = Literal["buy", "sell"]
+
+
+class Standing(TypedDict):
+    cause: NotRequired[EndCause | None]
+    reason: NotRequired[str | None]
+    status: OrderStatus
+
+
+class Timer(TypedDict):
+    after: str | None
+
+
+class TokenRow(TypedDict):
+    decimals: int
+    symbol: str
+
+
+class Unfinished(TypedDict):
+    command: str
+    request_id: NotRequired[str | None]
+
+
+class WithdrawCall(TypedDict):
+    amount: str
+    asset: str
+    request_id: str
+    to: NotRequired[str | None]
+    wait: NotRequired[bool]
+
+
+class Withdrew(TypedDict):
+    funds: list[Funds]
+    left_behind: list[Funds]
+    payee: str
+    payees: list[str]
+    receipts: list[str]
+    usable: bool
+
+
+U32: TypeAlias = int
+
+
+class Accepted(TypedDict):
+    gave: Funds
+    got: Funds
+    receipt: NotRequired[str | None]
+
+
+class BookReport(TypedDict):
+    ask: NotRequired[str | None]
+    bid: NotRequired[str | None]
+    exchange: NotRequired[str | None]
+    least_amount: NotRequired[str | None]
+    market: str
+    rules: RulesRow
+
+
+class DoneAccepted(TypedDict):
+    ended_orders: list[str]
+    fee: Funds
+    gave: Funds
+    got: Funds
+    moves: list[str]
+    outcome: str
+    receipt: NotRequired[str | None]
+    repeated: bool
+    warnings: list[str]
+
+
+class DoneFunded(TypedDict):
+    ended_orders: list[str]
+    fee: Funds
+    funds: list[Funds]
+    missing: list[Funds]
+    moves: list[str]
+    outcome: str
+    repeated: bool
+    usable: bool
+    warnings: list[str]
+
+
+class DoneOffered(TypedDict):
+    ended_orders: list[str]
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    fee: Funds
+    file: dict[str, Any]
+    get: Funds
+    give: Funds
+    moves: list[str]
+    outcome: str
+    receipts: list[str]
+    repeated: bool
+    warnings: list[str]
+
+
+class DoneWithdrew(TypedDict):
+    ended_orders: list[str]
+    fee: Funds
+    funds: list[Funds]
+    left_behind: list[Funds]
+    moves: list[str]
+    outcome: str
+    payee: str
+    payees: list[str]
+    receipts: list[str]
+    repeated: bool
+    usable: bool
+    warnings: list[str]
+
+
+class ErrorRow(TypedDict):
+    ended_orders: list[str]
+    fee: NotRequired[Funds | None]
+    kind: str
+    message: str
+    moves: list[str]
+    repeated: bool
+    retry_after_ms: NotRequired[int | None]
+    warnings: list[str]
+
+
+class FailureReport(TypedDict):
+    error: ErrorRow
+    outcome: str
+
+
+class FillRow(TypedDict):
+    base: Funds
+    price: NotRequired[str | None]
+    quote: Funds
+    receipt: NotRequired[str | None]
+
+
+class Funded(TypedDict):
+    funds: list[Funds]
+    missing: list[Funds]
+    usable: bool
+
+
+class HistoryRow(TypedDict):
+    approximate_time: bool
+    batch: NotRequired[int | None]
+    block: NotRequired[U32 | None]
+    deadline: NotRequired[U32 | None]
+    fee: str
+    gave_amount: NotRequired[str | None]
+    gave_asset: NotRequired[str | None]
+    got_amount: NotRequired[str | None]
+    got_asset: NotRequired[str | None]
+    kind: str
+    market: NotRequired[str | None]
+    order: NotRequired[str | None]
+    own_account: bool
+    payee: NotRequired[str | None]
+    place: str
+    price: NotRequired[str | None]
+    receipt: NotRequired[str | None]
+    side: NotRequired[str | None]
+    status: str
+    time: NotRequired[str | None]
+
+
+class MarketsReport(TypedDict):
+    markets: NotRequired[list[PricesRow] | None]
+    tokens: list[TokenRow]
+
+
+class Message1(TypedDict):
+    approximate_time: bool
+    base: Funds
+    batch: NotRequired[int | None]
+    exchange: NotRequired[str | None]
+    fee: Funds
+    market: str
+    name: NotRequired[str | None]
+    order: NotRequired[str | None]
+    price: NotRequired[str | None]
+    quote: Funds
+    receipt: NotRequired[str | None]
+    sequence: int
+    side: SideName
+    time: str
+    type: Literal["fill"]
+    voids: NotRequired[int | None]
+
+
+class Message2(TypedDict):
+    amount: str
+    cause: NotRequired[EndCause | None]
+    exchange: str
+    filled: str
+    id: str
+    limit: str
+    market: str
+    name: str
+    price: str
+    reason: NotRequired[str | None]
+    side: SideName
+    status: OrderStatus
+    type: Literal["quote"]
+
+
+class Message3(TypedDict):
+    amount: str
+    average_price: NotRequired[str | None]
+    cause: NotRequired[EndCause | None]
+    exchange: str
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    filled: str
+    id: str
+    limit: str
+    market: str
+    price: NotRequired[str | None]
+    reason: NotRequired[str | None]
+    side: SideName
+    status: OrderStatus
+    stop: NotRequired[str | None]
+    type: Literal["order"]
+    value: str
+
+
+class Message5(TypedDict):
+    batches: int
+    height: U32
+    type: Literal["final"]
+
+
+Message: TypeAlias = Message1 | Message2 | Message3 | Message4 | Message5 | Message6 | Message7
+
+
+class NewQuote(TypedDict):
+    amount: str
+    exchange: NotRequired[str | None]
+    expires: NotRequired[str | None]
+    fills: NotRequired[int | None]
+    limit: NotRequired[str | None]
+    market: str
+    name: str
+    price: str
+    side: SideName
+
+
+class NumberedFill(TypedDict):
+    approximate_time: bool
+    base: Funds
+    batch: NotRequired[int | None]
+    exchange: NotRequired[str | None]
+    fee: Funds
+    market: str
+    name: NotRequired[str | None]
+    order: NotRequired[str | None]
+    price: NotRequired[str | None]
+    quote: Funds
+    receipt: NotRequired[str | None]
+    sequence: int
+    side: SideName
+    time: str
+    voids: NotRequired[int | None]
+
+
+class Offered(TypedDict):
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    file: dict[str, Any]
+    get: Funds
+    give: Funds
+    receipts: list[str]
+
+
+class OpenOffer(TypedDict):
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    get: Funds
+    give: Funds
+
+
+class OrderCall(TypedDict):
+    amount: str
+    exchange: NotRequired[str | None]
+    expires: NotRequired[str | None]
+    fills: NotRequired[int | None]
+    fok: NotRequired[bool]
+    ioc: NotRequired[bool]
+    market: str
+    post_only: NotRequired[bool]
+    price: NotRequired[str | None]
+    request_id: str
+    side: SideName
+    slippage: NotRequired[str | None]
+    stop: NotRequired[str | None]
+
+
+class OrderDetails(TypedDict):
+    amount: str
+    average_price: NotRequired[str | None]
+    cause: NotRequired[EndCause | None]
+    exchange: str
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    filled: str
+    fills: list[FillRow]
+    id: str
+    limit: str
+    market: str
+    price: NotRequired[str | None]
+    reason: NotRequired[str | None]
+    side: SideName
+    status: OrderStatus
+    stop: NotRequired[str | None]
+    value: str
+
+
+class OrderRow(TypedDict):
+    amount: str
+    average_price: NotRequired[str | None]
+    cause: NotRequired[EndCause | None]
+    exchange: str
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    filled: str
+    id: str
+    limit: str
+    market: str
+    price: NotRequired[str | None]
+    reason: NotRequired[str | None]
+    side: SideName
+    status: OrderStatus
+    stop: NotRequired[str | None]
+    value: str
+
+
+class OrdersReport(TypedDict):
+    orders: list[OrderRow]
+    up_to_date: bool
+
+
+class QuoteRow(TypedDict):
+    amount: str
+    cause: NotRequired[EndCause | None]
+    exchange: str
+    filled: str
+    id: str
+    limit: str
+    market: str
+    name: str
+    price: str
+    reason: NotRequired[str | None]
+    side: SideName
+    status: OrderStatus
+
+
+class QuotesCall(TypedDict):
+    cancel: NotRequired[list[str]]
+    request_id: str
+    set: NotRequired[list[NewQuote]]
+
+
+class QuotesReport(TypedDict):
+    quotes: list[QuoteRow]
+    up_to_date: bool
+
+
+class Revoked(TypedDict):
+    receipts: list[str]
+    revoked: list[OpenOffer]
+
+
+class BalanceReport(TypedDict):
+    account: str
+    arriving: list[Funds]
+    available: list[Funds]
+    balances: list[Funds]
+    exiting: list[Funds]
+    in_offers: list[Funds]
+    in_orders: list[Funds]
+    ledger_accounts: list[LedgerAccount]
+    ledger_balances: list[Funds]
+    offers: list[OpenOffer]
+    unfinished: list[Unfinished]
+    up_to_date: bool
+
+
+class Cancelled1(TypedDict):
+    amount: str
+    average_price: NotRequired[str | None]
+    cause: NotRequired[EndCause | None]
+    exchange: str
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    filled: str
+    fills: list[FillRow]
+    hard: bool
+    id: str
+    limit: str
+    market: str
+    price: NotRequired[str | None]
+    reason: NotRequired[str | None]
+    side: SideName
+    status: OrderStatus
+    stop: NotRequired[str | None]
+    value: str
+
+
+class Cancelled2(TypedDict):
+    hard: bool
+    orders: list[OrderRow]
+
+
+Cancelled: TypeAlias = Cancelled1 | Cancelled2
+
+
+class DoneCancelled1(TypedDict):
+    amount: str
+    average_price: NotRequired[str | None]
+    cause: NotRequired[EndCause | None]
+    ended_orders: list[str]
+    exchange: str
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    fee: Funds
+    filled: str
+    fills: list[FillRow]
+    hard: bool
+    id: str
+    limit: str
+    market: str
+    moves: list[str]
+    outcome: str
+    price: NotRequired[str | None]
+    reason: NotRequired[str | None]
+    repeated: bool
+    side: SideName
+    status: OrderStatus
+    stop: NotRequired[str | None]
+    value: str
+    warnings: list[str]
+
+
+class DoneCancelled2(TypedDict):
+    ended_orders: list[str]
+    fee: Funds
+    hard: bool
+    moves: list[str]
+    orders: list[OrderRow]
+    outcome: str
+    repeated: bool
+    warnings: list[str]
+
+
+DoneCancelled: TypeAlias = DoneCancelled1 | DoneCancelled2
+
+
+class DoneOrderDetails(TypedDict):
+    amount: str
+    average_price: NotRequired[str | None]
+    cause: NotRequired[EndCause | None]
+    ended_orders: list[str]
+    exchange: str
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    fee: Funds
+    filled: str
+    fills: list[FillRow]
+    id: str
+    limit: str
+    market: str
+    moves: list[str]
+    outcome: str
+    price: NotRequired[str | None]
+    reason: NotRequired[str | None]
+    repeated: bool
+    side: SideName
+    status: OrderStatus
+    stop: NotRequired[str | None]
+    value: str
+    warnings: list[str]
+
+
+class DoneRevoked(TypedDict):
+    ended_orders: list[str]
+    fee: Funds
+    moves: list[str]
+    outcome: str
+    receipts: list[str]
+    repeated: bool
+    revoked: list[OpenOffer]
+    warnings: list[str]
+
+
+class FillsReport(TypedDict):
+    fills: list[NumberedFill]
+    last: int
+    more: bool
+    up_to_date: bool
+
+
+class HistoryReport(TypedDict):
+    history: list[HistoryRow]

@@ -66,7 +66,11 @@ impl Wallet {
             in_offers,
             in_orders: less(&unlent, &available),
             exiting,
-            available: if is_cut_off { Totals::new() } else { available },
+            available: if is_cut_off {
+                Totals::new()
+            } else {
+                less(&available, &view.not_taken_in)
+            },
             arriving: accounts.arriving.clone(),
             account: accounts.staying(),
             by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),

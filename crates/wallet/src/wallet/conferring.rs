@@ -17,7 +17,7 @@ use super::history::Label;
 use super::view::View;
 use super::{Error, Wallet};
 use crate::note::posted;
-use crate::{Activity, Event, OwnedNote};
+use crate::{Activity, Event, OwnedNote, totals};
 
 /// The most sightings in one briefing. A long scan passes them on whenever it has this many.
 const SIGHTINGS_MAX: usize = 4096;
@@ -112,13 +112,15 @@ impl Wallet {
     }
 
     /// Notes for the desk the deposits that the operator has taken in, and no final batch has.
-    pub(super) async fn sight_live_deposits(&mut self, view: &View) -> Result<(), Error> {
+    pub(super) async fn sight_live_deposits(&mut self, view: &mut View) -> Result<(), Error> {
         let queued = Vec::from_iter(view.notes().filter(|note| view.is_queued(note)));
         if !queued.is_empty() {
             let opened = Vec::from_iter(queued.iter().map(|note| note.note()));
             let are_live = ask(self.connection.gateway()?.are_live(&opened)).await?;
-            let live = queued.into_iter().zip(are_live).filter(|(_, is_live)| *is_live);
-            self.state.sightings.extend(live.map(|(note, _)| deposited(note)));
+            let (live, waiting): (Vec<_>, Vec<_>) =
+                queued.into_iter().zip(are_live).partition(|(_, is_live)| *is_live);
+            self.state.sightings.extend(live.into_iter().map(|(note, _)| deposited(note)));
+            view.not_taken_in = totals(waiting.into_iter().map(|(note, _)| note));
         }
         Ok(())
     }

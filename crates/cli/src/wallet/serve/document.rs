@@ -35,6 +35,12 @@ pub fn finish(mut document: Value) -> Value {
             fields.for_each(|(name, field)| narrow(name, field));
         }
     }
+    // A generator would only number them.
+    let messages = document["components"]["schemas"]["Message"]["oneOf"].as_array_mut();
+    for message in messages.into_iter().flatten() {
+        let kind = message["properties"]["type"]["enum"][0].as_str().unwrap_or_default();
+        message["title"] = format!("{kind} message").into();
+    }
     let failure = json!({ "$ref": "#/components/schemas/FailureReport" });
     for call in members(&mut document["paths"]).flat_map(members) {
         for parameter in

@@ -8,4 +8,6 @@ The trading page's test found it. It bought as soon as `/balance` had the deposi
 
 **Weighed.** The daemon could make an order wait for the deposit, as the command line does. But an order's call has a deadline of seconds, and waits for no other call.
 
+The first fix took off every deposit that was not live, and so also one that had just been spent. The Python client's test of balances caught that.
+
 **Test.** `web/tests/trading.test.js` still trades the moment that the funds show as available.

@@ -48,6 +48,11 @@ const button = (name, within = "body") =>
 /** @param {string} name */
 const choose = (name) => page.getByRole("radio", { name }).check();
 
+/** @param {string} keys */
+async function press(keys) {
+  for (const key of keys.split(" ")) await page.keyboard.press(key);
+}
+
 /** The prices of the open orders, as the command line has them. */
 async function openPrices() {
   /** @type {{ orders: { price: string }[] }} */
@@ -104,17 +109,17 @@ test("a newcomer funds an empty wallet", async () => {
 });
 
 test("a trade made by keyboard goes from its receipt to final", async () => {
-  // Nothing becomes final meanwhile.
   const { nodes } = await veil("cluster status");
   const { pid } = nodes.find((/** @type {{ name: string }} */ node) => node.name === "prover-0");
+  await page.reload();
+  await page.locator("#place[aria-disabled=false]", { hasText: "Buy ETH" }).waitFor();
+  await press("Tab Enter 1 Shift+Tab ArrowRight");
+  await page.getByLabel("Limit price").waitFor();
+  await press("Tab Tab 2 1 0 0");
+  // Nothing becomes final meanwhile.
   process.kill(pid, "SIGSTOP");
   try {
-    await page.reload();
-    await page.locator("#place[aria-disabled=false]").waitFor();
-    const keys = "Tab Enter 1 Shift+Tab ArrowRight";
-    for (const key of keys.split(" ")) await page.keyboard.press(key);
-    await page.getByLabel("Limit price").waitFor();
-    for (const key of "Tab Tab 2 1 0 0 Enter Enter".split(" ")) await page.keyboard.press(key);
+    await press("Enter Enter");
     await shows("#outcomes", "Bought 1 ETH at 2,000.");
     await choose("Fills");
     await shows("#list tr", /Buy ETH\/USDC.*Receipted/);

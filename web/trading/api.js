@@ -25,7 +25,8 @@ export class Problem extends Error {
    * @param {Failure} failure
    */
   constructor(status, failure) {
-    super(failure.error.message);
+    // The page already shows what such a command would.
+    super(failure.error.message.replace(/; see `veil wallet (balance|orders)[^`]*`$/, ""));
     this.status = status;
     this.warnings = failure.error.warnings;
   }

@@ -149,7 +149,8 @@ async function pulse() {
   for (const prices of markets ?? []) {
     if (!state.prices.has(prices.market)) state.prices.set(prices.market, prices);
   }
-  const usual = state.prices.get(sessionStorage.getItem("market") ?? "") ?? markets?.[0];
+  const first = markets?.find(({ market }) => !market.startsWith("FEE/")) ?? markets?.[0];
+  const usual = state.prices.get(sessionStorage.getItem("market") ?? "") ?? first;
   if (!state.market && usual) chooseMarket(usual);
 
   // A feed of prices cannot be opened while the exchange is out of reach.

@@ -77,6 +77,10 @@ def test_a_trade_shows_in_orders_trades_and_the_balance(
     assert other.fetch_balance()["ETH"]["used"] == 1
     before = exchange.fetch_balance()
 
+    killed = exchange.create_limit_buy_order(MARKET, 2, 2000, {"timeInForce": "FOK"})
+    assert (killed["status"], killed["filled"], killed["timeInForce"]) == ("canceled", 0, "FOK")
+    with pytest.raises(ccxt.OrderImmediatelyFillable):
+        exchange.create_post_only_order(MARKET, "limit", "buy", 1, 2000)
     order = checked(exchange, exchange.create_market_buy_order(MARKET, 1))
     assert (order["type"], order["status"], order["cost"]) == ("market", "closed", 2000)
     [trade] = exchange.fetch_order_trades(order["id"])
@@ -105,7 +109,6 @@ def test_a_trade_shows_in_orders_trades_and_the_balance(
         (ccxt.InsufficientFunds, (MARKET, "limit", "sell", 10_000, 3000)),
         (ccxt.InvalidOrder, (MARKET, "limit", "buy", float("nan"), 900)),
         (ccxt.InvalidOrder, (MARKET, "limit", "BUY", 1, 900)),
-        (ccxt.OrderNotFillable, (MARKET, "limit", "buy", 1, 900, {"timeInForce": "FOK"})),
         (ccxt.ArgumentsRequired, (MARKET, "limit", "buy", 1)),
         (ccxt.NotSupported, (MARKET, "limit", "buy", 1, 900, {"takeProfitPrice": 950})),
     ],

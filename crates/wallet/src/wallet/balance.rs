@@ -57,6 +57,7 @@ impl Wallet {
         let ordered = view.desk_balances.iter().map(|balance| (balance.asset, balance.in_orders));
         // A freeze ends every order.
         let available = less(&unlent, &ordered.filter(|_| !view.ledger.finalized.frozen).collect());
+        let not_taken_in = totals(view.absent_deposits.iter().filter_map(|note| view.note(note)));
         let is_cut_off =
             view.operator.is_err() && !view.knows_orders && !view.ledger.finalized.frozen;
         let accounts = self.accounts_ahead(&view).await?;
@@ -66,11 +67,7 @@ impl Wallet {
             in_offers,
             in_orders: less(&unlent, &available),
             exiting,
-            available: if is_cut_off {
-                Totals::new()
-            } else {
-                less(&available, &view.not_taken_in)
-            },
+            available: if is_cut_off { Totals::new() } else { less(&available, &not_taken_in) },
             arriving: accounts.arriving.clone(),
             account: accounts.staying(),
             by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),

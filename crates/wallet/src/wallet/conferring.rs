@@ -17,7 +17,7 @@ use super::history::Label;
 use super::view::View;
 use super::{Error, Wallet};
 use crate::note::posted;
-use crate::{Activity, Event, OwnedNote, totals};
+use crate::{Activity, Event, OwnedNote};
 
 /// The most sightings in one briefing. A long scan passes them on whenever it has this many.
 const SIGHTINGS_MAX: usize = 4096;
@@ -117,10 +117,10 @@ impl Wallet {
         if !queued.is_empty() {
             let opened = Vec::from_iter(queued.iter().map(|note| note.note()));
             let are_live = ask(self.connection.gateway()?.are_live(&opened)).await?;
-            let (live, waiting): (Vec<_>, Vec<_>) =
+            let (live, absent): (Vec<_>, Vec<_>) =
                 queued.into_iter().zip(are_live).partition(|(_, is_live)| *is_live);
             self.state.sightings.extend(live.into_iter().map(|(note, _)| deposited(note)));
-            view.not_taken_in = totals(waiting.into_iter().map(|(note, _)| note));
+            view.absent_deposits = absent.iter().map(|(note, _)| note.nullifier()).collect();
         }
         Ok(())
     }

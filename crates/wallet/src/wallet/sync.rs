@@ -234,7 +234,7 @@ impl Wallet {
             demanded_in,
             is_behind,
             at_desk: HashMap::new(),
-            not_taken_in: Default::default(),
+            absent_deposits: Vec::new(),
             desk_balances: Vec::new(),
             unmade_legs: Vec::new(),
             knows_orders: !self.rollup().takes_orders(),

@@ -11,7 +11,7 @@ use veil_protocol::RollupState;
 use veil_protocol::{Asset, Height, Nullifier, Receipt};
 
 use super::Error;
-use crate::{Activity, Event, OwnedNote, Scanner, Totals};
+use crate::{Activity, Event, OwnedNote, Scanner};
 
 /// The present, as far as it can be known.
 pub(super) struct View {
@@ -22,8 +22,8 @@ pub(super) struct View {
     pub ahead: Scanner,
     /// Deposits and exits that wait in the inbox, or the claims paid since a freeze.
     pub unsettled: Vec<Event>,
-    /// What is in the final deposits that the operator says it has yet to take in.
-    pub not_taken_in: Totals,
+    /// The waiting deposits that the operator does not have. It has yet to take in those that are unspent.
+    pub absent_deposits: Vec<Nullifier>,
     /// The block of each exit or revocation that waits in the inbox, whoever sent it.
     pub demanded_in: HashMap<Nullifier, Height>,
     /// The notes as the desk last had them. There are none if it has not answered.

@@ -70,6 +70,13 @@ class Stream(ABC):
 
 class Tickers(Stream):
     async def follow(self) -> None:
+        try:
+            await self._follow_prices()
+        finally:
+            # A price from before a break is no longer current.
+            self._unread.clear()
+
+    async def _follow_prices(self) -> None:
         async with self.exchange.wallet().feed(self.symbols, quiet=True) as feed:
             async for message in feed:
                 if message["type"] == "prices":

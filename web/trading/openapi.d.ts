@@ -38,6 +38,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/batch": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Place, replace and cancel orders side by side. Each call is done or refused by itself. */
+        post: operations["batch"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/book": {
         parameters: {
             query?: never;
@@ -157,6 +174,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/fund": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Mint test tokens, and deposit them with enough FEE. */
+        post: operations["fund"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/history": {
         parameters: {
             query?: never;
@@ -168,6 +202,40 @@ export interface paths {
         get: operations["history"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/invoice": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Issue an invoice, which whoever gets its `file` can pay in private. */
+        post: operations["invoice"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/invoice/read": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Check that an invoice is whole, and show what it asks for. It has no effect. */
+        post: operations["read_invoice"];
         delete?: never;
         options?: never;
         head?: never;
@@ -237,6 +305,23 @@ export interface paths {
         get: operations["order"];
         put?: never;
         post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/pay": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Pay an invoice. */
+        post: operations["pay"];
         delete?: never;
         options?: never;
         head?: never;
@@ -341,12 +426,39 @@ export interface components {
             exiting: components["schemas"]["Funds"][];
             in_offers: components["schemas"]["Funds"][];
             in_orders: components["schemas"]["Funds"][];
+            /** @description Those that this folder has issued, and that can still be paid. */
+            invoices: components["schemas"]["InvoiceTerms"][];
             ledger_accounts: components["schemas"]["LedgerAccount"][];
             /** @description In that account, and in the fresh ones that withdrawals have paid. */
             ledger_balances: components["schemas"]["Funds"][];
             offers: components["schemas"]["OpenOffer"][];
             unfinished: components["schemas"]["Unfinished"][];
             up_to_date: boolean;
+            /** @description The folder has only a view key. It sees no open order or offer, so `available` includes their funds. */
+            watch_only: boolean;
+        };
+        BatchCall: {
+            calls: components["schemas"]["BatchedCall"][];
+        };
+        BatchReport: {
+            /** @description One for each call, in order. */
+            results: components["schemas"]["BatchResult"][];
+        };
+        /** @description What the call would have got by itself: its status, and one of the other fields. */
+        BatchResult: {
+            cancelled?: components["schemas"]["Done_Cancelled"] | null;
+            failure?: components["schemas"]["FailureReport"] | null;
+            order?: components["schemas"]["Done_OrderDetails"] | null;
+            /** Format: int32 */
+            status: number;
+        };
+        /** @description The body of `POST /orders`, `/replace` or `/cancel`, with its own request id. */
+        BatchedCall: {
+            place: components["schemas"]["OrderCall"];
+        } | {
+            replace: components["schemas"]["ReplaceCall"];
+        } | {
+            cancel: components["schemas"]["CancelCall"];
         };
         BookReport: {
             ask?: string | null;
@@ -371,24 +483,35 @@ export interface components {
         };
         Cancelled: {
             amount: string;
+            /** @description It was placed with a slippage, and no price. */
+            at_market: boolean;
             average_price?: string | null;
             cause?: components["schemas"]["EndCause"] | null;
+            /** @description In RFC 3339. An order from release 0.4.0 has none. */
+            created_at?: string | null;
             exchange: string;
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
+            /** @description What its fills have cost the owner. */
+            fill_fees: components["schemas"]["Funds"];
             filled: string;
             fills: components["schemas"]["FillRow"][];
+            fok: boolean;
             /** @description Whether its note was spent too. */
             hard: boolean;
             id: string;
+            ioc: boolean;
             /** @description The worst price that was signed. */
             limit: string;
             market: string;
+            post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
             price?: string | null;
             /** @description Why it is not open, in words. */
             reason?: string | null;
+            /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
+            request_id?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -422,8 +545,12 @@ export interface components {
         /** @description A command that has taken effect. */
         Done_Cancelled: {
             amount: string;
+            /** @description It was placed with a slippage, and no price. */
+            at_market: boolean;
             average_price?: string | null;
             cause?: components["schemas"]["EndCause"] | null;
+            /** @description In RFC 3339. An order from release 0.4.0 has none. */
+            created_at?: string | null;
             /** @description The orders that it took off a book. */
             ended_orders: string[];
             exchange: string;
@@ -432,11 +559,15 @@ export interface components {
             expires_at_height: components["schemas"]["u32"];
             /** @description What its moves between the wallet's own notes cost. */
             fee: components["schemas"]["Funds"];
+            /** @description What its fills have cost the owner. */
+            fill_fees: components["schemas"]["Funds"];
             filled: string;
             fills: components["schemas"]["FillRow"][];
+            fok: boolean;
             /** @description Whether its note was spent too. */
             hard: boolean;
             id: string;
+            ioc: boolean;
             /** @description The worst price that was signed. */
             limit: string;
             market: string;
@@ -444,12 +575,15 @@ export interface components {
             moves: string[];
             /** @example done */
             outcome: string;
+            post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
             price?: string | null;
             /** @description Why it is not open, in words. */
             reason?: string | null;
             /** @description An earlier run did the work, and this one only finished or reported it. */
             repeated: boolean;
+            /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
+            request_id?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -496,6 +630,31 @@ export interface components {
             warnings: string[];
         };
         /** @description A command that has taken effect. */
+        Done_Invoiced: {
+            /** @description The FEE that the payer adds, so that a payee with none can spend the funds. */
+            allowance: components["schemas"]["Funds"];
+            /** @description The orders that it took off a book. */
+            ended_orders: string[];
+            /** @description In RFC 3339. */
+            expires_at?: string | null;
+            expires_at_height: components["schemas"]["u32"];
+            /** @description What its moves between the wallet's own notes cost. */
+            fee: components["schemas"]["Funds"];
+            /** @description The invoice, which whoever has it can pay. */
+            file: Record<string, unknown>;
+            funds: components["schemas"]["Funds"];
+            /** @description The payee's history names its payment by this. */
+            id: string;
+            /** @description Their receipts. */
+            moves: string[];
+            /** @example done */
+            outcome: string;
+            /** @description An earlier run did the work, and this one only finished or reported it. */
+            repeated: boolean;
+            /** @description What else it did or found out, such as that it ended another device's offer. */
+            warnings: string[];
+        };
+        /** @description A command that has taken effect. */
         Done_Offered: {
             /** @description The orders that it took off a book. */
             ended_orders: string[];
@@ -522,8 +681,12 @@ export interface components {
         /** @description A command that has taken effect. */
         Done_OrderDetails: {
             amount: string;
+            /** @description It was placed with a slippage, and no price. */
+            at_market: boolean;
             average_price?: string | null;
             cause?: components["schemas"]["EndCause"] | null;
+            /** @description In RFC 3339. An order from release 0.4.0 has none. */
+            created_at?: string | null;
             /** @description The orders that it took off a book. */
             ended_orders: string[];
             exchange: string;
@@ -532,9 +695,13 @@ export interface components {
             expires_at_height: components["schemas"]["u32"];
             /** @description What its moves between the wallet's own notes cost. */
             fee: components["schemas"]["Funds"];
+            /** @description What its fills have cost the owner. */
+            fill_fees: components["schemas"]["Funds"];
             filled: string;
             fills: components["schemas"]["FillRow"][];
+            fok: boolean;
             id: string;
+            ioc: boolean;
             /** @description The worst price that was signed. */
             limit: string;
             market: string;
@@ -542,18 +709,43 @@ export interface components {
             moves: string[];
             /** @example done */
             outcome: string;
+            post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
             price?: string | null;
             /** @description Why it is not open, in words. */
             reason?: string | null;
             /** @description An earlier run did the work, and this one only finished or reported it. */
             repeated: boolean;
+            /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
+            request_id?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
             stop?: string | null;
             /** @description What the filled part was traded for, in the quote asset. */
             value: string;
+            /** @description What else it did or found out, such as that it ended another device's offer. */
+            warnings: string[];
+        };
+        /** @description A command that has taken effect. */
+        Done_Paid: {
+            /** @description The FEE that the payee got beside the funds. */
+            allowance: components["schemas"]["Funds"];
+            /** @description The orders that it took off a book. */
+            ended_orders: string[];
+            /** @description What its moves between the wallet's own notes cost. */
+            fee: components["schemas"]["Funds"];
+            funds: components["schemas"]["Funds"];
+            /** @description The invoice's. */
+            id: string;
+            /** @description Their receipts. */
+            moves: string[];
+            /** @example done */
+            outcome: string;
+            /** @description `null` if the payment is final, and the operator cannot be asked for its receipt. */
+            receipt?: string | null;
+            /** @description An earlier run did the work, and this one only finished or reported it. */
+            repeated: boolean;
             /** @description What else it did or found out, such as that it ended another device's offer. */
             warnings: string[];
         };
@@ -602,11 +794,18 @@ export interface components {
         };
         /** @enum {string} */
         EndCause: "filled" | "cancelled" | "replaced" | "expired" | "disconnected" | "timer_fired" | "unmatched" | "would_take" | "self_trade" | "note_spent" | "out_of_fills" | "too_small" | "fee_raised" | "halted" | "restored" | "frozen" | "refused" | "upgraded";
+        /**
+         * @description Why a call has no result. A later release may add codes.
+         * @enum {string}
+         */
+        ErrorCode: "invalid_request" | "invalid_file" | "invalid_order" | "wrong_chain" | "request_id_reused" | "refused_earlier" | "unauthorized" | "forbidden" | "watch_only" | "insufficient_funds" | "insufficient_fee" | "funds_locked" | "fee_locked" | "deposit_pending" | "insufficient_ledger_funds" | "note_spent" | "order_not_found" | "order_ended" | "unmatched" | "would_take" | "self_trade" | "market_halted" | "cancelled" | "expired" | "already_taken" | "too_many_invoices" | "busy" | "timeout" | "operator_unavailable" | "exchange_unavailable" | "ledger_unavailable" | "ledger_refused" | "operator_dishonest" | "frozen" | "upgrade_needed" | "no_wallet" | "wrong_passphrase" | "storage" | "other";
         ErrorRow: {
+            code: components["schemas"]["ErrorCode"];
             ended_orders: string[];
             fee?: components["schemas"]["Funds"] | null;
             /** @description The outcome again. */
             kind: string;
+            /** @description For people. Its words may change in any release. */
             message: string;
             moves: string[];
             repeated: boolean;
@@ -672,12 +871,17 @@ export interface components {
             batch?: number | null;
             block?: components["schemas"]["u32"] | null;
             deadline?: components["schemas"]["u32"] | null;
-            /** @description In FEE. A deposit's is paid from the ledger account. */
+            /**
+             * @description In FEE. A deposit's is paid from the ledger account. An invoice's allowance is in the payer's
+             *     fee, and makes the payee's negative.
+             */
             fee: string;
             gave_amount?: string | null;
             gave_asset?: string | null;
             got_amount?: string | null;
             got_asset?: string | null;
+            /** @description The id of the wallet's invoice that was paid. */
+            invoice?: string | null;
             kind: string;
             market?: string | null;
             order?: string | null;
@@ -693,6 +897,36 @@ export interface components {
             status: string;
             /** @description In RFC 3339. */
             time?: string | null;
+        };
+        InvoiceCall: {
+            amount: string;
+            asset: string;
+            /** @description As in "90s" [default: 7d]. */
+            expires?: string | null;
+            request_id: string;
+        };
+        /** @description What an invoice asks for. */
+        InvoiceTerms: {
+            /** @description The FEE that the payer adds, so that a payee with none can spend the funds. */
+            allowance: components["schemas"]["Funds"];
+            /** @description In RFC 3339. */
+            expires_at?: string | null;
+            expires_at_height: components["schemas"]["u32"];
+            funds: components["schemas"]["Funds"];
+            /** @description The payee's history names its payment by this. */
+            id: string;
+        };
+        Invoiced: {
+            /** @description The FEE that the payer adds, so that a payee with none can spend the funds. */
+            allowance: components["schemas"]["Funds"];
+            /** @description In RFC 3339. */
+            expires_at?: string | null;
+            expires_at_height: components["schemas"]["u32"];
+            /** @description The invoice, which whoever has it can pay. */
+            file: Record<string, unknown>;
+            funds: components["schemas"]["Funds"];
+            /** @description The payee's history names its payment by this. */
+            id: string;
         };
         LedgerAccount: {
             account: string;
@@ -758,21 +992,32 @@ export interface components {
             type: "quote";
         } | {
             amount: string;
+            /** @description It was placed with a slippage, and no price. */
+            at_market: boolean;
             average_price?: string | null;
             cause?: components["schemas"]["EndCause"] | null;
+            /** @description In RFC 3339. An order from release 0.4.0 has none. */
+            created_at?: string | null;
             exchange: string;
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
+            /** @description What its fills have cost the owner. */
+            fill_fees: components["schemas"]["Funds"];
             filled: string;
+            fok: boolean;
             id: string;
+            ioc: boolean;
             /** @description The worst price that was signed. */
             limit: string;
             market: string;
+            post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
             price?: string | null;
             /** @description Why it is not open, in words. */
             reason?: string | null;
+            /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
+            request_id?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -919,22 +1164,33 @@ export interface components {
         };
         OrderDetails: {
             amount: string;
+            /** @description It was placed with a slippage, and no price. */
+            at_market: boolean;
             average_price?: string | null;
             cause?: components["schemas"]["EndCause"] | null;
+            /** @description In RFC 3339. An order from release 0.4.0 has none. */
+            created_at?: string | null;
             exchange: string;
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
+            /** @description What its fills have cost the owner. */
+            fill_fees: components["schemas"]["Funds"];
             filled: string;
             fills: components["schemas"]["FillRow"][];
+            fok: boolean;
             id: string;
+            ioc: boolean;
             /** @description The worst price that was signed. */
             limit: string;
             market: string;
+            post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
             price?: string | null;
             /** @description Why it is not open, in words. */
             reason?: string | null;
+            /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
+            request_id?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -944,21 +1200,32 @@ export interface components {
         };
         OrderRow: {
             amount: string;
+            /** @description It was placed with a slippage, and no price. */
+            at_market: boolean;
             average_price?: string | null;
             cause?: components["schemas"]["EndCause"] | null;
+            /** @description In RFC 3339. An order from release 0.4.0 has none. */
+            created_at?: string | null;
             exchange: string;
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
+            /** @description What its fills have cost the owner. */
+            fill_fees: components["schemas"]["Funds"];
             filled: string;
+            fok: boolean;
             id: string;
+            ioc: boolean;
             /** @description The worst price that was signed. */
             limit: string;
             market: string;
+            post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
             price?: string | null;
             /** @description Why it is not open, in words. */
             reason?: string | null;
+            /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
+            request_id?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -972,6 +1239,20 @@ export interface components {
             orders: components["schemas"]["OrderRow"][];
             /** @description Whether the sequencers answered. */
             up_to_date: boolean;
+        };
+        Paid: {
+            /** @description The FEE that the payee got beside the funds. */
+            allowance: components["schemas"]["Funds"];
+            funds: components["schemas"]["Funds"];
+            /** @description The invoice's. */
+            id: string;
+            /** @description `null` if the payment is final, and the operator cannot be asked for its receipt. */
+            receipt?: string | null;
+        };
+        PayCall: {
+            /** @description An invoice's `file`, or a string that holds its text. */
+            file: unknown;
+            request_id: string;
         };
         PricesRow: {
             ask?: string | null;
@@ -1031,6 +1312,10 @@ export interface components {
             /** @description Whether the exchanges and the sequencers are in reach, and no quote's status is `unknown`. */
             up_to_date: boolean;
         };
+        ReadInvoiceCall: {
+            /** @description An invoice's `file`, or a string that holds its text. */
+            file: unknown;
+        };
         ReplaceCall: {
             amount?: string | null;
             id: string;
@@ -1040,7 +1325,7 @@ export interface components {
         RevokeCall: {
             /** @description Every offer, order and quote that the phrase ever signed. */
             all?: boolean;
-            /** @description One offer's `file` [default: every open offer]. */
+            /** @description The `file` of one offer or invoice [default: every open offer]. */
             file?: Record<string, unknown> | null;
             request_id: string;
         };
@@ -1159,7 +1444,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1242,7 +1527,94 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    batch: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["BatchCall"];
+            };
+        };
+        responses: {
+            /** @description Each call has an outcome */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["BatchReport"];
+                };
+            };
+            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1330,7 +1702,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1417,7 +1789,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1504,7 +1876,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1591,7 +1963,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1678,7 +2050,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1773,7 +2145,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1861,7 +2233,94 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    fund: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["FundsCall"];
+            };
+        };
+        responses: {
+            /** @description Done */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Done_Funded"];
+                };
+            };
+            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -1913,6 +2372,10 @@ export interface operations {
             query?: {
                 /** @description How many of the latest entries to list [default: 1000]. */
                 last?: number;
+                /** @description Start with this day in UTC, as in 2027-01-31, or with this time in RFC 3339. */
+                since?: string;
+                /** @description End with this day or time, and include it. */
+                until?: string;
             };
             header?: never;
             path?: never;
@@ -1947,7 +2410,181 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    invoice: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["InvoiceCall"];
+            };
+        };
+        responses: {
+            /** @description Done */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Done_Invoiced"];
+                };
+            };
+            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    read_invoice: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ReadInvoiceCall"];
+            };
+        };
+        responses: {
+            /** @description Its terms */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["InvoiceTerms"];
+                };
+            };
+            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2033,7 +2670,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2120,7 +2757,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2172,6 +2809,8 @@ export interface operations {
             query?: {
                 /** @description Also list the quotes, and all that ended lately. */
                 all?: boolean;
+                /** @description List only the order that the call with this id has placed, even if it has ended. */
+                request_id?: string;
             };
             header?: never;
             path?: never;
@@ -2206,7 +2845,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2293,7 +2932,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2378,7 +3017,94 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    pay: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["PayCall"];
+            };
+        };
+        responses: {
+            /** @description Done */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Done_Paid"];
+                };
+            };
+            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2464,7 +3190,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2551,7 +3277,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2637,7 +3363,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2724,7 +3450,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2811,7 +3537,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;
@@ -2898,7 +3624,7 @@ export interface operations {
                     "application/json": components["schemas"]["FailureReport"];
                 };
             };
-            /** @description The caller is a web page, or --trade-only forbids the call */
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
             403: {
                 headers: {
                     [name: string]: unknown;

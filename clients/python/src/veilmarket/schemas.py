@@ -45,6 +45,49 @@ EndCause: TypeAlias = Literal[
 ]
 
 
+ErrorCode: TypeAlias = Literal[
+    "invalid_request",
+    "invalid_file",
+    "invalid_order",
+    "wrong_chain",
+    "request_id_reused",
+    "refused_earlier",
+    "unauthorized",
+    "forbidden",
+    "watch_only",
+    "insufficient_funds",
+    "insufficient_fee",
+    "funds_locked",
+    "fee_locked",
+    "deposit_pending",
+    "insufficient_ledger_funds",
+    "note_spent",
+    "order_not_found",
+    "order_ended",
+    "unmatched",
+    "would_take",
+    "self_trade",
+    "market_halted",
+    "cancelled",
+    "expired",
+    "already_taken",
+    "too_many_invoices",
+    "busy",
+    "timeout",
+    "operator_unavailable",
+    "exchange_unavailable",
+    "ledger_unavailable",
+    "ledger_refused",
+    "operator_dishonest",
+    "frozen",
+    "upgrade_needed",
+    "no_wallet",
+    "wrong_passphrase",
+    "storage",
+    "other",
+]
+
+
 class Funds(TypedDict):
     amount: str
     asset: str
@@ -57,26 +100,33 @@ class FundsCall(TypedDict):
     wait: NotRequired[bool]
 
 
+class InvoiceCall(TypedDict):
+    amount: str
+    asset: str
+    expires: NotRequired[str | None]
+    request_id: str
+
+
 class LedgerAccount(TypedDict):
     account: str
     balances: list[Funds]
 
 
-class Message4(TypedDict):
+class PricesMessage(TypedDict):
     ask: NotRequired[str | None]
     bid: NotRequired[str | None]
     market: str
     type: Literal["prices"]
 
 
-class Message6(TypedDict):
+class StatusMessage(TypedDict):
     exchange: bool
     ledger: bool
     silent_exchanges: list[str]
     type: Literal["status"]
 
 
-class Message7(TypedDict):
+class NoticeMessage(TypedDict):
     message: str
     type: Literal["notice"]
 
@@ -91,6 +141,18 @@ class OfferCall(TypedDict):
 OrderStatus: TypeAlias = Literal[
     "open", "off_book", "suspended", "filled", "cancelled", "replaced", "expired", "unknown", "lost"
 ]
+
+
+class Paid(TypedDict):
+    allowance: Funds
+    funds: Funds
+    id: str
+    receipt: NotRequired[str | None]
+
+
+class PayCall(TypedDict):
+    file: Any
+    request_id: str
 
 
 class PricesRow(TypedDict):
@@ -116,6 +178,10 @@ class QuotesDone(TypedDict):
     outcome: str
     repeated: bool
     results: list[QuoteResult]
+
+
+class ReadInvoiceCall(TypedDict):
+    file: Any
 
 
 class ReplaceCall(TypedDict):
@@ -189,6 +255,14 @@ class Accepted(TypedDict):
     receipt: NotRequired[str | None]
 
 
+class BatchedCall2(TypedDict):
+    replace: ReplaceCall
+
+
+class BatchedCall3(TypedDict):
+    cancel: CancelCall
+
+
 class BookReport(TypedDict):
     ask: NotRequired[str | None]
     bid: NotRequired[str | None]
@@ -222,6 +296,21 @@ class DoneFunded(TypedDict):
     warnings: list[str]
 
 
+class DoneInvoiced(TypedDict):
+    allowance: Funds
+    ended_orders: list[str]
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    fee: Funds
+    file: dict[str, Any]
+    funds: Funds
+    id: str
+    moves: list[str]
+    outcome: str
+    repeated: bool
+    warnings: list[str]
+
+
 class DoneOffered(TypedDict):
     ended_orders: list[str]
     expires_at: NotRequired[str | None]
@@ -233,6 +322,19 @@ class DoneOffered(TypedDict):
     moves: list[str]
     outcome: str
     receipts: list[str]
+    repeated: bool
+    warnings: list[str]
+
+
+class DonePaid(TypedDict):
+    allowance: Funds
+    ended_orders: list[str]
+    fee: Funds
+    funds: Funds
+    id: str
+    moves: list[str]
+    outcome: str
+    receipt: NotRequired[str | None]
     repeated: bool
     warnings: list[str]
 
@@ -253,6 +355,7 @@ class DoneWithdrew(TypedDict):
 
 
 class ErrorRow(TypedDict):
+    code: ErrorCode
     ended_orders: list[str]
     fee: NotRequired[Funds | None]
     kind: str
@@ -291,6 +394,7 @@ class HistoryRow(TypedDict):
     gave_asset: NotRequired[str | None]
     got_amount: NotRequired[str | None]
     got_asset: NotRequired[str | None]
+    invoice: NotRequired[str | None]
     kind: str
     market: NotRequired[str | None]
     order: NotRequired[str | None]
@@ -304,12 +408,29 @@ class HistoryRow(TypedDict):
     time: NotRequired[str | None]
 
 
+class InvoiceTerms(TypedDict):
+    allowance: Funds
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    funds: Funds
+    id: str
+
+
+class Invoiced(TypedDict):
+    allowance: Funds
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    file: dict[str, Any]
+    funds: Funds
+    id: str
+
+
 class MarketsReport(TypedDict):
     markets: NotRequired[list[PricesRow] | None]
     tokens: list[TokenRow]
 
 
-class Message1(TypedDict):
+class FillMessage(TypedDict):
     approximate_time: bool
     base: Funds
     batch: NotRequired[int | None]
@@ -328,7 +449,7 @@ class Message1(TypedDict):
     voids: NotRequired[int | None]
 
 
-class Message2(TypedDict):
+class QuoteMessage(TypedDict):
     amount: str
     cause: NotRequired[EndCause | None]
     exchange: str
@@ -344,19 +465,26 @@ class Message2(TypedDict):
     type: Literal["quote"]
 
 
-class Message3(TypedDict):
+class OrderMessage(TypedDict):
     amount: str
+    at_market: bool
     average_price: NotRequired[str | None]
     cause: NotRequired[EndCause | None]
+    created_at: NotRequired[str | None]
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
+    fill_fees: Funds
     filled: str
+    fok: bool
     id: str
+    ioc: bool
     limit: str
     market: str
+    post_only: bool
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
+    request_id: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -364,13 +492,21 @@ class Message3(TypedDict):
     value: str
 
 
-class Message5(TypedDict):
+class FinalMessage(TypedDict):
     batches: int
     height: U32
     type: Literal["final"]
 
 
-Message: TypeAlias = Message1 | Message2 | Message3 | Message4 | Message5 | Message6 | Message7
+Message: TypeAlias = (
+    FillMessage
+    | QuoteMessage
+    | OrderMessage
+    | PricesMessage
+    | FinalMessage
+    | StatusMessage
+    | NoticeMessage
+)
 
 
 class NewQuote(TypedDict):
@@ -437,18 +573,25 @@ class OrderCall(TypedDict):
 
 class OrderDetails(TypedDict):
     amount: str
+    at_market: bool
     average_price: NotRequired[str | None]
     cause: NotRequired[EndCause | None]
+    created_at: NotRequired[str | None]
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
+    fill_fees: Funds
     filled: str
     fills: list[FillRow]
+    fok: bool
     id: str
+    ioc: bool
     limit: str
     market: str
+    post_only: bool
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
+    request_id: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -457,17 +600,24 @@ class OrderDetails(TypedDict):
 
 class OrderRow(TypedDict):
     amount: str
+    at_market: bool
     average_price: NotRequired[str | None]
     cause: NotRequired[EndCause | None]
+    created_at: NotRequired[str | None]
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
+    fill_fees: Funds
     filled: str
+    fok: bool
     id: str
+    ioc: bool
     limit: str
     market: str
+    post_only: bool
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
+    request_id: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -518,28 +668,44 @@ class BalanceReport(TypedDict):
     exiting: list[Funds]
     in_offers: list[Funds]
     in_orders: list[Funds]
+    invoices: list[InvoiceTerms]
     ledger_accounts: list[LedgerAccount]
     ledger_balances: list[Funds]
     offers: list[OpenOffer]
     unfinished: list[Unfinished]
     up_to_date: bool
+    watch_only: bool
+
+
+class BatchedCall1(TypedDict):
+    place: OrderCall
+
+
+BatchedCall: TypeAlias = BatchedCall1 | BatchedCall2 | BatchedCall3
 
 
 class Cancelled1(TypedDict):
     amount: str
+    at_market: bool
     average_price: NotRequired[str | None]
     cause: NotRequired[EndCause | None]
+    created_at: NotRequired[str | None]
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
+    fill_fees: Funds
     filled: str
     fills: list[FillRow]
+    fok: bool
     hard: bool
     id: str
+    ioc: bool
     limit: str
     market: str
+    post_only: bool
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
+    request_id: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -556,24 +722,31 @@ Cancelled: TypeAlias = Cancelled1 | Cancelled2
 
 class DoneCancelled1(TypedDict):
     amount: str
+    at_market: bool
     average_price: NotRequired[str | None]
     cause: NotRequired[EndCause | None]
+    created_at: NotRequired[str | None]
     ended_orders: list[str]
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
     fee: Funds
+    fill_fees: Funds
     filled: str
     fills: list[FillRow]
+    fok: bool
     hard: bool
     id: str
+    ioc: bool
     limit: str
     market: str
     moves: list[str]
     outcome: str
+    post_only: bool
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
     repeated: bool
+    request_id: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -597,23 +770,30 @@ DoneCancelled: TypeAlias = DoneCancelled1 | DoneCancelled2
 
 class DoneOrderDetails(TypedDict):
     amount: str
+    at_market: bool
     average_price: NotRequired[str | None]
     cause: NotRequired[EndCause | None]
+    created_at: NotRequired[str | None]
     ended_orders: list[str]
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
     fee: Funds
+    fill_fees: Funds
     filled: str
     fills: list[FillRow]
+    fok: bool
     id: str
+    ioc: bool
     limit: str
     market: str
     moves: list[str]
     outcome: str
+    post_only: bool
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
     repeated: bool
+    request_id: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -641,3 +821,18 @@ class FillsReport(TypedDict):
 
 class HistoryReport(TypedDict):
     history: list[HistoryRow]
+
+
+class BatchCall(TypedDict):
+    calls: list[BatchedCall]
+
+
+class BatchResult(TypedDict):
+    cancelled: NotRequired[DoneCancelled | None]
+    failure: NotRequired[FailureReport | None]
+    order: NotRequired[DoneOrderDetails | None]
+    status: int
+
+
+class BatchReport(TypedDict):
+    results: list[BatchResult]

@@ -58,7 +58,7 @@ Two cases still waited: two of three after `veil cluster down`, and one of the l
 - A witness that stops in order tells the others which runs it has never spoken for, and those resume without it. My first idea, that a stopped witness simply no longer counts, loses a commit: it may be the only one that has heard of a later run. The model has that as `WhoHasAsked`.
 - A larger group names as many witnesses as make a majority with the member. All must speak for it, and a later run meets at least one. A member names none if it has seen another stop and not return, or five that stop one by one would depend on the last two.
 
-With these the model has 238,739 states for three. For five, one member restarts and chooses between two overlapping pairs of witnesses. With all six pairs I stopped it after some minutes, unfinished.
+With these the model has 238,739 states for three. For five, one member restarts and chooses between two overlapping pairs of witnesses, which makes 415,085. With all six pairs I stopped it after some minutes, unfinished.
 
 A lease on a witness's word would also free two of three that stopped before the third. It would have to outlast a reboot, so they would wait minutes anyway, and a paused machine could break it.
 

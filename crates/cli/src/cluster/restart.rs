@@ -31,8 +31,8 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
         cluster.stop(node).await?;
         cluster.start(veil, node, true).await?;
         wait_until_ready(cluster, node, START_PATIENCE).await.context("the restart stops here")?;
-        // The restart of a lone sequencer is a break, at which no backup can have come back.
-        let was_break = node.role == Role::Sequencer && cluster.members(node).count() == 1;
+        // The restart of one of fewer than three sequencers is a break, at which no backup can have come back.
+        let was_break = node.role == Role::Sequencer && cluster.members(node).count() < 3;
         if was_break && status.verdict.suspended_orders == Some(0) {
             OrderTable::of(cluster)?.decide_break(OperatorCommand::Resume).await?;
         }

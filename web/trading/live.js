@@ -150,7 +150,9 @@ async function pulse() {
     if (!state.prices.has(prices.market)) state.prices.set(prices.market, prices);
   }
   const first = markets?.find(({ market }) => !market.startsWith("FEE/")) ?? markets?.[0];
-  const usual = state.prices.get(sessionStorage.getItem("market") ?? "") ?? first;
+  const last = sessionStorage.getItem("market") ?? "";
+  const isOfThisChain = last.split("/").every((asset) => state.tokens.includes(asset));
+  const usual = isOfThisChain ? (state.prices.get(last) ?? { market: last }) : first;
   if (!state.market && usual) chooseMarket(usual);
 
   // A feed of prices cannot be opened while the exchange is out of reach.

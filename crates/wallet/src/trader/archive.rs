@@ -16,7 +16,7 @@ use std::time::SystemTime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use redb::{
-    ConcurrencyMode, Database, ReadOnlyDatabase, ReadableDatabase, ReadableTable,
+    ConcurrencyMode, Database, ReadOnlyDatabase, ReadTransaction, ReadableDatabase, ReadableTable,
     ReadableTableMetadata, TableDefinition,
 };
 use veil_desk::{Fact, Fill, History, Record, Spend, Subject, Summary, Tag};
@@ -28,6 +28,8 @@ use super::views::OrderFill;
 use crate::{Vault, VaultError};
 
 const TABLE: TableDefinition<Key, &[u8]> = TableDefinition::new("past");
+/// The number of the last of the log's entries that the tree has.
+const FILED: TableDefinition<(), u64> = TableDefinition::new("filed");
 const FLEETING_KEPT: u64 = 100_000;
 const CACHE_BYTES: usize = 32 << 20;
 /// The most fills or spends in one reply.
@@ -47,6 +49,7 @@ enum Fleeting {
 
 #[derive(Default)]
 struct Layer {
+    last_entry: u64,
     values: BTreeMap<Key, Vec<u8>>,
     fleeting: BTreeMap<Fleeting, Vec<Key>>,
 }
@@ -163,21 +166,44 @@ impl Archive {
         Ok(fills.into_iter().map(|fill| OrderFill::of(fill, terms.side)).collect())
     }
 
-    /// Marks a checkpoint.
-    pub fn close_layer(&self) {
+    /// Marks a checkpoint, which follows the log's `last_entry`.
+    pub fn close_layer(&self, last_entry: u64) {
         let mut recent = self.recent.lock();
-        let layer = std::mem::take(&mut recent.open);
+        let layer = Layer { last_entry, ..std::mem::take(&mut recent.open) };
         recent.closed.push_back(layer.into());
     }
 
-    /// Moves the oldest closed layer to the disk. Its records must have been synced, so that the tree
-    /// never has what a crash takes from the log.
-    pub fn file_layer(&self) -> io::Result<()> {
-        let Some(layer) = self.recent.lock().closed.front().cloned() else { return Ok(()) };
+    pub fn is_filing(&self) -> bool {
+        !self.recent.lock().closed.is_empty()
+    }
+
+    /// How many values have come since the last checkpoint.
+    pub fn open_values(&self) -> usize {
+        self.recent.lock().open.values.len()
+    }
+
+    /// The last of the log's entries that the tree is known to have. Filing one again does no harm.
+    pub fn last_filed(&self) -> u64 {
+        let read = |transaction: ReadTransaction| {
+            Ok(transaction.open_table(FILED)?.get(())?.map_or(0, |entry| entry.value()))
+        };
+        self.read_tree(read).unwrap_or(0)
+    }
+
+    /// A start expects the tree once the log has a checkpoint.
+    pub fn make_tree_once(&self) -> io::Result<()> {
         if matches!(*self.tree.read(), Tree::Unmade) {
             let made = self.make_tree()?;
             *self.tree.write() = Tree::Own(made);
         }
+        Ok(())
+    }
+
+    /// Moves the oldest closed layer to the disk, if it ends by the entry `up_to`. Its records must have
+    /// been synced, so that the tree never has what a crash takes from the log.
+    pub fn file_layer(&self, up_to: u64) -> io::Result<()> {
+        let oldest = self.recent.lock().closed.front().cloned();
+        let Some(layer) = oldest.filter(|layer| layer.last_entry <= up_to) else { return Ok(()) };
         if let Err(error) = self.write(&layer) {
             // After a failed write it takes no other until it is opened again.
             let mut tree = self.tree.write();
@@ -233,6 +259,7 @@ impl Archive {
             }
         }
         drop(table);
+        transaction.open_table(FILED)?.insert((), layer.last_entry)?;
         Ok(transaction.commit()?)
     }
 
@@ -283,20 +310,26 @@ impl Archive {
     }
 
     fn filed(&self, keys: RangeInclusive<Key>) -> Result<Vec<(Key, Vec<u8>)>, redb::Error> {
-        let tree = self.tree.read();
-        let transaction = match &*tree {
-            Tree::Unmade => return Ok(Vec::new()),
-            Tree::Own(tree) => tree.begin_read()?,
-            Tree::Shared(tree) => tree.begin_read()?,
-            Tree::Lost => return Err(redb::Error::PreviousIo),
-        };
-        let table = transaction.open_table(TABLE)?;
-        let mut filed = Vec::new();
-        for entry in table.range(keys)? {
-            let (key, sealed) = entry?;
-            filed.push((key.value(), sealed.value().to_vec()));
+        self.read_tree(|transaction| {
+            let mut filed = Vec::new();
+            for entry in transaction.open_table(TABLE)?.range(keys)? {
+                let (key, sealed) = entry?;
+                filed.push((key.value(), sealed.value().to_vec()));
+            }
+            Ok(filed)
+        })
+    }
+
+    fn read_tree<T: Default>(
+        &self,
+        read: impl FnOnce(ReadTransaction) -> Result<T, redb::Error>,
+    ) -> Result<T, redb::Error> {
+        match &*self.tree.read() {
+            Tree::Unmade => Ok(T::default()),
+            Tree::Own(tree) => read(tree.begin_read()?),
+            Tree::Shared(tree) => read(tree.begin_read()?),
+            Tree::Lost => Err(redb::Error::PreviousIo),
         }
-        Ok(filed)
     }
 
     fn place_of(&self, shelf: &Shelf) -> u128 {

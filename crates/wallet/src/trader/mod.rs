@@ -10,12 +10,13 @@
 //! | `handle`, `messages`, `visiting` | Find the desk, and carry questions to it |
 //! | `host`, `engine`, `answering` | Run the desk on a thread of its own |
 //! | `exchanges`, `gateways`, `listing` | Carry its messages |
-//! | `records`, `archive`, `claims` | Keep its records, what is past, and marks of interrupted commands |
+//! | `records`, `entry`, `writing`, `archive`, `claims` | Keep its records, what is past, and marks of interrupted commands |
 
 mod answering;
 mod archive;
 mod claims;
 mod engine;
+mod entry;
 mod error;
 mod exchanges;
 mod gateways;
@@ -32,6 +33,7 @@ mod requests;
 mod upgrading;
 mod views;
 mod visiting;
+mod writing;
 
 pub use veil_desk::{
     Balance, Failure, Forbidden, Limit, MarketPermit, Meter, Permit, Quote, Status,

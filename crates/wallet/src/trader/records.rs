@@ -1,74 +1,42 @@
 //! The desk's records, in one of the vault's logs.
 //!
 //! A checkpoint ends the log's newer file, which then becomes the older one. So a start reads at most
-//! two files, and only what follows the last checkpoint counts.
+//! two files, and the desk gets only what follows the last checkpoint. The archive is given the older
+//! file again if a crash has kept it from filing that.
 
-use std::collections::{BTreeSet, VecDeque};
-use std::io;
+use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use futures::executor::block_on;
 use tokio::sync::mpsc::UnboundedSender;
-use veil_desk::{Fact, Record, Status};
-use veil_market::{Cause, OrderId};
+use veil_desk::Record;
+use veil_market::OrderId;
 
 use super::archive::Archive;
+use super::entry::{EncodedEntry, Entry, Index};
 use super::listing::Kept;
 use super::messages::Event;
 use super::views::OrderFill;
-use crate::vault::Log;
+use super::writing::{Job, Writer};
 use crate::{Rollup, Vault, VaultError};
 
-const ENDED_LISTED: usize = 1024;
-const RETRY_PAUSE: Duration = Duration::from_millis(250);
-
-/// Each is stored with its number, which counts from 1.
-#[derive(BorshSerialize, BorshDeserialize)]
-enum Entry {
-    Record(Box<Record>),
-    Checkpoint(Box<Record>, Index),
-    OldFills(Vec<(OrderId, Vec<OrderFill>)>),
-    /// It starts each new file, so that the loss of the older one is noticed.
-    Continued,
-}
-
-/// What the archive cannot list by itself.
-#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Index {
-    /// The orders that ended last, the oldest first.
-    pub ended: VecDeque<OrderId>,
-    /// Those that the upgrade ended.
-    pub upgraded: BTreeSet<OrderId>,
-    last_fill: u64,
-    last_spend: u64,
-}
+/// Filing costs less for each value in larger layers, so checkpoints are at least this far apart.
+const CHECKPOINT_GAP: Duration = Duration::from_millis(500);
+/// Once this many values wait in memory, the log waits for the archive.
+const UNFILED_MAX: usize = 1 << 16;
 
 /// Nothing here waits for the disk, but dropping it does.
 pub(super) struct Records {
     pub index: Index,
     pub archive: Arc<Archive>,
     last_entry: u64,
+    next_checkpoint: Instant,
     /// `None` if nothing is saved.
     writer: Option<(mpsc::Sender<Job>, JoinHandle<()>)>,
     /// For each sync under way, its last entry and the last fill and spend up to there.
     syncs: VecDeque<[u64; 3]>,
-}
-
-enum Job {
-    Append(u64, Entry),
-    Sync(u64),
-    Keep(Box<Kept>),
-}
-
-struct Writer {
-    vault: Vault,
-    log: Log,
-    archive: Arc<Archive>,
-    events: UnboundedSender<Event>,
 }
 
 /// The name of one of the desk's files. A folder can serve several chains.
@@ -89,8 +57,8 @@ impl Records {
             Some(_) => vault.log(&name).map(|(log, files)| (Some(log), files))?,
             None => (None, [vault.read_log(&file_name(rollup, "-old"))?, vault.read_log(&name)?]),
         };
-        let mut entries: Vec<(u64, Entry)> = files.into_iter().flatten().collect();
-        let start = entries.iter().rposition(|(_, entry)| matches!(entry, Entry::Checkpoint(..)));
+        let entries: Vec<(u64, EncodedEntry)> = files.into_iter().flatten().collect();
+        let start = entries.iter().rposition(|(_, entry)| entry.is_checkpoint());
         let first = start.map_or(1, |start| entries[start].0);
         let archive =
             Archive::open(vault, &file_name(rollup, "-past"), start.is_some(), log.is_some())?;
@@ -98,15 +66,25 @@ impl Records {
             index: Index::default(),
             archive: archive.into(),
             last_entry: first - 1,
+            next_checkpoint: Instant::now(),
             writer: None,
             syncs: VecDeque::new(),
         };
-        let mut for_desk = Vec::new();
-        for (number, entry) in entries.drain(start.unwrap_or(0)..) {
-            records.note(&entry);
-            if number != records.last_entry {
-                return Err(VaultError::Damaged(vault.dir().join(name)));
+        let damaged = || VaultError::Damaged(vault.dir().join(&name));
+        let (earlier, later) = entries.split_at(start.unwrap_or(0));
+        if records.archive.last_filed() < records.last_entry {
+            let unfiled = earlier.rsplit(|(_, entry)| entry.is_checkpoint()).next();
+            for (_, entry) in unfiled.unwrap_or_default() {
+                records.note(&entry.decode().ok_or_else(damaged)?);
             }
+            records.archive.close_layer(records.last_entry);
+        }
+        let mut for_desk = Vec::new();
+        for (number, entry) in later {
+            records.last_entry += 1;
+            let entry =
+                entry.decode().filter(|_| *number == records.last_entry).ok_or_else(damaged)?;
+            records.note(&entry);
             if let Entry::Record(record) | Entry::Checkpoint(record, _) = entry {
                 for_desk.push(*record);
             }
@@ -115,7 +93,7 @@ impl Records {
         records.synced(loaded);
         records.writer = log.zip(events).map(|(log, events)| {
             let writer =
-                Writer { vault: vault.share(), log, archive: records.archive.clone(), events };
+                Writer::new(vault.share(), log, records.archive.clone(), events, first - 1);
             let (jobs, queue) = mpsc::channel();
             (jobs, std::thread::spawn(move || writer.run(queue)))
         });
@@ -134,8 +112,14 @@ impl Records {
         self.add(Entry::OldFills(orders));
     }
 
+    /// A checkpoint only repeats the records before it, so it is left out while the archive is busy.
     pub fn checkpoint(&mut self, record: Box<Record>) {
-        self.archive.close_layer();
+        let is_early = Instant::now() < self.next_checkpoint || self.archive.is_filing();
+        if is_early && self.archive.open_values() < UNFILED_MAX {
+            return;
+        }
+        self.next_checkpoint = Instant::now() + CHECKPOINT_GAP;
+        self.archive.close_layer(self.last_entry);
         self.add(Entry::Checkpoint(record, self.index.clone()));
         self.add(Entry::Continued);
     }
@@ -159,6 +143,7 @@ impl Records {
     }
 
     fn add(&mut self, entry: Entry) {
+        self.last_entry += 1;
         self.note(&entry);
         self.send(Job::Append(self.last_entry, entry));
     }
@@ -170,7 +155,6 @@ impl Records {
     }
 
     fn note(&mut self, entry: &Entry) {
-        self.last_entry += 1;
         match entry {
             Entry::Record(record) => {
                 self.archive.add(record);
@@ -193,79 +177,12 @@ impl Drop for Records {
     }
 }
 
-impl Index {
-    fn add(&mut self, record: &Record) {
-        self.last_fill = record.fills.last().map_or(self.last_fill, |fill| fill.sequence);
-        self.last_spend = record.spends.last().map_or(self.last_spend, |spend| spend.sequence);
-        for (_, fact) in &record.facts {
-            let Fact::Order(past) = fact else { continue };
-            if past.summary.status == Status::Ended(Some(Cause::Upgraded)) {
-                self.upgraded.insert(past.summary.id);
-            } else {
-                self.upgraded.remove(&past.summary.id);
-            }
-            self.ended.extend(past.summary.has_opened.then_some(past.summary.id));
-        }
-        self.ended.drain(..self.ended.len().saturating_sub(ENDED_LISTED));
-    }
-}
-
-impl Writer {
-    fn run(mut self, jobs: mpsc::Receiver<Job>) {
-        while let Ok(first) = jobs.recv() {
-            if self.take(Vec::from_iter([first].into_iter().chain(jobs.try_iter()))).is_err() {
-                return;
-            }
-        }
-    }
-
-    /// All of the `jobs` share one sync.
-    fn take(&mut self, jobs: Vec<Job>) -> io::Result<()> {
-        let mut wanted = None;
-        for job in jobs {
-            match job {
-                Job::Append(number, entry) => self.append(number, &entry)?,
-                Job::Sync(entry) => wanted = Some(entry),
-                // The next start tries again.
-                Job::Keep(kept) => _ = kept.save(&self.vault),
-            }
-        }
-        if let Some(entry) = wanted {
-            self.insist(|writer| block_on(writer.log.sync()))?;
-            let _ = self.events.send(Event::Synced(entry));
-        }
-        Ok(())
-    }
-
-    fn append(&mut self, number: u64, entry: &Entry) -> io::Result<()> {
-        let is_checkpoint = matches!(entry, Entry::Checkpoint(..));
-        if is_checkpoint {
-            self.insist(|writer| block_on(writer.log.sync()))?;
-            self.insist(|writer| writer.archive.file_layer())?;
-        }
-        self.insist(|writer| writer.log.append(&(number, entry)))?;
-        if is_checkpoint {
-            self.insist(|writer| writer.log.turn_over())?;
-        }
-        Ok(())
-    }
-
-    /// Repeats `step` until it succeeds, or the desk has stopped.
-    fn insist(&mut self, step: impl Fn(&mut Self) -> io::Result<()>) -> io::Result<()> {
-        while let Err(error) = step(self) {
-            self.events.send(Event::DiskFailed(error.to_string())).map_err(|_| error)?;
-            std::thread::sleep(RETRY_PAUSE);
-        }
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use std::fs;
 
     use tokio::sync::mpsc::{UnboundedReceiver, unbounded_channel};
-    use veil_desk::{Effect, History, Outcome, Spend, Subject};
+    use veil_desk::{Effect, Fact, History, Outcome, Spend, Subject};
 
     use super::super::archive::Facts;
     use super::*;
@@ -334,6 +251,21 @@ mod tests {
         for file in fs::read_dir(folder.dir.path()).unwrap() {
             let bytes = fs::read(file.unwrap().path()).unwrap();
             assert!(!bytes.windows(planted.len()).any(|window| window == planted));
+        }
+    }
+
+    #[test]
+    fn a_crash_before_a_checkpoints_layer_is_filed_loses_no_request_id() {
+        let folder = Folder::with_a_past();
+        let tree = folder.dir.path().join(file_name(&folder.rollup, "-past"));
+        let unfiled = fs::read(&tree).unwrap();
+        folder.open().unwrap().0.checkpoint(Box::default());
+        fs::write(&tree, unfiled).unwrap();
+        // The second checkpoint drops the file that has those records.
+        for _ in 0..3 {
+            let (mut records, _, _heard) = folder.open().unwrap();
+            assert!((1..=35).all(|call| remembers(&records, call)));
+            records.checkpoint(Box::default());
         }
     }
 

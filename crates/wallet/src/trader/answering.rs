@@ -1,6 +1,7 @@
 //! Takes the events of the desk's thread, and answers the questions among them.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
@@ -12,7 +13,7 @@ use veil_market::{Cause, ExchangeId, OrderId, Pair};
 use super::engine::{Caller, DISK_PATIENCE, Engine};
 use super::error::TradeError;
 use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
-use super::views::Reach;
+use super::views::{Pulse, Reach};
 
 /// Silence and deadlines are noticed within this time.
 const TICK: Duration = Duration::from_millis(100);
@@ -288,6 +289,9 @@ impl Clerk {
             }
             Present::HasCall(id) => Reply::Yes(desk.has_call(id)),
             Present::VolumeUsed(meter) => Reply::Units(desk.volume_used(meter)),
+            Present::Pulse => Reply::Pulse(Pulse {
+                last_spend: records.archive.last_spend.load(Ordering::Acquire),
+            }),
             Present::Upgraded => Reply::Orders(orders(&mut records.index.upgraded.iter())),
             Present::Quotes => {
                 Reply::Quotes(desk.quotes().map(|(name, quote)| (name.into(), quote)).collect())

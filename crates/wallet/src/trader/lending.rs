@@ -5,8 +5,9 @@ use std::time::Duration;
 use veil_desk::{Briefing, Holdings, Outcome, Spend, Wish};
 
 use super::handle::Trader;
-use super::messages::{Past, Question, WALLET_CALL, ask};
+use super::messages::{Past, Present, Question, WALLET_CALL, ask};
 use super::ordering::{error_of, millis};
+use super::views::Pulse;
 use crate::{Cost, Error, RequestId};
 
 impl Trader {
@@ -37,6 +38,10 @@ impl Trader {
             Outcome::Done(_) => Ok(()),
             other => Err(error_of(&other)),
         }
+    }
+
+    pub(crate) async fn pulse(&self) -> Result<Pulse, Error> {
+        ask!(self, Question::Present(Present::Pulse) => Pulse)
     }
 
     /// A page of the actions that have spent the desk's notes, after number `after`.

@@ -12,7 +12,7 @@ use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices};
 use veil_protocol::Receipt;
 
 use super::error::TradeError;
-use super::views::OrderFill;
+use super::views::{OrderFill, Pulse};
 use crate::Connection;
 
 /// Any of them can be asked twice.
@@ -40,6 +40,7 @@ pub(super) enum Question {
 pub(super) enum Present {
     IsDaemon,
     IsUpToDate,
+    Pulse,
     /// Waits until it is so.
     IsGuarded,
     Balances,
@@ -71,6 +72,7 @@ pub(super) enum Reply {
     Called(Called),
     Yes(bool),
     Units(u128),
+    Pulse(Pulse),
     Holdings(Holdings),
     Balances(Vec<Balance>),
     Orders(Vec<Summary>),
@@ -136,6 +138,7 @@ impl Question {
                 !request_id.starts_with(WALLET_CALL)
             }
             Self::Call { wish, .. } => !matches!(wish, Wish::Reserve),
+            Self::Present(Present::Pulse | Present::VolumeUsed(_)) => false,
             Self::CatchUp(_) | Self::Present(_) => true,
             Self::Confer { .. } | Self::Import(..) | Self::Past(_) => false,
         }

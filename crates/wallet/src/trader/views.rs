@@ -174,3 +174,10 @@ impl RecordedFill {
         }
     }
 }
+
+/// What the desk holds just now, and how much it has to do.
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Pulse {
+    /// The number of its last spend that is on the disk.
+    pub last_spend: u64,
+}

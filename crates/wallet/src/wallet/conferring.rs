@@ -14,6 +14,7 @@ use veil_protocol::{Nullifier, Receipt};
 use super::connection::ask;
 use super::entries::Receipted;
 use super::history::Label;
+use super::receipts::is_due;
 use super::view::View;
 use super::{Error, Wallet};
 use crate::note::posted;
@@ -192,7 +193,20 @@ impl Wallet {
         let mut longest = 0;
         loop {
             let mut spends = self.trader.spends(self.state.spends_taken).await?;
+            let is_unsettled = |spend: &Spend| {
+                spend
+                    .receipt
+                    .as_ref()
+                    .is_some_and(|receipt| !is_due(receipt, &view.ledger.finalized.rollup))
+            };
+            if self.loans.leaves_backlog
+                && let Some(first) = spends.iter().position(is_unsettled)
+            {
+                spends.truncate(first);
+            }
             let Some(last) = spends.last().map(|spend| spend.sequence) else { return Ok(()) };
+            let page = spends.len();
+            spends.retain(|spend| !self.loans.kept.remove(&spend.sequence));
             // The desk may come to a merge by one of its notes before it has found the other.
             spends.sort_by_key(|spend| {
                 spend.receipt.as_ref().map(|receipt| (receipt.promise.batch, receipt.promise.index))
@@ -217,10 +231,10 @@ impl Wallet {
             );
             self.state.spends_taken = last;
             // A busy desk always has a few more.
-            if spends.len() < longest {
+            if page < longest {
                 return Ok(());
             }
-            longest = spends.len();
+            longest = page;
         }
     }
 }

@@ -6,6 +6,7 @@
 mod absence;
 mod accounts;
 mod awaiting;
+mod backlog;
 mod balance;
 mod borrowing;
 mod claims;

@@ -35,6 +35,9 @@ impl Wallet {
         if unread.is_empty() {
             return Ok(());
         }
+        if !self.is_scratch && self.state.remains.is_none() && self.rollup().takes_orders() {
+            self.expect_spends(finalized).await;
+        }
         let ledger = &self.connection.ledger;
         if let Ok((before, after)) =
             tokio::try_join!(ledger.summary(unread.start), ledger.summary(unread.end))
@@ -123,7 +126,9 @@ impl Wallet {
             (self.settled.cursor(), finalized.rollup.batches);
         let due =
             self.state.receipted.iter().filter(|held| is_due(&held.receipt, &finalized.rollup));
-        if self.connection.gateway().is_err() || is_busy(due.count(), unread_bytes) {
+        if self.connection.gateway().is_err()
+            || is_busy(due.count() + self.loans.expected.len(), unread_bytes)
+        {
             return Ok(false);
         }
         self.review_payouts(finalized.height).await?;
@@ -269,6 +274,7 @@ impl Wallet {
                 unix_ms: step.and_then(Succession::filled_at),
                 ..Entry::new(event, entries::Status::Final)
             };
+            let entry = self.with_expected(entry, excerpt);
             self.state.history.settled(entry, &excerpt.head);
         }
         if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {

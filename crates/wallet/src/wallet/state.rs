@@ -1,6 +1,6 @@
 //! What a wallet saves, beside the checkpoint of its scan. Each part has its rules in a file of its own.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::guide::Attestation;
@@ -8,7 +8,7 @@ use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
 use veil_desk::RequestTag;
-use veil_desk::Sighting;
+use veil_desk::{Sighting, Spend};
 use veil_protocol::Height;
 use veil_protocol::Receipt;
 use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
@@ -206,4 +206,10 @@ pub(super) struct Loans {
     pub is_frozen: bool,
     /// Whether the desk has finished a search since the wallet was opened.
     pub has_searched: bool,
+    /// The desk's actions that the scan should find, by the first note that each spends.
+    pub expected: HashMap<Nullifier, Spend>,
+    /// The numbers of those that it has found, beyond [`State::spends_taken`].
+    pub kept: HashSet<u64>,
+    /// The latest view lacks the desk's unsettled actions, as there are too many.
+    pub leaves_backlog: bool,
 }

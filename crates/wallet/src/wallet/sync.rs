@@ -19,21 +19,33 @@ const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
 
 const STATUS_AGE_MAX: Duration = Duration::from_secs(5);
 
+/// The desk's unsettled actions, when there are very many.
+#[derive(PartialEq)]
+enum Backlog {
+    IsNeeded,
+    MayWait,
+}
+
 impl Wallet {
     /// Catches up, so that the desk has every deposit that can be used, and the history every fill.
     /// After a freeze it does that too, and then fails with [`Error::Frozen`].
     pub async fn catch_up(&mut self) -> Result<(), Error> {
+        match self.catch_up_to_view().await?.operator {
+            Err(Error::Frozen) => Err(Error::Frozen),
+            _ => Ok(()),
+        }
+    }
+
+    /// The view may [lack the desk's unsettled actions](super::state::Loans::leaves_backlog).
+    pub(super) async fn catch_up_to_view(&mut self) -> Result<View, Error> {
         self.running = None;
         self.take_directory().await?;
         // A desk that keeps running searches by itself.
         let has_searched = self.loans.has_searched || self.trader.is_daemon();
         let search = if has_searched { Duration::ZERO } else { OPERATOR_PATIENCE };
-        let view = self.sync_within(OPERATOR_PATIENCE, search).await?;
+        let view = self.sync_within(OPERATOR_PATIENCE, search, Backlog::MayWait).await?;
         self.hand_over_remains(&view).await?;
-        match view.operator {
-            Err(Error::Frozen) => Err(Error::Frozen),
-            _ => Ok(()),
-        }
+        Ok(view)
     }
 
     /// The number of batches that the wallet has found final.
@@ -44,13 +56,13 @@ impl Wallet {
     /// Catches up with everything. A node that is down is noted in the view, and no error.
     pub(super) async fn sync(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.sync_within(OPERATOR_PATIENCE, OPERATOR_PATIENCE).await
+        self.sync_within(OPERATOR_PATIENCE, OPERATOR_PATIENCE, Backlog::IsNeeded).await
     }
 
     /// [`Self::sync`] for a command that is likely to sign actions.
     pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.sync_within(PATIENCE_TO_ACT, OPERATOR_PATIENCE).await
+        self.sync_within(PATIENCE_TO_ACT, OPERATOR_PATIENCE, Backlog::IsNeeded).await
     }
 
     /// [`Self::sync`] for a command that only reads, telling the user what it could not find out.
@@ -91,7 +103,12 @@ impl Wallet {
     }
 
     /// It waits `patience` for the operator, and gives the desk `search` to read the open orders.
-    async fn sync_within(&mut self, patience: Duration, search: Duration) -> Result<View, Error> {
+    async fn sync_within(
+        &mut self,
+        patience: Duration,
+        search: Duration,
+        backlog: Backlog,
+    ) -> Result<View, Error> {
         let connection = self.connection.clone();
         let operator = connection.operator_status(patience);
         let (operator, view) = tokio::join!(operator, self.sync_with_ledger());
@@ -108,6 +125,8 @@ impl Wallet {
         {
             view.operator = Err(error);
         }
+        self.loans.leaves_backlog =
+            backlog == Backlog::MayWait && self.has_long_backlog(&view).await.unwrap_or(false);
         self.sight_old_deposits(&view);
         self.apply_receipts(&mut view);
         self.take_old_fills(&mut view).await;
@@ -147,7 +166,9 @@ impl Wallet {
             self.confer(view, search).await;
             view.knows_orders |= search.is_zero();
         }
-        self.follow_operator(view).await?;
+        if !self.loans.leaves_backlog {
+            self.follow_operator(view).await?;
+        }
         self.look_doubts_up(view).await
     }
 

@@ -19,7 +19,7 @@ use redb::{
     ConcurrencyMode, Database, ReadOnlyDatabase, ReadTransaction, ReadableDatabase, ReadableTable,
     ReadableTableMetadata, TableDefinition,
 };
-use veil_desk::{Fact, Fill, History, Record, Spend, Subject, Summary, Tag};
+use veil_desk::{Fact, Fill, History, Record, Spend, Status, Subject, Summary, Tag};
 use veil_disk::durable;
 use veil_market::OrderId;
 use veil_protocol::hash_of;
@@ -34,6 +34,8 @@ const FLEETING_KEPT: u64 = 100_000;
 const CACHE_BYTES: usize = 32 << 20;
 /// The most fills or spends in one reply.
 const PAGE: u64 = 4096;
+/// The most fills of an order that are read without a thread for it.
+const QUICK_FILLS_MAX: u32 = 64;
 
 /// A keyed hash of a [`Shelf`], and a number on that shelf.
 type Key = (u128, u64);
@@ -166,6 +168,22 @@ impl Archive {
         Ok(fills.into_iter().map(|fill| OrderFill::of(fill, terms.side)).collect())
     }
 
+    /// The same without the disk, if `order` has ended and all of its fills are still in memory.
+    pub fn recent_fills_of(&self, order: &Summary) -> Option<Vec<OrderFill>> {
+        let is_quick =
+            matches!(order.status, Status::Ended(_)) && order.traded.fills <= QUICK_FILLS_MAX;
+        let (_, terms) = order.terms.filter(|_| is_quick)?;
+        let tagged = self.place_of(&Shelf::Tagged(Tag::of(order.id)));
+        let all = self.place_of(&Shelf::Fills);
+        let mut fills = Vec::new();
+        for (_, number) in self.unfiled(&((tagged, 0)..=(tagged, u64::MAX))).into_keys() {
+            let (_, bytes) = self.unfiled(&((all, number)..=(all, number))).pop_first()?;
+            let fill = Fill::try_from_slice(&bytes).ok().filter(|fill| fill.voids.is_none())?;
+            fills.push(OrderFill::of(fill, terms.side));
+        }
+        (fills.len() == order.traded.fills as usize).then_some(fills)
+    }
+
     /// Marks a checkpoint, which follows the log's `last_entry`.
     pub fn close_layer(&self, last_entry: u64) {
         let mut recent = self.recent.lock();
@@ -293,13 +311,7 @@ impl Archive {
         let place = self.place_of(shelf);
         let keys = (place, *numbers.start())..=(place, *numbers.end());
         // Memory comes first, as a layer leaves it only once the tree has it.
-        let mut found = BTreeMap::new();
-        let recent = self.recent.lock();
-        for layer in recent.closed.iter().map(Arc::as_ref).chain([&recent.open]) {
-            found
-                .extend(layer.values.range(keys.clone()).map(|(key, value)| (*key, value.clone())));
-        }
-        drop(recent);
+        let mut found = self.unfiled(&keys);
         if found.len() as u64 <= numbers.end() - numbers.start() {
             for (key, sealed) in self.filed(keys).map_err(|error| failed(&self.path, error))? {
                 let value = self.vault.unseal(&key, &sealed).ok_or_else(|| self.damaged())?;
@@ -307,6 +319,16 @@ impl Archive {
             }
         }
         found.values().map(|bytes| borsh::from_slice(bytes).map_err(|_| self.damaged())).collect()
+    }
+
+    fn unfiled(&self, keys: &RangeInclusive<Key>) -> BTreeMap<Key, Vec<u8>> {
+        let recent = self.recent.lock();
+        let mut found = BTreeMap::new();
+        for layer in recent.closed.iter().map(Arc::as_ref).chain([&recent.open]) {
+            found
+                .extend(layer.values.range(keys.clone()).map(|(key, value)| (*key, value.clone())));
+        }
+        found
     }
 
     fn filed(&self, keys: RangeInclusive<Key>) -> Result<Vec<(Key, Vec<u8>)>, redb::Error> {

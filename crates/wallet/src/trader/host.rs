@@ -128,6 +128,11 @@ impl Host {
             return ask(&self.events, question, arrival).await.unwrap_or_else(|| Err(stopped()));
         };
         let archive = self.archive.upgrade().ok_or_else(stopped)?;
+        if let Past::FillsOf(order) = &past
+            && let Some(fills) = archive.recent_fills_of(order)
+        {
+            return Ok(Reply::OrderFills(fills));
+        }
         let read = off_thread(move || match past {
             Past::Fills { after, most } => archive.fills(after, most).map(Reply::Fills),
             Past::Spends { after } => archive.spends(after).map(Reply::Spends),

@@ -1,5 +1,7 @@
 //! A wallet for a program that keeps running: it hosts the desk, follows the ledger and gives news.
 
+mod overviews;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -10,9 +12,12 @@ use tokio::time::{sleep, timeout};
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_market::GUARD_LIFETIME;
+use veil_protocol::AccountId;
 
-use crate::trader::{Host, News, Reach, TradeError, Trader};
-use crate::{Connection, Error, Notice, RequestId, Vault, Wallet};
+use self::overviews::{LINES_MAX, Overviews};
+use crate::trader::{Host, News, Pulse, Reach, TradeError, Trader};
+use crate::wallet::overview::Overview;
+use crate::{Balance, Connection, Error, Line, Notice, Phrase, RequestId, Vault, Wallet};
 
 /// Each has a thread, and they take turns at the folder.
 const COMMANDS_MAX: usize = 64;
@@ -37,6 +42,10 @@ struct Shared {
     trader: Trader,
     host: Arc<Host>,
     sessions: Mutex<Sessions>,
+    account: AccountId,
+    overviews: Arc<Mutex<Overviews>>,
+    /// Each running command has a clone.
+    running: Arc<()>,
     new_block: Notify,
     commands: Arc<Semaphore>,
     is_closing: watch::Sender<bool>,
@@ -67,6 +76,9 @@ impl Daemon {
         vault.release();
         let (trader, host) = Trader::hosting(&vault, &connection).await?;
         let shared = Arc::new(Shared {
+            account: vault.phrase().parse::<Phrase>()?.seed().account_key().public(),
+            overviews: Arc::default(),
+            running: Arc::default(),
             vault,
             trader,
             host,
@@ -122,7 +134,46 @@ impl Daemon {
         &self,
         command: impl AsyncFnOnce(&mut Wallet) -> T + Send + 'static,
     ) -> Result<T, Error> {
-        self.shared.with_wallet(command).await
+        let overviews = self.shared.overviews.clone();
+        let running = self.shared.running.clone();
+        let counted = async move |wallet: &mut Wallet| {
+            let result = command(wallet).await;
+            overviews.lock().note_command_end();
+            drop(running);
+            result
+        };
+        self.shared.with_wallet(counted).await
+    }
+
+    /// The owner's ledger account.
+    pub fn account(&self) -> AccountId {
+        self.shared.account
+    }
+
+    /// As [`Wallet::balance`]. While that would be slow, the rollup's part comes from the desk's memory,
+    /// and the ledger's is as of the last block.
+    pub async fn balance(&self) -> Result<Balance, Error> {
+        match self.shared.overview(0).await? {
+            Some((overview, pulse)) => Ok(overview.balance(&pulse)),
+            None => self.shared.with_wallet(async |wallet| wallet.balance().await).await?,
+        }
+    }
+
+    /// The chosen lines of the history, and whether none is known to be missing.
+    pub async fn history(&self, selection: Selection) -> Result<(Vec<Line>, bool), Error> {
+        let count = match selection {
+            Selection { since: None, before: None, moves: true, last: Some(count) } => count,
+            _ => usize::MAX,
+        };
+        match self.shared.overview(count).await? {
+            Some((overview, pulse)) => {
+                let first = overview.lines.len().saturating_sub(count);
+                Ok((overview.lines[first..].to_vec(), overview.has_all_lines(&pulse)))
+            }
+            None => {
+                self.shared.with_wallet(async move |wallet| wallet.lines(selection).await).await?
+            }
+        }
     }
 
     /// Whether a command of [`Wallet::run`] with this id has been begun, at any time.
@@ -266,15 +317,47 @@ impl Shared {
 
     /// Returns the final height, and the number of final batches.
     async fn catch_up(&self) -> Result<(veil_protocol::Height, u64), Error> {
-        let catch_up = async |wallet: &mut Wallet| {
-            match wallet.catch_up().await {
-                // A daemon must still serve the way out.
-                Err(Error::Frozen) => {}
-                caught_up => caught_up?,
-            }
-            Ok((wallet.rollup().final_height(), wallet.final_batches()))
+        let lines_wanted = self.overviews.lock().lines_wanted();
+        let commands_ended = self.overviews.lock().commands_ended;
+        let catch_up = async move |wallet: &mut Wallet| {
+            let overview = match lines_wanted {
+                Some(lines) => wallet.overview(lines).await?,
+                None => match wallet.catch_up().await {
+                    // A daemon must still serve the way out.
+                    Ok(()) | Err(Error::Frozen) => None,
+                    Err(error) => return Err(error),
+                },
+            };
+            Ok((wallet.rollup().final_height(), wallet.final_batches(), overview))
         };
-        self.with_wallet(catch_up).await?
+        let mut caught_up = self.with_wallet(catch_up).await.flatten();
+        let overview = caught_up.as_mut().ok().and_then(|(.., overview)| overview.take());
+        self.overviews.lock().keep(overview, commands_ended);
+        caught_up.map(|(height, batches, _)| (height, batches))
+    }
+
+    /// What a read that needs so many `lines` is to go by. `None` if it should read the whole wallet.
+    async fn overview(&self, lines: usize) -> Result<Option<(Arc<Overview>, Pulse)>, Error> {
+        if lines > LINES_MAX {
+            return Ok(None);
+        }
+        let Ok(mut pulse) = self.trader.pulse().await else { return Ok(None) };
+        let kept = self.overviews.lock().read(lines, &pulse);
+        let is_trading = pulse.is_busy || self.overviews.lock().has_long_backlog(&pulse);
+        if Arc::strong_count(&self.running) > 1 && self.vault.is_taken() && kept.is_some() {
+            pulse.is_in_touch = false;
+        } else if !is_trading && !pulse.is_crowded {
+            return Ok(None);
+        } else if kept
+            .as_ref()
+            .is_none_or(|kept| lines > 0 && !is_trading && !kept.has_all_lines(&pulse))
+        {
+            self.catch_up().await?;
+            let pulse = self.trader.pulse().await?;
+            let fresh = self.overviews.lock().read(lines, &pulse);
+            return Ok(fresh.zip(Some(pulse)));
+        }
+        Ok(kept.zip(Some(pulse)))
     }
 
     /// It has a thread of its own, as a command waits for the disk and may compute for long.
@@ -285,10 +368,14 @@ impl Shared {
         let turn = self.commands.clone().try_acquire_owned().map_err(|_| Error::TooManyCommands)?;
         let mut vault = self.vault.share();
         let trader = self.trader.clone();
+        let overviews = self.overviews.clone();
         let run = async move || {
             vault.take_back().await?;
             let connection = (*trader.connection()).clone();
-            Ok(command(&mut Wallet::open_with(vault, connection, trader).await?).await)
+            let mut wallet = Wallet::open_with(vault, connection, trader).await?;
+            let result = command(&mut wallet).await;
+            overviews.lock().spends_taken = wallet.spends_taken();
+            Ok(result)
         };
         let (reply, result) = oneshot::channel();
         let mut is_closing = self.is_closing.subscribe();

@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_protocol::{Asset, Height};
+use veil_protocol::{AccountId, Asset, Height};
 use veil_wallet::{Balance, Invoice, Rollup, Wallet};
 
 use super::session::Funds;
@@ -86,14 +86,14 @@ impl Command {
 }
 
 pub fn print(session: &Session, wallet: Wallet, balance: &Balance) -> anyhow::Result<()> {
-    let report = BalanceReport::new(&wallet, balance);
+    let report = BalanceReport::new(wallet.rollup(), wallet.account(), balance);
     drop(wallet);
     session.output.print(&report, report.lines().join("\n"))
 }
 
 impl BalanceReport {
-    pub fn new(wallet: &Wallet, balance: &Balance) -> Self {
-        let list = |totals| Funds::list(wallet.rollup(), totals);
+    pub fn new(rollup: &Rollup, account: AccountId, balance: &Balance) -> Self {
+        let list = |totals| Funds::list(rollup, totals);
         let unfinished = |it: &veil_wallet::Unfinished| Unfinished {
             command: it.verb,
             request_id: it.id.as_ref().map(|id| id.as_str().into()),
@@ -105,15 +105,11 @@ impl BalanceReport {
             in_orders: list(&balance.in_orders),
             exiting: list(&balance.exiting),
             arriving: list(&balance.arriving),
-            offers: balance
-                .offers
-                .iter()
-                .map(|offer| OpenOffer::of(wallet.rollup(), offer))
-                .collect(),
+            offers: balance.offers.iter().map(|offer| OpenOffer::of(rollup, offer)).collect(),
             invoices: (balance.invoices.iter())
-                .map(|invoice| InvoiceTerms::of(wallet.rollup(), invoice))
+                .map(|invoice| InvoiceTerms::of(rollup, invoice))
                 .collect(),
-            account: veil_protocol::Address(wallet.account()).to_string(),
+            account: veil_protocol::Address(account).to_string(),
             ledger_balances: list(&balance.account),
             ledger_accounts: (balance.by_account.iter())
                 .map(|(id, held)| LedgerAccount {

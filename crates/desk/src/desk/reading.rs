@@ -40,6 +40,15 @@ impl Desk {
         self.orders.iter().map(Order::summary)
     }
 
+    pub fn order_count(&self) -> usize {
+        self.orders.len()
+    }
+
+    /// Whether the wallet has ever handed over the note with this `name`.
+    pub fn has_had_note(&self, name: PublicKey) -> bool {
+        self.journal.get(Subject::Note(name)).is_some()
+    }
+
     pub fn order(&self, id: OrderId) -> Option<Summary> {
         let past = || self.journal.past(id).map(|past| past.summary);
         self.orders.get(id).map(Order::summary).or_else(past)

@@ -14,6 +14,7 @@ use super::engine::{Caller, DISK_PATIENCE, Engine};
 use super::error::TradeError;
 use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
 use super::views::{Pulse, Reach};
+use super::workload::Workload;
 
 /// Silence and deadlines are noticed within this time.
 const TICK: Duration = Duration::from_millis(100);
@@ -24,6 +25,7 @@ pub(super) struct Clerk {
     engine: Engine,
     is_daemon: bool,
     calls: u64,
+    workload: Workload,
     waiting: Vec<Waiting>,
     is_guarded: bool,
     /// When the last session with cancel on disconnect ended.
@@ -42,6 +44,8 @@ struct Waiting {
 enum Awaited {
     Present(Present),
     Round(u64),
+    /// Any search that the desk has begun by itself.
+    Search,
     /// A briefing waits for the search, which finds fills with their receipts.
     Conference(Option<Box<Briefing>>),
     /// The reply is for when this entry is on the disk.
@@ -59,6 +63,7 @@ impl Clerk {
             engine,
             is_daemon,
             calls: 0,
+            workload: Workload::default(),
             waiting: Vec::new(),
             is_guarded: false,
             last_lapse: None,
@@ -156,6 +161,7 @@ impl Clerk {
                     return drop(reply.send(Err(TradeError::Unsaved(trouble))));
                 }
                 self.calls += 1;
+                self.workload.count_call(since);
                 let id = CallId(self.calls);
                 let came_late = matches!(wish, Wish::Cancel { order, .. } if self.has_ended(order));
                 if let Wish::Cancel { order, .. } = wish
@@ -191,6 +197,7 @@ impl Clerk {
                 deadline = since;
                 Awaited::Conference(None)
             }
+            Question::CatchUp(order) if self.relies_on_pushes(order) => Awaited::Search,
             Question::CatchUp(order) => {
                 order.into_iter().for_each(|id| self.engine.desk.ask_about(id));
                 Awaited::Round(self.engine.desk.search_again())
@@ -199,6 +206,15 @@ impl Clerk {
             Question::Past(_) => unreachable!("the host reads the archive on another thread"),
         };
         self.waiting.push(Waiting { awaited, since, deadline, reply });
+    }
+
+    /// Whether a read about this `order`, or about all, goes by what the exchanges have pushed.
+    fn relies_on_pushes(&self, order: Option<OrderId>) -> bool {
+        let Engine { desk, reach, .. } = &self.engine;
+        self.is_daemon
+            && self.workload.is_crowded(desk)
+            && reach.borrow().exchange
+            && order.is_none_or(|id| desk.order(id).is_some())
     }
 
     fn origin_of(&self, arrival: Arrival) -> Origin {
@@ -243,7 +259,11 @@ impl Clerk {
             Awaited::Round(round) if gives_up || engine.desk.has_ended_round(round) => {
                 Step::Done(Ok(Reply::Yes(engine.desk.has_ended_round(round))))
             }
+            Awaited::Search if gives_up || engine.desk.has_searched() => {
+                Step::Done(Ok(Reply::Yes(engine.desk.has_searched())))
+            }
             Awaited::Conference(Some(briefing)) if gives_up || engine.desk.has_searched() => {
+                self.workload.count_briefing(&briefing, &engine.desk);
                 engine.handle(Input::Brief(briefing));
                 engine.poll()?;
                 self.step(Awaited::Conference(None), is_late, is_cut_off)?
@@ -291,7 +311,13 @@ impl Clerk {
             Present::VolumeUsed(meter) => Reply::Units(desk.volume_used(meter)),
             Present::Pulse => Reply::Pulse(Pulse {
                 last_spend: records.archive.last_spend.load(Ordering::Acquire),
+                balances: desk.balances(),
+                handovers: self.workload.handovers,
+                is_crowded: self.workload.is_crowded(desk),
+                is_busy: self.workload.is_busy(),
+                is_in_touch: desk.is_up_to_date() && self.engine.reach.borrow().ledger,
             }),
+            Present::HasHadNote(name) => Reply::Yes(desk.has_had_note(name)),
             Present::Upgraded => Reply::Orders(orders(&mut records.index.upgraded.iter())),
             Present::Quotes => {
                 Reply::Quotes(desk.quotes().map(|(name, quote)| (name.into(), quote)).collect())

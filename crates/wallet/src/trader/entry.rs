@@ -58,7 +58,7 @@ impl BorshDeserialize for EncodedEntry {
 }
 
 impl Index {
-    fn add(&mut self, record: &Record) {
+    pub fn add(&mut self, record: &Record) {
         self.last_fill = record.fills.last().map_or(self.last_fill, |fill| fill.sequence);
         self.last_spend = record.spends.last().map_or(self.last_spend, |spend| spend.sequence);
         for (_, fact) in &record.facts {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use veil_desk::{Briefing, Holdings, Outcome, Spend, Wish};
+use veil_protocol::PublicKey;
 
 use super::handle::Trader;
 use super::messages::{Past, Present, Question, WALLET_CALL, ask};
@@ -42,6 +43,11 @@ impl Trader {
 
     pub(crate) async fn pulse(&self) -> Result<Pulse, Error> {
         ask!(self, Question::Present(Present::Pulse) => Pulse)
+    }
+
+    /// Whether the wallet has ever handed over the note with this `name`.
+    pub(crate) async fn has_had_note(&self, name: PublicKey) -> Result<bool, Error> {
+        ask!(self, Question::Present(Present::HasHadNote(name)) => Yes)
     }
 
     /// A page of the actions that have spent the desk's notes, after number `after`.

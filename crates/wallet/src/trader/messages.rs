@@ -9,7 +9,7 @@ use veil_desk::{
     Balance, Briefing, Fill, Holdings, Input, Legacy, Meter, Outcome, Permit, Spend, Summary, Wish,
 };
 use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices};
-use veil_protocol::Receipt;
+use veil_protocol::{PublicKey, Receipt};
 
 use super::error::TradeError;
 use super::views::{OrderFill, Pulse};
@@ -41,6 +41,7 @@ pub(super) enum Present {
     IsDaemon,
     IsUpToDate,
     Pulse,
+    HasHadNote(PublicKey),
     /// Waits until it is so.
     IsGuarded,
     Balances,

@@ -8,7 +8,7 @@
 //! | `requests`, `views`, `error` | Have what a caller asks and is told |
 //! | `ordering`, `quoting`, `reading`, `lending`, `upgrading` | Have the handle's calls |
 //! | `handle`, `messages`, `visiting` | Find the desk, and carry questions to it |
-//! | `host`, `engine`, `answering` | Run the desk on a thread of its own |
+//! | `host`, `engine`, `answering`, `workload` | Run the desk on a thread of its own |
 //! | `exchanges`, `gateways`, `listing` | Carry its messages |
 //! | `records`, `entry`, `writing`, `archive`, `claims` | Keep its records, what is past, and marks of interrupted commands |
 
@@ -33,6 +33,7 @@ mod requests;
 mod upgrading;
 mod views;
 mod visiting;
+mod workload;
 mod writing;
 
 pub use veil_desk::{
@@ -47,4 +48,5 @@ pub(crate) use self::listing::fetch as fetch_listing;
 pub use self::quoting::{Quoted, Requote, Requoted};
 pub use self::requests::{Cancel, OrderName, OrderRequest, ReplaceRequest};
 pub use self::upgrading::{Imported, OldOutcome, OldRequest};
+pub(crate) use self::views::Pulse;
 pub use self::views::{News, Order, OrderFill, Orders, Reach, RecordedFill, StandingQuote};

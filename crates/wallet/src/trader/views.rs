@@ -180,4 +180,13 @@ impl RecordedFill {
 pub(crate) struct Pulse {
     /// The number of its last spend that is on the disk.
     pub last_spend: u64,
+    pub balances: Vec<veil_desk::Balance>,
+    /// How often the rest of the wallet has given it a note, taken one, or changed what it keeps.
+    pub handovers: u64,
+    /// Calls come too fast, or too many orders are open, for each read to have everything checked.
+    pub is_crowded: bool,
+    /// Calls come too fast for that.
+    pub is_busy: bool,
+    /// The ledger and every exchange are in reach, and no search is under way.
+    pub is_in_touch: bool,
 }

@@ -156,6 +156,11 @@ impl Vault {
         self.lock.is_none()
     }
 
+    /// Whether any handle has the directory just now.
+    pub(crate) fn is_taken(&self) -> bool {
+        lock(&self.dir, Duration::ZERO).is_err()
+    }
+
     /// Waits for the directory again. Its files may have changed meanwhile.
     pub async fn take_back(&mut self) -> Result<(), VaultError> {
         let dir = self.dir.clone();

@@ -19,7 +19,7 @@ use super::{Error, Wallet};
 use crate::Activity;
 
 /// A daemon's own catching up leaves the desk's actions alone while more than this many are unsettled.
-const UNSETTLED_MAX: u64 = 2048;
+pub(crate) const UNSETTLED_MAX: u64 = 2048;
 
 impl Wallet {
     /// Reads the desk's actions that a scan up to `finalized` should find.

@@ -2,10 +2,12 @@
 
 use veil_protocol::AccountId;
 
+use super::view::View;
 use super::{Error, Unfinished, Wallet};
 use crate::{Invoice, Offer, Totals, totals};
 
 /// An owner's funds.
+#[derive(Clone)]
 pub struct Balance {
     /// All that is in the rollup: final deposits and receipted trades count, and so do open offers and orders.
     pub total: Totals,
@@ -48,7 +50,11 @@ impl Wallet {
     /// Catches up, and adds up. It needs only the ledger.
     pub async fn balance(&mut self) -> Result<Balance, Error> {
         let view = self.sync_to_read().await?;
-        let notes = self.sort(&view);
+        self.balance_in(&view).await
+    }
+
+    pub(super) async fn balance_in(&mut self, view: &View) -> Result<Balance, Error> {
+        let notes = self.sort(view);
         let in_offers =
             totals(notes.set_aside.iter().filter(|note| !view.is_in_use(&note.nullifier())));
         let exiting = totals(&notes.exiting);
@@ -60,7 +66,7 @@ impl Wallet {
         let not_taken_in = totals(view.absent_deposits.iter().filter_map(|note| view.note(note)));
         let is_cut_off =
             view.operator.is_err() && !view.knows_orders && !view.ledger.finalized.frozen;
-        let accounts = self.accounts_ahead(&view).await?;
+        let accounts = self.accounts_ahead(view).await?;
         let held = accounts.each.iter().map(|account| (account.id, account.staying()));
         Ok(Balance {
             total,
@@ -71,8 +77,8 @@ impl Wallet {
             arriving: accounts.arriving.clone(),
             account: accounts.staying(),
             by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),
-            offers: self.listed_offers(&view).cloned().collect(),
-            invoices: self.open_invoices(&view).cloned().collect(),
+            offers: self.listed_offers(view).cloned().collect(),
+            invoices: self.open_invoices(view).cloned().collect(),
             unfinished: self.unfinished(),
             up_to_date: view.operator.is_ok()
                 && view.knows_orders
@@ -84,7 +90,7 @@ impl Wallet {
 }
 
 /// What is left of `funds` without `part`.
-fn less(funds: &Totals, part: &Totals) -> Totals {
+pub(super) fn less(funds: &Totals, part: &Totals) -> Totals {
     let left = funds
         .iter()
         .map(|(asset, units)| (*asset, units.saturating_sub(*part.get(asset).unwrap_or(&0))));

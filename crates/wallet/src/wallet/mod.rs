@@ -6,7 +6,7 @@
 mod absence;
 mod accounts;
 mod awaiting;
-mod backlog;
+pub(crate) mod backlog;
 mod balance;
 mod borrowing;
 mod claims;
@@ -34,6 +34,7 @@ mod offer_times;
 mod offered_elsewhere;
 mod offers;
 mod openings;
+pub(crate) mod overview;
 mod payouts;
 mod queued;
 mod receipts;

@@ -12,6 +12,7 @@ use veil_protocol::{AccountId, Asset, DEADLINE_BLOCKS, Height, Nullifier};
 
 use super::claims::{Claimed, claimed_funds, take_claims};
 use super::offer_times::OfferTimes;
+use super::view::View;
 use super::{Entry, Error, Notice, Status, Wallet};
 use crate::Activity;
 use crate::recovery::payout_key;
@@ -103,10 +104,38 @@ impl Wallet {
     pub async fn statement<E: From<Error>>(
         &mut self,
         selection: Selection,
+        each: impl FnMut(Vec<Line>) -> Result<(), E>,
+    ) -> Result<(), E> {
+        let view = self.sync_for_history(selection.newest(), selection.moves).await?;
+        self.statement_in(&view, selection, each).await
+    }
+
+    /// Catches up, and returns the chosen lines, and whether the operator has vouched that none is missing.
+    pub(crate) async fn lines(&mut self, selection: Selection) -> Result<(Vec<Line>, bool), Error> {
+        let view = self.sync_for_history(selection.newest(), selection.moves).await?;
+        let up_to_date = view.operator.is_ok() && view.knows_orders && !view.is_behind;
+        Ok((self.lines_in(&view, selection).await?, up_to_date))
+    }
+
+    pub(super) async fn lines_in(
+        &mut self,
+        view: &View,
+        selection: Selection,
+    ) -> Result<Vec<Line>, Error> {
+        let mut lines = Vec::new();
+        let keep = |part| {
+            lines.extend(part);
+            Ok::<_, Error>(())
+        };
+        self.statement_in(view, selection, keep).await.map(|()| lines)
+    }
+
+    async fn statement_in<E: From<Error>>(
+        &mut self,
+        view: &View,
+        selection: Selection,
         mut each: impl FnMut(Vec<Line>) -> Result<(), E>,
     ) -> Result<(), E> {
-        let newest = selection.last.filter(|_| selection.before.is_none()).unwrap_or(usize::MAX);
-        let view = self.sync_for_history(newest, selection.moves).await?;
         // The files of older entries never change, so they can be read without the lock.
         self.release();
         let (ledger, accounts) = (&self.connection.ledger, self.named_accounts());
@@ -130,7 +159,7 @@ impl Wallet {
                     collator.collate(self.history_segment(segment).map_err(Error::from)?, false)
                 }
                 false => collator.collate(
-                    [self.state.history.recent(), &self.open_entries(&view)].concat(),
+                    [self.state.history.recent(), &self.open_entries(view)].concat(),
                     true,
                 ),
             };
@@ -159,6 +188,11 @@ impl Seen {
 }
 
 impl Selection {
+    /// How many of the latest lines it can reach.
+    fn newest(&self) -> usize {
+        self.last.filter(|_| self.before.is_none()).unwrap_or(usize::MAX)
+    }
+
     fn has(&self, line: &Line) -> bool {
         let is_move = matches!(&line.happening, Happening::Rollup { entry, .. } if entry.event.activity == Activity::Move);
         (self.moves || !is_move) && self.covers(line.time)

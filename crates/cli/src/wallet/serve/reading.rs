@@ -3,15 +3,15 @@
 use anyhow::Context;
 use axum::extract::{Path, State};
 use axum::{Extension, Json};
-use serde::Deserialize;
-use utoipa::IntoParams;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 use veil_wallet::trader::{OrderName, Orders, Status};
 use veil_wallet::{Daemon, Selection};
 
 use super::answers::{Answer, Problems, Query};
 use super::routing::UsualExchange;
 use crate::wallet::balance::BalanceReport;
-use crate::wallet::history_rows::HistoryReport;
+use crate::wallet::history_rows::{HistoryReport, Row};
 use crate::wallet::markets::{BookReport, MarketsReport};
 use crate::wallet::order_rows::{self, OrderDetails, OrdersReport};
 use crate::wallet::times;
@@ -59,40 +59,40 @@ pub struct AtExchange {
     exchange: Option<String>,
 }
 
+#[derive(Serialize, ToSchema)]
+#[schema(as = HistoryReport)]
+pub struct LatestHistory {
+    history: Vec<Row>,
+    /// If not, later entries may be missing. A busy daemon lists a fill once it is final, and `/fills` has it at once.
+    up_to_date: bool,
+}
+
 /// What the wallet holds, and how much of that is available.
 #[utoipa::path(
     get, path = "/balance",
     responses((status = 200, description = "Done", body = BalanceReport), Problems)
 )]
 pub async fn balance(State(daemon): State<Daemon>) -> Answer<BalanceReport> {
-    let read = daemon.with_wallet(async |wallet| {
-        wallet.balance().await.map(|balance| BalanceReport::new(wallet, &balance))
-    });
-    Ok(Json(read.await??))
+    let balance = daemon.balance().await?;
+    Ok(Json(BalanceReport::new(&daemon.trader().rollup(), daemon.account(), &balance)))
 }
 
 /// Deposits, trades and withdrawals, oldest first.
 #[utoipa::path(
     get, path = "/history", params(Latest),
-    responses((status = 200, description = "Done", body = HistoryReport), Problems)
+    responses((status = 200, description = "Done", body = LatestHistory), Problems)
 )]
 pub async fn history(
     State(daemon): State<Daemon>,
     Query(latest): Query<Latest>,
-) -> Answer<HistoryReport> {
+) -> Answer<LatestHistory> {
     let count = latest.last.map_or(USUAL_ENTRIES, |last| last as usize);
     let since = latest.since.as_deref().map(times::start_of).transpose().context("since")?;
     let before = latest.until.as_deref().map(times::end_of).transpose().context("until")?;
     let selection = Selection { since, before, moves: true, last: Some(count) };
-    let read = daemon.with_wallet(async move |wallet| {
-        let mut lines = Vec::new();
-        let keep = |part| {
-            lines = part;
-            Ok::<_, veil_wallet::Error>(())
-        };
-        wallet.statement(selection, keep).await.map(|()| lines)
-    });
-    Ok(Json(HistoryReport::new(&daemon.trader().rollup(), &read.await??)))
+    let (lines, up_to_date) = daemon.history(selection).await?;
+    let HistoryReport { history } = HistoryReport::new(&daemon.trader().rollup(), &lines);
+    Ok(Json(LatestHistory { history, up_to_date }))
 }
 
 /// The tokens, and the markets that have resting orders.

@@ -10,6 +10,7 @@ use crate::wallet::{Error, Wallet};
 use crate::{Rollup, Vault, VaultError};
 
 /// A command that has, or may have, taken effect without saying so.
+#[derive(Clone)]
 pub struct Unfinished {
     /// The command's name. Run it again to learn the outcome.
     pub verb: &'static str,

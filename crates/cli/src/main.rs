@@ -12,6 +12,9 @@ use veil::{Output, describe, notice};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// A wallet computes on other threads. More workers would only wake each other, and each keep a heap.
+const WALLET_WORKERS: usize = 4;
+
 /// Veilmarket, a private trading rollup.
 #[derive(Parser)]
 #[command(version = veil::version())]
@@ -65,22 +68,24 @@ fn forbid_core_dumps() {
 
 /// Apart from `main`, so that none of its instructions runs before the CPU is checked.
 #[inline(never)]
-#[tokio::main]
-async fn run() -> ExitCode {
+fn run() -> ExitCode {
     forbid_core_dumps();
     let Cli { command, output } = parse(std::env::args_os()).unwrap_or_else(|error| {
         veil::wallet::report_usage(&error);
         error.exit()
     });
     veil::stderr::start();
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
     if matches!(command, Command::Wallet(_)) {
         veil::swap::keep_out();
+        runtime.worker_threads(WALLET_WORKERS);
     }
     // A demonstration must stop its nodes first.
     if !matches!(command, Command::Demo(_)) {
         veil::panics::end_the_process();
     }
-    let status = perform(command, output).await;
+    let runtime = runtime.enable_all().build().expect("a program can start its threads");
+    let status = runtime.block_on(perform(command, output));
     veil::stderr::flush();
     status
 }

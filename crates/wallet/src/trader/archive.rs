@@ -23,6 +23,7 @@ use veil_desk::{Fact, Fill, History, Record, Spend, Status, Subject, Summary, Ta
 use veil_disk::durable;
 use veil_market::OrderId;
 use veil_protocol::hash_of;
+use zeroize::Zeroizing;
 
 use super::views::OrderFill;
 use crate::{Vault, VaultError};
@@ -39,6 +40,7 @@ const QUICK_FILLS_MAX: u32 = 64;
 
 /// A keyed hash of a [`Shelf`], and a number on that shelf.
 type Key = (u128, u64);
+type Table = redb::ReadOnlyTable<Key, &'static [u8]>;
 
 /// Facts of a kind that is forgotten, the oldest first, once there are more than [`FLEETING_KEPT`].
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -69,8 +71,12 @@ enum Shelf {
 
 pub(super) struct Archive {
     vault: Vault,
+    /// It keys the hashes of the shelves.
+    secret: Zeroizing<[u8; 32]>,
     path: PathBuf,
     recent: Mutex<Recent>,
+    /// The tree as of its last filing. Each new read of it would take locks on the file.
+    table: Mutex<Option<Arc<Table>>>,
     tree: RwLock<Tree>,
     /// The numbers of the last fill and the last spend that are synced. No later one is served.
     pub last_fill: AtomicU64,
@@ -114,8 +120,10 @@ impl Archive {
         };
         Ok(Self {
             vault: vault.share(),
+            secret: hash_of("veil/archive-secret", &vault.phrase()).into(),
             path,
             recent: Mutex::default(),
+            table: Mutex::default(),
             tree: tree.into(),
             last_fill: AtomicU64::new(0),
             last_spend: AtomicU64::new(0),
@@ -222,7 +230,10 @@ impl Archive {
     pub fn file_layer(&self, up_to: u64) -> io::Result<()> {
         let oldest = self.recent.lock().closed.front().cloned();
         let Some(layer) = oldest.filter(|layer| layer.last_entry <= up_to) else { return Ok(()) };
-        if let Err(error) = self.write(&layer) {
+        let written = self.write(&layer);
+        let mut table = self.table.lock();
+        *table = None;
+        if let Err(error) = written {
             // After a failed write it takes no other until it is opened again.
             let mut tree = self.tree.write();
             *tree = Tree::Lost;
@@ -332,14 +343,23 @@ impl Archive {
     }
 
     fn filed(&self, keys: RangeInclusive<Key>) -> Result<Vec<(Key, Vec<u8>)>, redb::Error> {
-        self.read_tree(|transaction| {
-            let mut filed = Vec::new();
-            for entry in transaction.open_table(TABLE)?.range(keys)? {
-                let (key, sealed) = entry?;
-                filed.push((key.value(), sealed.value().to_vec()));
-            }
-            Ok(filed)
-        })
+        let Some(table) = self.table()? else { return Ok(Vec::new()) };
+        let mut filed = Vec::new();
+        for entry in table.range(keys)? {
+            let (key, sealed) = entry?;
+            filed.push((key.value(), sealed.value().to_vec()));
+        }
+        Ok(filed)
+    }
+
+    /// `None` until the tree has been made.
+    fn table(&self) -> Result<Option<Arc<Table>>, redb::Error> {
+        let mut table = self.table.lock();
+        if table.is_none() {
+            *table =
+                self.read_tree(|transaction| Ok(Some(transaction.open_table(TABLE)?.into())))?;
+        }
+        Ok(table.clone())
     }
 
     fn read_tree<T: Default>(
@@ -354,8 +374,21 @@ impl Archive {
         }
     }
 
+    /// The shelves about one order are neighbours, so that it costs one page to look up and to file.
     fn place_of(&self, shelf: &Shelf) -> u128 {
-        u128::from_le_bytes(hash_of("veil/archive", &(self.vault.phrase(), shelf)).as_chunks().0[0])
+        let (tag, kind) = match *shelf {
+            Shelf::Tagged(tag) => (tag, 0),
+            Shelf::Fact(Subject::Tag(tag)) => (tag, 1),
+            // A tag has all but the last 16 bits of an id.
+            Shelf::Fact(Subject::Order(id)) => (Tag::of(id), 2 << 16 | u32::from(id.0 as u16)),
+            Shelf::Fact(Subject::Call(id)) => (Tag::of(id), 3 << 16 | u32::from(id.0 as u16)),
+            _ => return self.hash_of(shelf),
+        };
+        self.hash_of(&Shelf::Tagged(tag)) << u32::BITS | u128::from(kind)
+    }
+
+    fn hash_of(&self, shelf: &Shelf) -> u128 {
+        u128::from_le_bytes(hash_of("veil/archive", &(*self.secret, shelf)).as_chunks().0[0])
     }
 
     fn damaged(&self) -> VaultError {

@@ -69,12 +69,7 @@ impl Trader {
         request: OrderRequest,
     ) -> Result<(), Error> {
         let rollup = self.rollup();
-        let read = || {
-            let vault = self.shared.vault.share();
-            let rollup = rollup.clone();
-            off_thread(move || TradedOrders::read(&vault, &rollup).map(Arc::new))
-        };
-        let traded = self.shared.traded_orders.get_or_try_init(read).await?.clone();
+        let traded = self.traded_orders().await?;
         let Some(old) = traded.find(id, &request) else { return Ok(()) };
         if ask!(self, Question::Present(Present::HasCall(self.order_id(id.as_str())?)) => Yes)? {
             return Ok(());
@@ -87,6 +82,19 @@ impl Trader {
             result: Ok(vec![order]),
         };
         self.import(Imported { outcomes: vec![outcome], ..Imported::default() }).await
+    }
+
+    async fn traded_orders(&self) -> Result<Arc<TradedOrders>, Error> {
+        if let Some(traded) = self.shared.traded_orders.get() {
+            return Ok(traded.clone());
+        }
+        let vault = self.shared.vault.share();
+        let rollup = self.rollup();
+        let traded = Arc::new(off_thread(move || TradedOrders::read(&vault, &rollup)).await?);
+        if traded.is_whole {
+            let _ = self.shared.traded_orders.set(traded.clone());
+        }
+        Ok(traded)
     }
 
     /// Gives a command without a request id the claim by which its rerun finds the outcome.

@@ -14,7 +14,6 @@ use veil_protocol::{Nullifier, Receipt};
 use super::connection::ask;
 use super::entries::Receipted;
 use super::history::Label;
-use super::receipts::is_due;
 use super::view::View;
 use super::{Error, Wallet};
 use crate::note::posted;
@@ -194,10 +193,9 @@ impl Wallet {
         loop {
             let mut spends = self.trader.spends(self.state.spends_taken).await?;
             let is_unsettled = |spend: &Spend| {
-                spend
-                    .receipt
-                    .as_ref()
-                    .is_some_and(|receipt| !is_due(receipt, &view.ledger.finalized.rollup))
+                spend.receipt.as_ref().is_some_and(|receipt| {
+                    !receipt.promise.is_passed_by(&view.ledger.finalized.rollup)
+                })
             };
             if self.loans.leaves_backlog
                 && let Some(first) = spends.iter().position(is_unsettled)

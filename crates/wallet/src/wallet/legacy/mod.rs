@@ -10,6 +10,7 @@ pub(crate) mod quote_calls;
 pub(super) mod remains;
 mod second;
 mod third;
+mod traded_chains;
 pub(crate) mod traded_orders;
 
 use super::intent::Intent;

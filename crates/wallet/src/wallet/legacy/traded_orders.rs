@@ -3,53 +3,53 @@
 //! That release took an order's id from its request id and terms, and the first link of each chain
 //! posted a tag of that id. So the history shows every folder which request ids have traded.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::{BTreeMap, BTreeSet};
 
 use veil_market::{LimitOrder, OrderId, Rate};
-use veil_protocol::{ChainId, Seed, hash_of};
+use veil_protocol::{ChainId, Nullifier, Receipt, Seed, hash_of};
 
 use super::intent::Request;
 use super::orders::{Limit, Order, OrderRequest, OrderState, Tracked};
-use crate::wallet::entries::{Entry, Link, Status, read_segment};
-use crate::wallet::loading::saved;
-use crate::wallet::state::{State, chain_tag, state_file};
-use crate::wallet::view::View;
-use crate::wallet::{Amount, Error, RequestId, Wallet};
-use crate::{Activity, Mark, Phrase, Rollup, Vault, VaultError, trader};
+use crate::wallet::{Amount, Error, RequestId};
+use crate::{Phrase, Rollup, Swap, Vault, VaultError, trader};
 
 /// A request had this many ids, as an order that never arrived used one up.
 const ATTEMPTS: u64 = 4;
 /// An id ended in so many bits that its request did not choose.
 const CHECK_BITS: u32 = 16;
 
-type ChainTag = [u8; 5];
+pub(super) type ChainTag = [u8; 5];
+/// Each fill has the note that it spent.
+pub(super) type ChainFills = BTreeMap<ChainTag, Vec<(Nullifier, Swap, Option<Receipt>)>>;
 
 pub(crate) struct TradedOrders {
     seed: Seed,
     chain: ChainId,
     tags: BTreeSet<ChainTag>,
-}
-
-impl Wallet {
-    /// Lists the tags once `view` has every trade. No exchange matches a chain any more.
-    pub(in crate::wallet) fn list_traded_orders(&self, view: &View) -> Result<(), Error> {
-        let name = file_name(self.rollup());
-        if view.followed_at.is_none() || view.is_behind || self.vault.dir().join(&name).exists() {
-            return Ok(());
-        }
-        let tags = tags_in(&self.vault, self.rollup(), &self.seed, &self.state)?;
-        Ok(self.vault.save(&name, &tags)?)
-    }
+    /// No more will be found.
+    pub is_whole: bool,
 }
 
 impl TradedOrders {
+    /// The fills have a file of their own, as only a repeat needs them.
+    pub(super) fn save(
+        vault: &Vault,
+        rollup: &Rollup,
+        fills: &ChainFills,
+        is_whole: bool,
+    ) -> Result<(), VaultError> {
+        if !fills.is_empty() {
+            vault.save(&fills_file(rollup), fills)?;
+        } else if !is_whole {
+            return Ok(());
+        }
+        vault.save(&file_name(rollup), &(BTreeSet::from_iter(fills.keys()), is_whole))
+    }
+
     pub fn read(vault: &Vault, rollup: &Rollup) -> Result<Self, Error> {
         let seed = vault.phrase().parse::<Phrase>()?.seed();
-        let tags = match vault.load(&file_name(rollup))? {
-            Some(tags) => tags,
-            None => tags_in(vault, rollup, &seed, &saved_state(vault, rollup)?)?,
-        };
-        Ok(Self { seed, chain: *rollup.chain(), tags })
+        let (tags, is_whole) = vault.load(&file_name(rollup))?.unwrap_or_default();
+        Ok(Self { seed, chain: *rollup.chain(), tags, is_whole })
     }
 
     /// The start of the id under which this request has traded, if it has.
@@ -62,7 +62,7 @@ impl TradedOrders {
         ids.find(|id| self.tags.contains(&self.tag_of(*id)))
     }
 
-    /// That order, as its fills show it. It reads the whole history.
+    /// That order, as its fills show it.
     pub fn order(
         &self,
         vault: &Vault,
@@ -74,19 +74,10 @@ impl TradedOrders {
         let price = Rate::new(1, 1).expect("one is a price");
         let terms = LimitOrder { market, side, size: 0, price, kind, expiry: 0 };
         let mut order = Tracked::new(id, terms, OrderState::Lost);
-        let mut next_keys = HashSet::new();
-        visit_fills(vault, rollup, &saved_state(vault, rollup)?, |entry, link| {
-            let tag = tag_in(&self.seed, link);
-            let is_later_link = next_keys.remove(&link.key) && tag.is_none();
-            if let Activity::Trade(swap) = entry.event.activity
-                && (is_later_link || tag == Some(self.tag_of(id)))
-                && chain_mark(&self.seed, link).is_some()
-            {
-                let successors = self.seed.possible_successors(&self.chain, &link.key, &link.salt);
-                next_keys.extend(successors.map(|keys| keys.key()));
-                order.count_fill(entry.event.id, swap, entry.receipt.as_ref());
-            }
-        })?;
+        let mut fills: ChainFills = vault.require(&fills_file(rollup))?;
+        for (spent, swap, receipt) in fills.remove(&self.tag_of(id)).unwrap_or_default() {
+            order.count_fill(spent, swap, receipt.as_ref());
+        }
         let filled: u64 = order.fills.iter().map(|fill| fill.size).sum();
         let value: u128 = order.fills.iter().map(|fill| u128::from(fill.value)).sum();
         let average = Rate::new(value, filled.into()).ok_or(Error::OtherTerms)?;
@@ -106,8 +97,8 @@ fn file_name(rollup: &Rollup) -> String {
     format!("traded-orders-{}", chain_tag(rollup))
 }
 
-fn saved_state(vault: &Vault, rollup: &Rollup) -> Result<State, VaultError> {
-    Ok(saved(vault, rollup)?.map(|(_, state)| state).unwrap_or_default())
+fn fills_file(rollup: &Rollup) -> String {
+    file_name(rollup) + "-fills"
 }
 
 /// `None` if it has an option that release 0.4.0 lacked.
@@ -127,46 +118,4 @@ fn old_form(request: &trader::OrderRequest) -> Option<OrderRequest> {
         lifetime_ms,
         fills,
     })
-}
-
-fn tags_in(
-    vault: &Vault,
-    rollup: &Rollup,
-    seed: &Seed,
-    state: &State,
-) -> Result<BTreeSet<ChainTag>, VaultError> {
-    let mut tags = BTreeSet::new();
-    visit_fills(vault, rollup, state, |_, link| tags.extend(tag_in(seed, link)))?;
-    Ok(tags)
-}
-
-/// Shows `visit` each fill of an order that stands, the oldest first.
-fn visit_fills(
-    vault: &Vault,
-    rollup: &Rollup,
-    state: &State,
-    mut visit: impl FnMut(&Entry, Link),
-) -> Result<(), VaultError> {
-    let mut visit_entry =
-        |entry: &Entry| entry.link.into_iter().for_each(|link| visit(entry, link));
-    for segment in 0..state.history.segments() {
-        read_segment(vault, &state_file(rollup), segment)?.iter().for_each(&mut visit_entry);
-    }
-    state.history.recent().iter().for_each(&mut visit_entry);
-    for held in state.receipted.iter().filter(|held| !held.disowned) {
-        let link = held.own_leg().map(Link::of);
-        visit_entry(&Entry { link, ..Entry::promised(held, Status::Receipted) });
-    }
-    Ok(())
-}
-
-fn chain_mark(seed: &Seed, Link { key, salt }: Link) -> Option<Mark> {
-    [Mark::Order, Mark::Immediate].into_iter().find(|mark| mark.is_on(seed, &key, &salt))
-}
-
-/// The tag that `link` posts, if it is the first of a chain.
-fn tag_in(seed: &Seed, link: Link) -> Option<ChainTag> {
-    let is_first = link.salt != chain_mark(seed, link)?.link_salt(seed, &link.key);
-    let mask = hash_of("veil/chain-mask", &(seed, link.key));
-    is_first.then(|| std::array::from_fn(|at| link.salt.0[at] ^ mask[at]))
 }

@@ -14,6 +14,10 @@ pub struct Checked {
 }
 
 impl Checked {
+    pub fn message(&self) -> &FromExchange {
+        &self.message
+    }
+
     /// Keeps the order of the `messages`, which may be for several desks on the chain of `charter`.
     pub fn all(charter: &Charter, messages: Vec<FromExchange>) -> Vec<Self> {
         let key = charter.receipt_key;
@@ -25,6 +29,7 @@ impl Checked {
         }
         let distinct = Vec::from_iter(receipts.values().cloned());
         let are_signed = match &distinct[..] {
+            [] => false,
             [receipt] => receipt.is_signed(charter.chain(), &key),
             several => Receipt::are_signed(several, charter.chain(), &key),
         };

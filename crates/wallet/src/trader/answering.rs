@@ -6,10 +6,10 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::sleep;
-use veil_api::trading;
-use veil_desk::{Briefing, Call, CallId, Failure, Input, Origin, Status, Stream, Wish};
+use veil_desk::{Briefing, Call, CallId, Failure, Input, Origin, Status, Wish};
 use veil_market::{Cause, ExchangeId, OrderId, Pair};
 
+use super::checking::Said;
 use super::engine::{Caller, DISK_PATIENCE, Engine};
 use super::error::TradeError;
 use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
@@ -74,14 +74,14 @@ impl Clerk {
     pub async fn run(
         mut self,
         mut events: mpsc::UnboundedReceiver<Event>,
-        mut heard: mpsc::Receiver<(Stream, trading::Event)>,
+        mut heard: mpsc::Receiver<Said>,
     ) -> Result<(), String> {
         let mut taken = Vec::new();
         let mut said = Vec::new();
         loop {
             self.engine.exchanges.notice_silence();
             said.extend(std::iter::from_fn(|| heard.try_recv().ok()).take(BATCH));
-            said.drain(..).for_each(|(stream, event)| self.engine.exchanges.hear(stream, event));
+            said.drain(..).for_each(|said| self.engine.exchanges.hear(said));
             self.engine.pass_on_exchanges();
             taken.extend(std::iter::from_fn(|| events.try_recv().ok()).take(BATCH));
             let is_last = taken.iter().any(|event| matches!(event, Event::Stop));

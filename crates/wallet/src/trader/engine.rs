@@ -111,8 +111,12 @@ impl Engine {
     pub const START: Duration = Duration::from_hours(1);
 
     pub fn handle(&mut self, input: Input) {
-        if let Input::Answer(signed) | Input::Exchange(_, FromExchange::Answer(signed)) = &input {
-            self.note_if_cancel_came_late(signed);
+        match &input {
+            Input::Answer(signed) => self.note_if_cancel_came_late(signed),
+            Input::Checked(_, checked) if let FromExchange::Answer(signed) = checked.message() => {
+                self.note_if_cancel_came_late(signed)
+            }
+            _ => {}
         }
         self.desk.handle(input, self.time_at(Instant::now()));
     }

@@ -4,10 +4,13 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use veil_api::trading::{Event, Heard, Link, Member, Rejection, Traders};
 use veil_desk::{Input, Stream};
 use veil_market::{ExchangeId, FromExchange, Pair, Prices, Term, ToExchange};
+
+use super::checking::{Said, check};
+use crate::Connection;
 
 /// A leader sends the clock every half second, so one that is silent for this long counts as lost.
 const SILENCE: Duration = Duration::from_secs(2);
@@ -55,8 +58,14 @@ struct Lead {
 }
 
 impl Exchanges {
-    pub fn new(traders: Traders, runtime: Handle) -> (Self, mpsc::Receiver<(Stream, Event)>) {
-        let (heard, receiver) = mpsc::channel(HEARD_QUEUED);
+    pub fn new(
+        traders: Traders,
+        connection: watch::Receiver<Connection>,
+        runtime: Handle,
+    ) -> (Self, mpsc::Receiver<Said>) {
+        let (heard, unchecked) = mpsc::channel(HEARD_QUEUED);
+        let (checked, receiver) = mpsc::channel(HEARD_QUEUED);
+        runtime.spawn(check(unchecked, connection, checked));
         let exchanges = Self {
             traders,
             runtime,
@@ -101,7 +110,7 @@ impl Exchanges {
         self.lines_of(exchange).for_each(|(_, line)| line.link.send(0, message.clone()));
     }
 
-    pub fn hear(&mut self, stream: Stream, event: Event) {
+    pub fn hear(&mut self, Said { stream, event, items }: Said) {
         let now = Instant::now();
         if now > std::mem::replace(&mut self.last_event, now) + SILENCE {
             self.backlog_until = now + BACKLOG_TIME;
@@ -109,7 +118,7 @@ impl Exchanges {
         let leader = self.leader(stream.exchange).map(|(leader, _)| leader);
         let Some(line) = self.lines.get_mut(&stream) else { return };
         line.is_closed = matches!(event, Event::Closed(_));
-        let Event::Heard(Heard { news, items, has_more_prices, rejected, .. }) = event else {
+        let Event::Heard(Heard { news, has_more_prices, rejected, .. }) = event else {
             line.lead = None;
             return self.inputs.push(Input::Closed(stream));
         };
@@ -131,8 +140,9 @@ impl Exchanges {
         if let Some(lead) = &mut line.lead {
             lead.has_all_prices |= !has_more_prices;
         }
-        messages.extend(news.into_iter().chain(items.into_iter().map(|(_, item)| item)));
+        messages.extend(news);
         self.inputs.extend(messages.into_iter().map(|message| Input::Exchange(stream, message)));
+        self.inputs.extend(items.into_iter().map(|item| Input::Checked(stream, item)));
         self.announce(stream.exchange, (leader == Some(stream) && !is_new_term).then_some(pairs));
     }
 

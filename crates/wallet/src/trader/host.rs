@@ -11,12 +11,13 @@ use tokio::runtime::Handle;
 use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
-use veil_api::trading::{self, Traders};
-use veil_desk::{Desk, Setup, Stream, trader_key};
+use veil_api::trading::Traders;
+use veil_desk::{Desk, Setup, trader_key};
 use veil_protocol::hash_of;
 
 use super::answering::Clerk;
 use super::archive::{Archive, Facts};
+use super::checking::Said;
 use super::engine::{Disk, Engine, Routes, chain_of};
 use super::error::TradeError;
 use super::exchanges::Exchanges;
@@ -173,7 +174,7 @@ impl Start {
         fault.send_replace(timers.expect("timers need no resources").block_on(running).err());
     }
 
-    fn engine(&self) -> Result<(Engine, mpsc::Receiver<(Stream, trading::Event)>), Error> {
+    fn engine(&self) -> Result<(Engine, mpsc::Receiver<Said>), Error> {
         let Self { vault, connection, runtime, events, .. } = self;
         let rollup = connection.rollup();
         let seed = seed_in(vault.phrase())?;
@@ -188,7 +189,9 @@ impl Start {
         };
         let keys = [trader_key(&seed, rollup.chain())].into();
         let traders = Traders { chain: *rollup.chain(), keys, watch_prices: true };
-        let (exchanges, heard) = Exchanges::new(traders, runtime.clone());
+        let gateways = Gateways::new(connection.clone(), runtime.clone(), events.clone());
+        let (exchanges, heard) =
+            Exchanges::new(traders, gateways.connection.subscribe(), runtime.clone());
         let setup = Setup {
             seed,
             chain: chain_of(rollup, Duration::ZERO, routes.listing.as_deref()),
@@ -201,7 +204,7 @@ impl Start {
             desk: Desk::start(setup, &loaded, Engine::START),
             epoch: Instant::now(),
             exchanges,
-            gateways: Gateways::new(connection.clone(), runtime.clone(), events.clone()),
+            gateways,
             records,
             routes,
             disk: Disk::default(),

@@ -9,11 +9,12 @@
 //! | `ordering`, `quoting`, `reading`, `lending`, `upgrading` | Have the handle's calls |
 //! | `handle`, `messages`, `visiting` | Find the desk, and carry questions to it |
 //! | `host`, `engine`, `answering`, `workload` | Run the desk on a thread of its own |
-//! | `exchanges`, `gateways`, `listing` | Carry its messages |
+//! | `exchanges`, `checking`, `gateways`, `listing` | Carry its messages |
 //! | `records`, `entry`, `writing`, `archive`, `claims` | Keep its records, what is past, and marks of interrupted commands |
 
 mod answering;
 mod archive;
+mod checking;
 mod claims;
 mod engine;
 mod entry;

@@ -17,7 +17,9 @@ use veil_protocol::AccountId;
 use self::overviews::{LINES_MAX, Overviews};
 use crate::trader::{Host, News, Pulse, Reach, TradeError, Trader};
 use crate::wallet::overview::Overview;
-use crate::{Balance, Connection, Error, Line, Notice, Phrase, RequestId, Vault, Wallet};
+use crate::{
+    Balance, Connection, Error, Line, Notice, Phrase, RequestId, Selection, Vault, Wallet,
+};
 
 /// Each has a thread, and they take turns at the folder.
 const COMMANDS_MAX: usize = 64;
@@ -343,7 +345,8 @@ impl Shared {
         }
         let Ok(mut pulse) = self.trader.pulse().await else { return Ok(None) };
         let kept = self.overviews.lock().read(lines, &pulse);
-        let is_trading = pulse.is_busy || self.overviews.lock().has_long_backlog(&pulse);
+        let backlog = self.overviews.lock().backlog(&pulse);
+        let is_trading = pulse.is_busy || backlog > self.trader.connection().unsettled_max;
         if Arc::strong_count(&self.running) > 1 && self.vault.is_taken() && kept.is_some() {
             pulse.is_in_touch = false;
         } else if !is_trading && !pulse.is_crowded {

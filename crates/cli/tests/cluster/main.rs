@@ -1,5 +1,6 @@
 //! The `veil wallet` and `veil ledger` commands against real clusters.
 
+mod backlog;
 mod backups;
 mod bot;
 mod builders;

@@ -16,19 +16,19 @@ use crate::harness::{
 };
 
 const THREE: &str = "--sequencers 3 --gateways 1 --exchanges 0";
-const SEQUENCERS: [&str; 3] = ["sequencer-0", "sequencer-1", "sequencer-2"];
+pub const SEQUENCERS: [&str; 3] = ["sequencer-0", "sequencer-1", "sequencer-2"];
 
 fn ledger_status(cluster: &Cluster) -> LedgerStatus {
     block_on(async { cluster.ledger().status().await.unwrap() })
 }
 
-fn wipe(cluster: &Cluster, name: &str) {
+pub fn wipe(cluster: &Cluster, name: &str) {
     cluster.json(&format!("cluster stop {name}"));
     fs::remove_dir_all(cluster.path(&format!("cluster/{name}/data"))).unwrap();
 }
 
 /// Without `--yes` it only says what it would give up.
-fn rebuild(cluster: &Cluster) {
+pub fn rebuild(cluster: &Cluster) {
     let stopped = || {
         let status = cluster.json("cluster status");
         let nodes = status["nodes"].as_array().unwrap().iter().filter(|it| it["up"] == false);

@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::trader::Pulse;
-use crate::wallet::backlog::UNSETTLED_MAX;
 use crate::wallet::overview::Overview;
 
 /// An overview asks the ledger about the wallet's accounts, so it is made only this long after a read.
@@ -48,8 +47,8 @@ impl Overviews {
         self.latest = None;
     }
 
-    /// Whether a read of the whole wallet would first have to take very many of the desk's actions.
-    pub fn has_long_backlog(&self, pulse: &Pulse) -> bool {
-        pulse.last_spend > self.spends_taken + UNSETTLED_MAX
+    /// How many of the desk's actions a read of the whole wallet would first have to take.
+    pub fn backlog(&self, pulse: &Pulse) -> u64 {
+        pulse.last_spend.saturating_sub(self.spends_taken)
     }
 }

@@ -30,7 +30,7 @@ impl Workload {
     pub fn count_briefing(&mut self, briefing: &Briefing, desk: &Desk) {
         let hands_over = |sighting: &Sighting| match sighting {
             Sighting::Found(held, _) => !desk.has_had_note(held.note.head.posted_key()),
-            Sighting::Exited(_) | Sighting::Broken(_) => true,
+            Sighting::Exited(_) | Sighting::Broken(_) | Sighting::Paid(..) => true,
             Sighting::Spent(..) => false,
         };
         if briefing.sightings.iter().any(hands_over) || briefing.kept != self.kept {

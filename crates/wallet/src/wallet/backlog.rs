@@ -18,9 +18,6 @@ use super::view::View;
 use super::{Error, Wallet};
 use crate::Activity;
 
-/// A daemon's own catching up leaves the desk's actions alone while more than this many are unsettled.
-pub(crate) const UNSETTLED_MAX: u64 = 2048;
-
 impl Wallet {
     /// Reads the desk's actions that a scan up to `finalized` should find.
     pub(super) async fn expect_spends(&mut self, finalized: &Header) {
@@ -68,7 +65,7 @@ impl Wallet {
         let last = self.trader.pulse().await?.last_spend;
         let untaken = last.saturating_sub(self.state.spends_taken);
         if untaken == 0
-            || untaken + (self.state.receipted.len() as u64) <= UNSETTLED_MAX
+            || untaken + (self.state.receipted.len() as u64) <= self.connection.unsettled_max
             || view.ledger.finalized.frozen
         {
             return Ok(false);

@@ -33,6 +33,7 @@ pub struct Connection {
     pub(super) limits: Limits,
     pub(super) checkpoint_every: Duration,
     pub(super) read_whole_up_to: u64,
+    pub(crate) unsettled_max: u64,
     pub(super) auditor: Option<String>,
     /// The way to one exchange, in the place of the addresses that the operator lists.
     pub(crate) exchange: Option<Vec<NodeUrl>>,
@@ -120,6 +121,7 @@ impl Connection {
         Self {
             auditor: None,
             read_whole_up_to: READ_WHOLE_UP_TO,
+            unsettled_max: 2048,
             ledger: ledger.voting(),
             dealings: Arc::default(),
             rollup: rollup.into(),
@@ -159,6 +161,11 @@ impl Connection {
     /// part of them. The default is 1 MiB.
     pub fn with_whole_batches_up_to(self, bytes: u64) -> Self {
         Self { read_whole_up_to: bytes, ..self }
+    }
+
+    /// Catching up leaves the desk's actions with the desk while more than `count` are unsettled.
+    pub fn with_unsettled_up_to(self, count: u64) -> Self {
+        Self { unsettled_max: count, ..self }
     }
 
     /// The chain behind the connection.

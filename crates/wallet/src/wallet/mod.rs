@@ -6,7 +6,7 @@
 mod absence;
 mod accounts;
 mod awaiting;
-pub(crate) mod backlog;
+mod backlog;
 mod balance;
 mod borrowing;
 mod claims;

@@ -10,6 +10,7 @@ use veil_protocol::{ChainId, Nullifier, Receipt, Seed, hash_of};
 
 use super::intent::Request;
 use super::orders::{Limit, Order, OrderRequest, OrderState, Tracked};
+use crate::wallet::state::chain_tag;
 use crate::wallet::{Amount, Error, RequestId};
 use crate::{Phrase, Rollup, Swap, Vault, VaultError, trader};
 

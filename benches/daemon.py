@@ -267,16 +267,21 @@ def time_commands(wallet: Wallet) -> None:
         timed(f"veil wallet {command}", partial(wallet, *command.split()))
 
 
+def confine_provers(cluster: Path, count: int) -> None:
+    """Proving 5,000 fills a second takes over 40 cores, so on one machine they fall behind."""
+    cores = ",".join(map(str, sorted(os.sched_getaffinity(0))[-count:]))
+    for node in veil("cluster", "status", "--dir", cluster)["nodes"]:
+        if node["role"] == "prover":
+            subprocess.check_output(["taskset", "-apc", cores, str(node["pid"])])
+
+
 def measure(work: Path, options: argparse.Namespace) -> None:
     with ThreadPoolExecutor() as owners:
         maker, taker = owners.map(partial(Wallet, work), ["maker", "taker"])
     for base in BASES:
         maker("sell", 10**8, f"{base}/T0", "--price", PRICES["buy"])
         maker("buy", 10**8, f"{base}/T0", "--price", PRICES["sell"])
-    # Proving 5,000 fills a second takes over 40 cores, so provers get only idle time, and runs are short.
-    for node in veil("cluster", "status", "--dir", work / "cluster")["nodes"]:
-        if node["role"] == "prover":
-            subprocess.run(["chrt", "-aip", "0", str(node["pid"])], check=True)
+    confine_provers(work / "cluster", options.prover_cores)
     with Daemon(taker) as daemon:
         asyncio.run(trade(daemon, options))
         if options.resting is not None:
@@ -294,6 +299,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=float, default=3, help="seconds, reported apart")
     parser.add_argument("--batch", type=int, default=1, help="orders in each call")
     parser.add_argument("--missing", type=float, default=0, help="the share priced not to fill")
+    parser.add_argument("--prover-cores", type=int, default=1)
     parser.add_argument("--resting", type=int, help="then rest so many, and time each command")
     options, flags = parser.parse_known_args()
     os.environ["VEIL_PASSPHRASE"] = "benchmark"

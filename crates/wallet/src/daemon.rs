@@ -17,9 +17,7 @@ use veil_protocol::AccountId;
 use self::overviews::{LINES_MAX, Overviews};
 use crate::trader::{Host, News, Pulse, Reach, TradeError, Trader};
 use crate::wallet::overview::Overview;
-use crate::{
-    Balance, Connection, Error, Line, Notice, Phrase, RequestId, Selection, Vault, Wallet,
-};
+use crate::{Balance, Connection, Error, Line, Notice, RequestId, Selection, Vault, Wallet};
 
 /// Each has a thread, and they take turns at the folder.
 const COMMANDS_MAX: usize = 64;
@@ -78,7 +76,7 @@ impl Daemon {
         vault.release();
         let (trader, host) = Trader::hosting(&vault, &connection).await?;
         let shared = Arc::new(Shared {
-            account: vault.phrase().parse::<Phrase>()?.seed().account_key().public(),
+            account: crate::phrase::seed_in(vault.phrase())?.account_key().public(),
             overviews: Arc::default(),
             running: Arc::default(),
             vault,

@@ -48,7 +48,7 @@ impl TradedOrders {
     }
 
     pub fn read(vault: &Vault, rollup: &Rollup) -> Result<Self, Error> {
-        let seed = vault.phrase().parse::<Phrase>()?.seed();
+        let seed = crate::phrase::seed_in(vault.phrase())?;
         let (tags, is_whole) = vault.load(&file_name(rollup))?.unwrap_or_default();
         Ok(Self { seed, chain: *rollup.chain(), tags, is_whole })
     }

@@ -12,7 +12,7 @@ use super::intent::Request;
 use super::orders::{Limit, Order, OrderRequest, OrderState, Tracked};
 use crate::wallet::state::chain_tag;
 use crate::wallet::{Amount, Error, RequestId};
-use crate::{Phrase, Rollup, Swap, Vault, VaultError, trader};
+use crate::{Rollup, Swap, Vault, VaultError, trader};
 
 /// A request had this many ids, as an order that never arrived used one up.
 const ATTEMPTS: u64 = 4;

@@ -54,6 +54,7 @@ enum Fleeting {
 #[derive(Default)]
 struct Layer {
     last_entry: u64,
+    bytes: usize,
     values: BTreeMap<Key, Vec<u8>>,
     fleeting: BTreeMap<Fleeting, Vec<Key>>,
 }
@@ -203,9 +204,9 @@ impl Archive {
         !self.recent.lock().closed.is_empty()
     }
 
-    /// How many values have come since the last checkpoint.
-    pub fn open_values(&self) -> usize {
-        self.recent.lock().open.values.len()
+    /// How much has come since the last checkpoint.
+    pub fn open_bytes(&self) -> usize {
+        self.recent.lock().open.bytes
     }
 
     /// The last of the log's entries that the tree is known to have. Filing one again does no harm.
@@ -295,7 +296,9 @@ impl Archive {
     fn put(&self, shelf: &Shelf, number: u64, value: &impl BorshSerialize) -> Key {
         let key = (self.place_of(shelf), number);
         let bytes = borsh::to_vec(value).expect("writing to memory cannot fail");
-        self.recent.lock().open.values.insert(key, bytes);
+        let open = &mut self.recent.lock().open;
+        open.bytes += bytes.len();
+        open.values.insert(key, bytes);
         key
     }
 

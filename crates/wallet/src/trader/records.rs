@@ -22,10 +22,11 @@ use super::views::OrderFill;
 use super::writing::{Job, Writer};
 use crate::{Rollup, Vault, VaultError};
 
-/// Filing costs less for each value in larger layers, so checkpoints are at least this far apart.
+/// A checkpoint costs several syncs, so the next waits this long, or until the past has grown by [`LAYER_BYTES`].
 const CHECKPOINT_GAP: Duration = Duration::from_millis(500);
-/// Once this many values wait in memory, the log waits for the archive.
-const UNFILED_MAX: usize = 1 << 16;
+const LAYER_BYTES: usize = 1 << 20;
+/// Once this much waits in memory, the log waits for the archive.
+const UNFILED_BYTES_MAX: usize = 16 << 20;
 
 /// Nothing here waits for the disk, but dropping it does.
 pub(super) struct Records {
@@ -114,8 +115,9 @@ impl Records {
 
     /// A checkpoint only repeats the records before it, so it is left out while the archive is busy.
     pub fn checkpoint(&mut self, record: Box<Record>) {
-        let is_early = Instant::now() < self.next_checkpoint || self.archive.is_filing();
-        if is_early && self.archive.open_values() < UNFILED_MAX {
+        let unfiled = self.archive.open_bytes();
+        let is_early = Instant::now() < self.next_checkpoint && unfiled < LAYER_BYTES;
+        if is_early || (self.archive.is_filing() && unfiled < UNFILED_BYTES_MAX) {
             return;
         }
         self.next_checkpoint = Instant::now() + CHECKPOINT_GAP;

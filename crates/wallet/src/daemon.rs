@@ -12,7 +12,6 @@ use tokio::time::{sleep, timeout};
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_market::GUARD_LIFETIME;
-use veil_protocol::AccountId;
 
 use self::overviews::{LINES_MAX, Overviews};
 use crate::trader::{Host, News, Pulse, Reach, TradeError, Trader};
@@ -42,7 +41,6 @@ struct Shared {
     trader: Trader,
     host: Arc<Host>,
     sessions: Mutex<Sessions>,
-    account: AccountId,
     overviews: Arc<Mutex<Overviews>>,
     /// Each running command has a clone.
     running: Arc<()>,
@@ -76,7 +74,6 @@ impl Daemon {
         vault.release();
         let (trader, host) = Trader::hosting(&vault, &connection).await?;
         let shared = Arc::new(Shared {
-            account: crate::phrase::seed_in(vault.phrase())?.account_key().public(),
             overviews: Arc::default(),
             running: Arc::default(),
             vault,
@@ -143,11 +140,6 @@ impl Daemon {
             result
         };
         self.shared.with_wallet(counted).await
-    }
-
-    /// The owner's ledger account.
-    pub fn account(&self) -> AccountId {
-        self.shared.account
     }
 
     /// As [`Wallet::balance`]. While that would be slow, the rollup's part comes from the desk's memory,

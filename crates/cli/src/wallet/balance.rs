@@ -4,7 +4,7 @@ use std::time::{Duration, UNIX_EPOCH};
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_protocol::{AccountId, Asset, Height};
+use veil_protocol::{Asset, Height};
 use veil_wallet::{Balance, Invoice, Rollup, Wallet};
 
 use super::session::Funds;
@@ -86,13 +86,13 @@ impl Command {
 }
 
 pub fn print(session: &Session, wallet: Wallet, balance: &Balance) -> anyhow::Result<()> {
-    let report = BalanceReport::new(wallet.rollup(), wallet.account(), balance);
+    let report = BalanceReport::new(wallet.rollup(), balance);
     drop(wallet);
     session.output.print(&report, report.lines().join("\n"))
 }
 
 impl BalanceReport {
-    pub fn new(rollup: &Rollup, account: AccountId, balance: &Balance) -> Self {
+    pub fn new(rollup: &Rollup, balance: &Balance) -> Self {
         let list = |totals| Funds::list(rollup, totals);
         let unfinished = |it: &veil_wallet::Unfinished| Unfinished {
             command: it.verb,
@@ -109,7 +109,7 @@ impl BalanceReport {
             invoices: (balance.invoices.iter())
                 .map(|invoice| InvoiceTerms::of(rollup, invoice))
                 .collect(),
-            account: veil_protocol::Address(account).to_string(),
+            account: veil_protocol::Address(balance.account_id).to_string(),
             ledger_balances: list(&balance.account),
             ledger_accounts: (balance.by_account.iter())
                 .map(|(id, held)| LedgerAccount {
@@ -119,7 +119,7 @@ impl BalanceReport {
                 .collect(),
             unfinished: balance.unfinished.iter().map(unfinished).collect(),
             up_to_date: balance.up_to_date,
-            watch_only: wallet.is_watch_only(),
+            watch_only: balance.is_watch_only,
         }
     }
 

@@ -9,6 +9,10 @@ use crate::{Invoice, Offer, Totals, totals};
 /// An owner's funds.
 #[derive(Clone)]
 pub struct Balance {
+    /// As [`Wallet::account`].
+    pub account_id: AccountId,
+    /// As [`Wallet::is_watch_only`].
+    pub is_watch_only: bool,
     /// All that is in the rollup: final deposits and receipted trades count, and so do open offers and orders.
     pub total: Totals,
     /// The part of the total that is set aside for `offers`.
@@ -69,6 +73,8 @@ impl Wallet {
         let accounts = self.accounts_ahead(view).await?;
         let held = accounts.each.iter().map(|account| (account.id, account.staying()));
         Ok(Balance {
+            account_id: self.account(),
+            is_watch_only: self.is_watch_only(),
             total,
             in_offers,
             in_orders: less(&unlent, &available),

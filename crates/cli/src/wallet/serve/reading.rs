@@ -74,7 +74,7 @@ pub struct LatestHistory {
 )]
 pub async fn balance(State(daemon): State<Daemon>) -> Answer<BalanceReport> {
     let balance = daemon.balance().await?;
-    Ok(Json(BalanceReport::new(&daemon.trader().rollup(), daemon.account(), &balance)))
+    Ok(Json(BalanceReport::new(&daemon.trader().rollup(), &balance)))
 }
 
 /// Deposits, trades and withdrawals, oldest first.

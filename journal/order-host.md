@@ -109,9 +109,9 @@ a `Set` never reaches the log, so only the folder can know of it.
 
 ## Limits
 
-- A loss of power can take a written call for quotes, whose repeat then counts as new.
+- A loss of power can take a written call for quotes, whose repeat then counts as new. That has [since been fixed](bugs/power_loss_repeats_quotes.md).
 - After a crash, the repeat of a setting is `done` if its quote ever opened, even if that `Set` was lost. The restart has ended the quote in any case.
 - The desk's thread reads the tree. A disk whose *reads* hang can hold up a daemon's cancel, though not a command's copy once that has started.
 - redb checks no page as it reads. Each value is authenticated, but damage to a key would look like an id that was never used.
-- Two folders that run one request id at the same moment can end its order, if one of them lacks the funds and bars the id just after the other has opened it.
+- Two folders that run one request id at the same moment can end its order, if one of them lacks the funds and bars the id just after the other has opened it. That has [since been fixed](bugs/undecided_order_cancels_standbys.md).
 - The moves of a run that was killed are missing from its rerun's outcome. They are in `history --all`.

@@ -4,7 +4,7 @@
 
 use veil_protocol::{Asset, Balances, Fee, Slot};
 
-use crate::pool::{Entry, Key, Pool, Use, held, slot_for};
+use crate::pool::{Entry, Fitness, Key, Pool, Use, held, slot_for};
 
 /// How many of the fullest notes are looked at before one of them is made to fit.
 const PROBES: usize = 16;
@@ -121,6 +121,21 @@ impl Planner<'_> {
             }
             None => Err(self.gather(need)),
         }
+    }
+
+    /// The smallest note on which an order can rest as it is. What else the note holds comes out only
+    /// by a replacement, so the other free notes must have at least as much of each asset.
+    pub fn to_rest_on(&self, need: &Need, allowance: u64) -> Option<&Entry> {
+        let can_spare = |Slot { asset, amount }| {
+            let allowed = if asset == need.funds.asset { allowance } else { 0 };
+            let elsewhere = self.pool.sum(Use::Free, asset) - u128::from(amount);
+            u128::from(amount.saturating_sub(allowed)) <= elsewhere
+        };
+        self.pool.holding(need.funds).take(PROBES).find(|note| {
+            note.fitness == Fitness::Ready
+                && need.is_met_by(&note.balances)
+                && note.balances.held().all(can_spare)
+        })
     }
 
     /// Halves the note `key` if fewer than `wanted` notes could meet `need`, and both halves would.

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veil_protocol::{Asset, Balances, PublicKey, SlotIndex};
+use veil_protocol::{Asset, Balances, PublicKey, Slot, SlotIndex};
 
 /// The key that signs for a note. All the notes of a line share one.
 pub(crate) type Key = PublicKey;
@@ -46,8 +46,6 @@ pub(crate) struct Entry {
 pub(crate) struct Pool {
     entries: BTreeMap<Key, Entry>,
     ranked: BTreeSet<(Use, Asset, u64, Key)>,
-    /// The free notes that are ready for an order and hold a single asset.
-    bare: BTreeSet<(Asset, u64, Key)>,
     sums: BTreeMap<(Use, Asset), u128>,
 }
 
@@ -66,12 +64,6 @@ impl Entry {
     pub fn held(&self, asset: Asset) -> u64 {
         held(&self.balances, asset)
     }
-
-    fn is_bare(&self) -> bool {
-        self.usage == Use::Free
-            && self.fitness == Fitness::Ready
-            && self.balances.held().count() == 1
-    }
 }
 
 impl Pool {
@@ -81,9 +73,6 @@ impl Pool {
         for slot in entry.balances.held() {
             self.ranked.insert((entry.usage, slot.asset, slot.amount, entry.key));
             *self.sums.entry((entry.usage, slot.asset)).or_default() += u128::from(slot.amount);
-            if entry.is_bare() {
-                self.bare.insert((slot.asset, slot.amount, entry.key));
-            }
         }
         self.entries.insert(entry.key, entry);
     }
@@ -93,8 +82,11 @@ impl Pool {
         for slot in entry.balances.held() {
             self.ranked.remove(&(entry.usage, slot.asset, slot.amount, entry.key));
             *self.sums.entry((entry.usage, slot.asset)).or_default() -= u128::from(slot.amount);
-            self.bare.remove(&(slot.asset, slot.amount, entry.key));
         }
+    }
+
+    pub fn keys(&self) -> impl Iterator<Item = &Key> {
+        self.entries.keys()
     }
 
     pub fn get(&self, key: &Key) -> Option<&Entry> {
@@ -107,10 +99,14 @@ impl Pool {
         self.ranked.range(all).rev().map(|(.., key)| &self.entries[key])
     }
 
-    /// The smallest free note that is ready for an order, and holds only `asset`, in such an amount.
-    pub fn bare(&self, asset: Asset, least: u64, most: u64) -> Option<&Entry> {
-        let fitting = (asset, least, FIRST_KEY)..=(asset, most, LAST_KEY);
-        self.bare.range(fitting).next().map(|(.., key)| &self.entries[key])
+    /// The free notes that hold at least these `funds`, the smallest first.
+    pub fn holding(&self, Slot { asset, amount }: Slot) -> impl Iterator<Item = &Entry> {
+        let enough = (Use::Free, asset, amount, FIRST_KEY)..=(Use::Free, asset, u64::MAX, LAST_KEY);
+        self.ranked.range(enough).map(|(.., key)| &self.entries[key])
+    }
+
+    pub fn is_ready(&self, key: &Key) -> bool {
+        self.get(key).is_some_and(|note| note.fitness == Fitness::Ready)
     }
 
     pub fn sum(&self, usage: Use, asset: Asset) -> u128 {

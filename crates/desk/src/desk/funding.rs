@@ -3,7 +3,7 @@
 //! | Order | Stands on |
 //! |---|---|
 //! | Immediate | Any note that holds enough, which is free again when it ends |
-//! | Resting | A note that is split off with just its amount, and its fees if it may take |
+//! | Resting | A small note that holds enough, or else one that is split off with just its amount, and its fees if it may take |
 //! | Quote | The same, with up to four times its amount while funds are idle |
 //!
 //! A replacement stands on the old row's note, which is for `replacing`.
@@ -14,7 +14,7 @@ use veil_market::{LimitOrder, MATCH_FILLS_MAX, OrderId};
 use veil_protocol::{Asset, Slot};
 
 use super::signing::{Draft, FILLS_USUAL, QUOTE_ROOM};
-use super::state::Desk;
+use super::state::{Desk, Waiter};
 use crate::call::Failure;
 use crate::order::{Order, Replacing, give_and_get};
 use crate::planner::{Move, Need, Obstacle, Patience, fee_max};
@@ -102,6 +102,19 @@ impl Desk {
         if is_early || waiting > 1 { Patience::Waits } else { Patience::Gathers }
     }
 
+    /// How many of those who wait came with this order, or soon after it. The rest have piled up
+    /// because answers are slow, and more notes would only add moves to the exchange's backlog.
+    fn crowd_behind(&self, first: &Order) -> usize {
+        let (given, _) = first.wanted.order.assets();
+        let is_later = |id: &OrderId| {
+            self.orders
+                .get(*id)
+                .is_some_and(|order| order.work.arrived > first.work.arrived + PATIENCE)
+        };
+        let came_with_it = |waiter: &Waiter| !matches!(waiter, Waiter::Order(id) if is_later(id));
+        self.queues.get(&given).map_or(0, |queue| queue.waiters.partition_point(came_with_it))
+    }
+
     fn draft_first(&self, order: &Order, waiting: usize) -> Result<Draft, Obstacle> {
         let terms = LimitOrder { size: order.left(), ..order.wanted.order };
         let fills = self.fills_to_pay(order);
@@ -131,13 +144,12 @@ impl Desk {
         let planner = self.planner();
         let need = self.need_of(order, &terms, fills);
         let patience = self.patience(order, waiting);
-        let is_ready =
-            |key: &Key| self.notes.pool.get(key).is_some_and(|note| note.fitness == Fitness::Ready);
+        let is_ready = |key: &Key| self.notes.pool.is_ready(key);
         let mut key = planner.find(&need, patience)?;
         if !is_ready(&key) {
             key = planner.find(&need.and_fees(planner.fee), patience)?;
         }
-        let wanted = if waiting < CROWD { 0 } else { 2 * waiting };
+        let wanted = if waiting < CROWD { 0 } else { 2 * self.crowd_behind(order) };
         if let Some(split) = planner.spread(&key, &need, wanted) {
             return Err(Obstacle::Crowd(split));
         }
@@ -158,19 +170,41 @@ impl Desk {
         let need = self.need_of(order, &terms, fills);
         let Slot { asset, amount } = need.funds;
         let room = if order.work.quote.is_some() { QUOTE_ROOM } else { 1 };
-        let bare = self.notes.pool.bare(asset, amount, amount.saturating_mul(room));
-        if let Some(note) = bare.filter(|_| need.fees == 0) {
-            let size = terms.size.saturating_mul(note.held(asset) / amount);
-            return Ok(Draft::on(note.key, LimitOrder { size, ..terms }, fills));
+        let fitting = planner.to_rest_on(&need, amount.saturating_mul(room));
+        if let Some(note) = fitting.filter(|_| need.fees == 0) {
+            let size = terms.size.saturating_mul((note.held(asset) / amount).min(room));
+            let roomy = LimitOrder { size, ..terms };
+            let fits = roomy.total().is_ok()
+                && self.need_of(order, &roomy, fills).is_met_by(&note.balances);
+            return Ok(Draft::on(note.key, if fits { roomy } else { terms }, fills));
         }
         let with_split = Need { room: None, ..need.and_fees(planner.fee) };
         let from = planner.find(&with_split, self.patience(order, waiting))?;
-        if let Some(split) = planner.spread(&from, &with_split, waiting / SPLITS_A_NOTE) {
+        if let Some(split) =
+            planner.spread(&from, &with_split, self.crowd_behind(order) / SPLITS_A_NOTE)
+        {
             return Err(Obstacle::Crowd(split));
         }
         let terms = self.with_room(order, terms, &from, &with_split);
         let (funds, _) = give_and_get(&terms, terms.size);
         Ok(Draft::receiving(Move::giving(from, None, funds, need.fees, planner.fee), terms, fills))
+    }
+
+    /// What a quote that has run out takes from the note `from`, beyond the `amount` that it signs for.
+    /// That is up to all that it has traded, so each move lasts twice as long as the one before.
+    pub(super) fn stock_for(&self, order: &Order, from: &Key, need: &Need, amount: u64) -> u64 {
+        let asset = need.funds.asset;
+        if order.work.quote.is_none() || order.traded.gave.asset != asset {
+            return 0;
+        }
+        let taken = Need { funds: Slot { asset, amount }, ..*need };
+        self.idle_share(from, asset, &taken).min(order.traded.gave.amount)
+    }
+
+    /// The most of `asset` that one order takes from the note `from`, beyond its `need`.
+    fn idle_share(&self, from: &Key, asset: Asset, need: &Need) -> u64 {
+        let surplus = self.notes.pool.get(from).map_or(0, |note| note.held(asset) - need.of(asset));
+        (self.available(asset).min(surplus.into()) / SHARE) as u64
     }
 
     /// A quote's terms at a multiple of their size, as far as the note `from` is idle beyond `need`.
@@ -182,10 +216,8 @@ impl Desk {
         need: &Need,
     ) -> LimitOrder {
         let (give, _) = give_and_get(&terms, terms.size);
-        let surplus =
-            self.notes.pool.get(from).map_or(0, |note| note.held(give.asset) - need.of(give.asset));
-        let idle = self.available(give.asset).min(surplus.into()) / SHARE;
-        let more = (idle / u128::from(give.amount.max(1))).min((QUOTE_ROOM - 1).into()) as u64;
+        let more =
+            (self.idle_share(from, give.asset, need) / give.amount.max(1)).min(QUOTE_ROOM - 1);
         let size = terms.size.checked_mul(1 + more).filter(|_| order.work.quote.is_some());
         size.map(|size| LimitOrder { size, ..terms })
             .filter(|terms| terms.total().is_ok())

@@ -177,6 +177,7 @@ impl Desk {
         let terms = self.with_room(old, draft.terms, &from, &donor);
         let gives = |terms: &LimitOrder| give_and_get(terms, terms.size).0.amount;
         let amount = lacking.funds.amount + (gives(&terms) - gives(&draft.terms));
+        let amount = amount + self.stock_for(old, &from, &donor, amount);
         let step = Move::giving(
             from,
             Some(key),

@@ -184,13 +184,11 @@ impl Desk {
         };
         let from = held(&step.from);
         let to = step.to.as_ref().map(held);
+        // A sender that was ready for orders stays so, or its next order would need a move first.
+        let sender = is_sender || self.notes.pool.is_ready(&step.from);
         // What a sender frees is wanted by another order, which then needs no move of its own.
-        let (action, [sent, got]) = self.mover().sign(
-            step,
-            &from,
-            to.as_ref(),
-            Shown { sender: is_sender, receiver: true },
-        )?;
+        let (action, [sent, got]) =
+            self.mover().sign(step, &from, to.as_ref(), Shown { sender, receiver: true })?;
         self.notes.note_move(&step.from, &action, self.chain.height);
         let sealed = self.chain.move_key.and_then(|key| key.seal_action(&action));
         let sealed = FundingMove::Sealed(sealed.ok_or(Breach::BadSeal)?);

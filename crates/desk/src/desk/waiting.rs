@@ -70,8 +70,9 @@ impl Desk {
                 return true;
             }
             Some(Obstacle::Moves(moves)) => {
-                let chore =
-                    self.start_chore(&moves, Shown { sender: false, receiver: is_for_order });
+                let sender =
+                    is_for_order && moves.iter().all(|step| self.notes.pool.is_ready(&step.from));
+                let chore = self.start_chore(&moves, Shown { sender, receiver: is_for_order });
                 self.queues.entry(asset).or_default().chore = Some(chore);
                 return false;
             }

@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use veil_market::OrderId;
 use veil_protocol::{
     Action, DEADLINE_BLOCKS, Height, HeldNote, KeyKind, PublicKey, STEP_LIMIT, Salt,
@@ -43,9 +44,10 @@ pub(crate) struct Kept {
 
 #[derive(Default)]
 pub(crate) struct Notes {
-    kept: BTreeMap<Key, Kept>,
+    /// Every step of an order looks its note up, which is several times slower in a tree.
+    kept: HashMap<Key, Kept>,
     /// By the name that each will post, and by the one that began its run.
-    by_name: BTreeMap<PublicKey, Key>,
+    by_name: HashMap<PublicKey, Key>,
     claims: BTreeMap<(PublicKey, OrderId), Use>,
     reserved: BTreeSet<(Holder, Key)>,
     changed: BTreeSet<Key>,
@@ -118,8 +120,9 @@ impl Notes {
         self.kept.len()
     }
 
+    /// In the order of their keys.
     pub fn iter(&self) -> impl Iterator<Item = &Kept> {
-        self.kept.values()
+        self.pool.keys().map(|key| &self.kept[key])
     }
 
     /// The unspent note that posts `name`.
@@ -222,7 +225,7 @@ impl Notes {
     }
 
     pub fn checkpoint(&self) -> Vec<(Key, Option<Kept>)> {
-        self.kept.iter().map(|(key, kept)| (*key, Some(kept.saved()))).collect()
+        self.iter().map(|kept| (kept.key(), Some(kept.saved()))).collect()
     }
 
     fn list(&mut self, key: &Key) {

@@ -102,6 +102,9 @@ impl Orders {
 
     pub fn set_funds(&mut self, order: &mut Order, committed: Vec<Slot>, spare: Vec<Slot>) {
         let listing = &mut order.work.listing;
+        if listing.committed == committed && listing.spare == spare {
+            return;
+        }
         for slot in &committed {
             *self.committed.entry(slot.asset).or_default() += u128::from(slot.amount);
         }

@@ -50,6 +50,14 @@ impl Chases {
         self.paces[chase as usize].take(now, first_gap)
     }
 
+    /// Has the second try come by `due`. Later ones keep their pace.
+    pub fn hasten(&mut self, chase: Chase, due: Duration) {
+        let pace = &mut self.paces[chase as usize];
+        if pace.tries == 1 {
+            pace.due = pace.due.min(due);
+        }
+    }
+
     pub fn restart(&mut self, chase: Chase) {
         self.paces[chase as usize] = Pace::default();
     }

@@ -54,17 +54,14 @@ impl Desk {
     }
 
     pub(super) fn set_claim(&mut self, order: &mut Order, name: Option<PublicKey>) {
-        let before = std::mem::replace(&mut order.work.listing.claim, name);
-        if let Some(before) = before.filter(|_| before != name) {
-            self.notes.claim(before, order.id, None);
-        }
         let is_leaving = order.is_immediate() || order.is_cancelled || order.end.is_some();
-        if let Some(name) = name {
-            self.notes.claim(
-                name,
-                order.id,
-                Some(if is_leaving { Use::Busy } else { Use::Resting }),
-            );
+        let claim = name.map(|name| (name, if is_leaving { Use::Busy } else { Use::Resting }));
+        let before = std::mem::replace(&mut order.work.listing.claim, claim);
+        if let Some((old_name, _)) = before.filter(|(old_name, _)| Some(*old_name) != name) {
+            self.notes.claim(old_name, order.id, None);
+        }
+        if let Some((name, usage)) = claim.filter(|_| claim != before) {
+            self.notes.claim(name, order.id, Some(usage));
         }
     }
 

@@ -1,5 +1,7 @@
 //! Checks the log's signed answers, whoever has carried them, and takes each to its order.
 
+use std::time::Duration;
+
 use veil_market::{Answer, Cause, Ended, Era, Row, SignedAnswer, SignedMoment, Time};
 use veil_protocol::PublicKey;
 
@@ -8,7 +10,10 @@ use crate::call::Status;
 use crate::names::Tag;
 use crate::notes::Holder;
 use crate::order::{Order, Position, Remedy, generation_of, root_of};
+use crate::pace::Chase;
 
+/// The log's clock may run 1% slow, and the log takes no ticket from its future. It catches up in this time.
+const CLOCK_LEAD: Duration = Duration::from_millis(10);
 const STAMPS_KEPT: usize = 8;
 /// No more reads of unknown orders can be under way.
 const ENDS_KEPT: usize = 256;
@@ -62,7 +67,11 @@ impl Desk {
             }
             Answer::Replied { nonce, reply, .. } => self.take_reply(nonce, reply),
             // Whatever it was about is still being repeated.
-            Answer::Undecided { .. } => {}
+            Answer::Undecided { id, .. } => {
+                if let Some(order) = self.orders.stir_by_log_id(id) {
+                    order.work.chases.hasten(Chase::Open, self.now + CLOCK_LEAD);
+                }
+            }
         }
     }
 

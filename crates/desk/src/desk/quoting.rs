@@ -298,6 +298,10 @@ impl Desk {
         if !quote.is_settled {
             quote.filled_at_set.get_or_insert(order.work.filled_before.saturating_add(filled));
         }
+        if result.is_ok() {
+            // An exchange says in no other way that a quote rests, and the desk would ask the log.
+            order.work.rests_at = order.work.rests_at.min(self.now);
+        }
         let was_overtaken = sent.total < filled.saturating_add(quote.amount);
         match result {
             // The row has ended or has been replaced, or this leader has not heard of it yet.

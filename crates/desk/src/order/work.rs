@@ -10,6 +10,7 @@ use veil_protocol::{PublicKey, Salt, Slot, TicketHash};
 use crate::call::{CallId, Failure, Status, Summary};
 use crate::pace::Chases;
 use crate::permit::Charge;
+use crate::pool::Use;
 
 #[derive(Clone, Default)]
 pub(crate) struct Work {
@@ -88,7 +89,7 @@ pub(crate) struct Listing {
     pub is_queued: bool,
     pub pair: Option<Pair>,
     pub wake: Option<Duration>,
-    pub claim: Option<PublicKey>,
+    pub claim: Option<(PublicKey, Use)>,
     pub committed: Vec<Slot>,
     pub spare: Vec<Slot>,
     pub saved: Option<Version>,

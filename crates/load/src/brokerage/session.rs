@@ -39,7 +39,7 @@ pub struct Session {
     pub desk: Desk,
     /// The fills that the desk has checked. It runs for as long as any are left here.
     pub fills: Vec<Fill>,
-    /// The next [`Self::send`] sends these, in order.
+    /// These are sent at the end of the desk's turn, in order.
     pub outbox: Vec<Letter>,
     pub(super) errands: Errands,
     office: Arc<Office>,
@@ -187,7 +187,7 @@ impl Session {
     }
 
     /// No other message comes between those that this sends to one member.
-    pub fn send(&mut self) {
+    fn send(&mut self) {
         while let Some(&Letter { stream, .. }) = self.outbox.first() {
             let letters = self.outbox.extract_if(.., |letter| letter.stream == stream);
             let messages = letters.map(|letter| (letter.sender, letter.message));

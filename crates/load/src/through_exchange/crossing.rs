@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tokio::time::timeout;
-use veil_desk::{Fill, Limit, Outcome, Placement, Wish};
+use veil_desk::{Fill, Limit, Outcome, Placement, Status, Summary, Wish};
 use veil_market::{Kind, OrderId, Side, ToExchange};
 use veil_protocol::Receipt;
 
@@ -44,19 +44,7 @@ impl ThroughExchange {
         let mut outcome = pin!(outcome);
         let outcome = tokio::select! {
             outcome = &mut outcome => outcome,
-            open = open => {
-                let meet = move |session: &mut Session| meet(session, &quote, &sale, open);
-                let Met { was_shown, cancels } = self.brokerage.work(sale.maker, meet).await;
-                first_sent.get_or_insert_with(|| self.pit.events.start.elapsed());
-                let repriced = 2 * u64::from(was_shown);
-                self.pit.events.send(Event::Quoted(Quoted { repriced, ..Quoted::default() }));
-                self.keep_quoting(&sale);
-                let outcome = outcome.await;
-                if !cancels.is_empty() {
-                    drop(self.brokerage.work(sale.maker, |session| session.outbox.extend(cancels)));
-                }
-                outcome
-            }
+            open = open => self.deliver(sale, quote, open, outcome, first_sent).await,
         };
         let outcome = match outcome {
             Outcome::Unknown => {
@@ -69,6 +57,35 @@ impl ThroughExchange {
             0 => Err(Setback::Other(Reason::Undone)),
             _ => self.check(&sale, order.id).await,
         }
+    }
+
+    /// Has the maker's desk send the taker's `open`, and waits for the taker's `outcome`.
+    async fn deliver(
+        self: &Arc<Self>,
+        sale: Sale,
+        quote: Arc<Quote>,
+        open: Letter,
+        outcome: impl Future<Output = Outcome>,
+        first_sent: &mut Option<Duration>,
+    ) -> Outcome {
+        let id = quote.id;
+        let meeting =
+            self.brokerage.work(sale.maker, move |session| meet(session, &quote, &sale, open));
+        self.keep_quoting(&sale);
+        let Met { was_shown, cancels } = meeting.await;
+        first_sent.get_or_insert_with(|| self.pit.events.start.elapsed());
+        let repriced = 2 * u64::from(was_shown);
+        self.pit.events.send(Event::Quoted(Quoted { repriced, ..Quoted::default() }));
+        let outcome = outcome.await;
+        if !cancels.is_empty() {
+            drop(self.brokerage.work(sale.maker, move |session| {
+                let has_ended = |order: Summary| matches!(order.status, Status::Ended(_));
+                if !session.desk.order(id).is_some_and(has_ended) {
+                    session.outbox.extend(cancels);
+                }
+            }));
+        }
+        outcome
     }
 
     /// Each desk has checked its own leg against the receipt. This checks that they are the `sale`.
@@ -123,8 +140,9 @@ fn meet(session: &mut Session, quote: &Quote, sale: &Sale, open: Letter) -> Met 
     let is_at_price = |letter: &Letter| matches!(letter.message, ToExchange::Set(set) if set.price == sale.price && set.total > 0);
     let mut met = Met::default();
     if let Some(left) = quote.left(&session.desk).filter(|left| *left >= sale.sold.amount) {
+        let earlier = session.outbox.len();
         show(session, Some(quote.terms.at(left, sale)));
-        met.was_shown = session.outbox.iter().any(is_at_price);
+        met.was_shown = session.outbox[earlier..].iter().any(is_at_price);
         session.outbox.push(open);
         let after_open = session.outbox.len();
         show(session, quote.away(1000));
@@ -133,7 +151,6 @@ fn meet(session: &mut Session, quote: &Quote, sale: &Sale, open: Letter) -> Met 
     } else {
         session.outbox.push(open);
     }
-    session.send();
     if !met.was_shown {
         // It has ended or is suspended, or its exchange is away. The next trade opens it again.
         quote.unclaimed.store(0, Ordering::Relaxed);

@@ -114,7 +114,7 @@ impl ThroughExchange {
         ask: Rate,
         sent: &mut Option<Duration>,
     ) -> Made {
-        let place = self.book_of(sale.maker).lock().stands.entry(sale.market).or_default().clone();
+        let place = self.book_of(sale.maker).lock().trade_in(sale.market);
         let claim = |stand: &Stand| stand.quote.clone().filter(|quote| quote.claim(&sale));
         let stand = place.read().await;
         let (quote, _stand) = match claim(&stand) {

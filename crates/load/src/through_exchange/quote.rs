@@ -39,6 +39,7 @@ pub(super) struct Terms {
     /// Where it stands between trades, or a little above.
     ask: Rate,
     lifetime: Duration,
+    fills: Option<u16>,
 }
 
 /// A quote that its exchange has acknowledged.
@@ -77,7 +78,15 @@ impl Terms {
     pub fn brief(name: String, sale: &Sale, ask: Rate) -> Option<Self> {
         let Sale { market, price, sold, .. } = *sale;
         rounded(ask, sold.amount, Side::Sell)?;
-        Some(Self { name, market, size: sold.amount, limit: price, ask, lifetime: BRIEF_LIFETIME })
+        Some(Self {
+            name,
+            market,
+            size: sold.amount,
+            limit: price,
+            ask,
+            lifetime: BRIEF_LIFETIME,
+            fills: Some(1),
+        })
     }
 
     /// For `size` in trades like `sale`, or for as much as is safe. `None` if `sale` itself is not.
@@ -91,6 +100,7 @@ impl Terms {
             limit: rounded(scaled(sale.price, SIGNED_LIMIT)?, size, Side::Buy)?,
             ask,
             lifetime: veil_desk::QUOTE_LIFETIME_MAX,
+            fills: None,
         })
     }
 
@@ -119,7 +129,7 @@ impl Terms {
             // The limit that was signed stays in force unless the desk has to sign again.
             limit: if self.has_value(size, self.limit) { self.limit } else { price },
             lifetime_ms: self.lifetime.as_millis() as u64,
-            fills: None,
+            fills: self.fills,
             exchange: None,
         }
     }

@@ -1,6 +1,5 @@
 //! What market makers do besides trading: they move their quotes, or sign their orders anew.
 
-use std::ops::Bound::{Excluded, Unbounded};
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -31,22 +30,21 @@ impl ThroughExchange {
         };
         let mut left = REQUOTES;
         while left > 0 {
-            match self.requote(maker, &mut book.lock(), left) {
+            match self.requote(maker, &book.lock(), left) {
                 0 => return,
                 moved => left -= moved,
             }
         }
     }
 
-    /// Moves up to `most` different quotes in one call, each in its turn. Returns how many.
-    fn requote(&self, maker: Trader, book: &mut Book, most: usize) -> usize {
-        let later = book.stands.range((book.requoted_last.map_or(Unbounded, Excluded), Unbounded));
-        let in_turn = later.chain(&book.stands).take(book.stands.len());
+    /// Moves up to `most` different quotes in one call. Returns how many.
+    fn requote(&self, maker: Trader, book: &Book, most: usize) -> usize {
         // The locks keep this call ahead of any that withdraws one of its quotes.
-        let free = in_turn.filter_map(|(market, place)| Some((*market, place.try_read().ok()?)));
-        let stands = Vec::from_iter(free.filter(|(_, stand)| stand.quote.is_some()).take(most));
-        let Some((last, _)) = stands.last() else { return 0 };
-        book.requoted_last = Some(*last);
+        let free = book.recent.iter().filter_map(|place| place.try_read().ok());
+        let stands = Vec::from_iter(free.filter(|stand| stand.quote.is_some()).take(most));
+        if stands.is_empty() {
+            return 0;
+        }
 
         let quotes = Vec::from_iter(stands.iter().filter_map(|(_, stand)| stand.quote.clone()));
         let began = Instant::now();

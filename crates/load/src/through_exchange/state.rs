@@ -1,6 +1,6 @@
 //! All that trading through exchanges holds, and what its parts share.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use parking_lot::{Mutex, RwLock};
@@ -17,6 +17,7 @@ use crate::workload::Trader;
 
 /// A trader keeps quotes standing once it has been the maker this many times as often as the taker.
 const MAKER_RATIO: u64 = 4;
+const RECENT_MAX: usize = 16;
 
 pub(crate) struct ThroughExchange {
     pub(super) pit: Pit,
@@ -38,12 +39,15 @@ struct Roles {
     taken: u64,
 }
 
+pub(super) type Place = Arc<tokio::sync::RwLock<Stand>>;
+
 /// What one market maker has on the exchanges.
 #[derive(Default)]
 pub(super) struct Book {
     /// Each sells the base of its market.
-    pub stands: BTreeMap<Market, Arc<tokio::sync::RwLock<Stand>>>,
-    pub requoted_last: Option<Market>,
+    pub stands: BTreeMap<Market, Place>,
+    /// Those that have had its latest trades, the earliest first. It requotes where it trades.
+    pub recent: VecDeque<Place>,
     /// Orders that rest only to be replaced, while no replacement is under way.
     pub replaceable: Vec<OrderId>,
 }
@@ -63,6 +67,19 @@ impl ThroughExchange {
     pub(super) fn broken(&self, promise: &str) -> Setback {
         self.pit.events.send(Event::Broken(promise.into()));
         Setback::Other(Reason::BadReceipt)
+    }
+}
+
+impl Book {
+    /// The place for a trade in `market`.
+    pub fn trade_in(&mut self, market: Market) -> Place {
+        let place = self.stands.entry(market).or_default().clone();
+        self.recent.retain(|other| !Arc::ptr_eq(other, &place));
+        if self.recent.len() == RECENT_MAX {
+            self.recent.pop_front();
+        }
+        self.recent.push_back(place.clone());
+        place
     }
 }
 

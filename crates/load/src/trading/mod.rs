@@ -17,6 +17,7 @@ use std::{io, thread};
 
 use parking_lot::Mutex;
 use tokio::runtime::Builder;
+use tokio::sync::Semaphore;
 use tokio_util::task::TaskTracker;
 use veil_wallet::{Purse, Rollup};
 
@@ -39,6 +40,8 @@ use crate::workload::{Making, Trade, Workload};
 const UNANSWERED_MAX: usize = 1 << 18;
 /// Trades that are handed over at once, so that the gate is never held for long.
 const ARRIVALS_MAX: usize = 64;
+/// With more, the trades of a stall would keep the cluster overloaded after it.
+const REPLANS_AT_ONCE: usize = 256;
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
 
 /// Funded traders, and all else that it takes to trade.
@@ -107,7 +110,13 @@ fn start<V: Venue>(
     let venue = Arc::new(venue(pit(events.clone(), tasks.clone())));
     venue.open();
     drop(entered);
-    let sender = Arc::new(Sender { venue, gate, events: events.clone(), tasks });
+    let sender = Arc::new(Sender {
+        venue,
+        gate,
+        events: events.clone(),
+        tasks,
+        replans: Semaphore::new(REPLANS_AT_ONCE),
+    });
     let (stop, stopped) = mpsc::channel();
     thread::Builder::new().name("pacer".into()).spawn(move || {
         let _entered = runtime.enter();

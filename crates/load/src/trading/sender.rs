@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tokio::sync::Semaphore;
 use tokio::time::sleep;
 use tokio_util::task::TaskTracker;
 use veil_protocol::{Breach, Refusal};
@@ -25,6 +26,8 @@ pub(super) struct Sender<V> {
     pub gate: Mutex<Gate>,
     pub events: Events,
     pub tasks: TaskTracker,
+    /// A trade holds one of these while it is tried again.
+    pub replans: Semaphore,
 }
 
 impl<V: Venue> Sender<V> {
@@ -62,11 +65,17 @@ impl<V: Venue> Sender<V> {
 
     async fn see_through(self: Arc<Self>, turn: Turn, trade: Trade) {
         let (began, mut pause, mut sent) = (Instant::now(), REPLAN_PAUSE_MIN, None);
+        let mut permit = None;
         let answer = loop {
             match self.venue.attempt(turn, &trade, &mut sent).await {
                 Err(reason) if deserves_replan(&reason) && began.elapsed() < REPLAN_PATIENCE => {
-                    self.events.send(Event::Replanned);
+                    drop(permit.take());
                     sleep(pause).await;
+                    permit = self.replans.acquire().await.ok();
+                    if began.elapsed() > REPLAN_PATIENCE + REPLAN_PAUSE_MAX {
+                        break Err(reason);
+                    }
+                    self.events.send(Event::Replanned);
                     pause = REPLAN_PAUSE_MAX.min(2 * pause);
                 }
                 answer => break answer,

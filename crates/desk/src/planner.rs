@@ -123,18 +123,12 @@ impl Planner<'_> {
         }
     }
 
-    /// The smallest note on which an order can rest as it is. What else the note holds comes out only
-    /// by a replacement, so the other free notes must have at least as much of each asset.
-    pub fn to_rest_on(&self, need: &Need, allowance: u64) -> Option<&Entry> {
-        let can_spare = |Slot { asset, amount }| {
-            let allowed = if asset == need.funds.asset { allowance } else { 0 };
-            let elsewhere = self.pool.sum(Use::Free, asset) - u128::from(amount);
-            u128::from(amount.saturating_sub(allowed)) <= elsewhere
-        };
+    /// The smallest note on which an order can rest as it is, if the wallet `can_spare` all that it holds.
+    pub fn to_rest_on(&self, need: &Need, can_spare: impl Fn(Slot) -> bool) -> Option<&Entry> {
         self.pool.holding(need.funds).take(PROBES).find(|note| {
             note.fitness == Fitness::Ready
                 && need.is_met_by(&note.balances)
-                && note.balances.held().all(can_spare)
+                && note.balances.held().all(&can_spare)
         })
     }
 

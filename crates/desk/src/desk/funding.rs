@@ -18,7 +18,7 @@ use super::state::{Desk, Waiter};
 use crate::call::Failure;
 use crate::order::{Order, Replacing, give_and_get};
 use crate::planner::{Move, Need, Obstacle, Patience, fee_max};
-use crate::pool::{Fitness, Key};
+use crate::pool::{Fitness, Key, Use};
 
 /// For this long an order waits for a busy note that fits, rather than pay for moves.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -170,7 +170,14 @@ impl Desk {
         let need = self.need_of(order, &terms, fills);
         let Slot { asset, amount } = need.funds;
         let room = if order.work.quote.is_some() { QUOTE_ROOM } else { 1 };
-        let fitting = planner.to_rest_on(&need, amount.saturating_mul(room));
+        // What else its note holds comes out only by a replacement. So half of what is available must
+        // stay in free notes, and a crowd keeps the notes that it splits from.
+        let can_spare = |slot: Slot| {
+            let is_its_own = slot.asset == asset && slot.amount <= amount.saturating_mul(room);
+            let elsewhere = self.notes.pool.sum(Use::Free, slot.asset) - u128::from(slot.amount);
+            is_its_own || (waiting < CROWD && 2 * elsewhere >= self.available(slot.asset))
+        };
+        let fitting = planner.to_rest_on(&need, can_spare);
         if let Some(note) = fitting.filter(|_| need.fees == 0) {
             let size = terms.size.saturating_mul((note.held(asset) / amount).min(room));
             let roomy = LimitOrder { size, ..terms };

@@ -46,7 +46,7 @@ impl ThroughExchange {
             return 0;
         }
 
-        let quotes = Vec::from_iter(stands.iter().filter_map(|(_, stand)| stand.quote.clone()));
+        let quotes = Vec::from_iter(stands.iter().filter_map(|stand| stand.quote.clone()));
         let began = Instant::now();
         let called = self.brokerage.work(maker, move |session| move_away(session, &quotes));
         let events = self.pit.events.clone();

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use veil_desk::{
-    Call, CallId, Desk, Fill, Input, Outcome, Output, Permit, Report, Setup, Stream, Wish,
+    Call, CallId, Checked, Desk, Fill, Input, Outcome, Output, Permit, Report, Setup, Stream, Wish,
     order_id, trader_key,
 };
 use veil_market::{FundingMove, OrderId, ToExchange};
@@ -186,6 +186,14 @@ impl World {
         let host = &mut self.devices[device.0];
         let began = Instant::now();
         if let Some(desk) = &mut host.desk {
+            // Every second device checks signatures ahead of its desk, so that lies meet both ways.
+            let input = match input {
+                Input::Exchange(stream, message) if device.0 % 2 == 1 => Input::Checked(
+                    stream,
+                    Checked::all(&self.chain.charter, vec![message]).remove(0),
+                ),
+                other => other,
+            };
             desk.handle(input, self.now);
             host.busy += began.elapsed();
             self.poll_after(device, Duration::ZERO);

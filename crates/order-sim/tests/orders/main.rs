@@ -2,6 +2,7 @@
 
 mod bugs;
 mod faults;
+mod funding;
 mod giving_up;
 mod notes;
 mod other_devices;

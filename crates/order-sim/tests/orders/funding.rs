@@ -1,0 +1,47 @@
+//! Each move costs as much as a trade, so the desk makes few.
+
+use veil_market::Side::{Buy, Sell};
+use veil_order_sim::World;
+use veil_order_sim::wishes::*;
+
+use crate::scene::*;
+
+#[test]
+fn a_split_leaves_its_sender_ready_for_the_next_order() {
+    let (mut world, alice, _) = scene();
+    place(&mut world, alice, "first", immediate(Buy, 1, 1000));
+    place(&mut world, alice, "ask", limit(Sell, 3, 2000));
+    place(&mut world, alice, "second", immediate(Buy, 1, 1000));
+    assert_eq!(world.moves(), 2);
+    world.settle();
+}
+
+#[test]
+fn an_order_rests_on_a_small_note_as_it_is_and_the_rest_stays_available() {
+    let (mut world, alice, bob) = scene();
+    let first = place(&mut world, alice, "first", limit(Sell, 10, 2000));
+    place(&mut world, bob, "take", immediate(Buy, 4, 2000));
+    world.ask(alice, "cancel", cancel(first.id));
+    let moves = world.moves();
+    place(&mut world, alice, "second", limit(Sell, 1, 2000));
+    assert_eq!((world.moves(), available(&world, alice, ETH)), (moves, 95));
+
+    place(&mut world, alice, "the rest", limit(Sell, 95, 2100));
+    let taken = place(&mut world, bob, "more", immediate(Buy, 6, 2000));
+    assert_eq!(taken.traded.got.amount, UNIT);
+    world.settle();
+}
+
+#[test]
+fn a_quote_that_keeps_trading_needs_ever_fewer_moves() {
+    let mut world = World::new(1, 1);
+    let rich = [(FEE, 1000 * UNIT), (ETH, 100_000 * UNIT), (USDC, 100_000_000 * UNIT)];
+    let (maker, taker) = (world.trader(&rich), world.trader(&rich));
+    for round in (0..200).map(|round| round.to_string()) {
+        done(&parts(world.ask(maker, &round, set([("ask", Some(quote(Sell, 2, 2000)))])))[0]);
+        assert_eq!(place(&mut world, taker, &round, immediate(Buy, 1, 2000)).status, FILLED);
+        world.run(ms(10));
+    }
+    assert!(world.moves() <= 8, "{} moves", world.moves());
+    world.settle();
+}

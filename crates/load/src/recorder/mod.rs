@@ -154,8 +154,7 @@ impl Recorder {
             Event::Final(batch) => self.settled.add(batch),
         }
         if at >= self.recent_since + RECENT {
-            let waits = std::mem::replace(&mut self.recent, Waits::new())
-                .percentiles(Duration::from_secs(1));
+            let waits = std::mem::take(&mut self.recent).percentiles(Duration::from_secs(1));
             let both = waits.p50.zip(waits.p99);
             self.progress.recent_waits =
                 both.map(|(p50, p99)| [p50, p99].map(Duration::from_secs_f64));

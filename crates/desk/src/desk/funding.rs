@@ -171,11 +171,11 @@ impl Desk {
         let Slot { asset, amount } = need.funds;
         let room = if order.work.quote.is_some() { QUOTE_ROOM } else { 1 };
         // What else its note holds comes out only by a replacement. So half of what is available must
-        // stay in free notes, and a crowd keeps the notes that it splits from.
+        // stay in free notes, and so must the FEE that moves and takers need.
         let can_spare = |slot: Slot| {
             let is_its_own = slot.asset == asset && slot.amount <= amount.saturating_mul(room);
             let elsewhere = self.notes.pool.sum(Use::Free, slot.asset) - u128::from(slot.amount);
-            is_its_own || (waiting < CROWD && 2 * elsewhere >= self.available(slot.asset))
+            is_its_own || (slot.asset != Asset::FEE && 2 * elsewhere >= self.available(slot.asset))
         };
         let fitting = planner.to_rest_on(&need, can_spare);
         if let Some(note) = fitting.filter(|_| need.fees == 0) {

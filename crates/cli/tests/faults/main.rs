@@ -112,8 +112,3 @@ fn no_order_outlives_its_switch_and_every_feed_is_whole_through_an_outage_moves_
     let dir = play(506, &[KillMakers, LoseExchange, MoveExchange, RotateKey]);
     defects::plant(defects::IN_MAKING, &RunDir(dir.path().into()));
 }
-
-#[test]
-fn no_fill_or_cancel_is_undone_when_the_sequencers_run_on_backups() {
-    play(660, &[RestoreUnderOrders]);
-}

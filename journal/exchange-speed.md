@@ -1,75 +1,59 @@
-# The exchange's speed
+# The first throughput runs of the exchange that only matches
 
-## Runs before release 0.3.0
+A model made these runs. The new exchange had never been offered more than a test's traffic. The aims were 200,000 changes a second over 1,500 markets, a million resting
+orders, 40,000 clients that reconnect at once, and 90% of its capacity at four times that.
 
+## Method
 
-Three exchanges of three members, each member on its own virtual machine, carried the reference traffic through
-[`veil load --through exchange`](../docs/load.md#through-an-exchange). Each had a load of its own:
+Desks cost more than the exchange, so `veil load` cannot find its limits. `benches/exchange.sh` drives one real member and three real sequencers with orders that are signed ahead.
+They are immediate and meet nothing, so each is opened and closed in the log with no proof. **So these are orders, not fills.** Every stream watches all prices.
 
-```sh
-veil load --cluster cluster --out out --through exchange --exchange NAME --rate 3334 --traders 133334 --seconds 605 --seed 7
-```
+Unless a table says otherwise, each figure is one run of 3 to 8 s, on 18 threads of a Zen 5 machine that was compiling meanwhile. Trust CPU times more than waits.
 
-The machines were AMD EPYC, at least 2 ms apart, and their traffic went through tunnels that use their own cores. The leaders
-had 8 cores, and four of the followers 3. Behind them were two gateways of 6 cores, three sequencers of 8, three ledger
-replicas and 72 prover cores at `--proof-cost 0s`. A range is over the three loads, and each column is one run.
+## What each change gave
 
-| | 10 minutes, with every new note looked up | 100 seconds, with lookups saved | Target |
+| Change | Test | Before | After |
 |---|---|---|---|
-| Traders | 400,002 | 90,000 | |
-| Fills a second; refused | 10,342; none | 10,204; none | 10,000 |
-| Requotes a second; the share that were signed | 103,000; 7% | | Ten a fill |
-| Order to receipt, p50 | 39 to 44 ms | 28 to 31 ms | |
-| p99 | **115 to 161 ms** | **95, 112 and 639 ms** | 50 ms |
-| Within 50 ms | 64 to 78% | 89 to 93% | 99% |
-| Splits and merges a fill | 0.047 | | 0.1 |
-| A leader is killed after five minutes | Its exchange's longest pause in the whole run was 146 ms | Not tried | 1 s |
-| Fills final in time; traders recovered exactly | All 6,256,878; all | The run was stopped with 99.8% final | All |
+| A listing says whether its order is confirmed, a crossing is ruled out by price, and a market at rest is not matched | The matcher's µs a `Set`, at 200,000 a second | 3.4, 3.2 | 2.2, 2.3, with the next row |
+| One buffer for a message's encodings, and one lock for an outbox | The network threads' µs a `Set`, ten to a message | 6.9, 6.7 | 6.2, 6.0 |
+| A set of the orders that a new leader must visit | Taking over a million rows, in the book's `timing` example | 36 ms | 7.5 ms |
+| Lone orders of many streams share the vector lanes | Workers' µs an order, at 15,000 a second from 1,000 streams | 105 | 36 |
+| One patience for all streams, which also counts what waits | p50 of a decline in the first second, at about four times the capacity | 1,048 ms | 104 ms |
+| X25519, handshakes in turn, and a ration of news | p50 of a `Set` while 10,000 clients connect, or 14,000 after | 5,700 ms, and most never answered | 32 to 246 ms, and all answered |
+| A member resumes at another sequencer | Not timed | An image of every row, and a new book | The entries that it missed |
 
-**The rate is met, and the p99 is missed by a factor of two or more.** A fill takes two commits of the exchange, of 4 to 7 ms
-each, and 15 ms at a gateway, which leaves little of the 50. The tail comes from the busy seconds, and from stalls of 100 to
-250 ms whose cause is not known. In the first run one load started 15 s late, so its busy seconds missed the others'. The
-second began with empty books, and shared its load machines with the first run's last checks.
+## What we had wrong
 
-At this rate a leader uses about 3.4 cores, tunnels included, and 5 in a busy second. A follower uses 1.1. Each has about 3 GB of
-memory. The thread that matches is 30% busy, which by calculation limits one exchange to about 10,000 fills a second.
+- **We expected the book to limit changes to quotes.** It carried 200,000 a second in the first run. Two thirds of the time is in the network threads, spread over system calls,
+  wake-ups and the prices that each stream watches. No function there has over 5%.
+- **Half of a reconnecting crowd's time was P-384.** No certificate has such a key. The TLS library's provider lists that group first, so every client offered it.
+  Each end paid over a millisecond for every connection to any node.
+- **Each stream had its own patience.** A thousand traders with one order each never made a line stand, so all of them would have waited a second for as long as the overload lasted.
+- A first run showed 70 ms at 20,000 orders a second. The provers were still proving the run's deposits, and the sequencers' workers give way to those.
 
-`veil bench exchange --cluster DIR --rate 20000 --fills 1000` tries the hardest case instead: every quote is newly signed,
-and every taker meets one resting order.
+## What failed
 
-## Immediate orders through the daemon
+**Less credit, to make cancels quicker.** In an overload a cancel waits about 50 ms behind the 2,048 orders in flight. But declines fill whatever room the orders leave:
 
-A hedger got 5 to 10 orders a second. A profile of the daemon showed about two fifths of its time in signing: every immediate order was signed
-for 256 fills, and the 257 nullifiers of each then stayed in the state file. An immediate order now starts with 16 links. The renewal that
-already existed for an order that runs out on arrival covers the rest, so a deep sweep costs one more round.
+| Orders in flight | Carried a second, of 180,000 | Declined | A cancel's p50 |
+|---|---|---|---|
+| 2,048 | 39,000 to 44,000 | 73,000 to 89,000 | 47 to 58 ms |
+| 1,024 | 25,000 to 31,000 | 104,000 to 113,000 | 37 to 43 ms |
+| 512 | 12,000 to 15,000 | 93,000 to 123,000 | 35 to 49 ms |
 
-One caller sent 100 orders from a new wallet, with `fills` at 256 and at the default in turn. The machine's load was 94 to 123 on 32 cores, so
-only the CPU time means much.
+The rest got a rejection that the log has not signed, after which a wallet tries again until its deadline. So a decline costs the sequencers' leader about 40% of an order.
 
-| Links | Daemon's CPU an order | Orders a second |
+## Rooflines
+
+| Work | Floor, µs | Measured, µs |
 |---|---|---|
-| 256 | 30.0, 27.1 and 29.1 ms | 10.1, 15.4 and 17.8 |
-| 16 | 20.3, 17.8 and 16.9 ms | 11.7, 27.8 and 22.6 |
+| An order, in a full turn of 64 | 25: its signature, as the workers check it in an overload | 69 at 30,000 a second from 20 streams, and 160 from 1,000 |
+| A `Set` | About 2: a tenth of two system calls with TLS, and a move in a tree | 8.4 |
 
-The aim of 1,000 a second needs a path that does not open the wallet, as quotes have. It was designed and not built, for three reasons:
+Neither is within twice its floor. The gap is the cost of each message, so it shrinks as the load rises and messages fill.
 
-- A request id is a file, kept for ever and shared with the command line. At that rate it must be a log with an index, which both can read.
-- A quote's note is safe from other commands because the exchange lists its order. An immediate order is listed for milliseconds, so a withdrawal
-  from the command line would keep picking a note that the daemon is about to spend.
-- The wallet keeps every unsettled receipt in its state file, and searches that list for each new one. That would be 100,000 receipts.
+## Left open
 
-## At the exchange
-
-Two changes were made by reasoning, and neither was measured by itself. The first signatures of a message's orders are checked together, which
-matters for Schnorr keys. A new order that has stood in one queue for a second is rejected, where a starved leader once kept orders for 81 s.
-Cancels and repricings are never rejected in that way, since that would leave old prices standing.
-
-Answering before the second commit would save one commit, or 7 to 10 ms by calculation. It was not built. The leader would have to work out the
-order's report ahead of the engine, and after a failover a trader could hold a report of a fill that the new leader does not list yet.
-
-## Release 0.3.0
-
-One exchange carried 3,333 fills a second of the reference traffic, with ten requotes a fill. From order to receipt took 45 ms at p50 and 185 ms at p99.
-The method is `veil load --through exchange`, as above.
-
-[A later entry](exchange-path.md) shortens this path, and measures each change.
+- A stream cannot name the markets that it watches. The ration keeps a crowd from stopping trading, but makes its prices old.
+- The machine allowed a process 20,000 descriptors, and one address has the memory for about 6,700 streams. So 40,000 clients were not tried. Each took about 130 KB.
+- Timers need no funds and can use up the room for marks, and nothing limits the rate of a dishonest exchange's useless commands.

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::harness::{Cluster, await_deposits, copy_dir, eventually, send_signal, stderr, success};
 use crate::s3::S3;
-use crate::shipping::copy_and_start;
+use crate::shipping::{Process, copy_and_start};
 
 const BACKUP: &str = "cluster backup --dir cluster --to backup";
 const RESTORE: &str = "cluster restore --dir cluster --from backup";
@@ -205,4 +205,35 @@ fn one_builder_that_saw_later_final_blocks_keeps_a_cluster_that_went_back_from_t
     cluster.json("cluster stop builder-0");
     fs::remove_dir_all(cluster.path("cluster/builder-0/data")).unwrap();
     eventually("trading", || success(&cluster.run("cluster up --detach --json", "")));
+}
+
+#[test]
+fn a_backup_follows_groups_that_grow_and_shrink_under_load_and_restores_them() {
+    let cluster = Cluster::up_with("--sequencers 1 --exchanges 0", "--block-time 1s");
+    let mut following = Process("backup".into(), cluster.spawn(&format!("{BACKUP} --follow")));
+    let claims = Vec::from_iter(veil_rpc::free_ports().take(3));
+    let hosts = claims.iter().map(|(port, _)| format!("sequencer 127.0.0.1:{port}\n"));
+    fs::write(cluster.path("hosts"), String::from_iter(hosts)).unwrap();
+    let load = cluster.spawn("load --out out --rate 5 --traders 30 --seconds 600");
+    let load = Process("load".into(), load);
+    eventually("the first trade", || cluster.path("out/started").exists().then_some(()));
+    cluster.json("cluster add --hosts hosts");
+    cluster.json("cluster up --detach");
+    cluster.json("cluster remove sequencer-0");
+
+    let settled = cluster.json("ledger status")["final_height"].as_u64().unwrap();
+    eventually("the backup to follow", || {
+        let said = stderr(&cluster.run(RESTORE, ""));
+        let height = said.split_once(" final blocks,")?.0.rsplit(' ').next()?;
+        (height.parse::<u64>().unwrap() > settled).then_some(())
+    });
+    assert_eq!(following.1.try_wait().unwrap(), None);
+    drop((following, load));
+    lose_data(&cluster);
+    let restored = cluster.json(&format!("{RESTORE} --yes"));
+    assert!(restored["final_height"].as_u64() > Some(settled), "{restored}");
+    // A rebuild would have given up the receipts that were on their way.
+    assert!(!cluster.path("cluster/sequencer-1/data/raft/era").exists());
+    let audit = cluster.json("audit");
+    assert!(audit["valid"] == true && audit["actions"].as_u64() > Some(0), "{audit}");
 }

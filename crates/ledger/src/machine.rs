@@ -120,6 +120,8 @@ impl StateMachine for Machine {
     async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Output> {
         let decode = || Command::decode(&command);
         let is_before_schnorr = matches!(*command, [1 | 2, ..]);
+        // Replicas replay the log of 0.4.0 from different snapshots, and it had only one volume.
+        let has_volumes = matches!(*command, [5..=u8::MAX, ..]);
         let command = if is_before_schnorr { before_schnorr(decode) } else { decode() };
         let command = command.map_err(|error| io::Error::new(ErrorKind::Unsupported, error))?;
         let mut ledger = self.shared.ledger.write();
@@ -142,6 +144,9 @@ impl StateMachine for Machine {
             Command::TimedBlock { revision, head, unix_ms } => {
                 check_agreement(&ledger.status(), revision, head)?;
                 self.last_block_at = Instant::now();
+                if has_volumes {
+                    ledger.close_full_volume()?;
+                }
                 ledger.make_block_at(unix_ms)?;
                 Output::Block
             }

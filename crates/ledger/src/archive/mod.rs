@@ -7,6 +7,7 @@
 
 mod cold;
 mod records;
+mod volumes;
 
 use std::io::{self, ErrorKind};
 use std::path::Path;
@@ -23,7 +24,10 @@ use veil_protocol::{Batch, Digest, Encoded, Height, PostedBatch};
 
 pub use self::cold::{ColdStorage, Mover};
 pub use self::records::{Checksums, Flaw, Records, mend_flaws};
+use self::volumes::Volumes;
 
+/// Transactions go into a new file once the last has this much. Replicas must agree on it.
+pub const VOLUME_BYTES: u64 = 256 << 30;
 const PAGE: u64 = PAGE_BYTES as u64;
 const PAGE_BLOCKS_MAX: usize = 1024;
 const PAGE_BATCHES_MAX: u64 = 256;
@@ -31,7 +35,7 @@ const PAGE_BATCHES_MAX: u64 = 256;
 /// A clone is a reader of the history so far.
 #[derive(Clone)]
 pub struct Archive {
-    transactions: Records,
+    transactions: Volumes,
     /// A [`StoredBlock`] for each final block, from height 1.
     blocks: Records,
     /// The ids of each final block's transactions.
@@ -72,10 +76,10 @@ pub struct StoredBatch {
 
 impl Archive {
     /// Opens the history up to `extent`, and discards anything after it.
-    pub fn open(dir: &Path, extent: Extent) -> io::Result<Self> {
+    pub fn open(dir: &Path, extent: Extent, volume_ends: &[u64]) -> io::Result<Self> {
         durable::create_dir(dir)?;
         Ok(Self {
-            transactions: Records::open(dir, "transactions-v1", extent.transactions)?,
+            transactions: Volumes::open(dir, "transactions-v1", volume_ends, extent.transactions)?,
             blocks: Records::open(dir, "blocks-v1", extent.blocks)?,
             ids: Records::open(dir, "ids-v1", extent.blocks)?,
             batches: Records::open(dir, "batches-v1", extent.batches)?,
@@ -94,10 +98,22 @@ impl Archive {
         }
     }
 
+    /// Where each full file of transactions ends.
+    pub fn volume_ends(&self) -> Vec<u64> {
+        self.transactions.ends()
+    }
+
+    /// Begins a new file of transactions if the last has at least this many `bytes`.
+    pub fn close_volume_at(&mut self, bytes: u64) -> io::Result<()> {
+        self.transactions.close_at(bytes)
+    }
+
     /// Each file's name, with its length at this extent.
     pub fn files(&self) -> impl Iterator<Item = (String, u64)> {
         let Self { transactions, blocks, ids, batches, inbox, movements } = self;
-        [transactions, blocks, ids, batches, inbox, movements].into_iter().flat_map(Records::files)
+        transactions
+            .files()
+            .chain([blocks, ids, batches, inbox, movements].into_iter().flat_map(Records::files))
     }
 
     /// Stores the transactions of a new block.
@@ -141,7 +157,8 @@ impl Archive {
 
     /// Reads a staged or final block.
     pub fn block(&self, stored: &StoredBlock) -> io::Result<Block> {
-        let transactions = self.transactions.read_all(stored.records())?;
+        let (volume, numbers) = self.transactions.locate(stored.records());
+        let transactions = volume.read_all(numbers)?;
         let transactions = transactions.iter().map(decode).collect::<io::Result<_>>()?;
         Ok(Block { header: stored.header.clone(), transactions })
     }
@@ -175,9 +192,9 @@ impl Archive {
         let (mut parts, mut bytes) = (Vec::new(), 0);
         for number in (u64::from(height.max(1)) - 1..self.blocks.count()).take(PAGE_BLOCKS_MAX) {
             let stored: StoredBlock = decode(&self.blocks.get(number)?)?;
-            let mut wanted = stored.records();
+            let (volume, mut wanted) = self.transactions.locate(stored.records());
             wanted.start += u64::from(std::mem::take(&mut skip));
-            let transactions = self.transactions.read(wanted.clone(), PAGE - bytes)?;
+            let transactions = volume.read(wanted.clone(), PAGE - bytes)?;
             let cut_short = transactions.len() < wanted.count();
             let header = Bytes::from(encode(&stored.header));
             bytes +=

@@ -34,6 +34,7 @@ impl Ledger {
                 Err(flaw) => return Ok(Err(Misfit::Invalid(height, flaw))),
             };
             self.forget_unfinal();
+            self.close_full_volume()?;
             let stored = self.archive.stage(block.header.clone(), &effects.transactions)?;
             self.push(state, stored, effects);
             self.controls.settings.limits = block.header.limits;

@@ -29,7 +29,7 @@ use veil_chain::{
 };
 use veil_protocol::{AccountId, Genesis, Nullifier};
 
-use crate::archive::{Archive, StoredBatch, StoredBlock};
+use crate::archive::{Archive, StoredBatch, StoredBlock, VOLUME_BYTES};
 use crate::barred::Barred;
 use crate::dropped::Dropped;
 use crate::outcomes::{Outcomes, Stamp};
@@ -81,6 +81,11 @@ impl Ledger {
 
     pub fn archive(&self) -> &Archive {
         &self.archive
+    }
+
+    /// Call it between blocks, at the same points of the log on every replica.
+    pub fn close_full_volume(&mut self) -> io::Result<()> {
+        self.archive.close_volume_at(VOLUME_BYTES)
     }
 
     pub fn format_level(&self) -> u32 {

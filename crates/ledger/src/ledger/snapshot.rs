@@ -26,8 +26,8 @@ const VERSION: u8 = 5;
 const THIRD_PARTS: [u8; 12] = [0; 12];
 /// The same for the fourth: nothing is barred or dropped.
 const FOURTH_PARTS: [u8; 12] = [0; 12];
-/// The same for the fifth: the format level has never been raised.
-const FIFTH_PARTS: [u8; 4] = FIRST_LEVEL.to_le_bytes();
+/// The same for the fifth: the format level is the first, and no volume is full.
+const FIFTH_PARTS: [u8; 8] = [FIRST_LEVEL as u8, 0, 0, 0, 0, 0, 0, 0];
 
 /// How far back a starting replica reads to learn which transactions were included: a day.
 const RECALL_BLOCKS: usize = 7200;
@@ -44,6 +44,7 @@ pub struct Snapshot<State = ChainState> {
     barred: Barred,
     dropped: Dropped,
     format_level: u32,
+    volume_ends: Vec<u64>,
 }
 
 impl Snapshot {
@@ -93,6 +94,7 @@ impl Snapshot {
             barred,
             dropped,
             format_level,
+            volume_ends,
         } = first;
         Some(Self {
             controls,
@@ -104,6 +106,7 @@ impl Snapshot {
             barred,
             dropped,
             format_level,
+            volume_ends,
         })
     }
 
@@ -118,6 +121,7 @@ impl Snapshot {
             barred: Barred::default(),
             dropped: Dropped::default(),
             format_level: FIRST_LEVEL,
+            volume_ends: Vec::new(),
         }
     }
 }
@@ -143,6 +147,7 @@ impl Ledger {
             barred: self.barred.clone(),
             dropped: self.dropped.clone(),
             format_level: self.format_level,
+            volume_ends: self.archive.volume_ends(),
         }
     }
 
@@ -169,7 +174,7 @@ impl Ledger {
             pool: Pool::default(),
             barred: snapshot.barred,
             dropped: snapshot.dropped,
-            archive: Archive::open(archive_dir, snapshot.archive)?,
+            archive: Archive::open(archive_dir, snapshot.archive, &snapshot.volume_ends)?,
             included: Outcomes::default(),
             refused: Outcomes::default(),
         };

@@ -150,3 +150,33 @@ fn u5_under_the_third_rules_a_refused_transaction_can_be_sent_again() {
     let payment = ledger.refuse_and_fund();
     assert!(matches!(ledger.send(&payment), Progress::Included { .. }));
 }
+
+#[test]
+fn blocks_read_the_same_from_several_volumes_after_a_restart_that_drops_the_unsaved_ones() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(dir.path(), RulesVersion::Fourth, None);
+    let sent = Vec::from_iter((0..12).map(|nonce| ledger.sign("ann", nonce, Call::Faucet(vec![]))));
+    let send = |ledger: &mut Ledger, transactions: &[Transaction]| {
+        for transaction in transactions {
+            ledger.archive.close_volume_at(2 * transaction.size()).unwrap();
+            ledger.send(transaction);
+        }
+    };
+    send(&mut ledger, &sent[..7]);
+    ledger.snapshot().write(dir.path()).unwrap();
+    send(&mut ledger, &sent[7..]);
+    let files = Vec::from_iter(ledger.archive.files());
+    drop(ledger);
+
+    let mut ledger = open(dir.path(), RulesVersion::Fourth, Some(dir.path()));
+    let unsaved = dir.path().join("archive/transactions-v1-5.data");
+    assert_eq!(unsaved.metadata().unwrap().len(), 0);
+    send(&mut ledger, &sent[7..]);
+    assert_eq!(Vec::from_iter(ledger.archive.files()), files);
+    let page = ledger.archive.blocks_page(1, 0).unwrap();
+    assert_eq!(page.len(), 9);
+    for ((block, transaction), height) in page.iter().zip(&sent).zip(1..) {
+        assert_eq!(block.transactions, [veil_chain::encode(transaction)]);
+        assert_eq!(ledger.archive.transaction(height, 0).unwrap().id(), transaction.id());
+    }
+}

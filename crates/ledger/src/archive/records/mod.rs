@@ -65,6 +65,14 @@ impl Records {
         Ok(records)
     }
 
+    pub fn exists(dir: &Path, name: &str) -> bool {
+        dir.join(format!("{name}.data")).exists()
+    }
+
+    pub fn data_bytes(&self) -> u64 {
+        self.data_bytes
+    }
+
     pub fn count(&self) -> u64 {
         self.count
     }

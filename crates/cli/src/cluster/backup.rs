@@ -178,7 +178,7 @@ pub(super) fn data_key(path: &std::path::Path) -> anyhow::Result<DataKey> {
     Ok(key)
 }
 
-fn made_at(moment: &Moment) -> SystemTime {
+pub(super) fn made_at(moment: &Moment) -> SystemTime {
     SystemTime::UNIX_EPOCH + Duration::from_secs(moment.unix_seconds)
 }
 

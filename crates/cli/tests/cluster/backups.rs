@@ -5,7 +5,9 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
-use crate::harness::{Cluster, await_deposits, copy_dir, eventually, send_signal, stderr, success};
+use crate::harness::{
+    Cluster, ask, await_deposits, copy_dir, eventually, send_signal, stderr, success,
+};
 use crate::s3::S3;
 use crate::shipping::{Process, copy_and_start};
 
@@ -47,6 +49,11 @@ fn take_snapshots_often(cluster: &Cluster) {
 fn a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_order() {
     let cluster = Cluster::up_with("--sequencers 3 --exchange-members 1", "--block-time 1s");
     take_snapshots_often(&cluster);
+    let (rules, old_rules) = (cluster.path("cluster/keys/market-rules"), cluster.path("old-rules"));
+    cluster.json("operator market BTC/USDC --halt");
+    cluster.json("operator market BTC/USDC --resume");
+    copy_dir(&rules, &old_rules);
+    cluster.json("operator market BTC/USDC --halt");
     let following = cluster.spawn(&format!("{BACKUP} --follow --every 200ms --json"));
     let (alice, phrase) = cluster.trader("alice", "10 ETH 100 USDC 1 FEE");
     await_deposits(&[&alice]);
@@ -70,6 +77,7 @@ fn a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_or
     for path in entries(&cluster.path("cluster")).iter().filter(|path| !path.ends_with("keys")) {
         fs::remove_dir_all(path).or_else(|_| fs::remove_file(path)).unwrap();
     }
+    copy_dir(&old_rules, &rules);
     for path in entries(&cluster.path("backup")) {
         let (sound, name) = (fs::read(&path).unwrap(), path.file_name().unwrap().to_str().unwrap());
         assert!(!sound.windows(9).any(|bytes| bytes == b"sequencer"), "{name} is readable");
@@ -93,6 +101,7 @@ fn a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_or
     interrupted.kill().and_then(|()| interrupted.wait()).unwrap();
     assert_eq!(cluster.json(&format!("{RESTORE} --yes"))["status"]["accepting"], true);
 
+    assert_eq!(cluster.json("operator market BTC/USDC")["halted"], true);
     let (alice, _) = cluster.restore("alice-again", &phrase);
     alice.await_final();
     assert_eq!(alice.holds(), held);
@@ -210,7 +219,9 @@ fn one_builder_that_saw_later_final_blocks_keeps_a_cluster_that_went_back_from_t
 #[test]
 fn a_backup_follows_groups_that_grow_and_shrink_under_load_and_restores_them() {
     let cluster = Cluster::up_with("--sequencers 1 --exchanges 0", "--block-time 1s");
-    let mut following = Process("backup".into(), cluster.spawn(&format!("{BACKUP} --follow")));
+    let (port, _claim) = veil_rpc::free_ports().next().unwrap();
+    let follow = format!("{BACKUP} --follow --monitor 127.0.0.1:{port}");
+    let following = Process("backup".into(), cluster.spawn(&follow));
     let claims = Vec::from_iter(veil_rpc::free_ports().take(3));
     let hosts = claims.iter().map(|(port, _)| format!("sequencer 127.0.0.1:{port}\n"));
     fs::write(cluster.path("hosts"), String::from_iter(hosts)).unwrap();
@@ -227,7 +238,9 @@ fn a_backup_follows_groups_that_grow_and_shrink_under_load_and_restores_them() {
         let height = said.split_once(" final blocks,")?.0.rsplit(' ').next()?;
         (height.parse::<u64>().unwrap() > settled).then_some(())
     });
-    assert_eq!(following.1.try_wait().unwrap(), None);
+    let follower = json!({ "monitor": format!("127.0.0.1:{port}") });
+    let (_, metrics) = eventually("its metrics", || ask(&follower, "/metrics"));
+    assert!(metrics.contains("\nveil_backup_age_seconds "), "{metrics}");
     drop((following, load));
     lose_data(&cluster);
     let restored = cluster.json(&format!("{RESTORE} --yes"));

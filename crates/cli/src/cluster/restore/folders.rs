@@ -48,11 +48,6 @@ pub fn prepare(
     files: &Files,
     placements: Option<Vec<Placement>>,
 ) -> anyhow::Result<()> {
-    for (name, contents) in files.iter().filter(|(name, _)| !name.ends_with(CONFIG)) {
-        if !cluster.path().join(name).exists() {
-            durable::write(&cluster.path().join(name), contents)?;
-        }
-    }
     match placements {
         Some(placements) => move_to(cluster, placements)?,
         None => replace_lost(cluster, files)?,

@@ -17,13 +17,14 @@ use veil_chain::export;
 use veil_disk::durable;
 use veil_protocol::{Encoded, Height};
 
-use super::backup::{data_key, time_of};
+use super::backup::{data_key, made_at, time_of};
 use super::dir::{ClusterDir, GENESIS, KEYS, MANIFEST};
 use super::hosts;
 use super::node_files::DATA_KEY;
+use crate::node::CONFIG;
 use crate::{Output, settings};
 
-/// Names the backup whose data is in the folders, until the cluster trades again.
+/// Names the backup and the hosts that the folders were written for, until the cluster trades again.
 const RESTORED: &str = "restored";
 
 const GIVEN_UP: &str = "\
@@ -64,7 +65,9 @@ impl Restore {
         });
         let final_height = exported.transpose()?.unwrap_or(0).max(moment.final_height);
 
-        let mark = format!("{} {final_height}\n", time_of(&moment));
+        let hosts = self.hosts.as_deref().map(crate::pasted::read_file).transpose()?;
+        let mark =
+            format!("{} {final_height}\n{}", time_of(&moment), hosts.unwrap_or_default().as_str());
         let mark_path = cluster.path().join(RESTORED);
         let running = opening::running_nodes(&cluster).await?;
         let is_written = std::fs::read_to_string(&mark_path).is_ok_and(|found| found == mark)
@@ -73,6 +76,7 @@ impl Restore {
             let placements = self.hosts.as_deref().map(hosts::read_new).transpose()?;
             backup.check().await.with_context(unusable)?;
             self.announce(&moment, final_height);
+            let outdated = outdated_files(&cluster, &files, &moment)?;
             ensure!(
                 running.is_empty(),
                 "nothing was restored, as these nodes are running: {}",
@@ -81,6 +85,9 @@ impl Restore {
             folders::ensure_empty(&cluster)?;
             self.ensure_confirmed()?;
             durable::remove(&mark_path)?;
+            outdated
+                .iter()
+                .try_for_each(|(name, saved)| durable::write(&cluster.path().join(name), saved))?;
             folders::prepare(&mut cluster, &files, placements)?;
             let export = self.export.as_deref().filter(|_| final_height > moment.final_height);
             folders::fill(&cluster, &backup, export).await?;
@@ -138,6 +145,26 @@ fn directory(dir: &Path, files: &Files) -> anyhow::Result<ClusterDir> {
         return Ok(ClusterDir { path: std::path::absolute(dir)?, manifest });
     }
     ClusterDir::open(dir)
+}
+
+/// The backup's copies of the files that the directory has lost, or surely has older ones of.
+fn outdated_files(cluster: &ClusterDir, files: &Files, moment: &Moment) -> anyhow::Result<Files> {
+    let mut outdated = Files::new();
+    for (name, saved) in files.iter().filter(|(name, _)| !name.ends_with(CONFIG)) {
+        let path = cluster.path().join(name);
+        let changed_at = path.metadata().and_then(|file| file.modified()).ok();
+        // The list of nodes goes with the folders that are here.
+        if changed_at.is_none_or(|at| at < made_at(moment) && name != MANIFEST) {
+            outdated.insert(name.clone(), saved.clone());
+        } else if std::fs::read(&path)? != *saved {
+            notice!(
+                "warning: {} differs from the backup's copy, and is the one that counts. If it is \
+                 the older of the two, delete it before you restore.",
+                path.display()
+            );
+        }
+    }
+    Ok(outdated)
 }
 
 /// Reads a whole export, and returns its last block's height. The proofs are checked when it is imported.

@@ -16,7 +16,10 @@ A builder now stores the latest final block that it has seen, and does not work 
 
 **Cost.** A builder syncs one small file at each final block.
 
-**Still open.** Gateways and exchanges do not remember final blocks. If one builder objects and another has lost its disk, and the sequencers need no rebuild, trading goes on through the second, and only the status shows the first.
+**A second fix.** If one builder objected and another had lost its disk, and the sequencers had gone back with the ledger, trading went on through the second. Each builder now reports its objection to the sequencers, which refuse trades while any does.
+That gives a stolen builder no new power, as it could already stop trading by showing a batch that the log lacks. The test is `one_builder_that_saw_later_final_blocks_keeps_a_cluster_that_went_back_from_trading`.
+
+**Still open.** Gateways and exchanges do not remember final blocks. So if the sequencers went back with the ledger, trades are taken for as long as no builder that saw the lost blocks is running.
 
 | Option | Why not |
 |---|---|

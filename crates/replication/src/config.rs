@@ -56,6 +56,7 @@ pub struct Tuning {
     #[serde(with = "humantime_serde")]
     pub lease: Duration,
     /// A snapshot is taken whenever the log has grown by between half this and all of it.
+    /// After one that wrote over 256 MiB, it takes more in proportion.
     pub snapshot_every_bytes: u64,
     /// The leader keeps up to this much log for members that are away. For one that is catching up
     /// it keeps more. It keeps none that would fill its disk.

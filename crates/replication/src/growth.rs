@@ -4,9 +4,15 @@ use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 
 use tokio::sync::Notify;
 
+/// Once a snapshot writes more than this, the interval grows in proportion. So what snapshots cost
+/// for each byte of log does not grow with the state.
+const USUAL_SNAPSHOT_MIB: u64 = 256;
+
 /// How much log has been applied, against the interval between this member's snapshots.
 pub(crate) struct Growth {
     interval: u64,
+    /// What the last snapshot wrote, or the usual size if that is more.
+    snapshot_mib: AtomicU64,
     applied: AtomicU64,
     at_snapshot: AtomicU64,
     requested: AtomicBool,
@@ -19,6 +25,7 @@ impl Growth {
     pub fn new(interval: u64) -> Self {
         Self {
             interval,
+            snapshot_mib: USUAL_SNAPSHOT_MIB.into(),
             applied: 0.into(),
             at_snapshot: 0.into(),
             requested: false.into(),
@@ -28,7 +35,8 @@ impl Growth {
     }
 
     pub fn add(&self, bytes: u64) {
-        self.applied.fetch_add(bytes, Relaxed);
+        self.applied
+            .fetch_add(bytes * USUAL_SNAPSHOT_MIB / self.snapshot_mib.load(Relaxed), Relaxed);
         if self.snapshot_is_due() {
             self.due.notify_one();
         }
@@ -37,6 +45,10 @@ impl Growth {
     /// The log applied since the start, in intervals.
     pub fn intervals(&self) -> f64 {
         self.applied.load(Relaxed) as f64 / self.interval as f64
+    }
+
+    pub fn note_snapshot(&self, written_bytes: u64) {
+        self.snapshot_mib.store(USUAL_SNAPSHOT_MIB.max(written_bytes >> 20), Relaxed);
     }
 
     pub fn request_snapshot(&self) {
@@ -77,6 +89,16 @@ mod tests {
         growth.reset();
         assert!(!growth.snapshot_is_due());
         assert_eq!(growth.intervals(), 5.0);
+    }
+
+    #[test]
+    fn a_large_snapshot_puts_the_next_off_in_proportion() {
+        let growth = Growth::new(100);
+        growth.note_snapshot(1 << 30);
+        growth.add(396);
+        assert!(!growth.snapshot_is_due());
+        growth.add(4);
+        assert!(growth.snapshot_is_due());
     }
 
     #[test]

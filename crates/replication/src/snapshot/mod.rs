@@ -245,16 +245,22 @@ impl Snapshots {
         let mut hashed: HashMap<_, _> =
             hashed.into_iter().map(|it| (it.name.clone(), it)).collect();
         let (previous, pace) = (self.current(), Pace::start(growth));
+        let mut written_bytes = 0;
         for path in list(&dir)? {
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             let linked = || previous.as_ref()?.entry_for(&name, &path);
             let file = match hashed.remove(&*name).or_else(linked) {
                 // Only its link is new, which the directory's sync covers.
                 Some(known) => known,
-                None => HashedFile::new(&name, &pace.hash_and_sync(&path)?),
+                None => {
+                    let hasher = pace.hash_and_sync(&path)?;
+                    written_bytes += hasher.count();
+                    HashedFile::new(&name, &hasher)
+                }
             };
             manifest.fixed.push(file);
         }
+        growth.note_snapshot(written_bytes);
         manifest.check_names()?;
         let previous = previous.map(|snapshot| snapshot.manifest.growing.clone());
         for file in manifest.growing.iter().filter(|file| file.length > 0) {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use veil_market::{Answer, Ended, Event, ExchangeId, Moment, OrderId};
+use veil_market::{Answer, Ended, Event, ExchangeId, Moment, OrderFill, OrderId};
 use veil_protocol::{Commitment, Promise, PublicKey, SignedStandingOrder};
 
 use crate::ends::End;
@@ -76,14 +76,16 @@ impl Applied {
     /// [`AnswerTree`](veil_market::AnswerTree).
     pub fn into_events(mut self) -> Vec<(Audience, Event)> {
         let news = std::mem::take(&mut self.news);
-        news.into_iter().map(|(audience, news)| (audience, self.event_of(news))).collect()
+        let fills = self.fills();
+        news.into_iter().map(|(audience, news)| (audience, self.event_of(news, &fills))).collect()
     }
 
     /// Those that the members of `exchange` follow.
     pub fn events_for(&self, exchange: ExchangeId) -> Vec<Event> {
         let heard =
             self.news.iter().filter(|(audience, _)| audience.includes(Sender::Exchange(exchange)));
-        heard.map(|(_, news)| self.event_of(news.clone())).collect()
+        let fills = self.fills();
+        heard.map(|(_, news)| self.event_of(news.clone(), &fills)).collect()
     }
 
     /// Frees what no event needs, before it is kept for a while.
@@ -92,7 +94,11 @@ impl Applied {
         self.released = Vec::new();
     }
 
-    fn event_of(&self, news: News) -> Event {
+    fn fills(&self) -> Vec<[OrderFill; 2]> {
+        Trade::fills(&Vec::from_iter(self.trades.iter().map(|(trade, _)| &**trade)))
+    }
+
+    fn event_of(&self, news: News, fills: &[[OrderFill; 2]]) -> Event {
         match news {
             News::Open { row, is_suspended } => {
                 Event::Answer(Answer::Open(Box::new(row.to_row(is_suspended))))
@@ -101,8 +107,8 @@ impl Applied {
                 Event::Answer(Answer::Ended(Box::new(ended(trader, id, &end))))
             }
             News::Traded(number) => {
-                let (trade, promise) = &self.trades[number];
-                let [maker, taker] = trade.fills();
+                let (_, promise) = &self.trades[number];
+                let [maker, taker] = fills[number].clone();
                 Event::Traded(Box::new(veil_market::Trade {
                     maker,
                     taker,

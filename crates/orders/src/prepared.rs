@@ -110,7 +110,9 @@ impl From<VerifiedParcel> for PreparedParcel {
     fn from(parcel: VerifiedParcel) -> Self {
         let actions_max = parcel.actions_max();
         let VerifiedParcel { exchange, term, first, commands, rules, refusal } = parcel;
-        let commands = commands.into_iter().map(|command| prepare(command, &rules)).collect();
+        let mut commands =
+            Vec::from_iter(commands.into_iter().map(|command| prepare(command, &rules)));
+        hash_notes(&mut commands);
         Self { exchange, term, first, commands, actions_max, rules, refusal }
     }
 }
@@ -143,9 +145,25 @@ fn prepare(command: Option<Command>, rules: &Rules) -> PreparedCommand {
     }
 }
 
+/// Hashes the first notes of all orders together, in vector lanes.
+fn hash_notes(commands: &mut [PreparedCommand]) {
+    let openings = Vec::from_iter(commands.iter_mut().filter_map(|command| match command {
+        PreparedCommand::Open(opening) => Some(opening),
+        _ => None,
+    }));
+    let steps = Step::of_each(openings.iter().map(|opening| opening.signed.order.head));
+    let notes = Vec::from_iter(
+        steps.iter().map(|step| step.id).zip(openings.iter().map(|opening| opening.balances)),
+    );
+    for (opening, note) in openings.into_iter().zip(Step::commitments(&notes)) {
+        opening.note = note;
+    }
+}
+
+/// Its note is left to [`hash_notes`].
 fn opening(open: &Open, funding_move: Option<CheckedAction>) -> Opening {
     let Open { ticket, balances, ref signed, .. } = *open;
-    let (order, first) = (&signed.order, Step::of(signed.order.head));
+    let order = &signed.order;
     let listing = Listing {
         id: ticket.row_id(),
         trader: hash_trader(&ticket.trader),
@@ -163,8 +181,8 @@ fn opening(open: &Open, funding_move: Option<CheckedAction>) -> Opening {
         signed: Arc::new(signed.clone()),
         replaces: ticket.replaces.map(|old| RowId::of(&ticket.trader, old)),
         step: order.first_step(),
-        note: first.commitment(&balances),
-        nullifier: first.nullifier,
+        note: Commitment::ZERO,
+        nullifier: Nullifier::of_key(&ticket.note),
         key: key_of(&order.head),
         balances,
         funding_move,

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{OrderFill, OrderId, Progress, Time};
 use veil_protocol::{
-    Action, Balances, Change, Commitment, Fill, Nullifier, PublicKey, RunSecrets,
-    SignedStandingOrder, Step,
+    Action, Balances, Change, Commitment, Fill, Nullifier, PostedAction, PublicKey, RunSecrets,
+    SignedStandingOrder, StandingOrder, Step,
 };
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -29,22 +29,41 @@ pub struct TradeLeg {
     pub(crate) after: Progress,
 }
 
+/// The steps that a leg spends and makes.
+type LegSteps = [Step; 2];
+
 impl Trade {
-    /// The whole action, for builders. It keeps the fifth rules.
-    pub fn action(&self) -> Action {
-        let leg =
-            |leg: &TradeLeg| leg.signed.leg(leg.before.step, leg.balances, self.time.millis());
-        let Change { give, get, fee, .. } = self.legs[0].change;
-        Action::Swap { legs: self.legs.each_ref().map(leg), first: Fill { give, get, fee } }
+    /// Each one's whole action, for builders, and what that posts. They keep the fifth rules.
+    pub fn actions(trades: &[&Self]) -> Vec<(Action, PostedAction)> {
+        let legs = trades.iter().flat_map(|trade| &trade.legs);
+        let firsts = Step::of_each(legs.map(|leg| leg.signed.order.head));
+        let hashes = steps_of(trades).into_iter().zip(firsts.chunks(2));
+        let action = |(trade, (steps, firsts)): (&&Self, ([LegSteps; 2], &[Step]))| {
+            let legs = [0, 1].map(|side| {
+                let TradeLeg { signed, balances, .. } = &trade.legs[side];
+                signed.leg_on(steps[side][0].head, firsts[side].id, *balances, trade.time.millis())
+            });
+            let Change { give, get, fee, .. } = trade.legs[0].change;
+            let posted = trade.fills_on(&steps).map(|fill| fill.leg);
+            (Action::Swap { legs, first: Fill { give, get, fee } }, PostedAction::Swap(posted))
+        };
+        trades.iter().zip(hashes).map(action).collect()
     }
 
-    /// What the maker and the taker are told.
-    pub(crate) fn fills(&self) -> [OrderFill; 2] {
-        self.legs.each_ref().map(|leg| {
-            let TradeLeg { trader, id, change, before, after, .. } = *leg;
-            let order = &leg.signed.order;
-            let steps = [before.step, after.step].map(|step| order.step(step));
-            let leg = order.posted_leg(steps.each_ref(), &change, after.note, self.time.millis());
+    /// What each one's maker and taker are told.
+    pub(crate) fn fills(trades: &[&Self]) -> Vec<[OrderFill; 2]> {
+        trades.iter().zip(steps_of(trades)).map(|(trade, steps)| trade.fills_on(&steps)).collect()
+    }
+
+    fn fills_on(&self, steps: &[LegSteps; 2]) -> [OrderFill; 2] {
+        [0, 1].map(|side| {
+            let TradeLeg { trader, id, change, after, ref signed, .. } = self.legs[side];
+            let leg = signed.order.posted_leg(
+                steps[side].each_ref(),
+                &change,
+                after.note,
+                self.time.millis(),
+            );
             OrderFill { trader, id, leg, after, time: self.time }
         })
     }
@@ -73,4 +92,11 @@ pub(crate) fn hash_successors(trades: &[Trade]) -> (Vec<Commitment>, Vec<Nullifi
         (step.id, leg.change.apply(&leg.balances).expect("the fill was checked"))
     });
     (Step::commitments(&Vec::from_iter(notes)), steps.iter().map(|step| step.nullifier).collect())
+}
+
+fn steps_of(trades: &[&Trade]) -> Vec<[LegSteps; 2]> {
+    let legs = trades.iter().flat_map(|trade| &trade.legs);
+    let wanted = legs
+        .flat_map(|leg| [leg.before.step, leg.after.step].map(|step| (&leg.signed.order, step)));
+    StandingOrder::steps(&Vec::from_iter(wanted)).as_chunks().0.as_chunks().0.to_vec()
 }

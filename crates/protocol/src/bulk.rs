@@ -110,7 +110,8 @@ fn schnorr_verdicts<'a>(
     let mut claims = Vec::new();
     for part in Vec::from_iter(orders).chunks(Lanes::WIDTH) {
         let orders = || part.iter().map(|(signed, _)| &signed.order);
-        let ids = ids(orders().map(|order| (order, order.head.nullifier())));
+        // The id of a line's note does not depend on its nullifier, which would cost a hash.
+        let ids = ids(orders().map(|order| (order, Nullifier::of_key(&order.head.key))));
         let signed_id = |(lane, order): (usize, &Order)| {
             order.continued().map_or_else(|| unpack(&ids, lane), |standing| standing.first_id)
         };

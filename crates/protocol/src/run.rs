@@ -7,7 +7,7 @@ use p3_field::PrimeCharacteristicRing;
 
 use crate::encoding::keyed_stream;
 use crate::field::{block_from, compress};
-use crate::lanes::compress_pairs;
+use crate::lanes::{compress_each, compress_pairs};
 use crate::line::posted_key_of;
 use crate::{
     Balances, CIPHERTEXT_BITS, Commitment, Digest, Element, Elements, Line, LinePlace, Lock,
@@ -99,8 +99,23 @@ impl RunSecrets {
 
 impl Step {
     pub fn of(head: NoteHead) -> Self {
-        let (posted_key, lock) = (head.posted_key(), head.lock());
-        let id = compress(&lock.0, &head.origin_block());
+        let lock = head.lock();
+        Self::hashed(head, lock, compress(&lock.0, &head.origin_block()))
+    }
+
+    /// [`Self::of`] for each, with the hashes in vector lanes.
+    pub fn of_each(heads: impl Iterator<Item = NoteHead>) -> Vec<Self> {
+        let heads = Vec::from_iter(heads);
+        // Only a plain note's lock has its nullifier, which is that of its key.
+        let blocks = |head: &NoteHead| head.id_blocks(&Nullifier::of_key(&head.key));
+        let blocks = Vec::from_iter(heads.iter().map(blocks));
+        let locks = compress_each(heads.len(), |n| [&blocks[n][0], &blocks[n][1]]);
+        let ids = compress_each(heads.len(), |n| [&locks[n], &blocks[n][2]]);
+        (0..heads.len()).map(|n| Self::hashed(heads[n], Lock(locks[n]), ids[n])).collect()
+    }
+
+    fn hashed(head: NoteHead, lock: Lock, id: Digest) -> Self {
+        let posted_key = if head.place().is_some() { posted_key_of(&lock.0) } else { head.key };
         let nullifier = Nullifier::of_key(&posted_key);
         Self { head, posted_key, nullifier, lock, id, pad: Pad(Elements::ZERO) }
     }

@@ -59,13 +59,15 @@ impl StandingOrder {
         if step == self.first_step() { Step::of(self.head) } else { self.secrets().step(step) }
     }
 
-    /// [`Self::step`] for each, with the hashes of all but first notes in vector lanes.
+    /// [`Self::step`] for each, with the hashes in vector lanes.
     pub fn steps(wanted: &[(&Self, u32)]) -> Vec<Step> {
         let later = wanted.iter().filter(|(order, step)| *step != order.first_step());
         let later = Vec::from_iter(later.map(|(order, step)| (order.secrets(), *step)));
         let mut later = RunSecrets::steps(&later).into_iter();
+        let firsts = wanted.iter().filter(|(order, step)| *step == order.first_step());
+        let mut firsts = Step::of_each(firsts.map(|(order, _)| order.head)).into_iter();
         let step = |(order, step): &(&Self, u32)| match *step == order.first_step() {
-            true => Step::of(order.head),
+            true => firsts.next().expect("each first step was worked out"),
             false => later.next().expect("each later step was worked out"),
         };
         wanted.iter().map(step).collect()
@@ -110,7 +112,12 @@ impl SignedStandingOrder {
 
     /// [`Self::is_signed`] for each, at a fraction of the cost.
     pub fn each_is_signed(orders: &[&Self], chain: &ChainId) -> Vec<bool> {
-        let firsts = Vec::from_iter(orders.iter().map(|signed| signed.first()));
+        let steps = Step::of_each(orders.iter().map(|signed| signed.order.head));
+        let first = |(Self { order, signature }, step): (&Self, Step)| SignedOrder {
+            order: order.on(order.head, order.salt, step.id),
+            signature: *signature,
+        };
+        let firsts = Vec::from_iter(orders.iter().copied().zip(steps).map(first));
         SignedOrder::each_is_signed(&Vec::from_iter(&firsts), chain)
     }
 

@@ -137,9 +137,13 @@ impl Rollup for MemoryRollup {
     }
 
     fn place_trade(&mut self, trade: &Arc<Trade>) -> io::Result<Promise> {
-        let action = trade.action().check(&self.rules).expect("a fill keeps the rules");
+        let (action, posted) = Trade::actions(&[trade]).remove(0);
+        let action = action.check(&self.rules).expect("a fill keeps the rules");
+        assert!(*action.posted() == posted, "a fill posts what its action does");
         let executed = action.spends().iter().zip(action.posted().legs());
-        for ((leg, told), (spend, posted)) in trade.legs.iter().zip(trade.fills()).zip(executed) {
+        for ((leg, told), (spend, posted)) in
+            trade.legs.iter().zip(Trade::fills(&[trade]).remove(0)).zip(executed)
+        {
             assert!(spend.nullifier == leg.nullifier() && spend.input == Some(leg.input()));
             assert!(posted.commitment == leg.successor() && *posted == told.leg);
         }

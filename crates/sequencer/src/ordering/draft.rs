@@ -78,16 +78,15 @@ impl Draft {
 
     /// All that a builder needs of it.
     pub fn sealed(&self, rules: Rules) -> SealedBatch {
-        let actions = Batched::all_checked(&self.actions, &rules);
-        let posted = actions.iter().map(|action| action.posted());
+        let (actions, posted) = Batched::unfold(&self.actions);
         SealedBatch {
-            outline: BatchOutline::new(self.number, self.height, self.inbox.len() as u32, posted),
+            outline: BatchOutline::new(self.number, self.height, self.inbox.len() as u32, &posted),
             rules,
             first_leg_position: self.first_leg_position,
             paid_exits: self.paid_exits,
             inbox: self.inbox.clone(),
             inputs: self.effects.inputs.clone(),
-            actions: actions.iter().map(|checked| checked.action().clone()).collect(),
+            actions,
         }
     }
 

@@ -37,20 +37,19 @@ costs() {
 }
 
 read -ra flags <<<"${FLAGS:-}"
-"$veil" cluster up --dir "$cluster" --detach --builders 1 --gateways 1 --exchange-members 1 \
+"$veil" cluster up --dir "$cluster" --detach --builders 1 --gateways 1 --exchanges 4 --exchange-members 1 \
   --proof-cost 0s --block-time 3s --provers 1 --prover-slots 32 "${flags[@]}" >/dev/null
 nodes 'select(.role == "sequencer") | "\(if .leader then "leader" else .name end) \(.pid)"' >"$work/measured"
-member=$(nodes 'select(.role == "exchange").name')
 nodes 'select(.role | test("exchange|ledger|builder|prover")) | "\(.name) \(.pid)"' >"$work/replaced"
 while read -r name pid; do
   kill "$pid"
   flock "$cluster/$name/node.pid" true
-  [[ $name == "$member" ]] && continue
+  [[ $name == exchange* ]] && continue
   "$driver" settle "$cluster/$name/node.toml" &
   [[ $name != builder* ]] || echo "$name $!" >>"$work/measured"
 done <"$work/replaced"
 
-"$driver" trade "$cluster" "$member" "$@" | while read -r line; do
+"$driver" trade "$cluster" "$@" | while read -r line; do
   if [[ $line == start ]]; then
     ticks >"$work/before"
     "${DURING:-true}" "$work/measured" </dev/null &

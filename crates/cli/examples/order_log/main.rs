@@ -1,8 +1,8 @@
-//! Stands in for an exchange and its traders, so as to time the sequencers alone.
+//! Stands in for a cluster's exchanges and their traders, so as to time the sequencers alone.
 //!
-//!     order_log trade CLUSTER MEMBER RESTING_ORDERS SECONDS RATE...
+//!     order_log trade CLUSTER RESTING_ORDERS SECONDS RATE...
 //!
-//! The exchange's own members must be stopped. `benches/order-log.sh` sets that up. Each fill comes with
+//! Their own members must be stopped. `benches/order-log.sh` sets that up. Each fill comes with
 //! one immediate order and 0.7 replacements, which are all signed before their run begins.
 
 mod dealer;
@@ -11,14 +11,15 @@ mod settling;
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use clap::Parser;
+use futures::future::try_join_all;
 use veil::cluster::ClusterDir;
 use veil::node::NodeConfig;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::{LedgerClient, Until};
 use veil_api::orders::OrdersClient;
-use veil_market::{Command, ExchangeId};
+use veil_market::{Command, ExchangeId, Moment};
 use veil_rpc::Role;
 
 use self::dealer::Dealer;
@@ -27,8 +28,8 @@ use self::member::Member;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Each signs on a thread of its own.
-const DEALERS: usize = 4;
+/// Each exchange has this many, which sign on threads of their own.
+const DEALERS: usize = 2;
 
 #[derive(Parser)]
 enum Part {
@@ -39,7 +40,6 @@ enum Part {
 #[derive(clap::Args)]
 struct Options {
     cluster: std::path::PathBuf,
-    member: String,
     resting_orders: usize,
     seconds: u32,
     rates: Vec<u32>,
@@ -47,19 +47,28 @@ struct Options {
 
 type Steps = Vec<Vec<Command>>;
 
-/// Takes the dealers' steps in turn.
-async fn sign(
-    dealers: &mut Vec<Dealer>,
-    steps: impl Fn(&mut Dealer) -> Steps + Copy + Send + 'static,
-) -> Result<Steps> {
-    let start = |mut dealer| tokio::task::spawn_blocking(move || (steps(&mut dealer), dealer));
-    let signed: Vec<Steps>;
-    (signed, *dealers) =
-        futures::future::try_join_all(dealers.drain(..).map(start)).await?.into_iter().unzip();
-    let mut all =
-        Vec::from_iter(signed.into_iter().flat_map(|steps| steps.into_iter().enumerate()));
-    all.sort_by_key(|(turn, _)| *turn);
-    Ok(all.into_iter().map(|(_, step)| step).collect())
+struct Venue {
+    member: Member,
+    dealers: Vec<Dealer>,
+}
+
+impl Venue {
+    /// Takes the dealers' steps in turn.
+    async fn sign(
+        &mut self,
+        steps: impl Fn(&mut Dealer, Moment) -> Steps + Copy + Send + 'static,
+    ) -> Result<Steps> {
+        let now = self.member.moment;
+        let start =
+            |mut dealer| tokio::task::spawn_blocking(move || (steps(&mut dealer, now), dealer));
+        let signed: Vec<Steps>;
+        (signed, self.dealers) =
+            try_join_all(self.dealers.drain(..).map(start)).await?.into_iter().unzip();
+        let mut all =
+            Vec::from_iter(signed.into_iter().flat_map(|steps| steps.into_iter().enumerate()));
+        all.sort_by_key(|(turn, _)| *turn);
+        Ok(all.into_iter().map(|(_, step)| step).collect())
+    }
 }
 
 async fn fund(cluster: &ClusterDir, exchange: ExchangeId, makers: usize) -> Result<Vec<Dealer>> {
@@ -68,7 +77,7 @@ async fn fund(cluster: &ClusterDir, exchange: ExchangeId, makers: usize) -> Resu
     let rules = status.charter.rules_at(status.head.height);
     let start =
         |_| tokio::task::spawn_blocking(move || Dealer::new(exchange, rules, makers / DEALERS));
-    let made = futures::future::try_join_all((0..DEALERS).map(start)).await?;
+    let made = try_join_all((0..DEALERS).map(start)).await?;
     let (dealers, funding): (Vec<_>, Vec<_>) = made.into_iter().unzip();
     for outcome in ledger.commit(&funding.concat(), Until::Final).await? {
         outcome?;
@@ -92,28 +101,40 @@ async fn main() -> Result<()> {
 
 async fn trade(options: Options) -> Result<()> {
     let cluster = ClusterDir::open(&options.cluster)?;
-    std::env::set_current_dir(cluster.node_dir(cluster.node(&options.member)?))?;
-    let (NodeConfig::Exchange(config), _) = veil::node::load("node.toml".as_ref())? else {
-        bail!("{} is no exchange's member", options.member);
-    };
-    let exchange = ExchangeId(config.exchange);
-    let mut dealers = fund(&cluster, exchange, options.resting_orders).await?;
-    let sequencers = OrdersClient::new(&config.sequencers, &config.identity)?;
-    let mut member = Member::claim(&sequencers, exchange).await?;
+    let mut configs = Vec::new();
+    for node in cluster.exchanges() {
+        if let (NodeConfig::Exchange(config), folder) =
+            veil::node::load(&cluster.node_dir(node).join("node.toml"))?
+        {
+            configs.push((config, folder));
+        }
+    }
+    let exchanges = configs.len();
+    let funding = configs.iter().map(|(config, _)| {
+        fund(&cluster, ExchangeId(config.exchange), options.resting_orders / exchanges)
+    });
+    let mut venues = Vec::new();
+    for (dealers, (config, folder)) in try_join_all(funding).await?.into_iter().zip(&configs) {
+        std::env::set_current_dir(folder)?;
+        let sequencers = OrdersClient::new(&config.sequencers, &config.identity)?;
+        venues.push(Venue {
+            member: Member::claim(&sequencers, ExchangeId(config.exchange)).await?,
+            dealers,
+        });
+    }
 
-    let now = member.moment;
-    let quote = move |dealer: &mut Dealer| {
+    let quote = |dealer: &mut Dealer, now| {
         dealer.makers().map(|maker| vec![dealer.quote(maker, now)]).collect()
     };
-    let quotes = member.idle(sign(&mut dealers, quote)).await??;
-    member.play(quotes, u32::MAX).await?;
+    let quotes = try_join_all(venues.iter_mut().map(|venue| venue.sign(quote))).await?;
+    play(&mut venues, quotes, u32::MAX).await?;
     for rate in options.rates {
-        let (now, fills) = (member.moment, (rate * options.seconds) as usize / DEALERS);
-        let trade = move |dealer: &mut Dealer| (0..fills).map(|_| dealer.trade(now)).collect();
-        let trades = member.idle(sign(&mut dealers, trade)).await??;
+        let fills = (rate * options.seconds) as usize / (exchanges * DEALERS);
+        let trade = move |dealer: &mut Dealer, now| (0..fills).map(|_| dealer.trade(now)).collect();
+        let trades = try_join_all(venues.iter_mut().map(|venue| venue.sign(trade))).await?;
         println!("start");
         let start = Instant::now();
-        let mut waits = member.play(trades, rate).await?;
+        let mut waits = play(&mut venues, trades, rate).await?;
         let carried = waits.len() as f64 / start.elapsed().as_secs_f64();
         waits.sort_unstable();
         let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
@@ -123,4 +144,10 @@ async fn trade(options: Options) -> Result<()> {
         );
     }
     Ok(())
+}
+
+async fn play(venues: &mut [Venue], steps: Vec<Steps>, rate: u32) -> Result<Vec<Duration>> {
+    let share = rate / venues.len() as u32;
+    let plays = venues.iter_mut().zip(steps).map(|(venue, steps)| venue.member.play(steps, share));
+    Ok(try_join_all(plays).await?.concat())
 }

@@ -67,17 +67,6 @@ impl Member {
         Ok(waits)
     }
 
-    /// Reads its stream until `work` is done.
-    pub async fn idle<T>(&mut self, work: impl Future<Output = T>) -> Result<T> {
-        let mut work = std::pin::pin!(work);
-        loop {
-            tokio::select! {
-                done = &mut work => return Ok(done),
-                news = self.stream.from_log.receive() => self.take(news?)?,
-            };
-        }
-    }
-
     /// Returns how many commands it shows as judged. Later orders build on earlier ones, so a
     /// refusal ends the run.
     fn take(&mut self, news: FromLog) -> Result<u64> {

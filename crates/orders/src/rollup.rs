@@ -44,7 +44,7 @@ pub trait Rollup {
 
     fn recall(&self, id: &RowId) -> io::Result<Option<Outcome>>;
 
-    /// Says what will soon be asked about, so that the look-ups can wait for memory side by side.
+    /// Says what will soon be asked about, so that the look-ups can wait for memory or the disk side by side.
     /// No answer may depend on it.
-    fn prefetch(&self, _notes: &[Commitment], _nullifiers: &[Nullifier]) {}
+    fn prefetch(&self, _notes: &[Commitment], _nullifiers: &[Nullifier], _ids: &[RowId]) {}
 }

@@ -96,7 +96,7 @@ impl Rollup for Indexes {
         Ok(None)
     }
 
-    fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier]) {
+    fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier], _: &[RowId]) {
         self.live.prefetch(notes.iter());
         self.spent.prefetch(nullifiers.iter());
     }

@@ -75,7 +75,7 @@ impl<R: Rollup> Entry<'_, R> {
         }
         self.table.ends.take_notes(&successors);
         self.applied.take_notes(&successors);
-        self.rollup.prefetch(&successors, &[]);
+        self.rollup.prefetch(&successors, &[], &[]);
         for trade in self.trades.into_iter().map(Arc::new) {
             let promise = self.rollup.place_trade(&trade)?;
             self.applied.trades.push((trade, promise));

@@ -57,7 +57,8 @@ impl<R: Rollup> Entry<'_, R> {
         let old = makers.iter().map(|row| (row.shown.progress.note, row.hashed_nullifier));
         let new = openings.iter().map(|opening| (opening.note, opening.nullifier));
         let (notes, nullifiers): (Vec<_>, Vec<_>) = old.chain(new).unzip();
-        self.rollup.prefetch(&notes, &nullifiers);
+        let new_ids = Vec::from_iter(openings.iter().map(|opening| opening.listing.id));
+        self.rollup.prefetch(&notes, &nullifiers, &new_ids);
     }
 
     /// Returns those that are open.

@@ -45,9 +45,18 @@ impl EndedIds {
         self.count += 1;
     }
 
-    pub fn get(&self, id: &RowId) -> io::Result<Option<Outcome>> {
+    /// Those of `ids` that are not on disk. That holds for [`Self::get`] until the next trim. A look-up
+    /// that fails gives none, so that `get` meets the failure.
+    pub fn unstored_among(&self, ids: &[RowId]) -> impl Iterator<Item = RowId> {
+        let outcomes = self.reader.outcomes_of(&Vec::from_iter(ids.iter().map(id_key)), self.count);
+        let outcomes = ids.iter().zip(outcomes.unwrap_or_default());
+        outcomes.filter_map(|(id, outcome)| outcome.is_none().then_some(*id))
+    }
+
+    pub fn get(&self, id: &RowId, is_unstored: bool) -> io::Result<Option<Outcome>> {
         match self.latest.get(id) {
             Some(outcome) => Ok(Some(*outcome)),
+            None if is_unstored => Ok(None),
             None => Ok(self.reader.outcomes_of(&[id_key(id)], self.count)?[0].map(Outcome)),
         }
     }

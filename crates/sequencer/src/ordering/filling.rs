@@ -1,8 +1,10 @@
 //! Runs the order table on the live notes, the nullifiers and the open batch.
 
+use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 
+use foldhash::{HashMap, HashSet};
 use veil_market::RowId;
 use veil_orders::{Applied, Input, Outcome, Prepared, Rollup, Trade};
 use veil_protocol::{
@@ -51,7 +53,7 @@ impl OrderingState {
 
         let transcript = Transcript::new(self.rules, self.state.height, decimals.clone());
         let mut table = table.take().expect("the table is between entries");
-        let mut rollup = Recorder { ordering: self, transcript };
+        let mut rollup = Recorder { ordering: self, transcript, ahead: RefCell::default() };
         let applied = table.apply(&mut rollup, entry.time, &entry.inputs);
         let transcript = rollup.transcript;
         if entry.sets_rules {
@@ -66,11 +68,20 @@ impl OrderingState {
 struct Recorder<'a> {
     ordering: &'a mut OrderingState,
     transcript: Transcript,
+    ahead: RefCell<LookedUp>,
+}
+
+/// What the stored sets said of the next few commands, which were looked up together.
+#[derive(Default)]
+struct LookedUp {
+    probes: HashMap<Nullifier, Probe>,
+    unstored_ids: HashSet<RowId>,
 }
 
 impl Recorder<'_> {
     fn has_spent(&self, nullifier: &Nullifier) -> io::Result<bool> {
-        Ok(self.ordering.spent.index_of(nullifier, Probe::default())?.is_some())
+        let probe = self.ahead.borrow().probes.get(nullifier).copied().unwrap_or_default();
+        Ok(self.ordering.spent.index_of(nullifier, probe)?.is_some())
     }
 
     fn find_refusal(&self, action: &CheckedAction) -> io::Result<Option<Refusal>> {
@@ -137,11 +148,20 @@ impl Rollup for Recorder<'_> {
     }
 
     fn recall(&self, id: &RowId) -> io::Result<Option<Outcome>> {
-        Ok(self.transcript.outcomes.record(self.ordering.orders.ids.get(id)?))
+        let is_unstored = self.ahead.borrow().unstored_ids.contains(id);
+        Ok(self.transcript.outcomes.record(self.ordering.orders.ids.get(id, is_unstored)?))
     }
 
-    fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier]) {
+    fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier], ids: &[RowId]) {
         self.ordering.prefetch(notes.iter());
         self.ordering.spent.prefetch(nullifiers.iter());
+        let LookedUp { probes, unstored_ids } = &mut *self.ahead.borrow_mut();
+        probes.clear();
+        probes.extend(
+            nullifiers.iter().copied().zip(self.ordering.spent.history.probe_all(nullifiers)),
+        );
+        unstored_ids.clear();
+        unstored_ids.reserve(ids.len());
+        unstored_ids.extend(self.ordering.orders.ids.unstored_among(ids));
     }
 }

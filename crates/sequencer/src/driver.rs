@@ -213,7 +213,14 @@ impl Driver {
                 }
                 inputs.push(input);
             }
-            (Message::Committed(entry), _) => inputs.push(entry.await?),
+            (Message::Committed(entry), _) => {
+                inputs.push(entry.await?);
+                // The table's entries take milliseconds each. Held back until a step's end, they
+                // would pass every stage in one bunch, and leave all others idle.
+                if matches!(inputs.last(), Some(Input::Table(_))) {
+                    self.step(inputs)?;
+                }
+            }
             (Message::Join { stream, epoch, replies }, _) => {
                 self.streams.retain(|_, replies| !replies.is_closed());
                 self.streams.insert(stream, replies);

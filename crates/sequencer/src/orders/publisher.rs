@@ -1,6 +1,6 @@
 //! Gives each call what the table's entries say to it, in order. It never waits for a caller.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
 
@@ -34,7 +34,7 @@ pub struct Publisher {
 /// A post, once any writing for it has begun.
 enum Begun {
     Writing(BoxFuture<'static, Edition>),
-    Other(Post),
+    Other(Post, Arc<Readers>),
 }
 
 impl Publisher {
@@ -49,30 +49,46 @@ impl Publisher {
     }
 
     pub async fn run(mut self, mut posted: mpsc::UnboundedReceiver<Post>) -> Infallible {
-        let mut posts = Vec::new();
-        while posted.recv_many(&mut posts, AT_ONCE).await > 0 {
-            let readers = Arc::new(self.readers(&posts));
-            let begun = Vec::from_iter(posts.drain(..).map(|post| match post {
-                Post::Bulletin(Bulletin::Applied(entry))
-                    if entry.applied.event_count() > WRITTEN_IN_PLACE_MAX =>
-                {
-                    Begun::Writing(self.write_on_worker(*entry, readers.clone()))
+        let (mut posts, mut begun) = (Vec::new(), VecDeque::new());
+        loop {
+            let room = AT_ONCE - begun.len();
+            tokio::select! {
+                biased;
+                edition = first_edition(&mut begun) => {
+                    begun.pop_front();
+                    self.deliver(edition);
                 }
-                post => Begun::Other(post),
-            }));
-            for post in begun {
-                match post {
-                    Begun::Writing(edition) => self.deliver(edition.await),
-                    Begun::Other(post) => self.take(post, &readers),
+                1.. = posted.recv_many(&mut posts, room) => {
+                    let readers = Arc::new(self.readers(&begun, &posts));
+                    begun.extend(posts.drain(..).map(|post| self.begin(post, &readers)));
                 }
             }
+            while let Some(Begun::Other(post, readers)) =
+                begun.pop_front_if(|first| matches!(first, Begun::Other(..)))
+            {
+                self.take(post, &readers);
+            }
         }
-        std::future::pending().await
     }
 
-    /// It counts those who subscribe in `posts`.
-    fn readers(&self, posts: &[Post]) -> Readers {
-        let joining = posts.iter().filter_map(|post| match post {
+    fn begin(&self, post: Post, readers: &Arc<Readers>) -> Begun {
+        match post {
+            Post::Bulletin(Bulletin::Applied(entry))
+                if entry.applied.event_count() > WRITTEN_IN_PLACE_MAX =>
+            {
+                Begun::Writing(self.write_on_worker(*entry, readers.clone()))
+            }
+            post => Begun::Other(post, readers.clone()),
+        }
+    }
+
+    /// It counts those who subscribe in `begun` or `posts`.
+    fn readers(&self, begun: &VecDeque<Begun>, posts: &[Post]) -> Readers {
+        let waiting = begun.iter().filter_map(|begun| match begun {
+            Begun::Other(post, _) => Some(post),
+            Begun::Writing(_) => None,
+        });
+        let joining = waiting.chain(posts).filter_map(|post| match post {
             Post::Subscribe(_, subscriber) => Some(subscriber),
             _ => None,
         });
@@ -202,6 +218,13 @@ impl Publisher {
         {
             self.askers.remove(&(signed.request.trader.0, call));
         }
+    }
+}
+
+async fn first_edition(begun: &mut VecDeque<Begun>) -> Edition {
+    match begun.front_mut() {
+        Some(Begun::Writing(edition)) => edition.await,
+        _ => std::future::pending().await,
     }
 }
 

@@ -32,6 +32,7 @@ pub enum InvoiceFileError {
 
 /// The other fields repeat `invoice` for people to read.
 #[derive(PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 struct InvoiceFile {
     id: String,
     pay: String,
@@ -43,9 +44,7 @@ struct InvoiceFile {
 impl Invoice {
     /// A JSON document that shows the terms and nothing else of the payee's.
     pub fn to_text(&self, rollup: &Rollup) -> String {
-        // Without a checksum only the operator could find damage, and its refusal costs the payer a move.
-        let file = self.file(rollup, checked_hex(&self.encode()));
-        serde_json::to_string_pretty(&file).expect("strings and numbers encode") + "\n"
+        serde_json::to_string_pretty(&self.file(rollup)).expect("strings and numbers encode") + "\n"
     }
 
     /// Reads [`Self::to_text`], and makes sure that what a person reads there is what they pay.
@@ -61,17 +60,19 @@ impl Invoice {
         if invoice.chain != *rollup.chain() {
             return Err(InvoiceFileError::WrongChain);
         }
-        let is_faithful = invoice.file(rollup, file.invoice.clone()) == file;
+        let written = pasted_json::read(invoice.to_text(rollup).as_bytes());
+        let is_faithful = written == Some(InvoiceFile { invoice: checked_hex(&code), ..file });
         is_faithful.then_some(invoice).ok_or(InvoiceFileError::Edited)
     }
 
-    fn file(&self, rollup: &Rollup, code: String) -> InvoiceFile {
+    fn file(&self, rollup: &Rollup) -> InvoiceFile {
         InvoiceFile {
             id: self.id().to_string(),
             pay: rollup.show(self.funds.asset, self.funds.amount),
             allowance: rollup.show(Asset::FEE, self.allowance),
             expires_at_height: self.expiry,
-            invoice: code,
+            // Only the operator could otherwise find damage, and its refusal costs the payer a move.
+            invoice: checked_hex(&self.encode()),
         }
     }
 }

@@ -52,7 +52,9 @@ impl Offer {
         if offer.chain != *rollup.chain() {
             return Err(OfferFileError::WrongChain);
         }
-        (offer.file(rollup).terms() == file.terms()).then_some(offer).ok_or(OfferFileError::Edited)
+        let written = pasted_json::read::<OfferFile>(offer.to_text(rollup).as_bytes());
+        let is_faithful = written.is_some_and(|written| written.terms() == file.terms());
+        is_faithful.then_some(offer).ok_or(OfferFileError::Edited)
     }
 
     fn file(&self, rollup: &Rollup) -> OfferFile {

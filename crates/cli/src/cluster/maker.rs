@@ -17,8 +17,11 @@ use super::up::POLL;
 use crate::node::pid_file;
 
 /// Each market, the size of its orders, and its bid and ask.
-const QUOTES: [(&str, &str, [&str; 2]); 2] =
-    [("ETH/USDC", "100", ["1990", "2010"]), ("BTC/USDC", "10", ["59700", "60300"])];
+const QUOTES: [(&str, &str, [&str; 2]); 3] = [
+    ("ETH/USDC", "100", ["1990", "2010"]),
+    ("BTC/USDC", "10", ["59700", "60300"]),
+    ("FEE/USDC", "100", ["0.99", "1.01"]),
+];
 const FUNDS: [(&str, &str); 4] =
     [("100000000", "USDC"), ("10000", "ETH"), ("1000", "BTC"), ("1000", "FEE")];
 const ROUND: Duration = Duration::from_secs(1);

@@ -52,7 +52,7 @@ pub struct Up {
     /// Members of each exchange: 1, 3 or 5 [default: 3].
     #[arg(long, value_name = "N")]
     pub exchange_members: Option<usize>,
-    /// Also run a funded maker, which quotes ETH/USDC and BTC/USDC on both sides.
+    /// Also run a funded maker, which quotes ETH/USDC, BTC/USDC and FEE/USDC on both sides.
     #[arg(long)]
     pub maker: bool,
     /// Let the orders that the stop suspended trade again. Never give it after restoring a backup.

@@ -70,7 +70,7 @@ impl ErrorCode {
             .unwrap_or(if is_bad_file { Self::InvalidFile } else { Self::InvalidRequest })
     }
 
-    pub fn of_wallet(error: &Error) -> Self {
+    fn of_wallet(error: &Error) -> Self {
         use Error::*;
         match error {
             Trade(error) => Self::of_trade(error),
@@ -131,7 +131,7 @@ impl ErrorCode {
         }
     }
 
-    fn of_trade(error: &TradeError) -> Self {
+    pub fn of_trade(error: &TradeError) -> Self {
         use TradeError::*;
         match error {
             Desk(failure) => Self::of_failure(failure),

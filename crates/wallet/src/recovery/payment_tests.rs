@@ -90,7 +90,7 @@ fn an_invoice_survives_a_mail_and_any_damage_is_named() {
     let invoice = invoice(&operator, 0, 1);
     let text = invoice.to_text(&operator.rollup);
     let read = |text: &str| Invoice::from_text(text.as_bytes(), &operator.rollup);
-    let lines = text.lines().flat_map(|line| line.as_bytes().chunks(60));
+    let lines = text.lines().flat_map(|line| line.as_bytes().chunks(13));
     let quoted =
         String::from_iter(lines.map(|line| format!("> > {}\r\n", String::from_utf8_lossy(line))));
     let mail = format!("\u{feff}Please pay {{soon}}:\r\n{quoted}\r\nThanks :-}}");
@@ -108,6 +108,8 @@ fn an_invoice_survives_a_mail_and_any_damage_is_named() {
     }
     assert_eq!(read(&text.replace("1.5 T1", "0.5 T1")), Err(InvoiceFileError::Edited));
     assert_eq!(read(&text[..text.len() / 2]), Err(InvoiceFileError::NotAnInvoice));
+    let decoy = format!("{{\"pay\": \"0.1 T1\"}}\n{text}");
+    assert_eq!(read(&decoy), Err(InvoiceFileError::NotAnInvoice));
     assert_eq!(read(&text.repeat(2)), Err(InvoiceFileError::NotAnInvoice));
 }
 

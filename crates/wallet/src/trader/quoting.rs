@@ -1,7 +1,7 @@
 //! Setting and cancelling quotes.
 
 use veil_desk::{Effect, Failure, Outcome, Quote, Wish};
-use veil_market::{Market, OrderId};
+use veil_market::{Cause, Market, OrderId};
 
 use super::error::TradeError;
 use super::handle::Trader;
@@ -28,7 +28,12 @@ pub enum Requoted {
     /// Nothing was to stand there, and nothing does.
     Cancelled,
     /// It is not on the book and never will be, and what stood under its name is gone.
-    Refused { cause: Box<str>, retry_after_ms: Option<u32> },
+    Refused {
+        cause: Box<str>,
+        retry_after_ms: Option<u32>,
+        /// `None` if only the words are known.
+        error: Option<TradeError>,
+    },
 }
 
 /// How a call of [`Trader::requote`] ended.
@@ -97,13 +102,15 @@ impl Trader {
         let result = |change| match call.results.get(&change).cloned() {
             Some(quote_calls::Requoted::Placed(order)) => Requoted::Placed(order),
             Some(quote_calls::Requoted::Refused { cause, retry_after_ms }) => {
-                Requoted::Refused { cause, retry_after_ms }
+                let error = Some(Failure::Earlier(cause.to_string()).into());
+                Requoted::Refused { cause, retry_after_ms, error }
             }
             None if changes[change].1.is_some() => Requoted::Refused {
                 cause:
                     "the upgrade ended it before it had an answer; see the fills, and set it anew"
                         .into(),
                 retry_after_ms: None,
+                error: Some(TradeError::NotPlaced(Cause::Upgraded)),
             },
             Some(quote_calls::Requoted::Cancelled) | None => Requoted::Cancelled,
         };
@@ -141,6 +148,10 @@ impl Trader {
 
 impl Requoted {
     fn refused(error: &Error) -> Self {
-        Self::Refused { cause: error.to_string().into(), retry_after_ms: error.retry_after_ms() }
+        Self::Refused {
+            cause: error.to_string().into(),
+            retry_after_ms: error.retry_after_ms(),
+            error: if let Error::Trade(error) = error { Some(error.clone()) } else { None },
+        }
     }
 }

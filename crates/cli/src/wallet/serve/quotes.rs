@@ -17,6 +17,7 @@ use veil_wallet::{Daemon, Rollup, Verdict};
 use super::answers::{Answer, Body, Problems, Query};
 use super::connections::Arrived;
 use super::routing::UsualExchange;
+use crate::wallet::error_codes::ErrorCode;
 use crate::wallet::order_rows::SideName;
 use crate::wallet::order_status::Standing;
 use crate::wallet::order_terms::check_fills;
@@ -84,6 +85,7 @@ pub struct QuoteResult {
     id: Option<String>,
     /// Why it was refused.
     message: Option<String>,
+    code: Option<ErrorCode>,
     retry_after_ms: Option<u32>,
 }
 
@@ -163,7 +165,8 @@ pub async fn set(
     daemon.outwait_the_dead().await;
     let mut quoted = trader.requote(&id, changes).await?;
     for (index, cause) in unreadable {
-        quoted.results[index] = Requoted::Refused { cause: cause.into(), retry_after_ms: None };
+        quoted.results[index] =
+            Requoted::Refused { cause: cause.into(), retry_after_ms: None, error: None };
     }
     Ok(Json(QuotesDone {
         outcome: Verdict::Done,
@@ -256,12 +259,19 @@ impl NewQuote {
 
 impl QuoteResult {
     fn new((name, result): (String, Requoted)) -> Self {
-        let done =
-            Self { name, outcome: Verdict::Done, id: None, message: None, retry_after_ms: None };
+        let done = Self {
+            name,
+            outcome: Verdict::Done,
+            id: None,
+            message: None,
+            code: None,
+            retry_after_ms: None,
+        };
         match result {
             Requoted::Placed(id) => Self { id: Some(id.to_string()), ..done },
             Requoted::Cancelled => done,
-            Requoted::Refused { cause, retry_after_ms } => Self {
+            Requoted::Refused { cause, retry_after_ms, error } => Self {
+                code: Some(error.as_ref().map_or(ErrorCode::InvalidRequest, ErrorCode::of_trade)),
                 outcome: Verdict::Refused,
                 message: Some(cause.into()),
                 retry_after_ms,

@@ -13,7 +13,7 @@ Any change to the desk changes what a seed plays, so each cause has a scripted t
 Seed 8286, in which an id opened twice after a restore, passed with the first fix and was not traced further.
 
 In seed 4259 an order traded after its cancel was done. A restore had lost its row before any fill, and a third device, which had been offline with the same call, then placed it.
-That is [a known issue](wallet_cannot_know.md). The check already excused it for an id that had never opened, and now also for one whose rows a restore has lost with no fill.
+That is [a known issue](copied_folder_orders_again.md). The check already excused it for an id that had never opened, and now also for one whose rows a restore has lost with no fill.
 
 ## Weighed and dropped
 

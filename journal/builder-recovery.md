@@ -45,3 +45,22 @@ would save 40%, and taking the keys from a sequencer would add a second source t
 
 On separate machines under 30,000 trades a second, a wiped builder's one scan gave only 37 MB/s, on 0.7 cores. We had assumed that it would fill the link. It waited for the ledger,
 the link and its own decoding in turn. Four threads now each scan a stretch of up to 128 batches. That has not been timed yet.
+
+## Copying from another builder
+
+By calculation, a wiped builder would scan for 22 hours after a year at 1,000 trades a second, and the ledger's replicas would decode every batch for it. A builder that holds under half of the leaves now asks another for the rest first.
+That step only fills the files. The usual recovery then checks them, so the second source needs no check of its own, which was our reason against one above.
+
+| Option | Why not |
+|---|---|
+| Copy the derived tree too | Its leaves are swept in place, so the source would have to stop making checkpoints for hours. It is 104 bytes a nullifier against 60, and checking it means hashing it all anyway |
+| Take the leaves from a backup | A builder would need the data key, which opens every private note |
+
+`benches/recovery.sh DIR 200 5` gave these times from a wiped builder's start to its trees. It ran on three cores of a busy machine, with a lightly optimized build. The sizes are too small to say much of a year.
+
+| Real nullifiers | From another builder | From the ledger | A first backup, once | A restore until trades are taken, with 3-second blocks, once |
+|---|---|---|---|---|
+| 1,910 | 48, 65, 83 ms | 60, 70, 76 ms | 39 ms for 1.8 MB | 21.7 s |
+| 20,138 | 71, 81, 110 ms | 127, 143, 167 ms | 58 ms for 6.6 MB | 22.4 s |
+
+Recovery still takes time in proportion to the state. By calculation a year's is 3.6 TB, which is 8 hours at 128 MB/s, and deriving the tree takes 5 more.

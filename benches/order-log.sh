@@ -6,13 +6,14 @@ set -euo pipefail
 if [[ $# -lt 3 ]]; then
   cat >&2 <<'END'
 Usage: benches/order-log.sh RESTING_ORDERS SECONDS RATE...
-Needs jq, and `cargo build --release --bin veil --example order_log`. VEIL and DRIVER name those programs.
+Needs jq, and `cargo build --release --workspace --bin veil --example order_log --example unproven_node`.
+VEIL names the program to measure, and EXAMPLES the folder of the other two.
 FLAGS go to `veil cluster up`. DURING is run beside each run.
 END
   exit 2
 fi
 veil=${VEIL:-target/release/veil}
-driver=${DRIVER:-target/release/examples/order_log}
+examples=${EXAMPLES:-target/release/examples}
 work=$(mktemp -d)
 cluster=$work/cluster
 trap 'jobs -p | xargs -r kill || true; "$veil" cluster down --dir "$cluster" >/dev/null; rm -rf "$work"' EXIT
@@ -45,11 +46,11 @@ while read -r name pid; do
   kill "$pid"
   flock "$cluster/$name/node.pid" true
   [[ $name == exchange* ]] && continue
-  "$driver" settle "$cluster/$name/node.toml" &
+  "$examples/unproven_node" "$cluster/$name" &
   [[ $name != builder* ]] || echo "$name $!" >>"$work/measured"
 done <"$work/replaced"
 
-"$driver" trade "$cluster" "$@" | while read -r line; do
+"$examples/order_log" "$cluster" "$@" | while read -r line; do
   if [[ $line == start ]]; then
     ticks >"$work/before"
     "${DURING:-true}" "$work/measured" </dev/null &

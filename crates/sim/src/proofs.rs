@@ -1,7 +1,7 @@
 //! A stand-in for the proof system, which would otherwise take nearly all of a run's time.
 //!
 //! A proof is a hash of its statement, so one that is damaged or is for another batch is still
-//! rejected. It shows nothing about the witness. Only this program and the benchmark `order_log` contain it.
+//! rejected. It shows nothing about the witness. Only this crate contains it.
 
 use std::time::Duration;
 

@@ -1,13 +1,12 @@
 //! Stands in for a cluster's exchanges and their traders, so as to time the sequencers alone.
 //!
-//!     order_log trade CLUSTER RESTING_ORDERS SECONDS RATE...
+//!     order_log CLUSTER RESTING_ORDERS SECONDS RATE...
 //!
 //! Their own members must be stopped. `benches/order-log.sh` sets that up. Each fill comes with
 //! one immediate order and 0.7 replacements, which are all signed before their run begins.
 
 mod dealer;
 mod member;
-mod settling;
 
 use std::time::{Duration, Instant};
 
@@ -32,12 +31,6 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const DEALERS: usize = 2;
 
 #[derive(Parser)]
-enum Part {
-    Trade(Options),
-    Settle { config: std::path::PathBuf },
-}
-
-#[derive(clap::Args)]
 struct Options {
     cluster: std::path::PathBuf,
     resting_orders: usize,
@@ -93,13 +86,7 @@ async fn fund(cluster: &ClusterDir, exchange: ExchangeId, makers: usize) -> Resu
 
 #[tokio::main(worker_threads = 4)]
 async fn main() -> Result<()> {
-    match Part::parse() {
-        Part::Trade(options) => trade(options).await,
-        Part::Settle { config } => settling::run(&config).await,
-    }
-}
-
-async fn trade(options: Options) -> Result<()> {
+    let options = Options::parse();
     let cluster = ClusterDir::open(&options.cluster)?;
     let mut configs = Vec::new();
     for node in cluster.exchanges() {

@@ -19,6 +19,7 @@ import time
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from contextlib import ExitStack
 from decimal import Decimal
 from functools import partial
 from pathlib import Path
@@ -208,7 +209,8 @@ async def trade(daemon: Daemon, options: argparse.Namespace) -> None:
         connection.orders = []
         transport.write(f"GET /markets {traffic.headers}\r\n".encode())
     with ProcessPoolExecutor(1) as reader:
-        for label, seconds in ("warm-up", options.warm_up), ("orders", options.seconds):
+        rounds = [("orders", options.seconds)] * options.rounds
+        for label, seconds in [("warm-up", options.warm_up), *rounds]:
             reads = reader.submit(keep_reading, daemon.port, daemon.authorization, seconds)
             started = time.monotonic()
             used = daemon.cpu_seconds()
@@ -275,13 +277,24 @@ def confine_provers(cluster: Path, count: int) -> None:
             subprocess.check_output(["taskset", "-apc", cores, str(node["pid"])])
 
 
+def stand_in_for_proofs(cluster: Path, program: str, cleanup: ExitStack) -> None:
+    for node in veil("cluster", "status", "--dir", cluster)["nodes"]:
+        if node["role"] in ("ledger", "builder", "prover"):
+            folder = cluster / node["name"]
+            os.kill(node["pid"], signal.SIGTERM)
+            subprocess.check_call(["flock", folder / "node.pid", "true"])
+            words = [program, "settle", str(folder / "node.toml")]
+            cleanup.callback(cleanup.enter_context(subprocess.Popen(words)).kill)
+
+
 def measure(work: Path, options: argparse.Namespace) -> None:
     with ThreadPoolExecutor() as owners:
         maker, taker = owners.map(partial(Wallet, work), ["maker", "taker"])
     for base in BASES:
         maker("sell", 10**8, f"{base}/T0", "--price", PRICES["buy"])
         maker("buy", 10**8, f"{base}/T0", "--price", PRICES["sell"])
-    confine_provers(work / "cluster", options.prover_cores)
+    if not options.stand_in:
+        confine_provers(work / "cluster", options.prover_cores)
     with Daemon(taker) as daemon:
         asyncio.run(trade(daemon, options))
         if options.resting is not None:
@@ -296,23 +309,25 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other flags go to `cluster up`.")
     parser.add_argument("--rate", type=float, default=5000, help="orders a second")
     parser.add_argument("--seconds", type=float, default=20)
+    parser.add_argument("--rounds", type=int, default=1)
     parser.add_argument("--warm-up", type=float, default=3, help="seconds, reported apart")
     parser.add_argument("--batch", type=int, default=1, help="orders in each call")
     parser.add_argument("--missing", type=float, default=0, help="the share priced not to fill")
     parser.add_argument("--prover-cores", type=int, default=1)
+    parser.add_argument("--stand-in", help="the example order_log, to settle a long run unproven")
     parser.add_argument("--resting", type=int, help="then rest so many, and time each command")
     options, flags = parser.parse_known_args()
     os.environ["VEIL_PASSPHRASE"] = "benchmark"
     # Its pauses would count as the daemon's.
     gc.disable()
     signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with tempfile.TemporaryDirectory() as work:
+    with tempfile.TemporaryDirectory() as work, ExitStack() as cleanup:
         cluster = Path(work) / "cluster"
-        try:
-            veil("cluster", "up", "--dir", cluster, "--detach", *flags)
-            measure(Path(work), options)
-        finally:
-            veil("cluster", "down", "--dir", cluster)
+        cleanup.callback(veil, "cluster", "down", "--dir", cluster)
+        veil("cluster", "up", "--dir", cluster, "--detach", *flags)
+        if options.stand_in:
+            stand_in_for_proofs(cluster, options.stand_in, cleanup)
+        measure(Path(work), options)
 
 
 if __name__ == "__main__":

@@ -189,8 +189,9 @@ impl Wallet {
         let standing = self.state.receipted.iter().filter(|held| !held.disowned);
         let held =
             HashSet::<_>::from_iter(standing.map(|held| held.receipt.promise.legs[0].commitment));
-        let mut longest = 0;
-        loop {
+        // A busy desk always has more.
+        let last_now = self.trader.pulse().await?.last_spend;
+        while self.state.spends_taken < last_now {
             let mut spends = self.trader.spends(self.state.spends_taken).await?;
             let is_unsettled = |spend: &Spend| {
                 spend.receipt.as_ref().is_some_and(|receipt| {
@@ -203,7 +204,6 @@ impl Wallet {
                 spends.truncate(first);
             }
             let Some(last) = spends.last().map(|spend| spend.sequence) else { return Ok(()) };
-            let page = spends.len();
             spends.retain(|spend| !self.loans.kept.remove(&spend.sequence));
             // The desk may come to a merge by one of its notes before it has found the other.
             spends.sort_by_key(|spend| {
@@ -228,12 +228,8 @@ impl Wallet {
                 &spends.iter().map(|spend| (spend.legs[0].nullifier(), label(spend))).collect(),
             );
             self.state.spends_taken = last;
-            // A busy desk always has a few more.
-            if page < longest {
-                return Ok(());
-            }
-            longest = page;
         }
+        Ok(())
     }
 }
 

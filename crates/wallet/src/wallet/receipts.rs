@@ -146,8 +146,9 @@ impl Wallet {
     /// A final height that the ledger had once `receipt` was signed, or else one that is enough for
     /// it. `None` if the ledger does not say. A height that is false can be challenged later as well.
     async fn final_height_for(&mut self, view: &View, receipt: &Receipt) -> Option<Height> {
-        if receipt.promise.height() <= view.height() {
-            return Some(view.height());
+        let known = view.height().max(self.rollup().final_height());
+        if receipt.promise.height() <= known {
+            return Some(known);
         }
         let status = timeout(LEDGER_PATIENCE, self.connection.ledger.status()).await.ok()?.ok()?;
         self.connection.follow(&status);

@@ -134,13 +134,15 @@ impl Rollup for Recorder<'_> {
     fn place_move(&mut self, action: &Arc<CheckedAction>) -> io::Result<Promise> {
         let legs = action.spends().iter().zip(action.posted().legs());
         let legs = legs.map(|(spend, leg)| (spend.nullifier, spend.input, leg.commitment));
-        self.place(Batched::Action(action.clone()), legs)
+        let promise = self.place(Batched::Action(action.clone()), legs)?;
+        Ok(self.transcript.promises.record(promise))
     }
 
     fn place_trade(&mut self, trade: &Arc<Trade>) -> io::Result<Promise> {
         let legs =
             trade.legs.iter().map(|leg| (leg.nullifier(), Some(leg.input()), leg.successor()));
-        self.place(Batched::Fill(trade.clone(), self.transcript.rules), legs)
+        let promise = self.place(Batched::Fill(trade.clone(), self.transcript.rules), legs)?;
+        Ok(self.transcript.promises.record(promise))
     }
 
     fn remember(&mut self, id: RowId, outcome: Outcome) {

@@ -15,6 +15,7 @@ pub struct Transcript {
     pub(super) height: Height,
     pub(super) decimals: Arc<[u8]>,
     pub(super) flags: Answers<bool>,
+    pub(super) promises: Answers<Promise>,
     pub(super) refusals: Answers<Option<Refusal>>,
     pub(super) outcomes: Answers<Option<Outcome>>,
     /// The copy of the table adds each id that it ends.
@@ -43,6 +44,7 @@ impl Transcript {
             height,
             decimals,
             flags: Answers(RefCell::default()),
+            promises: Answers(RefCell::default()),
             refusals: Answers(RefCell::default()),
             outcomes: Answers(RefCell::default()),
             ended: Vec::new(),
@@ -76,11 +78,11 @@ impl Rollup for Transcript {
     }
 
     fn place_move(&mut self, _: &Arc<CheckedAction>) -> io::Result<Promise> {
-        Ok(unread_promise())
+        self.promises.repeat()
     }
 
     fn place_trade(&mut self, _: &Arc<Trade>) -> io::Result<Promise> {
-        Ok(unread_promise())
+        self.promises.repeat()
     }
 
     fn remember(&mut self, id: RowId, outcome: Outcome) {
@@ -90,9 +92,4 @@ impl Rollup for Transcript {
     fn recall(&self, _: &RowId) -> io::Result<Option<Outcome>> {
         self.outcomes.repeat()
     }
-}
-
-/// The table puts promises only into its events, and nobody reads the copy's.
-fn unread_promise() -> Promise {
-    Promise::of_legs(0, 0, 0, 0, std::iter::empty())
 }

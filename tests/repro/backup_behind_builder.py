@@ -22,7 +22,7 @@ def scenario():
             "sealed batch",
         )
         time.sleep(1)
-        c.kill(*sequencers)
+        c.cut_power(*sequencers)
         time.sleep(4)
         c.signal(signal.SIGCONT, "prover-0")
         for name in sequencers:

@@ -28,7 +28,7 @@ def scenario():
         before = saved()
         until(raw.withdraw, "a receipt")
         # Or a builder's batch or the ledger's could show the loss.
-        c.kill("sequencer-0")
+        c.cut_power("sequencer-0")
         within(10, lambda: saved() != before)
         c.kill("gateway-0")
         c.restore("sequencer-0")

@@ -22,7 +22,7 @@ def scenario():
         # Once the other has had an answer too, no message to it is still on its way.
         raw.gateway = second
         until(lambda: raw.send(raw.withdrawal()) == "Spent", "refusal of a rival")
-        c.kill("sequencer-0")
+        c.cut_power("sequencer-0")
         if not CONTROL:
             c.signal(signal.SIGSTOP, "gateway-0")
         c.restore("sequencer-0")

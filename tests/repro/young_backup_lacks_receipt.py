@@ -12,7 +12,7 @@ def scenario():
             c.back_up(name)
         c.trading()
         action = until(alice.withdraw, "a receipt")
-        c.kill("prover-0", *group)
+        c.cut_power("prover-0", *group)
         for name in group:
             shutil.move(c.home(name) / "data", c.scratch / f"latest-{name}")
             (c.home(name) / "data").mkdir()
@@ -29,11 +29,11 @@ def scenario():
         c.start("prover-0")
         check(within(60, is_refusing), "sequencers that lack a receipt do not say so")
         check(alice.look_up() != "unspent", "they call a note unspent that a receipt has spent")
-        c.kill("prover-0", *group)
+        c.cut_power("prover-0", *group)
         start_on("latest")
         until(lambda: alice.send(action, resend=True) == "receipt", "the receipt again")
 
-        c.kill(*group)
+        c.cut_power(*group)
         start_on("backup")
         c.start("prover-0")
         until(is_refusing, "refusal")

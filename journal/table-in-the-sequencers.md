@@ -1,7 +1,7 @@
 # Running the order table in the sequencers
 
 A model built and tested this. [The specification](../docs/spec/orders.md#what-a-sequencer-does) says what a sequencer does. Nothing here was timed
-in a running sequencer. The figures are those of [the table alone](order-table.md), or estimates from them.
+in a running sequencer. The figures are those of [the table alone](order-table.md), or estimates from them. [A later entry](order-log-speed.md) has the timings.
 
 ## The problem
 

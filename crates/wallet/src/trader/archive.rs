@@ -22,9 +22,8 @@ use redb::{
 use veil_desk::{Fact, Fill, History, Record, Spend, Status, Subject, Summary, Tag};
 use veil_disk::durable;
 use veil_market::OrderId;
-use veil_protocol::hash_of;
-use zeroize::Zeroizing;
 
+use super::shelves::{Shelf, Shelves};
 use super::views::OrderFill;
 use crate::{Vault, VaultError};
 
@@ -59,21 +58,9 @@ struct Layer {
     fleeting: BTreeMap<Fleeting, Vec<Key>>,
 }
 
-#[derive(BorshSerialize)]
-enum Shelf {
-    Fact(Subject),
-    Fills,
-    Spends,
-    /// The numbers of the fills with this tag.
-    Tagged(Tag),
-    /// All fills of an order from release 0.4.0 or earlier.
-    OldFills(OrderId),
-}
-
 pub(super) struct Archive {
     vault: Vault,
-    /// It keys the hashes of the shelves.
-    secret: Zeroizing<[u8; 32]>,
+    shelves: Shelves,
     path: PathBuf,
     recent: Mutex<Recent>,
     /// The tree as of its last filing. Each new read of it would take locks on the file.
@@ -121,7 +108,7 @@ impl Archive {
         };
         Ok(Self {
             vault: vault.share(),
-            secret: hash_of("veil/archive-secret", &vault.phrase()).into(),
+            shelves: Shelves::new(vault),
             path,
             recent: Mutex::default(),
             table: Mutex::default(),
@@ -182,8 +169,8 @@ impl Archive {
         let is_quick =
             matches!(order.status, Status::Ended(_)) && order.traded.fills <= QUICK_FILLS_MAX;
         let (_, terms) = order.terms.filter(|_| is_quick)?;
-        let tagged = self.place_of(&Shelf::Tagged(Tag::of(order.id)));
-        let all = self.place_of(&Shelf::Fills);
+        let tagged = self.shelves.place_of(&Shelf::Tagged(Tag::of(order.id)));
+        let all = self.shelves.place_of(&Shelf::Fills);
         let mut fills = Vec::new();
         for (_, number) in self.unfiled(&((tagged, 0)..=(tagged, u64::MAX))).into_keys() {
             let (_, bytes) = self.unfiled(&((all, number)..=(all, number))).pop_first()?;
@@ -294,7 +281,7 @@ impl Archive {
     }
 
     fn put(&self, shelf: &Shelf, number: u64, value: &impl BorshSerialize) -> Key {
-        let key = (self.place_of(shelf), number);
+        let key = (self.shelves.place_of(shelf), number);
         let bytes = borsh::to_vec(value).expect("writing to memory cannot fail");
         let open = &mut self.recent.lock().open;
         open.bytes += bytes.len();
@@ -322,7 +309,7 @@ impl Archive {
         shelf: &Shelf,
         numbers: RangeInclusive<u64>,
     ) -> Result<Vec<T>, VaultError> {
-        let place = self.place_of(shelf);
+        let place = self.shelves.place_of(shelf);
         let keys = (place, *numbers.start())..=(place, *numbers.end());
         // Memory comes first, as a layer leaves it only once the tree has it.
         let mut found = self.unfiled(&keys);
@@ -375,23 +362,6 @@ impl Archive {
             Tree::Shared(tree) => read(tree.begin_read()?),
             Tree::Lost => Err(redb::Error::PreviousIo),
         }
-    }
-
-    /// The shelves about one order are neighbours, so that it costs one page to look up and to file.
-    fn place_of(&self, shelf: &Shelf) -> u128 {
-        let (tag, kind) = match *shelf {
-            Shelf::Tagged(tag) => (tag, 0),
-            Shelf::Fact(Subject::Tag(tag)) => (tag, 1),
-            // A tag has all but the last 16 bits of an id.
-            Shelf::Fact(Subject::Order(id)) => (Tag::of(id), 2 << 16 | u32::from(id.0 as u16)),
-            Shelf::Fact(Subject::Call(id)) => (Tag::of(id), 3 << 16 | u32::from(id.0 as u16)),
-            _ => return self.hash_of(shelf),
-        };
-        self.hash_of(&Shelf::Tagged(tag)) << u32::BITS | u128::from(kind)
-    }
-
-    fn hash_of(&self, shelf: &Shelf) -> u128 {
-        u128::from_le_bytes(hash_of("veil/archive", &(*self.secret, shelf)).as_chunks().0[0])
     }
 
     fn damaged(&self) -> VaultError {

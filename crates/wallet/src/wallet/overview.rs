@@ -1,6 +1,7 @@
 //! What a daemon keeps of its last catching up, so that a read need not wait for the folder.
 
 use super::balance::less;
+use super::view::View;
 use super::{Balance, Error, Line, Selection, Wallet};
 use crate::trader::Pulse;
 use crate::{Totals, totals};
@@ -28,17 +29,22 @@ impl Wallet {
         if view.at_desk.is_empty() || view.ledger.finalized.frozen {
             return Ok(None);
         }
+        // A read then asks for itself, and is told why that fails.
+        Ok(self.overview_of(&view, lines_wanted).await.ok())
+    }
+
+    async fn overview_of(&mut self, view: &View, lines_wanted: usize) -> Result<Overview, Error> {
         let handovers = self.trader.pulse().await?.handovers;
         let mut undelivered = Vec::new();
         for note in view.notes().filter(|note| view.is_queued(note)) {
             undelivered.extend((!self.trader.has_had_note(note.key()).await?).then_some(note));
         }
         let undelivered = totals(undelivered);
-        let balance = self.balance_in(&view).await?;
+        let balance = self.balance_in(view).await?;
         let latest = Selection { moves: true, last: Some(lines_wanted), ..Selection::default() };
-        let lines = if lines_wanted > 0 { self.lines_in(&view, latest).await? } else { Vec::new() };
+        let lines = if lines_wanted > 0 { self.lines_in(view, latest).await? } else { Vec::new() };
         let spends_taken = self.spends_taken();
-        Ok(Some(Overview { balance, undelivered, lines, lines_wanted, spends_taken, handovers }))
+        Ok(Overview { balance, undelivered, lines, lines_wanted, spends_taken, handovers })
     }
 
     pub(crate) fn spends_taken(&self) -> u64 {

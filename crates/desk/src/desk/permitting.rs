@@ -44,7 +44,7 @@ impl Desk {
             self.check_volume(charge, order.wanted.order.size)?;
         }
         order.work.charge = Some(charge);
-        self.charge_size(order);
+        self.set_charge(order, order.wanted.order.size);
         Ok(())
     }
 
@@ -55,13 +55,17 @@ impl Desk {
         fits.then_some(()).ok_or(Forbidden::Volume)
     }
 
-    /// Charges a quote whose size has grown, or else takes the growth back.
+    /// Has a quote's charge follow its size, or else takes the growth back.
     pub(super) fn keep_within_volume(&mut self, order: &mut Order) {
-        let Some(charge) = order.work.charge.filter(|_| order.wanted.is_quote) else { return };
-        match self.check_volume(charge, order.wanted.order.size) {
-            Ok(()) => self.charge_size(order),
-            Err(_) => order.wanted.order.size = charge.size,
+        let (Some(charge), Some(quote)) = (order.work.charge, &order.work.quote) else { return };
+        let terms = &mut order.wanted.order;
+        if self.check_volume(charge, terms.size).is_err() {
+            terms.size = charge.size;
         }
+        // An earlier setting can trade until the exchange has said that it has this one.
+        let earlier = quote.filled_at_set.filter(|_| quote.is_settled).unwrap_or(charge.size);
+        let most = terms.size.max(earlier).max(order.traded.filled(terms.side));
+        self.set_charge(order, most);
     }
 
     /// Gives back what an order that has ended did not trade.
@@ -73,12 +77,12 @@ impl Desk {
         self.journal.put(Subject::Charge(order.id), Fact::Charge(None));
     }
 
-    fn charge_size(&mut self, order: &mut Order) {
-        let size = order.wanted.order.size;
-        let Some(charge) = order.work.charge.as_mut().filter(|charge| charge.size < size) else {
+    fn set_charge(&mut self, order: &mut Order, size: u64) {
+        let Some(charge) = order.work.charge.as_mut().filter(|charge| charge.size != size) else {
             return;
         };
-        let used = self.volume_used(charge.meter) + u128::from(size - charge.size);
+        let used =
+            (self.volume_used(charge.meter) + u128::from(size)).saturating_sub(charge.size.into());
         charge.size = size;
         self.journal.put(Subject::Volume(charge.meter), Fact::Volume(used));
         self.journal.put(Subject::Charge(order.id), Fact::Charge(Some(*charge)));

@@ -192,7 +192,6 @@ impl Desk {
         order.fills_max = quote.fills.map(|fills| order.traded.fills + u32::from(fills));
         order.wanted.is_quote = true;
         order.work.charge = charge;
-        self.keep_within_volume(&mut order);
         order.wanted.exchange = exchange;
         order.wanted.deadline = start + lifetime;
         let before = order.work.quote.take();
@@ -210,6 +209,7 @@ impl Desk {
             is_settled: false,
         });
         order.work.callers.push(caller);
+        self.keep_within_volume(&mut order);
         let id = order.id;
         self.quotes.insert(name.to_owned(), id);
         self.put_back(order);

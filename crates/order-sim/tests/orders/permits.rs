@@ -89,3 +89,14 @@ fn an_order_trades_only_once_its_charge_is_on_the_disk() {
     as_bot(&mut world, alice, "late", Wish::Place(immediate(Sell, 1, 2000)));
     assert_eq!(world.trades(), 0);
 }
+
+#[test]
+fn a_quote_that_has_shrunk_gives_its_volume_back() {
+    let (mut world, alice, _) = scene();
+    done(&parts(as_bot(&mut world, alice, "large", ask_of(9)))[0]);
+    done(&parts(as_bot(&mut world, alice, "small", ask_of(1)))[0]);
+    let more = as_bot(&mut world, alice, "more", Wish::Place(limit(Sell, 10, 2000)));
+    assert_eq!(failure(&more.outcome), Forbidden::Volume.into());
+    done(&as_bot(&mut world, alice, "rest", Wish::Place(limit(Sell, 9, 2000))).outcome);
+    world.settle();
+}

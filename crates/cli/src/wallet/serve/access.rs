@@ -62,6 +62,7 @@ pub async fn require_token(
         let limited = Limited::find(&tokens, given.unwrap_or_default())?;
         let limited = limited.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message))?;
         limited.check_call(request.method(), request.uri().path())?;
+        request = limited.read_whole(request).await?;
         request.extensions_mut().insert(limited);
     }
     request.extensions().get().into_iter().for_each(Caller::note_token);

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use axum::body::Bytes;
 use axum::extract::{FromRequest, Request, State};
 use axum::http::StatusCode;
+use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
 use serde_json::{Map, Value};
@@ -49,12 +50,17 @@ pub async fn refuse_unread(
     if takes_body {
         return Ok(next.run(request).await);
     }
-    let (parts, body) = request.into_parts();
-    let body = Bytes::from_request(Request::from_parts(parts.clone(), body), &()).await;
-    if !says_nothing(&body.map_err(|cause| Problem::new(cause.status(), cause.body_text()))?) {
+    let (parts, body) = read_body(request).await?;
+    if !says_nothing(&body) {
         return Err(refusal("a body"));
     }
     Ok(next.run(Request::from_parts(parts, Default::default())).await)
+}
+
+pub async fn read_body(request: Request) -> Result<(Parts, Bytes), Problem> {
+    let (parts, body) = request.into_parts();
+    let body = Bytes::from_request(Request::from_parts(parts.clone(), body), &()).await;
+    Ok((parts, body.map_err(|cause| Problem::new(cause.status(), cause.body_text()))?))
 }
 
 /// Whether `path` is one of those that `template` stands for, as in `/orders/{id}`.

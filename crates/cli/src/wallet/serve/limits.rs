@@ -2,11 +2,13 @@
 
 use std::sync::Arc;
 
+use axum::extract::Request;
 use axum::http::{Method, StatusCode};
 use veil_wallet::Tokens;
 use veil_wallet::trader::{Forbidden, Permit};
 
 use super::answers::Problem;
+use super::inputs::read_body;
 
 const TRADING_PATHS: [&str; 6] =
     ["/orders", "/replace", "/cancel", "/batch", "/quotes", "/cancel-after"];
@@ -45,6 +47,15 @@ impl Limited {
             return Err(Problem::new(StatusCode::FORBIDDEN, "this token may only read"));
         }
         Ok(())
+    }
+
+    /// A caller could otherwise hold its last byte back until its token has been revoked.
+    pub async fn read_whole(&self, request: Request) -> Result<Request, Problem> {
+        let (parts, body) = read_body(request).await?;
+        if self.is_revoked() {
+            return Err(Problem::new(StatusCode::UNAUTHORIZED, "the token has been revoked"));
+        }
+        Ok(Request::from_parts(parts, body.into()))
     }
 
     pub fn is_revoked(&self) -> bool {

@@ -1,5 +1,7 @@
 //! Limited tokens, and batches of calls.
 
+use std::io::{Read, Write};
+
 use serde_json::{Value, json};
 
 use super::daemon::Daemon;
@@ -63,7 +65,16 @@ fn a_limited_token_keeps_to_its_limits_in_every_call_until_it_is_revoked() {
     assert_eq!(call_as(&bot, "POST /replace", &cheaper).0, 403);
     assert_eq!(owner.json("token list")["tokens"][1]["markets"][0]["volume_used"], "6");
 
+    let body = sell("held back", 1, 100).to_string();
+    let headers = daemon.headers().replace(&daemon.token, bot["token"].as_str().unwrap());
+    let mut held_back = daemon.connect();
+    write!(held_back, "POST /orders HTTP/1.1\r\n{headers}Content-Length: {}\r\n\r\n", body.len())
+        .unwrap();
     owner.json("token revoke bot");
+    held_back.write_all(body.as_bytes()).unwrap();
+    let mut status = [0; 12];
+    held_back.read_exact(&mut status).unwrap();
+    assert_eq!(&status, b"HTTP/1.1 401");
     assert_eq!(call_as(&bot, "GET /orders", &Value::Null).0, 401);
     assert_eq!(call_as(&reader, "GET /orders", &Value::Null).1["orders"][0]["price"], "100");
 }

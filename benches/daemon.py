@@ -283,8 +283,7 @@ def stand_in_for_proofs(cluster: Path, program: str, cleanup: ExitStack) -> None
             folder = cluster / node["name"]
             os.kill(node["pid"], signal.SIGTERM)
             subprocess.check_call(["flock", folder / "node.pid", "true"])
-            words = [program, "settle", str(folder / "node.toml")]
-            cleanup.callback(cleanup.enter_context(subprocess.Popen(words)).kill)
+            cleanup.callback(cleanup.enter_context(subprocess.Popen([program, folder])).kill)
 
 
 def measure(work: Path, options: argparse.Namespace) -> None:
@@ -314,7 +313,7 @@ def main() -> None:
     parser.add_argument("--batch", type=int, default=1, help="orders in each call")
     parser.add_argument("--missing", type=float, default=0, help="the share priced not to fill")
     parser.add_argument("--prover-cores", type=int, default=1)
-    parser.add_argument("--stand-in", help="the example order_log, to settle a long run unproven")
+    parser.add_argument("--stand-in", help="the example unproven_node, for a long run")
     parser.add_argument("--resting", type=int, help="then rest so many, and time each command")
     options, flags = parser.parse_known_args()
     os.environ["VEIL_PASSPHRASE"] = "benchmark"

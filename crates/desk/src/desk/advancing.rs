@@ -73,6 +73,8 @@ impl Desk {
             }
         }
         self.state_quote(order);
+        // A smaller setting that has just stood frees some volume.
+        self.keep_within_volume(order);
         // Any of the steps above may have given it up.
         if order.is_given_up() {
             self.chase_cancel(order);

@@ -10,7 +10,7 @@
 //! | `handle`, `messages`, `visiting` | Find the desk, and carry questions to it |
 //! | `host`, `engine`, `answering`, `workload` | Run the desk on a thread of its own |
 //! | `exchanges`, `checking`, `gateways`, `listing` | Carry its messages |
-//! | `records`, `entry`, `writing`, `archive`, `claims` | Keep its records, what is past, and marks of interrupted commands |
+//! | `records`, `entry`, `writing`, `archive`, `shelves`, `claims` | Keep its records, what is past, and marks of interrupted commands |
 
 mod answering;
 mod archive;
@@ -31,6 +31,7 @@ mod quoting;
 mod reading;
 mod records;
 mod requests;
+mod shelves;
 mod upgrading;
 mod views;
 mod visiting;

@@ -33,6 +33,16 @@ A volume for each day was left out. It needs a clock that a thief cannot move, a
 - **Only commands make tokens.** With a call for it, a thief of the daemon's own token, which is new at each start, could make one that lasts. The daemon checks the file's inode on each request, so a revocation needs no message.
 - **Any trading token can cancel anything.** A bot needs the dead man's timer and cancel on disconnect, and neither can be narrowed to a market. A cancel loses no funds.
 
+## What a second model found
+
+A model that had not written this tried it on real processes, and found three faults. Each now has a test.
+
+| Fault | Fix |
+|---|---|
+| A call whose body was held back until after `token revoke` still ran | The token is checked again once the body is read |
+| A quote that was set smaller kept its larger charge | The charge falls once the exchange has acknowledged the setting |
+| A kill lost the volume of the orders that were charged and not yet sent | A charged order is saved with its charge, so the next start bars its id and refunds it |
+
 ## Limits
 
 Nothing bounds the FEE that a token spends on moves and fills. Revoking a token leaves its orders, which are within its band and volume.

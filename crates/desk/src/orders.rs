@@ -75,9 +75,12 @@ impl Orders {
         let id = order.id;
         let pair = order.is_described.then(|| order.wanted.order.market.pair());
         self.list_pair(&mut order, pair);
-        // A later start must end a quote even if that was still on its way.
-        let version = (order.has_opened || order.is_given_up() || order.wanted.is_quote)
-            .then(|| order.version());
+        // A later start must end a quote, and refund a charge, even if its order was still on its way.
+        let version = (order.has_opened
+            || order.is_given_up()
+            || order.wanted.is_quote
+            || order.work.charge.is_some())
+        .then(|| order.version());
         if std::mem::replace(&mut order.work.listing.saved, version) != version {
             self.changed.insert(id);
         }

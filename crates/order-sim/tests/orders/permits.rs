@@ -1,6 +1,6 @@
 //! Calls under a permit.
 
-use veil_desk::{Forbidden, Limit, MarketPermit, Permit, Placement, Quote, Wish};
+use veil_desk::{Forbidden, Limit, MarketPermit, Meter, Permit, Placement, Quote, Wish};
 use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Answered, Device, World};
@@ -98,5 +98,30 @@ fn a_quote_that_has_shrunk_gives_its_volume_back() {
     let more = as_bot(&mut world, alice, "more", Wish::Place(limit(Sell, 10, 2000)));
     assert_eq!(failure(&more.outcome), Forbidden::Volume.into());
     done(&as_bot(&mut world, alice, "rest", Wish::Place(limit(Sell, 9, 2000))).outcome);
+    world.settle();
+}
+
+#[test]
+fn a_crash_at_any_moment_leaves_just_the_fills_counted() {
+    let (mut world, alice, bob) = scene();
+    place(&mut world, bob, "bid", limit(Buy, 50, 2000));
+    let allowed = MarketPermit {
+        market: ETH_USDC,
+        max_buy: None,
+        min_sell: Some(price(1)),
+        volume: Some(50 * UNIT),
+    };
+    for moment in 0..30 {
+        let permit = Permit { id: 1, markets: vec![allowed] };
+        let sale = Wish::Place(immediate(Sell, 1, 2000));
+        world.call_under(Some(permit), alice, &moment.to_string(), sale);
+        world.run(ms(moment) / 2);
+        world.crash(alice);
+        world.start(alice);
+        world.run(ms(3000));
+        let used = world.desk(alice).volume_used(Meter { permit: 1, market: ETH_USDC });
+        assert_eq!(used, world.trades() as u128 * u128::from(UNIT));
+    }
+    assert!((1..30).contains(&world.trades()));
     world.settle();
 }

@@ -40,6 +40,8 @@ Every member writes its log's first entry itself. Two newcomers that wrote their
 A wallet [puts reads to a vote](lying-replicas.md), so a replica that could name new replicas could outvote the rest. A wallet therefore takes one in only on the word of a majority of those that it has.
 It stores only those. My first version stored its whole list, which would have made a liar's word that a replica had moved outlast that replica's outage.
 
+A wallet that was given the new list while two newcomers still copied their data had one answer of three, and so no majority. I found that by reading. It now leaves out a member that itself says that it is joining.
+
 Only members that were added after the founding are discovered. A caller that was given some of the founders, or proxies for them, keeps to those.
 
 Gateways tell wallets of each other from the list that the operator's commands send them. That missed a wallet that was away throughout, so ledger replicas get the addresses too, and give them out with the genesis.

@@ -80,6 +80,7 @@ impl Follower {
         let mut news = news_from(&sources[position]).await?;
         while let Some(Members { members }) = news.message().await? {
             self.learn(&members);
+            self.set_aside_joiners(sources).await;
             for newcomer in self.newcomers(&members) {
                 let confirmed = timeout(CONFIRMATION_PATIENCE, self.confirm(sources, newcomer));
                 if confirmed.await != Ok(true) {
@@ -89,6 +90,24 @@ impl Follower {
             }
         }
         Ok(())
+    }
+
+    /// A member can copy data for hours before it answers reads, and would count against a wallet's
+    /// majority meanwhile. Only its own word is taken for that.
+    async fn set_aside_joiners(&self, sources: &[Channel]) {
+        let joiners = self.routes.iter().zip(sources).filter(|((route, known), _)| {
+            self.is_wary && !route.is_vacant() && known.stage() == Stage::Joining
+        });
+        for ((route, known), source) in Vec::from_iter(joiners) {
+            let own_word = async { news_from(source).await?.message().await };
+            if let Ok(Ok(Some(own))) = timeout(CONFIRMATION_PATIENCE, own_word).await
+                && own.members.contains(known)
+                && self.taken().count() > 1
+            {
+                route.set_vacant(true);
+                self.follow();
+            }
+        }
     }
 
     fn is_valid(&self, member: &Member) -> bool {

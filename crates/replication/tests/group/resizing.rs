@@ -3,7 +3,7 @@
 use std::fs;
 
 use veil_replication::{Error, Tuning};
-use veil_rpc::{Role, Stage};
+use veil_rpc::{Directory, Role, Stage};
 
 use crate::client::{Client, assert_waits};
 use crate::disks::copy_tree;
@@ -74,6 +74,20 @@ fn a_group_grows_from_one_to_five_in_one_epoch_and_shrinks_to_a_newcomer() {
         client.write(&group, 10);
         client.check(&group);
     }
+}
+
+#[test]
+fn a_public_client_counts_a_new_member_only_once_it_votes() {
+    let (mut group, mut client) = running(1, Tuning::default());
+    group.add_seats(2);
+    group.start(1).unwrap();
+    let all = group.configs[2].members.clone();
+    let wallet = block_on(async { Directory::follow(&all, None).unwrap() });
+    let calls = |count: usize| (*wallet.urls().borrow() == all[..count]).then_some(());
+    eventually("the client to keep to the founder", || calls(1));
+    group.start(2).unwrap();
+    await_voters(&group, &mut client, 3);
+    eventually("the client to call all three", || calls(3));
 }
 
 #[test]

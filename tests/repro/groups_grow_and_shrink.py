@@ -48,6 +48,9 @@ def scenario():
             (gateway,) = c.add(gateway=1)
             for voters in 3, 5:
                 c.add(ledger=2, sequencer=2)
+                veil(
+                    "cluster", "add", "--dir", c.dir, "--hosts", c.scratch / f"hosts-{c.hosts}.txt"
+                )
                 trades_with(voters)
         failed = [answer.message for pair in calm for answer in pair if answer.code]
         check(not failed, f"orders failed while the groups grew: {failed[:1]}")
@@ -56,6 +59,13 @@ def scenario():
             c.kill(*replicas(0, 1, 2))
             c.start(*replicas(2))
             c.trading()
+            unsafe = veil(
+                "cluster", "remove", "--dir", c.dir, "ledger-0", "sequencer-2", must=False
+            )
+            voters = {node["voters"] for node in c.nodes("ledger") if node["up"]}
+            check(
+                unsafe.code and voters == {5}, f"a removal that is refused leaves {voters} ledgers"
+            )
             remove(*replicas(0, 1), "gateway-0")
             c.kill("gateway-0")
             trades_with(3)

@@ -2,8 +2,11 @@
 //! which the group may have gone back to backups unnoticed.
 //!
 //! Each member knows the first entry that was committed while it ran, or while a majority of the
-//! others did. So a rolling restart is no break. Nothing of this is stored, and one member's word is
-//! never enough: it may have hung while the others were restored.
+//! others did. So a rolling restart is no break. One member's word is never enough: it may have hung
+//! while the others were restored.
+//!
+//! A member that shows that it has forgotten nothing counts as having run through its restart, if some
+//! other member really has. So a stop of the whole group is always a break.
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -23,6 +26,11 @@ pub(crate) fn majority_running_since(
     entries
         .filter(|index| voters.is_quorum(reporting(reports, |report| has_run(report, *index))))
         .min()
+}
+
+/// The same for a member that has forgotten nothing of a run since the entry `before`.
+pub(crate) fn resumed_since(reports: &[Option<Report>], before: u64) -> Option<u64> {
+    Some(reports.iter().flatten().filter_map(|report| report.running_since).min()?.max(before))
 }
 
 fn has_run(report: &Report, index: u64) -> bool {

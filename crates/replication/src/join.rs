@@ -9,7 +9,7 @@ use tonic::Status;
 
 use crate::Error;
 use crate::applier::{Applier, Raft};
-use crate::breaks::majority_running_since;
+use crate::breaks::{majority_running_since, resumed_since};
 use crate::disk::Damage;
 use crate::membership::{Membership, Seating, Seats};
 use crate::network::Network;
@@ -188,7 +188,9 @@ impl<'a> Join<'a> {
         let (mut standing, past) = (self.node.standing.lock(), *self.past.lock());
         standing.floor = None;
         standing.is_unbroken |= past.is_unbroken;
-        standing.running_since = past.running_since.or(Some(floor.index + 1));
+        let running_since = past.running_since.unwrap_or(floor.index + 1);
+        self.node.memo.note_running_since(running_since)?;
+        standing.running_since = Some(running_since);
         // A vouched disk must stay so until the members that rely on it have joined.
         if standing.condition != Condition::Vouched {
             standing.condition = Condition::Current;
@@ -229,7 +231,12 @@ impl<'a> Join<'a> {
                 return Err("the group's leader to take it in".into());
             }
             let is_unbroken = reports.iter().flatten().any(|report| report.is_unbroken);
-            let running_since = majority_running_since(&reports, lineup.latest);
+            let parting = self.parting.as_ref().filter(|_| is_witnessed);
+            let by_memo = self.resumed_floor(&reports).and(self.node.memo.running_since());
+            let before = by_memo.or(parting.and_then(|parting| parting.running_since));
+            let own = before.and_then(|before| resumed_since(&reports, before));
+            let running_since =
+                majority_running_since(&reports, lineup.latest).into_iter().chain(own).min();
             *self.past.lock() = Past { is_unbroken, running_since };
         }
         floor.map_err(|waiting| match failures.find(|status| !veil_rpc::is_transient(status)) {

@@ -33,6 +33,8 @@ struct Note {
     /// The run that named them.
     parted: u64,
     released: Released,
+    /// See [`crate::breaks`].
+    running_since: Option<u64>,
     /// It is a fact about the group, so it outlasts a [renunciation](Memo::renounce).
     milestone: Option<Milestone>,
 }
@@ -167,6 +169,14 @@ impl Memo {
     pub fn witnesses(&self, is_released: impl Fn(&u64) -> bool) -> Seats {
         let note = self.state.lock().note;
         if is_released(&note.parted) { Seats::NONE } else { note.witnesses }
+    }
+
+    pub fn note_running_since(&self, index: u64) -> io::Result<()> {
+        self.change(|note| note.running_since = Some(index))
+    }
+
+    pub fn running_since(&self) -> Option<u64> {
+        self.state.lock().note.running_since
     }
 
     pub fn note_released(&self, run: Run) -> io::Result<()> {

@@ -40,6 +40,7 @@ pub(crate) struct Parting {
     pub witnesses: Seats,
     ballot: Ballot,
     last: Position,
+    pub running_since: Option<u64>,
     /// With other members, a later run need not have asked the witness.
     pub roster: Vec<Member>,
 }
@@ -47,7 +48,7 @@ pub(crate) struct Parting {
 impl Parting {
     /// For a member whose Raft has stopped. Without this, a start after a reboot waits for everyone.
     pub async fn leave(node: &Node) -> io::Result<()> {
-        let Report { condition, ballot, last, .. } = node.report();
+        let Report { condition, ballot, last, running_since, .. } = node.report();
         let roster = node.roster.members.borrow().clone();
         let taken = node.seating().taken;
         if taken.len() < 3
@@ -68,7 +69,8 @@ impl Parting {
         }
         node.memo.note_witnesses(witnesses)?;
         node.disk.log()?.sync().await?;
-        let (path, parting) = (path(node), Self { run, witnesses, ballot, last, roster });
+        let (path, parting) =
+            (path(node), Self { run, witnesses, ballot, last, running_since, roster });
         blocking(move || record::write(&path, &parting)).await
     }
 

@@ -75,7 +75,19 @@ pub(super) struct Manifest {
     /// The node that `replace` has added a successor for, and has yet to remove.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub succeeded: Option<String>,
+    /// The last `add` that had replicas in it, so that running it again adds no more.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_growth: Option<Growth>,
     pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct Growth {
+    /// What its hosts file asked for.
+    pub lines: Vec<String>,
+    /// The monitors of the nodes that it made.
+    pub monitors: Vec<String>,
 }
 
 /// Holds `cluster.toml`, `genesis.bin`, the secrets in `keys`, and a folder for each node.

@@ -322,7 +322,22 @@ fn init(hosts: &Path, out: &Path, chain: &ChainOptions) -> anyhow::Result<Cluste
 fn add(cluster: &mut ClusterDir, hosts: &Path) -> anyhow::Result<Vec<Node>> {
     cluster.ensure_upgraded()?;
     let _lock = cluster.lock_keys()?;
+    let line =
+        |node: create::Placement| format!("{} {}", node.role, node.address.unwrap_or(node.monitor));
+    let lines = Vec::from_iter(hosts::read(hosts, Default::default())?.into_iter().map(line));
+    if let Some(last) = cluster.manifest.last_growth.as_ref().filter(|last| last.lines == lines) {
+        let made = cluster.nodes().iter().filter(|node| last.monitors.contains(&node.monitor));
+        if made.clone().count() == lines.len() {
+            notice!("These nodes were added before. For more on the same hosts, name their ports.");
+            return Ok(made.cloned().collect());
+        }
+    }
     let nodes = hosts::read(hosts, cluster.nodes().iter().flat_map(Node::addresses).collect())?;
+    // All of a local cluster is on one host, so there the same lines can well mean more replicas.
+    if !cluster.is_local() && nodes.iter().any(|node| seats::REPLICATED.contains(&node.role)) {
+        let monitors = nodes.iter().map(|node| node.monitor.clone()).collect();
+        cluster.manifest.last_growth = Some(dir::Growth { lines, monitors });
+    }
     create::add_nodes(cluster, nodes)
 }
 

@@ -34,12 +34,17 @@ pub(super) async fn remove(
     rest.manifest.removed.extend(nodes.iter().map(|node| node.name.clone()));
     rest.manifest.succeeded.take_if(|name| names.contains(&&*name));
     rest.note_changed_gateways(&nodes);
-    for role in seats::REPLICATED {
-        if cluster.with_role(role).any(is_leaving) {
-            let roster = seats::roster(&rest, role, &[])?;
-            seats::vacate(cluster, role, &roster).await?;
-            seats::write(&rest, role, &roster)?;
-        }
+    let shrinking =
+        seats::REPLICATED.into_iter().filter(|role| cluster.with_role(*role).any(is_leaving));
+    let shrinking = Vec::from_iter(shrinking);
+    for role in &shrinking {
+        seats::ensure_majority(&rest, *role).await?;
+    }
+    for role in shrinking {
+        let roster = seats::roster(&rest, role, &[])?;
+        seats::vacate(cluster, role, &roster).await?;
+        notice!("The {role} group has shrunk. If this command stops now, run it again.");
+        seats::write(&rest, role, &roster)?;
     }
     for node in &nodes {
         let charter = quorum.charter().await?;

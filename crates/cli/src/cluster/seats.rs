@@ -26,10 +26,23 @@ pub(super) fn roster(
     added: &[Node],
 ) -> anyhow::Result<Vec<Member>> {
     let is_old = |node: &&Node| added.iter().all(|new| new.name != node.name);
+    let mut known = Vec::new();
+    for node in cluster.with_role(role).filter(is_old) {
+        known.push((node, group_of(cluster, node)?));
+    }
+    for (node, own) in &known {
+        let has_left =
+            |group: &veil_replication::Config| group.stages.get(own.member) == Some(&Stage::Left);
+        ensure!(
+            !known.iter().any(|(_, group)| has_left(group)),
+            "the removal of {0} was not finished; first run `veil cluster remove` again, with {0} among its names",
+            node.name
+        );
+    }
     // An interrupted run has rewritten the first folder if it has rewritten any.
-    let first = cluster.with_role(role).find(is_old).context("the group has no member")?;
+    let (_, first) = known.first().context("the group has no member")?;
     let addresses = Vec::from_iter(cluster.urls(role).iter().map(|url| url.address().to_owned()));
-    let roster = reseat(group_of(cluster, first)?.roster(), &addresses);
+    let roster = reseat(first.roster(), &addresses);
     roster.with_context(|| format!("cannot add that {role}"))
 }
 
@@ -92,6 +105,28 @@ pub(super) fn write(cluster: &ClusterDir, role: Role, roster: &[Member]) -> anyh
         );
     }
     Ok(())
+}
+
+/// The leader judges this too, but only when another group may have been changed already.
+pub(super) async fn ensure_majority(rest: &ClusterDir, role: Role) -> anyhow::Result<()> {
+    let (urls, admin, started) = (rest.urls(role), rest.admin_identity(), Instant::now());
+    loop {
+        let statuses =
+            join_all(urls.iter().map(|url| veil_replication::status_of(url, &admin))).await;
+        let ready = statuses.iter().flatten().filter(|status| status.leadership.ready);
+        // Members that have never started do not vote.
+        let voters = ready.clone().filter_map(|status| status.voters).max().unwrap_or(usize::MAX);
+        let (ready, voters) = (ready.count(), voters.min(urls.len()));
+        if ready > voters / 2 {
+            return Ok(());
+        }
+        ensure!(
+            started.elapsed() < REFUSAL_PATIENCE,
+            "nothing was removed, as only {ready} of the {voters} {role} replicas that would be left \
+             are ready; remove those that are down, or bring them back"
+        );
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 /// Returns once the running group has removed those that have left in `roster`.

@@ -6,6 +6,7 @@ use crate::cables::Cables;
 use crate::client::Client;
 use crate::disks::{Fault, backed_up, restart_with};
 use crate::harness::{Group, block_on};
+use crate::rejoining::stop_in_order;
 
 /// Commits a command, as a machine does to answer a break, and returns its index.
 fn answer_break(group: &Group, client: &mut Client) -> u64 {
@@ -46,11 +47,38 @@ fn a_restart_of_a_majority_is_one_break() {
     }
 }
 
+#[test]
+fn a_member_that_shows_its_disk_whole_makes_no_break_unless_all_have_stopped() {
+    for size in [3, 5] {
+        let (mut group, mut client) =
+            (Group::plan(size, Tuning::default()).with_memos(), Client::new(100));
+        group.start_all();
+        let (index, majority) = (answer_break(&group, &mut client), size / 2 + 1);
+        (majority..size).for_each(|member| group.kill(member));
+        let reboot = |group: &mut Group, member| {
+            stop_in_order(group, member);
+            group.reboot(member);
+        };
+        for (member, stop) in [Group::kill, reboot].into_iter().enumerate() {
+            stop(&mut group, member);
+            group.start(member).unwrap();
+            group.wait_ready(member);
+            assert!(is_unbroken_since(&group, index), "member {member} of {size}");
+        }
+        restart(&mut group, &Vec::from_iter(0..majority));
+        assert!(!is_unbroken_since(&group, index));
+    }
+}
+
 /// The leader never stopped and has the longest log, so nothing shows that the others went on
 /// without it. Restarting either of them again does not hide the break.
 #[test]
 fn two_backups_beside_a_hung_leader_make_a_break() {
-    let mut group = Group::plan(3, Tuning::default());
+    restore_two_beside_a_hung_leader(Group::plan(3, Tuning::default()));
+    restore_two_beside_a_hung_leader(Group::plan(3, Tuning::default()).with_memos());
+}
+
+fn restore_two_beside_a_hung_leader(mut group: Group) {
     let cables = Cables::lay(&mut group);
     let (mut group, mut client) = backed_up(group);
     let index = answer_break(&group, &mut client);

@@ -135,7 +135,9 @@ fn every_key_is_replaced_under_load_and_its_thief_is_left_with_nothing() {
 #[test]
 fn a_retired_node_is_shut_out_for_good_and_only_the_governor_hands_out_keys() {
     let cluster = Cluster::up("--block-time 500ms");
-    for (name, cause) in [("prover-0", "the last prover"), ("ledger-0", "replicas is fixed")] {
+    for (name, cause) in
+        [("prover-0", "the last prover"), ("ledger-0 ledger-1 ledger-2", "the last ledger")]
+    {
         assert!(stderr(&cluster.run(&format!("cluster remove {name}"), "")).contains(cause));
     }
     let retired = Identity::in_dir(&cluster.path("cluster/keys/gateway-1"));

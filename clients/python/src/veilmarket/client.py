@@ -38,12 +38,10 @@ def error_of(status: int, message: str, details: schemas.ErrorRow | None = None)
     return kind(message, details)
 
 
-def silence_of(error: BaseException | None) -> WalletError:
-    """Only a refused connection proves that nothing was sent."""
-    while error:
-        if isinstance(error, ConnectionRefusedError):
-            return Unavailable("no wallet is served at that address")
-        error = error.__cause__ or error.__context__
+def silence(has_connected: bool) -> WalletError:
+    """Only a failure to connect proves that nothing was sent."""
+    if not has_connected:
+        return Unavailable("no wallet is served at that address")
     return NoOutcome("the wallet did not answer")
 
 
@@ -90,9 +88,9 @@ class Client(ABC):
             # These speak of this attempt alone, and leave the first one in doubt.
             except (NoOutcome, Unavailable, Denied) as error:
                 doubt = error
-        if body and "request_id" in body:
-            raise OutcomeUnknown(body["request_id"], doubt)
-        raise Unavailable(str(doubt), doubt.details)
+        if method == "GET":
+            raise Unavailable(str(doubt), doubt.details)
+        raise OutcomeUnknown(body.get("request_id") if body else None, doubt)
 
     async def _get(self, path: str, **query: str | int | None) -> Any:
         return await self.call("GET", target_of(path, **query))

@@ -28,8 +28,9 @@ class Unavailable(WalletError):
 
 
 class OutcomeUnknown(WalletError):
-    """The call may have taken effect, or may yet. Repeat it with this `request_id`."""
+    """The call may have taken effect, or may yet. Repeat it, with this `request_id` if it has one."""
 
-    def __init__(self, request_id: str, cause: WalletError) -> None:
-        super().__init__(f"the outcome of {request_id} is unknown: {cause}", cause.details)
+    def __init__(self, request_id: str | None, cause: WalletError) -> None:
+        subject = request_id or "the call"
+        super().__init__(f"the outcome of {subject} is unknown: {cause}", cause.details)
         self.request_id = request_id

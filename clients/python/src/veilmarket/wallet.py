@@ -7,7 +7,7 @@ from typing import Any, Self
 
 import aiohttp
 
-from .client import REPEAT_FOR_SECONDS, Client, error_of, result_of, silence_of, target_of
+from .client import REPEAT_FOR_SECONDS, Client, error_of, result_of, silence, target_of
 from .errors import Unavailable
 from .schemas import Message
 
@@ -42,7 +42,8 @@ class Wallet(Client):
             async with asyncio.timeout(self.timeout), request as response:
                 return result_of(response.status, await response.read())
         except (aiohttp.ClientError, OSError) as error:
-            raise silence_of(error) from error
+            has_connected = not isinstance(error, aiohttp.ClientConnectorError)
+            raise silence(has_connected) from error
 
     async def _pause(self, seconds: float) -> None:
         await asyncio.sleep(seconds)

@@ -11,8 +11,9 @@ from typing import Any, ParamSpec, TypeVar, cast
 
 import ccxt
 import requests
+from urllib3.exceptions import MaxRetryError, NewConnectionError
 
-from ..client import Client, result_of, silence_of
+from ..client import Client, result_of, silence
 from . import account, markets, trading
 from .base import Base, ccxt_errors
 
@@ -31,11 +32,18 @@ class BlockingClient(Client):
                 method, self.url + target, data=body, headers=self._headers, timeout=self.timeout
             )
         except OSError as error:
-            raise silence_of(error) from error
+            raise silence(had_connected(error)) from error
         return result_of(response.status_code, response.content)
 
     async def _pause(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251
+
+
+def had_connected(error: OSError) -> bool:
+    match error.args:
+        case (MaxRetryError(reason=NewConnectionError()),):
+            return False
+    return True
 
 
 def method(

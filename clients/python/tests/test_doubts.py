@@ -1,0 +1,65 @@
+"""A call that got no answer must never be reported as one that has not taken effect."""
+
+import asyncio
+import socket
+from collections.abc import Iterator
+
+import ccxt
+import pytest
+from harness import TOKEN
+
+from veilmarket import OutcomeUnknown, Unavailable, Wallet
+from veilmarket.ccxt import veilmarket
+
+
+@pytest.fixture
+def port() -> Iterator[socket.socket]:
+    """It refuses connections until it listens, and then takes calls and answers none."""
+    with socket.socket() as port:
+        port.bind(("127.0.0.1", 0))
+        yield port
+
+
+def url_of(port: socket.socket) -> str:
+    return f"http://127.0.0.1:{port.getsockname()[1]}"
+
+
+def hasty(port: socket.socket) -> veilmarket:
+    urls = {"api": url_of(port)}
+    return veilmarket({"urls": urls, "token": TOKEN, "timeout": 3000, "options": {"repeatFor": 0}})
+
+
+def test_a_blocking_call_in_the_handler_of_a_refusal_is_judged_alone(port: socket.socket) -> None:
+    with pytest.raises(ccxt.RequestTimeout):
+        try:
+            hasty(port).fetch_balance()
+        except ccxt.ExchangeNotAvailable:
+            port.listen()
+            hasty(port).cancel_all_orders()
+
+
+def test_an_async_call_in_the_handler_of_a_refusal_is_judged_alone(port: socket.socket) -> None:
+    async def run() -> None:
+        async with Wallet(url_of(port), TOKEN, repeat_for=0) as wallet:
+            try:
+                await wallet.cancel(request_id="first", all=True)
+            except Unavailable:
+                port.listen()
+                wallet.timeout = 1
+                await wallet.cancel(request_id="second", all=True)
+
+    with pytest.raises(OutcomeUnknown, match="second"):
+        asyncio.run(run())
+
+
+def test_a_change_with_no_request_id_of_its_own_is_in_doubt(port: socket.socket) -> None:
+    async def send_batch() -> None:
+        async with Wallet(url_of(port), TOKEN, timeout=1, repeat_for=0) as wallet:
+            calls = [{"cancel": {"request_id": "inner", "all": True}}]
+            await wallet.call("POST", "/batch", {"calls": calls})
+
+    port.listen()
+    with pytest.raises(OutcomeUnknown):
+        asyncio.run(send_batch())
+    with pytest.raises(ccxt.RequestTimeout):
+        hasty(port).cancel_all_orders_after(0)

@@ -217,6 +217,22 @@ test("hostile text stays text", async () => {
   await page.unrouteAll({ behavior: "ignoreErrors" });
 });
 
+test("a stranger's thousands of markets do not keep it from trading", async () => {
+  const crowd = Array.from({ length: 9000 }, (_, number) => ({
+    market: `T${100 + (number % 900)}/T${Math.floor(number / 900)}`,
+    ask: "5",
+  }));
+  await page.route("**/markets", async (route) => {
+    const report = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...report, markets: [...crowd, ...(report.markets ?? [])] } });
+  });
+  await page.reload();
+  await page.locator("#place[aria-disabled=false]", { hasText: "Buy ETH" }).waitFor();
+  await shows("#markets tr", /ETH\/USDC.*2,000/);
+  await shows("#markets", "There are more");
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
 test("it fits a phone", async () => {
   await page.setViewportSize({ width: 340, height: 700 });
   await page.reload();

@@ -9,6 +9,8 @@ import { changed, hasPrices, state } from "./state.js";
 /** @import { Message, Prices } from "./types.js" */
 
 export const ROWS_MAX = 200;
+/** Anyone can make thousands of markets, and the feed's address names each one that is listed. */
+const MARKETS_MAX = 30;
 const PULSE_MS = 1000;
 const STALE_AFTER_MS = 5000;
 /** Some changes are not in the feed, such as a payment made on the command line. */
@@ -141,15 +143,34 @@ async function listen(markets) {
   feedMarkets = markets;
 }
 
+/**
+ * Lists the markets of the chain's first tokens, and keeps the chosen one.
+ * @param {Prices[]} markets
+ */
+function listMarkets(markets) {
+  const numbers = new Map(state.tokens.map((token, number) => [token, number]));
+  /** @param {Prices} prices */
+  const rank = ({ market }) =>
+    Math.max(...market.split("/").map((token) => numbers.get(token) ?? 0));
+  const listed = markets.toSorted((one, other) => rank(one) - rank(other)).slice(0, MARKETS_MAX);
+  for (const prices of listed) {
+    if (!state.prices.has(prices.market)) state.prices.set(prices.market, prices);
+  }
+  const kept = new Set([state.market, ...listed.map(({ market }) => market)]);
+  for (const market of state.prices.keys()) {
+    if (state.prices.size > MARKETS_MAX && !kept.has(market)) state.prices.delete(market);
+  }
+  state.hasMoreMarkets = markets.length > listed.length;
+  return listed;
+}
+
 /** Shows that the wallet still answers, finds new markets, and mends the feed. */
 async function pulse() {
   const { tokens, markets } = await get("/markets");
   state.heardAt = Date.now();
   state.tokens = tokens.map((token) => token.symbol);
-  for (const prices of markets ?? []) {
-    if (!state.prices.has(prices.market)) state.prices.set(prices.market, prices);
-  }
-  const first = markets?.find(({ market }) => !market.startsWith("FEE/")) ?? markets?.[0];
+  const listed = markets ? listMarkets(markets) : [];
+  const first = listed.find(({ market }) => !market.startsWith("FEE/")) ?? listed[0];
   const last = sessionStorage.getItem("market") ?? "";
   const isOfThisChain = last.split("/").every((asset) => state.tokens.includes(asset));
   const usual = isOfThisChain ? (state.prices.get(last) ?? { market: last }) : first;

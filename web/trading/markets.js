@@ -19,7 +19,8 @@ function row({ market, bid, ask }) {
 export function paintMarkets() {
   const rows = [...state.prices.values()].map(row);
   const none = hasPrices() ? "No order rests in any market. Any two tokens make one." : "";
-  show("markets", [rows.length ? table(["Market", "Bid", "Ask"], rows) : note(none)]);
+  const more = state.hasMoreMarkets ? [note("There are more. Type one in to open it.")] : [];
+  show("markets", [rows.length ? table(["Market", "Bid", "Ask"], rows) : note(none), ...more]);
 
   const { bid, ask } = state.prices.get(state.market) ?? {};
   const spread = bid && ask ? `${(100 * (1 - Number(bid) / Number(ask))).toFixed(2)}%` : "–";

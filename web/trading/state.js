@@ -16,6 +16,7 @@ export const state = {
   market: "",
   /** @type {Map<string, Prices>} */
   prices: new Map(),
+  hasMoreMarkets: false,
   /** @type {Book | undefined} */
   book: undefined,
   /** @type {Balance | undefined} */

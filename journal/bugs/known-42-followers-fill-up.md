@@ -10,6 +10,7 @@ Found by a model that stressed real processes.
 
 **One follower.** One whose disk filled up still exited, and had to be started again. After a failed write or sync nothing says what the file holds, so it must read its disk afresh, which is what a start does.
 So `veil node` now stays up, says that it waits for room, and runs its own command again once there is some. That covers leaders and builders too, and whichever part of the node met the full disk.
+The first version looked its program up only then, and so exited if an upgrade had replaced that file.
 The tests are `a_follower_waits_for_room_when_its_disk_is_full` and `tests/repro/full_follower_waits.py`.
 
 **Weighed and dropped.** Refusing trades for one follower would let one node stop the cluster. Pausing its appends below a reserve would not help when another program fills the disk between two checks.

@@ -35,6 +35,8 @@ def replace_in(c):
     c.kill(*on(dead))
     made = veil("cluster", "replace", "--dir", c.dir, dead, new)["nodes"]
     check(len({node["role"] for node in made}) == len(made) == 6, f"the new machine gets {made}")
+    again = veil("cluster", "replace", "--dir", c.dir, dead, new, must=False)
+    check(again.json.get("nodes") == made, f"a second run says {again.message}")
     names = [node["name"] for node in made]
     for name in on(dead):
         shutil.rmtree(c.home(name))

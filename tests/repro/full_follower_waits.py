@@ -14,8 +14,14 @@ def scenario():
             c.stop(name)
             subprocess.run(["mount", "-t", "tmpfs", "-o", "size=200m", "tmpfs", data], check=True)
             mounts.callback(subprocess.run, ["umount", "--lazy", data])
+            # It runs a program that an upgrade then replaces.
+            installed = c.scratch / f"veil-{role}"
+            use(shutil.copy(VEIL, installed))
             c.start(name)
+            use(VEIL)
             c.ready(name)
+            installed.unlink()
+            installed.symlink_to(VEIL)
             subprocess.run(
                 ["dd", "if=/dev/zero", f"of={data}/ballast", "bs=1M"], capture_output=True
             )

@@ -18,8 +18,8 @@ def scenario():
         def trades_with(voters):
             shown = lambda: [(node["voters"], node["waiting_for"]) for node in c.nodes("sequencer")]
             until(lambda: shown() == [(voters, None)] * voters, f"{voters} voters")
-            c.accepting()
-            alice("withdraw", 1, "USDC")
+            # On a busy machine the prover can be behind, and trades are then refused for a while.
+            until(lambda: not alice.attempt("withdraw", 1, "USDC").code, "a receipt", 120, 1)
 
         (absent,) = add(free_address())
         command("remove", absent["name"])

@@ -75,6 +75,9 @@ pub(super) struct Manifest {
     /// The node that `replace` has added a successor for, and has yet to remove.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub succeeded: Option<String>,
+    /// The host that `replace` last took every node off.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub replaced_host: Option<String>,
     /// The last `add` that had replicas in it, so that running it again adds no more.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub last_growth: Option<Growth>,

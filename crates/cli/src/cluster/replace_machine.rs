@@ -25,9 +25,13 @@ pub(super) async fn replace(
     governor: &GovernorKeys,
 ) -> anyhow::Result<Vec<Node>> {
     let keys = async |cluster: &ClusterDir| governor.two_keys(cluster).await;
-    let old = Host::with_port(&name.to_lowercase()).ok().filter(|(old, port)| {
-        port.is_none() && cluster.nodes().iter().any(|node| is_on(node, old))
-    });
+    let is_known = |old: &Host| {
+        cluster.nodes().iter().any(|node| is_on(node, old))
+            || cluster.manifest.replaced_host == Some(old.to_string())
+    };
+    let old = Host::with_port(&name.to_lowercase())
+        .ok()
+        .filter(|(old, port)| port.is_none() && is_known(old));
     let Some((old, _)) = old.filter(|_| cluster.node(name).is_err()) else {
         return Ok(vec![replace::replace(cluster, veil, name, host, lost, keys).await?]);
     };
@@ -48,6 +52,7 @@ pub(super) async fn replace(
     }
     // Without the keys, nothing is to be changed.
     keys(cluster).await?;
+    cluster.manifest.replaced_host = Some(old.to_string());
     for member in members {
         replace::replace(cluster, veil, &member.name, host, lost, &keys).await?;
     }

@@ -6,6 +6,7 @@
 use std::convert::Infallible;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use tokio_util::sync::CancellationToken;
@@ -17,11 +18,19 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(2);
 /// With less, or less than a sixteenth of a small disk, the node would soon stop again.
 const ROOM_BYTES: u64 = 256 << 20;
 
-/// Waits until all of `dirs` have room, and then runs this process's command again from `started_in`.
+/// This process's command. It must be taken at the start, before the working directory changes or an
+/// upgrade replaces the program's file.
+pub(super) fn own_command() -> std::io::Result<Command> {
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(std::env::args_os().skip(1)).current_dir(std::env::current_dir()?);
+    Ok(command)
+}
+
+/// Waits until all of `dirs` have room, and then runs `command` in place of this program.
 pub(super) async fn restart_with_room(
     dirs: Vec<PathBuf>,
     monitor: Option<veil_monitor::Config>,
-    started_in: &Path,
+    mut command: Command,
 ) -> anyhow::Result<Infallible> {
     let monitor = Monitor::start(monitor, &CancellationToken::new());
     monitor.watch_disks(dirs.clone());
@@ -30,8 +39,7 @@ pub(super) async fn restart_with_room(
     while !dirs.iter().filter(|dir| dir.exists()).all(|dir| has_room(dir).unwrap_or(true)) {
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
-    let mut command = std::process::Command::new(std::env::current_exe()?);
-    Err(command.args(std::env::args_os().skip(1)).current_dir(started_in).exec().into())
+    Err(command.exec().into())
 }
 
 fn has_room(dir: &Path) -> std::io::Result<bool> {

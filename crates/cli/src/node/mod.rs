@@ -112,7 +112,7 @@ impl Command {
             reserve_mib.saturating_add(LOW_MEMORY_MIB).saturating_mul(1 << 20),
         );
         // The allocator's settings above run the program again, which needs its first directory.
-        let started_in = std::env::current_dir().unwrap_or_else(|_| folder.clone());
+        let own_command = full_disk::own_command();
         std::env::set_current_dir(&folder)?;
         let shutdown = crate::signal::on_interrupt()?;
         pid_file::hold(&folder).await?;
@@ -162,7 +162,7 @@ impl Command {
             && let Some((dirs, monitor)) = config.disks_and_monitor()
         {
             tracing::error!("waiting for room, after: {error:#}");
-            let restart = full_disk::restart_with_room(dirs, monitor, &started_in);
+            let restart = full_disk::restart_with_room(dirs, monitor, own_command?);
             shutdown.run_until_cancelled(restart).await.transpose()?;
         }
         causes.try_recv().map_or(outcome, Err).inspect(|()| tracing::info!("stopped"))

@@ -126,6 +126,7 @@ pub const IN_ORDERS: &[(Promise, Defect)] = &[
     (FillsAddUp, |record| filled_order(record).price = 0),
     (FillsAddUp, |record| filled_order(record).announced[0].receipt.index += 1),
     (FillsAddUp, |record| filled_order(record).fills[0].nullifier[0] ^= 1),
+    (FillsAddUp, |record| filled_order(record).expired_ms = Some(0..1)),
     // It fills after its cancel is done.
     (FillsAddUp, |record| filled_order(record).filled -= 1),
     // One side never hears of a match.

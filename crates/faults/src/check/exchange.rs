@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::service::trades;
+use super::service::{faults_at, trades};
 use crate::record::{FaultKind, Fill, Found, Intent, Order, Record};
 
 /// Fewer than this after the last fault, and the exchange has not come back.
@@ -17,7 +17,11 @@ pub(super) fn wrong_fills(record: &Record) -> Vec<String> {
             if one.sells != other.sells && same_trade(its, others));
         (!agreed).then(|| format!("the match at {place:?} has no one seller and buyer who agree"))
     });
-    in_orders.chain(in_matches).chain(idle_afterwards(record)).collect()
+    in_orders
+        .chain(in_matches)
+        .chain(expired_in_calm(record))
+        .chain(idle_afterwards(record))
+        .collect()
 }
 
 fn same_trade(one: &Fill, other: &Fill) -> bool {
@@ -48,6 +52,16 @@ fn order_flaw(order: &Order) -> Option<&'static str> {
     } else {
         None
     }
+}
+
+fn expired_in_calm(record: &Record) -> impl Iterator<Item = String> {
+    record.orders.iter().filter_map(|order| {
+        let wait = order.expired_ms.as_ref()?;
+        let met_fault = faults_at(record, wait.start).next().is_some()
+            || record.faults.iter().any(|fault| wait.contains(&fault.start_ms));
+        (!met_fault)
+            .then(|| format!("an order of trader {} expired unopened with no fault", order.owner))
+    })
 }
 
 fn idle_afterwards(record: &Record) -> Option<String> {

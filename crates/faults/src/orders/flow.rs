@@ -82,7 +82,9 @@ async fn see_through(
     order: &mut Order<String>,
 ) -> Result<()> {
     let id = OrderId(rand::random());
+    let signed_ms = now_ms();
     if let Answer::Declined { .. } = client.place(id, limit).await? {
+        order.expired_ms = Some(signed_ms..now_ms());
         ensure!(client.follow().await?.is_none(), "it traded, though it was declined as expired");
         return Ok(());
     }

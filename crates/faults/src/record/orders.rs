@@ -1,6 +1,7 @@
 //! Reads the orders that traders gave an exchange, and pairs their fills into trades.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
@@ -28,6 +29,8 @@ pub struct Order<R = Receipt> {
     pub fills: Vec<Fill<R>>,
     /// As they came while it was open. A broken stream loses some, and a restart repeats some.
     pub announced: Vec<Fill<R>>,
+    /// When it was signed and when it was declined, if it expired before it could open.
+    pub expired_ms: Option<Range<u64>>,
     /// Why it could not be seen through to its end.
     pub trouble: Option<String>,
 }
@@ -80,9 +83,9 @@ pub(super) fn read(genesis: &Genesis, run: &RunDir) -> Result<Vec<Order>> {
     };
     let fills = |fills: Vec<_>| fills.into_iter().map(fill).collect::<Result<_>>();
     let order = |order: Order<String>| {
-        let Order { owner, sells, size, price, filled, trouble, .. } = order;
+        let Order { owner, sells, size, price, filled, expired_ms, trouble, .. } = order;
         let (fills, announced) = (fills(order.fills)?, fills(order.announced)?);
-        Ok(Order { owner, sells, size, price, filled, fills, announced, trouble })
+        Ok(Order { owner, sells, size, price, filled, fills, announced, expired_ms, trouble })
     };
     read_lines(&run.orders())?.into_iter().map(order).collect()
 }

@@ -9,6 +9,7 @@ use super::state::{Desk, Waiter};
 use crate::call::{CallId, Effect, Failure, LoanId, Outcome};
 use crate::moves::Shown;
 use crate::notes::Holder;
+use crate::order::Order;
 use crate::planner::{Move, Need, Obstacle, Patience};
 use crate::pool::Use;
 
@@ -66,7 +67,11 @@ impl Desk {
             None => {}
             Some(Obstacle::Busy) => return false,
             Some(Obstacle::Crowd(split)) => {
-                self.start_chore(&[split], Shown { sender: true, receiver: true });
+                // Immediate orders will stand on the halves. Resting ones only split from them.
+                let is_immediate = |id| self.orders.get(id).is_some_and(Order::is_immediate);
+                let is_shown = matches!(waiter, Waiter::Order(id) if is_immediate(id))
+                    || self.notes.pool.is_ready(&split.from);
+                self.start_chore(&[split], Shown { sender: is_shown, receiver: is_shown });
                 return true;
             }
             Some(Obstacle::Moves(moves)) => {

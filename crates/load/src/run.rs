@@ -19,7 +19,7 @@ use crate::brokerage::{Brokerage, Route, Venues};
 use crate::checks::{Model, Payer, Settled, count_exact};
 use crate::crowd::Crowd;
 use crate::follower::Follower;
-use crate::funding::{Deposits, FEE_TOKENS, Funder};
+use crate::funding::{Deposits, Funder};
 use crate::recorder::Recorder;
 use crate::report::OutDir;
 use crate::through_book::Books;
@@ -139,10 +139,11 @@ impl<'a> Run<'a> {
     async fn fund(&self, workload: &Workload) -> Result<Vec<Purse>, Error> {
         let (rollup, tokens, out) = (self.rollup.clone(), self.tokens.clone(), self.out.clone());
         let (traders, funding) = (workload.traders.clone(), workload.funding.clone());
+        let fee_tokens = workload.fee_tokens;
         let deposits = off_runtime(move || {
             let phrases: Vec<_> = traders.par_iter().map(|_| Phrase::generate()).collect();
             out.write_phrases(&traders, &phrases)?;
-            Ok(Deposits::sign(&rollup, &tokens, &phrases, &funding))
+            Ok(Deposits::sign(&rollup, &tokens, &phrases, &funding, fee_tokens))
         });
         let funder = Funder {
             ledger: &self.ledger,
@@ -180,7 +181,7 @@ impl<'a> Run<'a> {
     ) -> Result<(Summary, Model), Error> {
         let payer = if matches!(way, Way::Swaps) { Payer::Both } else { Payer::Taker };
         let rollup = Rollup::clone(&self.rollup);
-        let model = Model::new(purses.len(), &workload.funding, FEE_TOKENS, payer, rollup);
+        let model = Model::new(purses.len(), &workload.funding, workload.fee_tokens, payer, rollup);
         let settled =
             Settled::new(status.finalized.rollup.batches, self.rollup.genesis().block_time());
         let mut recorder = Recorder::new(self.out.clone(), model, settled)?;

@@ -38,6 +38,10 @@ impl Client {
         Self { trader, seed, state: Mutex::new(State::Idle(notes)) }
     }
 
+    pub fn is_running(&self) -> bool {
+        matches!(*self.state.lock(), State::Running(_))
+    }
+
     /// Starts the desk if it is not running.
     pub fn give(self: &Arc<Self>, job: Job, office: &Arc<Office>) {
         let mut state = self.state.lock();

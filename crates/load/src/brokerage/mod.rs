@@ -63,6 +63,13 @@ impl Brokerage {
         session::promised(result)
     }
 
+    /// Starts the trader's desk if it is not running, so that it catches up while others work.
+    pub fn wake(&self, trader: Trader) {
+        if !self.clients[trader as usize].is_running() {
+            drop(self.work(trader, |_| ()));
+        }
+    }
+
     /// Makes a call under a new request id.
     pub async fn call(&self, trader: Trader, wish: Wish) -> Outcome {
         self.work(trader, |session| session.call(new_request_id(), wish)).await.await

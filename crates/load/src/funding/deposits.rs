@@ -9,10 +9,6 @@ use veil_wallet::{OwnedNote, Phrase, Purse, Rollup};
 use crate::tokens::Tokens;
 use crate::workload::Funding;
 
-/// The fee tokens, in base units, that each trader deposits on top of the workload's funding. The
-/// busiest taker pays for millions of fills in a long run.
-pub(crate) const FEE_TOKENS: u64 = 1_000_000_000_000;
-
 /// So many fit in the smallest post that the ledger can be limited to.
 const NOTES_PER_TRANSACTION: usize = 32;
 
@@ -31,8 +27,14 @@ pub(crate) struct Deposits {
 
 impl Deposits {
     /// The phrases are new, so their accounts start at nonce 0.
-    pub fn sign(rollup: &Rollup, tokens: &Tokens, phrases: &[Phrase], funding: &[Funding]) -> Self {
-        let mut funds = vec![vec![(Asset::FEE, FEE_TOKENS)]; phrases.len()];
+    pub fn sign(
+        rollup: &Rollup,
+        tokens: &Tokens,
+        phrases: &[Phrase],
+        funding: &[Funding],
+        fee_tokens: u64,
+    ) -> Self {
+        let mut funds = vec![vec![(Asset::FEE, fee_tokens)]; phrases.len()];
         for row in funding {
             funds[row.trader as usize].push((tokens.asset(row.token), row.amount));
         }

@@ -12,7 +12,7 @@ use veil_chain::Transaction;
 use veil_protocol::Note;
 use veil_wallet::Purse;
 
-pub(crate) use self::deposits::{Deposits, FEE_TOKENS};
+pub(crate) use self::deposits::Deposits;
 use crate::{Error, Phase, Progress};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(100);

@@ -13,12 +13,12 @@ use veil_wallet::Phrase;
 use self::operator::{Behaviour, FakeOperator};
 use crate::checks::{Model, Payer, Settled, count_exact};
 use crate::events::Event;
-use crate::funding::{Deposits, FEE_TOKENS};
+use crate::funding::Deposits;
 use crate::recorder::Recorder;
 use crate::report::OutDir;
 use crate::tokens::Tokens;
 use crate::trading::{Floor, Way};
-use crate::workload::{Burst, Funding, Making, Reference, Side, Trade, Workload};
+use crate::workload::{Burst, FEE_TOKENS, Funding, Making, Reference, Side, Trade, Workload};
 use crate::{DEFAULT_PATIENCE, Summary};
 
 const HONEST: Behaviour = Behaviour::Honest { refusing: 0.0 };
@@ -34,7 +34,7 @@ fn run(behaviour: Behaviour, workload: Workload) -> Outcome {
     let (rollup, traders) = (operator.rollup.clone(), workload.traders.len());
     let tokens = Tokens::find(&rollup, workload.tokens).unwrap();
     let phrases: Vec<_> = (0..traders).map(|_| Phrase::generate()).collect();
-    let purses = Deposits::sign(&rollup, &tokens, &phrases, &workload.funding).purses;
+    let purses = Deposits::sign(&rollup, &tokens, &phrases, &workload.funding, FEE_TOKENS).purses;
     operator.deposit(&purses);
 
     let dir = tempfile::tempdir().unwrap();
@@ -91,6 +91,7 @@ fn trace(funding: &[(u32, u16, u64)], trades: &[[(u32, u16, u64); 2]]) -> Worklo
             .iter()
             .map(|&(trader, token, amount)| Funding { trader, token, amount })
             .collect(),
+        fee_tokens: FEE_TOKENS,
         making: Making::Requoting,
         trades: Box::new(trades.collect::<Vec<_>>().into_iter()),
     }

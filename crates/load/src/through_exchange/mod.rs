@@ -37,6 +37,7 @@ impl Venue for ThroughExchange {
         let swap = self.pit.swap(trade);
         swap.need(Fee::ZERO)?;
         let sale = Sale::new(trade.maker.trader, trade.taker.trader, swap);
+        self.brokerage.wake(sale.taker);
         let made = self.make(sale, first_sent).await;
         self.brokerage.report_moves(&self.pit.events);
         match made {

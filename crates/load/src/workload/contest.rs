@@ -85,6 +85,7 @@ impl Contest {
             traders: (0..arena.bystanders.end.into()).collect(),
             tokens,
             funding,
+            fee_tokens: reference.fee_tokens(),
             making: Making::Independent(arena),
             trades: Box::new(trades),
         })

@@ -21,6 +21,9 @@ pub use table::TraceError;
 pub use trace::read_trace;
 pub use trade::{Funding, Side, Token, Trade, Trader};
 
+/// It pays for 125,000 actions at the default fee.
+pub const FEE_TOKENS: u64 = 1_000_000_000;
+
 /// What the makers do on an exchange.
 #[derive(Clone)]
 pub enum Making {
@@ -38,6 +41,8 @@ pub struct Workload {
     /// Every token named is below this.
     pub tokens: usize,
     pub funding: Vec<Funding>,
+    /// The base units of FEE that each trader deposits on top of its funding.
+    pub fee_tokens: u64,
     pub making: Making,
     /// In the order in which they fall due.
     pub trades: Box<dyn Iterator<Item = Trade> + Send + Sync>,

@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use super::{Funding, Making, Side, Trade, Workload};
+use super::{FEE_TOKENS, Funding, Making, Side, Trade, Workload};
 
 const MAKERS: u32 = 20;
 const PRICE: u64 = 1000;
@@ -22,6 +22,7 @@ pub fn one_market(takers: u32, changes: u32, seconds: u32) -> Workload {
         traders: (0..u64::from(MAKERS + takers)).collect(),
         tokens: 2,
         funding: (0..MAKERS + takers).flat_map(both).collect(),
+        fee_tokens: FEE_TOKENS,
         making: Making::Signing(f64::from(changes) / 2.0 / f64::from(takers)),
         trades: Box::new((0..takers * seconds).map(trade)),
     }

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use super::table::{Cell, TraceError, read_rows};
-use super::{Funding, Making, Side, Token, Trade, Trader, Workload};
+use super::{FEE_TOKENS, Funding, Making, Side, Token, Trade, Trader, Workload};
 
 const LAST_TOKEN: u64 = 999;
 const FUNDING_COLUMNS: [&str; 3] = ["trader", "asset", "amount"];
@@ -42,6 +42,7 @@ pub fn read_trace(folder: &Path) -> Result<Workload, TraceError> {
         traders: names.numbers,
         tokens: names.tokens,
         funding,
+        fee_tokens: FEE_TOKENS,
         making: Making::Requoting,
         trades: Box::new(trades.into_iter()),
     })

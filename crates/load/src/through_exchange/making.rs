@@ -60,10 +60,13 @@ impl ThroughExchange {
         }
     }
 
-    /// However the run ends, a market maker's orders end with it.
     pub(super) fn book_of(&self, maker: Trader) -> Arc<Mutex<Book>> {
-        let guard = || drop(self.brokerage.work(maker, |desk| desk.handle(Input::Guard(true))));
-        self.makers.book_or_new(maker, guard)
+        self.makers.book_or_new(maker, || self.guard(maker))
+    }
+
+    /// However the run ends, a market maker's orders end with it.
+    fn guard(&self, maker: Trader) {
+        drop(self.brokerage.work(maker, |session| session.handle(Input::Guard(true))));
     }
 
     /// The market of `sale`, in which no quote is within reach of its price.
@@ -143,6 +146,8 @@ impl ThroughExchange {
         sale: &Sale,
         ask: Rate,
     ) -> Result<Arc<Quote>, Setback> {
+        // Its desk may have stopped since its last quote, and so have forgotten the guard.
+        self.guard(sale.maker);
         let share = FIRST_SHARE.saturating_sub(stand.signings).max(GREATEST_SHARE);
         let size = self.available(sale.maker, sale.sold).await >> share;
         let terms = Terms::standing(sale, size.max(sale.sold.amount), ask);

@@ -1,6 +1,5 @@
 """While two daemons trade, both groups grow to five, lose two, restart a third, shrink to three and roll an upgrade. Every host is then lost, and the steps of docs/backups.md must bring back exact balances. The upgrade is to the program in `VEIL_NEXT`, or else to the same one."""
 
-import lib
 from fleet import *
 
 ROLES = "ledger", "sequencer"
@@ -48,7 +47,7 @@ def scenario():
             cluster("remove", *replicas(0, 1))
             trades_with(3)
             names = [node["name"] for node in c.status()["nodes"]]
-            lib.VEIL = os.environ.get("VEIL_NEXT", lib.VEIL)
+            use(os.environ.get("VEIL_NEXT", VEIL))
             for name in names:
                 c.stop(name)
                 c.start(name)
@@ -69,6 +68,7 @@ def scenario():
         c.deploy(*names)
         until(lambda: all(node["up"] for node in c.status()["nodes"]), "the nodes")
         check(cluster("restore", "--from", place, "--yes")["status"]["trading"], "no trading")
+        check(not list(c.dir.glob("*/data/*")), "the directory still has the restored data")
         bob("withdraw", 1, "ETH")
         c.settle(alice, bob)
         held = alice.held()

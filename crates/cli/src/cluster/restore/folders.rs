@@ -17,6 +17,7 @@ use crate::cluster::create::{Placement, add_nodes};
 use crate::cluster::dir::{ClusterDir, DATA, MANIFEST, Node};
 use crate::cluster::node_files;
 use crate::cluster::seats::{self, REPLICATED};
+use crate::cluster::status::Status;
 use crate::known_nodes::KnownNodes;
 use crate::node::{CONFIG, NodeConfig, RESTORING, ROSTER_COPY};
 
@@ -151,6 +152,17 @@ pub async fn fill(
 /// Lets the nodes start.
 pub fn release(cluster: &ClusterDir) -> std::io::Result<()> {
     cluster.nodes().iter().try_for_each(|node| durable::remove(&mark_of(cluster, node)))
+}
+
+/// For the nodes that now work on other machines. Their folders here may be copied there again one day,
+/// which must not bring this data back.
+pub fn delete_shipped_data(cluster: &ClusterDir, status: &Status) -> anyhow::Result<()> {
+    for (node, seen) in cluster.nodes().iter().zip(&status.nodes) {
+        if !cluster.is_local() && seen.up && seen.waiting_for.is_none() && seen.pid.is_none() {
+            data_of(cluster, node)?.iter().try_for_each(|path| delete(path))?;
+        }
+    }
+    Ok(())
 }
 
 fn mark_of(cluster: &ClusterDir, node: &Node) -> PathBuf {

@@ -112,6 +112,7 @@ impl Restore {
             return output.print(&report, text);
         }
         let status = opening::open_for_trading(&cluster, veil).await?;
+        folders::delete_shipped_data(&cluster, &status)?;
         durable::remove(&mark_path)?;
         report["status"] = json!(status);
         output.print(&report, format!("The cluster is restored.\n\n{status}"))

@@ -1,10 +1,11 @@
 //! Reading a backup.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::time::SystemTime;
 
+use futures::TryStreamExt;
 use futures::future::try_join_all;
-use futures::{TryStreamExt, future};
 use veil_disk::DataKey;
 use veil_replication::{Config, Planting};
 
@@ -21,9 +22,8 @@ pub struct Backup {
 impl Backup {
     /// Reads only the manifest. It never falls back to an earlier one, which would lose more than was meant.
     pub async fn open(place: Place, key: DataKey) -> Result<Self, Error> {
-        let number = latest_in(&place.list().await?).ok_or(Error::NoManifest)?;
         let store = Store { place, key };
-        Ok(Self { manifest: store.manifest(number).await?, store })
+        Ok(Self { manifest: latest_manifest(&store).await?, store })
     }
 
     pub fn moment(&self) -> Moment {
@@ -31,8 +31,33 @@ impl Backup {
     }
 
     /// Reads every piece, and names the first that is missing or damaged.
+    ///
+    /// A writer may replace the backup meanwhile, and the check then goes on with what that has added.
     pub async fn check(&self) -> Result<(), Error> {
-        self.store.pieces(self.manifest.pieces()).try_for_each(|_| future::ok(())).await
+        let (mut sound, mut later) = (BTreeSet::new(), None);
+        loop {
+            let manifest = later.as_ref().unwrap_or(&self.manifest);
+            let Err(flaw) = self.check_rest(manifest, &mut sound).await else { return Ok(()) };
+            let latest = latest_manifest(&self.store).await?;
+            if latest.number == manifest.number || !matches!(flaw, Error::Missing(_)) {
+                return Err(flaw);
+            }
+            later = Some(latest);
+        }
+    }
+
+    async fn check_rest(
+        &self,
+        manifest: &Manifest,
+        sound: &mut BTreeSet<String>,
+    ) -> Result<(), Error> {
+        let rest = Vec::from_iter(manifest.pieces().filter(|piece| !sound.contains(&piece.name())));
+        let mut reads = self.store.pieces(rest.clone());
+        for piece in rest {
+            reads.try_next().await?;
+            sound.insert(piece.name());
+        }
+        Ok(())
     }
 
     /// Those that were given to [`Writer::write`](crate::Writer::write).
@@ -69,5 +94,17 @@ impl Backup {
         let now = SystemTime::now();
         try_join_all(members.into_iter().map(|member| member.finish(now))).await?;
         Ok(())
+    }
+}
+
+/// A writer may delete the one that was listed before it is read.
+async fn latest_manifest(store: &Store) -> Result<Manifest, Error> {
+    let mut tried = None;
+    loop {
+        let number = latest_in(&store.place.list().await?).ok_or(Error::NoManifest)?;
+        match store.manifest(number).await {
+            Err(Error::Missing(_)) if tried < Some(number) => tried = Some(number),
+            read => return read,
+        }
     }
 }

@@ -14,6 +14,8 @@ use crate::{Error, Files, Group, Moment, Place, Source};
 pub struct Writer {
     store: Store,
     latest: Option<Manifest>,
+    /// That of the latest manifest, even a damaged one, or else zero.
+    number: u64,
     /// The size of each object in the place, unless it is known to be damaged.
     held: BTreeMap<String, u64>,
 }
@@ -28,13 +30,18 @@ pub struct Written {
 }
 
 impl Writer {
+    /// If the manifest is damaged, the next backup is a whole new one.
     pub async fn open(place: Place, key: DataKey) -> Result<Self, Error> {
         let (held, store) = (place.list().await?, Store { place, key });
-        let latest = match latest_in(&held) {
-            Some(number) => Some(store.manifest(number).await?),
-            None => None,
+        let Some(number) = latest_in(&held) else {
+            return Ok(Self { store, latest: None, number: 0, held });
         };
-        Ok(Self { store, latest, held })
+        let latest = match store.manifest(number).await {
+            // Another cluster's backup does not open either, and must be left alone.
+            Err(Error::Unopened(_)) if store.opens_any(&held).await? => None,
+            read => Some(read?),
+        };
+        Ok(Self { store, latest, number, held })
     }
 
     /// False once the data key has been replaced by `key`.
@@ -65,7 +72,7 @@ impl Writer {
     pub async fn write(&mut self, source: &mut Source, files: &Files) -> Result<Written, Error> {
         let earlier = self.latest.as_ref();
         let (moment, [ledger, sequencers]) = source.take(earlier).await?;
-        let number = earlier.map_or(1, |manifest| manifest.number + 1);
+        let number = self.number + 1;
         let copier = Copier { store: &self.store, held: &self.held, backup: number };
         let copy = |group, taken| {
             let earlier = earlier.map(|manifest| &manifest.groups[group as usize]);
@@ -105,6 +112,7 @@ impl Writer {
         let deletions = stream::iter(needless).map(|name| place.delete(name));
         deletions.buffer_unordered(PIECES_AT_ONCE).try_collect::<()>().await?;
         self.held.retain(|name, _| needed.contains(name));
+        self.number = manifest.number;
         self.latest = Some(manifest);
         Ok(())
     }

@@ -3,7 +3,7 @@
 use std::net::{IpAddr, SocketAddr};
 use std::time::{Duration, SystemTime};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use serde_json::json;
 use tokio::sync::watch;
 use veil_api::custody::KeyKind;
@@ -13,7 +13,7 @@ use veil_disk::{DataKey, durable};
 use veil_monitor::Monitor;
 use veil_rpc::{Role, keyfile};
 
-use super::dir::{ClusterDir, GENESIS, MANIFEST, UPGRADE};
+use super::dir::{ClusterDir, GENESIS, MANIFEST, RESTORED, UPGRADE};
 use crate::node::CONFIG;
 use crate::{Output, describe};
 
@@ -39,6 +39,8 @@ pub struct Backup {
     check: bool,
 }
 
+/// Ends the name of a file in a backup that stands for the key file of the rest of that name.
+pub(super) const KEY_HASH: &str = ".hash";
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// What lasts from one backup to the next, until one fails.
@@ -105,6 +107,11 @@ impl Backup {
         checks_place: bool,
     ) -> anyhow::Result<Written> {
         let attempt = async {
+            // It would replace the backup that the restore may have to be repeated from.
+            ensure!(
+                !(self.follow && cluster.path().join(RESTORED).exists()),
+                "the cluster's restore has not finished; run `veil cluster restore` again"
+            );
             // Nodes may have been added or moved since the last one.
             let cluster = ClusterDir::open(cluster.path())?;
             let key = data_key(&cluster.key_path(KeyKind::Data))?;
@@ -157,7 +164,7 @@ fn report_to(
     });
 }
 
-/// What a directory needs beside its keys, which no backup holds.
+/// What a directory needs beside its keys, which no backup holds, and a hash of each key in use.
 fn files_of(cluster: &ClusterDir) -> anyhow::Result<Files> {
     let shared = [MANIFEST, GENESIS, UPGRADE, DIRECTORY_FILE].map(|name| cluster.path().join(name));
     let configs = cluster.nodes().iter().map(|node| cluster.node_dir(node).join(CONFIG));
@@ -167,7 +174,18 @@ fn files_of(cluster: &ClusterDir) -> anyhow::Result<Files> {
         let name = path.strip_prefix(cluster.path())?.to_string_lossy().into_owned();
         files.insert(name, std::fs::read(&path).map_err(durable::at(&path))?);
     }
+    let keys = [KeyKind::Operator, KeyKind::Receipt, KeyKind::Unsealing]
+        .map(|kind| cluster.key_path(kind));
+    for path in keys.into_iter().chain([cluster.authority_key_path()]).filter(|path| path.exists())
+    {
+        let name = path.strip_prefix(cluster.path())?.display();
+        files.insert(format!("{name}{KEY_HASH}"), hash_of_key(&keyfile::read(&path)?));
+    }
     Ok(files)
+}
+
+pub(super) fn hash_of_key(key: &keyfile::Secret) -> Vec<u8> {
+    veil_protocol::hash_of("veil/backup/key", &**key).into()
 }
 
 /// It seals with the key in use, and opens with every earlier one too.

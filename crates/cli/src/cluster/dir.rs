@@ -15,6 +15,8 @@ pub(super) const GENESIS: &str = "genesis.bin";
 /// The transaction that ends the first rules, for a chain that began under them.
 pub(super) const UPGRADE: &str = "upgrade.bin";
 pub(super) const MANIFEST: &str = "cluster.toml";
+/// Names the backup and the hosts that the folders were written for, until the cluster trades again.
+pub(super) const RESTORED: &str = "restored";
 pub(super) const KEYS: &str = "keys";
 
 /// Where commands look for a cluster if none is named.

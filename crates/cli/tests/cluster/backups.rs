@@ -135,11 +135,26 @@ fn a_later_backup_keeps_what_is_sound_and_mends_what_is_not() {
     }
     cluster.json(&format!("{BACKUP} --check"));
     assert_fails(&cluster, RESTORE, &["is whole"]);
+    let manifest =
+        entries(&cluster.path("backup")).into_iter().find(|path| !pieces().contains(path));
+    fs::write(manifest.unwrap(), "damaged").unwrap();
+    cluster.json(BACKUP);
+    assert_fails(&cluster, RESTORE, &["is whole"]);
 
+    let following = cluster.spawn(&format!("{BACKUP} --follow --every 0s"));
+    let following = Process("backup".into(), following);
+    (0..30).for_each(|_| assert_fails(&cluster, RESTORE, &["is whole"]));
+    drop(following);
     for rival in Vec::from_iter((0..6).map(|_| cluster.spawn(BACKUP))) {
         rival.wait_with_output().unwrap();
     }
     assert_fails(&cluster, RESTORE, &["is whole"]);
+
+    let key = |name: &str| cluster.path(&format!("cluster/keys/{name}.key"));
+    fs::copy(key("operator"), key("receipt")).unwrap();
+    assert_fails(&cluster, RESTORE, &["receipt.key lacks the key"]);
+    fs::copy(key("operator"), key("data")).unwrap();
+    assert_fails(&cluster, BACKUP, &["a data key that this cluster's directory lacks"]);
 }
 
 #[test]
@@ -175,6 +190,7 @@ fn a_cluster_comes_back_from_s3_on_other_machines_with_the_later_blocks_of_an_ex
     let _running =
         Vec::from_iter(names.map(|name| copy_and_start(&cluster, name.as_str().unwrap())));
     eventually("the nodes", || cluster.nodes().iter().all(|node| node["up"] == true).then_some(()));
+    assert_fails(&cluster, &format!("{BACKUP} --follow"), &["restore has not finished"]);
     assert_eq!(with_s3(restore)["status"]["trading"], true);
 
     // This folder has seen the export's last blocks, so it works on only because none was lost.

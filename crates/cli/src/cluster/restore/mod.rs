@@ -16,21 +16,20 @@ use veil_backup::{Backup, Files, Moment, Place};
 use veil_chain::export;
 use veil_disk::durable;
 use veil_protocol::{Encoded, Height};
+use veil_rpc::keyfile;
 
-use super::backup::{data_key, made_at, time_of};
-use super::dir::{ClusterDir, GENESIS, KEYS, MANIFEST};
+use super::backup::{KEY_HASH, data_key, hash_of_key, made_at, time_of};
+use super::dir::{ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED};
 use super::hosts;
 use super::node_files::DATA_KEY;
 use crate::node::CONFIG;
 use crate::{Output, settings};
 
-/// Names the backup and the hosts that the folders were written for, until the cluster trades again.
-const RESTORED: &str = "restored";
-
 const GIVEN_UP: &str = "\
 Every later trade, deposit and withdrawal is undone, even if it had a receipt or was final, and so is every
 later change by the governor. Every open order ends. A wallet that saw later final blocks refuses to go on,
-so its owner must restore it from its phrase.
+so its owner must restore it from its phrase. Each receipt that is given up can be challenged, which costs
+part of the bond.
 If the cluster's own disks survive, start it on those instead. If you have a later export, add --export FILE.";
 
 #[derive(clap::Args)]
@@ -44,6 +43,9 @@ pub struct Restore {
     /// What `veil ledger export` wrote. Its final blocks are kept too, if it has more than the backup.
     #[arg(long, value_name = "FILE")]
     export: Option<PathBuf>,
+    /// Restore even if a key that was in use is lost. Trading may then not resume.
+    #[arg(long)]
+    without_keys: bool,
     /// Go ahead, and start a local cluster. Without this, nothing is changed.
     #[arg(long)]
     yes: bool,
@@ -74,6 +76,9 @@ impl Restore {
             && (!running.is_empty() || folders::are_filled(&cluster)?);
         if !is_written {
             let placements = self.hosts.as_deref().map(hosts::read_new).transpose()?;
+            if !self.without_keys {
+                ensure_keys(dir, &files).with_context(unusable)?;
+            }
             backup.check().await.with_context(unusable)?;
             self.announce(&moment, final_height);
             let outdated = outdated_files(&cluster, &files, &moment)?;
@@ -148,10 +153,26 @@ fn directory(dir: &Path, files: &Files) -> anyhow::Result<ClusterDir> {
     ClusterDir::open(dir)
 }
 
+/// A copy of the keys from before a rotation opens the backup, but could not run the cluster.
+fn ensure_keys(dir: &Path, files: &Files) -> anyhow::Result<()> {
+    for (name, hash) in files {
+        let Some(path) = name.strip_suffix(KEY_HASH).map(|name| dir.join(name)) else { continue };
+        ensure!(
+            path.exists() && keyfile::read_all(&path)?.iter().any(|key| hash_of_key(key) == *hash),
+            "{} lacks the key that was in use; put back a copy from after the last `rotate-key`, or \
+             add --without-keys if there is none",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
 /// The backup's copies of the files that the directory has lost, or surely has older ones of.
 fn outdated_files(cluster: &ClusterDir, files: &Files, moment: &Moment) -> anyhow::Result<Files> {
     let mut outdated = Files::new();
-    for (name, saved) in files.iter().filter(|(name, _)| !name.ends_with(CONFIG)) {
+    for (name, saved) in
+        files.iter().filter(|(name, _)| !name.ends_with(CONFIG) && !name.ends_with(KEY_HASH))
+    {
         let path = cluster.path().join(name);
         let changed_at = path.metadata().and_then(|file| file.modified()).ok();
         // The list of nodes goes with the folders that are here.

@@ -11,6 +11,7 @@ mod listing;
 mod maker;
 mod market_rules;
 mod node_files;
+mod old_exchange;
 mod order_table;
 mod process;
 mod raise_formats;

@@ -11,12 +11,14 @@ use veil_api::orders::DIRECTORY_FILE;
 use veil_chain::legacy::Upgrade;
 use veil_chain::{Call, Transaction, encode};
 use veil_disk::durable;
+use veil_market::Rules;
 use veil_protocol::SigningKey;
 use veil_rpc::{Role, keyfile};
 
 use super::dir::{ClusterDir, Node, UPGRADE};
 use super::market_rules::{MARKET_RULES, SavedRules};
 use super::node_files::{OPERATOR_KEY, RECEIPT_KEY};
+use super::old_exchange;
 use crate::node::CONFIG;
 use crate::settings;
 
@@ -49,6 +51,9 @@ impl ClusterDir {
         );
         if self.genesis()?.governor.is_none() && !self.path.join(UPGRADE).exists() {
             self.add_governor()?;
+        }
+        for exchange in self.exchanges() {
+            self.take_over_rules(exchange).with_context(|| format!("in {}", exchange.name))?;
         }
         for node in self.with_role(Role::Exchange) {
             self.upgrade_member(node).with_context(|| format!("in {}", node.name))?;
@@ -124,9 +129,6 @@ impl ClusterDir {
         let folder = self.node_dir(node);
         let mut file: Table = settings::read(&folder.join(CONFIG))?;
         let config = table_of(&mut file, node)?;
-        if let Some(data_key) = config.get("data_key").and_then(toml::Value::as_str) {
-            self.take_over_rules(&folder.join(data_key).with_file_name(MARKET_RULES))?;
-        }
         for setting in ["data_dir", "data_key", "gateways", "replication"] {
             config.remove(setting);
         }
@@ -135,17 +137,43 @@ impl ClusterDir {
         settings::write(&folder.join(CONFIG), &file)
     }
 
-    /// A rule could be set for one exchange alone. A market that was halted anywhere stays halted.
-    fn take_over_rules(&self, members_copy: &Path) -> anyhow::Result<()> {
-        if !members_copy.exists() {
+    /// From the members' own copies, as 0.4.0 kept them, or else from the latest of their logs.
+    fn old_rules(&self, exchange: &Node) -> anyhow::Result<Vec<Rules>> {
+        let chain = self.genesis()?.rules().chain;
+        let (mut copies, mut logs, mut failure) = (Vec::new(), Vec::new(), None);
+        for member in self.members(exchange) {
+            let folder = self.node_dir(member);
+            let mut file: Table = settings::read(&folder.join(CONFIG))?;
+            let config = table_of(&mut file, member)?;
+            let Some(data_key) = config.get("data_key").and_then(toml::Value::as_str) else {
+                continue;
+            };
+            let copy = folder.join(data_key).with_file_name(MARKET_RULES);
+            if copy.exists() {
+                copies.push(SavedRules::read(&copy)?.0);
+            } else if config.contains_key("replication") {
+                match old_exchange::read(&folder, config.clone().try_into()?, chain) {
+                    Ok(found) => logs.push(found),
+                    Err(error) => failure = Some((copy, error)),
+                }
+            }
+        }
+        copies
+            .extend(logs.into_iter().max_by_key(|found| found.wall_ms).map(|found| found.rules.0));
+        if let Some((copy, error)) = failure.filter(|_| copies.is_empty()) {
             notice!(
-                "warning: there is no {}, and the exchange's data is no longer read; check each market \
-                 that had rules or a halt with `veil operator market`, before `veil operator upgrade`",
-                members_copy.display()
+                "warning: there is no {}, and the exchange's data gave no rules ({error:#}); check each \
+                 market that had rules or a halt with `veil operator market`, before `veil operator upgrade`",
+                copy.display()
             );
         }
+        Ok(copies.concat())
+    }
+
+    /// A rule could be set for one exchange alone. A market that was halted anywhere stays halted.
+    fn take_over_rules(&self, exchange: &Node) -> anyhow::Result<()> {
         let mut saved = SavedRules::read(&self.market_rules_path())?;
-        for rules in SavedRules::read(members_copy)?.0 {
+        for rules in self.old_rules(exchange)? {
             match saved.of(rules.market.pair()) {
                 Some(known) => known.halted |= rules.halted,
                 None => saved.0.push(rules),

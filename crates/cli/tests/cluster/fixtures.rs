@@ -163,9 +163,7 @@ fn trades_go_on_while_the_third_rules_begin() {
 fn the_fourth_releases_builder_rebuilt_sequencer_lease_and_fills_carry_on_where_they_stopped() {
     // That commit kept a market's rules only in the exchange's log.
     let cluster = unpack("beddc04");
-    assert!(stderr(&cluster.run("cluster upgrade", "")).contains("`veil operator market`"));
-    cluster.json("cluster up --dir cluster --detach");
-    cluster.json("operator market ETH/USDC --tick 5");
+    assert_eq!(stderr(&cluster.run("cluster upgrade", "")), "");
     trade_on_the_fourth_release(cluster);
 }
 

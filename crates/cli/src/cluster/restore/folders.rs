@@ -86,13 +86,17 @@ fn move_to(cluster: &mut ClusterDir, placements: Vec<Placement>) -> anyhow::Resu
 }
 
 fn replace_lost(cluster: &ClusterDir, files: &Files) -> anyhow::Result<()> {
+    let authority = Authority::from_key_file(&cluster.authority_key_path())?;
     let has_same_nodes = files.get(MANIFEST) == Some(&fs::read(cluster.path().join(MANIFEST))?);
     for node in cluster.nodes() {
         let config = cluster.node_dir(node).join(CONFIG);
         if config.exists() {
+            // The folder may be a copy from before its certificate was revoked.
+            let identity = cluster.identity(node)?;
+            identity.renew(&authority.certify(node.role, &node.name)?)?;
+            authority.introduce_to(&identity)?;
             continue;
         }
-        let authority = Authority::from_key_file(&cluster.authority_key_path())?;
         // A local node's old keys are replaced, and the path to them leads through its folder.
         durable::create_dir(&cluster.node_dir(node))?;
         node_files::write(cluster, &authority, node, None)?;

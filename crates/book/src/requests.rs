@@ -34,6 +34,9 @@ impl Book {
             ToExchange::Present { guard, term, until } if leading == Some(term) => {
                 self.note_presence(trader, guard, until)
             }
+            ToExchange::Price(pair) if leading.is_some() => {
+                self.notices.push((trader, FromExchange::Priced(pair)))
+            }
             ToExchange::Look(id) if leading.is_some() => self.look(trader, id),
             _ => self.notices.push((trader, FromExchange::Leading(leading))),
         }

@@ -30,6 +30,7 @@ pub struct Bulletin {
 #[derive(Default)]
 pub struct Reader {
     watches_prices: bool,
+    is_rationed: bool,
     /// `None` until it has been told anything.
     term: Option<Option<Term>>,
     changes: u64,
@@ -108,6 +109,13 @@ impl Reader {
             Vec::from_iter(prices.map(|(pair, prices)| FromExchange::Prices(pair, prices)));
         news.extend(self.read_clock(bulletin));
         news
+    }
+
+    /// Gives the news, if it is any.
+    pub fn note_ration(&mut self, is_rationed: bool) -> Option<FromExchange> {
+        let is_rationed = is_rationed && self.watches_prices && self.term.flatten().is_some();
+        let is_new = std::mem::replace(&mut self.is_rationed, is_rationed) != is_rationed;
+        is_new.then_some(FromExchange::Rationed(is_rationed))
     }
 
     fn read_clock(&mut self, bulletin: &Bulletin) -> Option<FromExchange> {

@@ -34,8 +34,12 @@ impl Patience {
             self.slow = Some((first, now));
         }
         let is_catching_up = self.term_began.is_some_and(|began| now < began + CATCHING_UP);
-        let is_overloaded = now - first > STANDING || self.backlog > BACKLOG_MAX;
-        now - since > if is_overloaded && !is_catching_up { OVERLOADED_WAIT_MAX } else { WAIT_MAX }
+        let wait_max = match is_catching_up {
+            false if self.backlog > BACKLOG_MAX => PROMPT,
+            false if now - first > STANDING => OVERLOADED_WAIT_MAX,
+            _ => WAIT_MAX,
+        };
+        now - since > wait_max
     }
 }
 

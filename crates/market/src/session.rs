@@ -30,6 +30,8 @@ pub enum ToExchange {
     },
     /// Asks how a quote stands, which the log does not know.
     Look(OrderId),
+    /// Asks for a market's best prices, on a stream whose prices are rationed.
+    Price(Pair),
 }
 
 /// States a quote. It may follow the quote's `Open` at once.
@@ -75,6 +77,10 @@ pub enum FromExchange {
     Prices(Pair, Prices),
     /// The answer to a `Look`. It is `None` unless the leader has accepted the quote's last `Set`.
     Seen(OrderId, Option<Setting>),
+    /// Whether the exchange is so crowded that this stream's prices may be old. A term starts without.
+    Rationed(bool),
+    /// The answer to a `Price`. The stream has had that market's latest prices.
+    Priced(Pair),
 }
 
 /// What a quote's last `Set` stated.

@@ -47,6 +47,12 @@ impl Desk {
             FromExchange::Stated { id, term, revision, filled, result } => {
                 self.take_stated(id, term, revision, filled, result);
             }
+            FromExchange::Rationed(is_rationed) => {
+                if let Some(link) = self.link_led_by(stream) {
+                    link.is_rationed = is_rationed;
+                }
+            }
+            FromExchange::Priced(pair) => self.take_priced(stream, pair),
             FromExchange::Seen(id, setting) => self.take_sight(stream.exchange, id, setting),
             FromExchange::Prices(pair, prices) => {
                 let link = self.links.entry(stream.exchange).or_default();
@@ -155,7 +161,10 @@ impl Desk {
         if link.leader.is_some_and(|leader| leader != stream.member) {
             link.prices.clear();
         }
-        link.term = Some(term);
+        if link.term.replace(term) != Some(term) {
+            link.is_rationed = false;
+            link.inquiries.clear();
+        }
         link.leader = Some(stream.member);
         link.since = self.now;
         self.guard = self.guard.map(|(guard, _)| (guard, self.now));

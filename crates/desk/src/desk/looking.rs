@@ -1,13 +1,49 @@
-//! Asks exchanges how other devices' quotes stand.
+//! Asks exchanges how other devices' quotes stand, and for prices that they have held back.
 
-use veil_market::{ExchangeId, OrderId, Row, Setting, ToExchange};
+use std::time::Duration;
 
-use super::state::Desk;
+use veil_market::{ExchangeId, OrderId, Pair, Row, Setting, ToExchange};
+
+use super::state::{Desk, Inquiry, Link};
 use crate::call::Status;
+use crate::io::Stream;
 use crate::order::{Order, Sight};
 use crate::pace::Chase;
 
+const INQUIRY_GAP: Duration = Duration::from_millis(250);
+
 impl Desk {
+    /// Whether the prices of `pair` are no older than a call that `arrived` then. If not, it asks.
+    pub(super) fn has_fresh_prices(
+        &mut self,
+        exchange: ExchangeId,
+        pair: Pair,
+        arrived: Duration,
+    ) -> bool {
+        let Some(link) = self.links.get_mut(&exchange).filter(|link| link.is_rationed) else {
+            return true;
+        };
+        let inquiry = link.inquiries.entry(pair).or_default();
+        let is_fresh = inquiry.answered >= Some(arrived);
+        if !is_fresh && inquiry.pace.take(self.now, INQUIRY_GAP).is_some() {
+            self.tell_leader(exchange, ToExchange::Price(pair));
+        }
+        is_fresh
+    }
+
+    pub(super) fn take_priced(&mut self, stream: Stream, pair: Pair) {
+        let answered = Some(self.now);
+        if let Some(inquiry) =
+            self.link_led_by(stream).and_then(|link| link.inquiries.get_mut(&pair))
+        {
+            *inquiry = Inquiry { answered, ..Inquiry::default() };
+        }
+    }
+
+    pub(super) fn link_led_by(&mut self, stream: Stream) -> Option<&mut Link> {
+        self.links.get_mut(&stream.exchange).filter(|link| link.leader == Some(stream.member))
+    }
+
     pub(super) fn chase_sight(&mut self, order: &mut Order) {
         let sight = &mut order.work.sight;
         if sight.awaited_until.take_if(|until| *until <= self.now).is_some() {

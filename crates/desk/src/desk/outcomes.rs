@@ -108,8 +108,8 @@ impl Desk {
     pub(super) fn report_order(&mut self, order: &mut Order, last: Option<Summary>) {
         // An immediate order's end follows at once, and so do the terms of another device's quote.
         let is_passing = order.is_immediate() || order.work.sight.awaited_until.is_some();
-        let is_news = order.has_opened
-            && (last.is_some() || (order.open_row().is_some() && !is_passing));
+        let is_news =
+            order.has_opened && (last.is_some() || (order.open_row().is_some() && !is_passing));
         let summary = last.unwrap_or_else(|| order.summary());
         if is_news && order.work.listing.reported.as_ref() != Some(&summary) {
             order.work.listing.reported = Some(summary.clone());

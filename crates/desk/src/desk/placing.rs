@@ -194,7 +194,7 @@ impl Desk {
 
     /// `None` if it waits for its exchange's prices.
     fn order_to_place(
-        &self,
+        &mut self,
         id: OrderId,
         place: &Placement,
         call: &Call,
@@ -215,6 +215,9 @@ impl Desk {
                 return Some(Err(Failure::Contradictory));
             }
             Limit::Slippage(millionths) => {
+                if !self.has_fresh_prices(exchange, market.pair(), call.arrived) {
+                    return None;
+                }
                 let shown =
                     self.prices(market, Some(exchange)).and_then(|prices| best(prices, side));
                 let link = self.links.get(&exchange).filter(|link| link.leader.is_some());

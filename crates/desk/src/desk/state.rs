@@ -68,6 +68,16 @@ pub(super) struct Link {
     /// When its leader was last told that the guard is present.
     pub guarded: Option<Duration>,
     pub prices: BTreeMap<Pair, Prices>,
+    /// Its leader has said that those may be old.
+    pub is_rationed: bool,
+    /// The markets whose prices it has been asked for in this term.
+    pub inquiries: BTreeMap<Pair, Inquiry>,
+}
+
+#[derive(Default)]
+pub(super) struct Inquiry {
+    pub pace: Pace,
+    pub answered: Option<Duration>,
 }
 
 #[derive(Default)]

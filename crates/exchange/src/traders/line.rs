@@ -118,7 +118,10 @@ impl Line {
                     turn.signatures += 1;
                 }
                 ToExchange::Request(_) => turn.signatures += 1,
-                ToExchange::Set(_) | ToExchange::Present { .. } | ToExchange::Look(_) => {}
+                ToExchange::Set(_)
+                | ToExchange::Present { .. }
+                | ToExchange::Look(_)
+                | ToExchange::Price(_) => {}
             }
             turn.items.extend(self.others.pop_front());
         }

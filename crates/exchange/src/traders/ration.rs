@@ -15,6 +15,8 @@ const MESSAGE_COST: Duration = Duration::from_micros(50);
 const PAUSE_MIN: Duration = Duration::from_millis(5);
 /// A wallet gives a leader up after 2 s of silence.
 const PAUSE_MAX: Duration = Duration::from_secs(1);
+/// A stream is told if its prices can be older than this.
+const FRESH: Duration = Duration::from_millis(25);
 
 pub struct Ration {
     /// When the stream will have earned all of the prices that it has had.
@@ -33,6 +35,10 @@ impl Ration {
 
     pub fn take(&mut self, prices: usize, streams: usize, now: Instant) {
         self.earned_at = self.earned_at.max(now) + PRICE_COST.mul_f64((prices * streams) as f64);
+    }
+
+    pub fn makes_prices_old(&self, streams: usize, now: Instant) -> bool {
+        self.is_spent(now) || Self::pause(streams) > FRESH
     }
 
     pub fn is_spent(&self, now: Instant) -> bool {

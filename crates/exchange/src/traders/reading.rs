@@ -142,7 +142,10 @@ impl Reading<'_> {
                 ask if ask.ids().len() > REQUEST_IDS_MAX => return Err(Rejection::Oversized),
                 _ => &signed.request.trader,
             },
-            ToExchange::Set(_) | ToExchange::Present { .. } | ToExchange::Look(_) => trader,
+            ToExchange::Set(_)
+            | ToExchange::Present { .. }
+            | ToExchange::Look(_)
+            | ToExchange::Price(_) => trader,
         };
         if named == trader { Ok((*trader, message)) } else { Err(Rejection::NotSignedIn) }
     }

@@ -27,7 +27,7 @@ pub async fn write(stream: &Stream, mut challenge: Bytes, mut reader: Reader, me
         let answers = Vec::from(stream.outbox.take(MESSAGE_BYTES_FULL));
         let mut message = gather(&answers);
         message.challenge = std::mem::take(&mut challenge);
-        let news = {
+        let mut news = {
             let latest = bulletin.borrow_and_update();
             if ration.is_spent(now) && reader.knows_term(&latest) {
                 reader.skim(&latest, BTreeSet::from_iter(answers.iter().filter_map(market_of)))
@@ -38,6 +38,8 @@ pub async fn write(stream: &Stream, mut challenge: Bytes, mut reader: Reader, me
                 news
             }
         };
+        let is_rationed = ration.makes_prices_old(stream.shared.bulletin.receiver_count(), now);
+        news.extend(reader.note_ration(is_rationed));
         message.news = encode_all(&news).collect();
         if reader.lacks_prices(&bulletin.borrow()) {
             bulletin.mark_changed();
@@ -78,9 +80,13 @@ fn gather(answers: &[Outgoing]) -> MemberMessage {
     }
 }
 
-/// That of an order which has opened or ended.
+/// That of an order which has opened or ended, or the one whose price was asked for.
 fn market_of(outgoing: &Outgoing) -> Option<Pair> {
-    let Outgoing::Item(_, FromExchange::Answer(signed)) = outgoing else { return None };
+    let signed = match outgoing {
+        Outgoing::Item(_, FromExchange::Answer(signed)) => signed,
+        Outgoing::Item(_, FromExchange::Priced(pair)) => return Some(*pair),
+        _ => return None,
+    };
     let row = match &signed.answer {
         Answer::Open(row) => row,
         Answer::Ended(ended) => ended.row.as_ref()?,

@@ -2,9 +2,11 @@
 
 use std::num::NonZeroU64;
 
-use veil_desk::{Exposure, Failure, Limit, Outcome, Placement, Quote, Status, Wish};
+use veil_desk::{Exposure, Failure, Input, Limit, Outcome, Placement, Quote, Status, Wish};
 use veil_market::Side::{Buy, Sell};
-use veil_market::{Decline, ExchangeId, Market, Misfit, OperatorCommand, Rules};
+use veil_market::{
+    Decline, ExchangeId, FromExchange, Market, Misfit, OperatorCommand, Prices, Rules,
+};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, FLAT_FEE, World};
 use veil_protocol::{Asset, HeldNote};
@@ -238,4 +240,26 @@ fn setting_and_hard_cancelling_4096_quotes_each_fit_one_deadline() {
     assert_eq!(swept(hard).len(), 4096);
     assert!(world.desk(alice).notes().all(|(_, exposure)| exposure == Exposure::Hidden));
     world.check();
+}
+
+#[test]
+fn a_market_order_asks_for_the_price_if_its_exchange_rations_those() {
+    let (mut world, alice, bob) = scene();
+    place(&mut world, bob, "bid", limit(Buy, 1, 2000));
+    world.run(ms(50));
+    let leader = world.leader(ExchangeId(0));
+    let pair = ETH_USDC.pair();
+    let bid = |tokens| {
+        let prices = Prices { bid: Some(price(tokens)), ask: None };
+        let prices = if pair.market() == ETH_USDC { prices } else { prices.inverse() };
+        Input::Exchange(leader, FromExchange::Prices(pair, prices))
+    };
+    world.input(alice, bid(1000));
+    world.input(alice, Input::Exchange(leader, FromExchange::Rationed(true)));
+    let sale = world.call(alice, "sale", market_sale());
+    world.step();
+    // A stream sends the latest price just ahead of the answer.
+    world.input(alice, bid(2000));
+    assert!(done(&world.wait(sale).outcome).terms.unwrap().1.price == price(1990));
+    world.settle();
 }

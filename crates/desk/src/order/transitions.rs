@@ -58,7 +58,8 @@ impl Order {
         self.has_opened = true;
         self.refusal = None;
         self.is_described = true;
-        self.placed.get_or_insert(row.ticket.as_of);
+        // A repeat's own call is later than the one that placed it.
+        self.placed = self.placed.into_iter().chain([row.ticket.as_of]).min();
         self.request_tag = Some(row.ticket.request_tag);
         self.work.rests_at = now + ENTRY_TIME;
         self.work.rumoured_fills = 0;
@@ -127,6 +128,7 @@ impl Order {
         let dated = ended.dated.filter(|_| ended.cause != Cause::Restored);
         self.work.first_fill = self.row.as_ref().map(|row| row.salt).zip(dated);
         self.is_described &= self.has_opened || self.request_tag == ended.request_tag;
+        self.placed = self.placed.filter(|_| self.has_opened);
         self.request_tag = ended.request_tag.or(self.request_tag);
         self.has_opened = true;
         self.refusal = None;

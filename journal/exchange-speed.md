@@ -22,6 +22,19 @@ Unless a table says otherwise, each figure is one run of 3 to 8 s, on 18 threads
 | X25519, handshakes in turn, and a ration of news | p50 of a `Set` while 10,000 clients connect, or 14,000 after | 5,700 ms, and most never answered | 32 to 246 ms, and all answered |
 | A member resumes at another sequencer | Not timed | An image of every row, and a new book | The entries that it missed |
 
+## Where it ended
+
+The sequencers had by then stopped bunching their entries, which raised the capacity from about 50,000 orders a second to 70,000.
+
+| Offered a second | Carried | Declined, with the log's signature | Rejected, without | A cancel's p50 |
+|---|---|---|---|---|
+| 150,000 orders | 60,000 to 64,000 | 80,000 to 85,000, p50 78 ms, p99 192 to 256 | 600 to 9,800 | 34 ms |
+| 280,000 orders, when a flood waited 50 ms | 48,000 to 52,000 | 97,000 to 112,000, p99 112 to 143 ms | 116,000 to 135,000 | 41 to 48 ms |
+| 280,000 orders, now that it waits 20 ms | 53,000 to 61,000 | 111,000 to 124,000, p99 97 to 105 ms | 95,000 to 116,000 | 37 to 43 ms |
+
+So it carries 76 to 87% at four times its capacity, and not 90%. The next second's p50 was back at 5 ms. It also carried 600,000 `Set`s a second, with a p99 under 19 ms.
+A crowd of 6,000 had signed in after 3.4 s, at p99, and a `Set`'s p99 was up to 463 ms meanwhile.
+
 ## What we had wrong
 
 - **We expected the book to limit changes to quotes.** It carried 200,000 a second in the first run. Two thirds of the time is in the network threads, spread over system calls,
@@ -54,6 +67,8 @@ Neither is within twice its floor. The gap is the cost of each message, so it sh
 
 ## Left open
 
-- A stream cannot name the markets that it watches. The ration keeps a crowd from stopping trading, but makes its prices old.
+- A stream cannot name the markets that it watches. The ration keeps a crowd from stopping trading, but makes its prices old. So a stream is told of it, and a market order then asks for its price.
+  Asking always would have cost every such order a round trip.
+- A rejection cannot fail a call. Only the log can say that an order will never open, and an exchange could lie.
 - The machine allowed a process 20,000 descriptors, and one address has the memory for about 6,700 streams. So 40,000 clients were not tried. Each took about 130 KB.
 - Timers need no funds and can use up the room for marks, and nothing limits the rate of a dishonest exchange's useless commands.

@@ -12,3 +12,4 @@ A folder that reads another's row which ran out of fees also asks for the next r
 **Dropped.** Taking the row's fills from the log's count: that and the checked fills are of different moments. Keeping every row's count in the order: a quote can have 60,000 rows.
 
 **Tests.** `a_restored_folder_shows_the_amount_of_an_order_that_has_filled_in_several_rows` in `crates/order-sim`.
+With the filed counts ignored, it shows 172 for 150. It also checks the repeat's `created_at`, which was the time of the repeat.

@@ -36,11 +36,17 @@ impl Wallet {
         if self.state.remains.is_some() {
             return;
         }
-        let Ok(holdings) = self.brief_desk(patience).await else { return };
         if !patience.is_zero() {
-            view.knows_orders |= holdings.has_searched;
-            self.loans.has_searched |= holdings.has_searched;
+            let Ok(found) = self.brief_desk(patience).await else { return };
+            view.knows_orders |= found.has_searched;
+            self.loans.has_searched |= found.has_searched;
+            // A note that the search's spends leave over must not pass for one that the desk has just made.
+            view.knows_orders &= self.take_spends(view).await.is_ok();
         }
+        let Ok(holdings) = self.brief_desk(Duration::ZERO).await else {
+            view.knows_orders &= patience.is_zero();
+            return;
+        };
         let before = HashSet::<_>::from_iter(view.ahead.nullifiers());
         view.knows_orders &= self.take_spends(view).await.is_ok();
         for note in holdings.notes.iter().filter(|note| note.exposure == Exposure::Shown) {
@@ -191,12 +197,15 @@ impl Wallet {
             HashSet::<_>::from_iter(standing.map(|held| held.receipt.promise.legs[0].commitment));
         // A busy desk always has more.
         let last_now = self.trader.pulse().await?.last_spend;
+        let settled = view.ledger.finalized.rollup.clone();
+        let mut early = Vec::new();
         while self.state.spends_taken < last_now {
             let mut spends = self.trader.spends(self.state.spends_taken).await?;
             let is_unsettled = |spend: &Spend| {
-                spend.receipt.as_ref().is_some_and(|receipt| {
-                    !receipt.promise.is_passed_by(&view.ledger.finalized.rollup)
-                })
+                spend
+                    .receipt
+                    .as_ref()
+                    .is_some_and(|receipt| !receipt.promise.is_passed_by(&settled))
             };
             if self.loans.leaves_backlog
                 && let Some(first) = spends.iter().position(is_unsettled)
@@ -206,20 +215,20 @@ impl Wallet {
             let Some(last) = spends.last().map(|spend| spend.sequence) else { return Ok(()) };
             spends.retain(|spend| !self.loans.kept.remove(&spend.sequence));
             // The desk may come to a merge by one of its notes before it has found the other.
+            // That and all that follows from it must wait, even for a later page.
+            spends.append(&mut early);
             spends.sort_by_key(|spend| {
                 spend.receipt.as_ref().map(|receipt| (receipt.promise.batch, receipt.promise.index))
             });
-            for Spend { legs, withdrawal, receipt, .. } in &spends[..] {
+            for spend in &spends {
                 let is_news =
                     |receipt: &Receipt| !held.contains(&receipt.promise.legs[0].commitment);
-                if let Some(receipt) = receipt.clone().filter(is_news) {
-                    self.record_from_desk(
-                        view,
-                        receipt,
-                        legs.iter().map(Into::into).collect(),
-                        *withdrawal,
-                    )
-                    .await;
+                let Some(receipt) = spend.receipt.clone().filter(is_news) else { continue };
+                let legs = Vec::from_iter(spend.legs.iter().map(Into::into));
+                if is_unsettled(spend) && !self.has_inputs(view, &legs) {
+                    early.push(spend.clone());
+                } else {
+                    self.record_from_desk(view, receipt, legs, spend.withdrawal).await;
                 }
             }
             let label =

@@ -57,9 +57,7 @@ impl Wallet {
         legs: Vec<ScanLeg>,
         withdrawal: Option<Withdrawal>,
     ) {
-        // The desk tells of a merge again when it has found the other note.
-        let spends_a_note = legs.iter().any(|leg| view.holds(&Nullifier::of_key(&leg.key)));
-        if spends_a_note && self.unknown_input(view, &legs).is_some() {
+        if self.lacks_other_input(view, &legs) {
             return;
         }
         let promise = receipt.promise.clone();
@@ -67,6 +65,18 @@ impl Wallet {
         if let Ok(Some(event)) = self.record_new(view, receipt, legs.clone(), withdrawal).await {
             self.note_sent_elsewhere(&event, &legs, &promise);
         }
+    }
+
+    /// Whether `view` has every note of the owner's that `legs` spend.
+    pub(super) fn has_inputs(&self, view: &View, legs: &[ScanLeg]) -> bool {
+        legs.iter().any(|leg| view.ahead.input(&Nullifier::of_key(&leg.key)).is_some())
+            && !self.lacks_other_input(view, legs)
+    }
+
+    /// The desk tells of such a merge again when it has found the other note.
+    fn lacks_other_input(&self, view: &View, legs: &[ScanLeg]) -> bool {
+        let spends_a_note = legs.iter().any(|leg| view.holds(&Nullifier::of_key(&leg.key)));
+        spends_a_note && self.unknown_input(view, legs).is_some()
     }
 
     /// Takes note of an action that no command of this directory has sent.
@@ -268,9 +278,10 @@ impl Wallet {
     pub(super) async fn follow_operator(&mut self, view: &mut View) -> Result<(), Error> {
         let started = Instant::now();
         // A note that was unspent since the start is up to date, however fast a daemon trades on.
-        // So are those that the desk has just followed, and is trading on.
+        // So are those that the desk has just followed, and is trading on. One that it lacks may be
+        // one whose spends it has told in an order that could not be applied.
         let is_idle = |note: &OwnedNote| {
-            view.at_desk.get(&note.nullifier()).is_some_and(|note| !note.is_in_use)
+            view.at_desk.get(&note.nullifier()).is_none_or(|note| !note.is_in_use)
         };
         let unchecked = view.notes().filter(|note| {
             !view.knows_orders || view.at_desk.is_empty() || is_idle(note) || view.is_queued(note)

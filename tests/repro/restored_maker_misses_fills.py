@@ -1,0 +1,33 @@
+"""A maker's order fills thousands of times, and its proceeds are merged into a bid that trades. The phrase is restored before any of that is final."""
+
+from lib import *
+
+# The desk tells the wallet of 4,096 actions at a time.
+BATCHES, BATCH = 36, 128
+
+
+def scenario():
+    with cluster("12s", "--sequencers", 1, "--exchange-members", 1) as c:
+        maker, taker = c.funded(maker="100 ETH 9000 USDC 5 FEE", taker="9000 USDC 1 BTC 50 FEE")
+        maker("buy", 90, "BTC/USDC", "--price", 100)
+        maker("sell", 100, "ETH/USDC", "--price", 100)
+        daemon = Daemon(taker)
+        terms = {"market": "ETH/USDC", "amount": "0.01", "price": "100", "ioc": True}
+        for batch in range(BATCHES):
+            ids = (f"{batch}-{call}" for call in range(BATCH))
+            calls = [{"place": {"request_id": name, "side": "buy", **terms}} for name in ids]
+            daemon.call("POST", "/batch", {"calls": calls})
+        maker("cancel", "--all")
+        # The ask's note has no slot for BTC, so it sends its USDC to that of the first bid.
+        maker("buy", maker.held()["USDC"] / 100, "BTC/USDC", "--price", 100)
+        for _ in range(30):
+            daemon.post("/orders", side="sell", **terms | {"market": "BTC/USDC"})
+        c.stall(True)
+
+        shown = maker.restored("phone")("balance")
+        held, right = amounts(shown["balances"]), maker.held()
+        check(held == right, f"the restored folder shows {show(held)}, and not {show(right)}")
+        return f"it has all {waiting} fills that are not final"
+
+
+main(scenario)

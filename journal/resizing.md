@@ -47,6 +47,11 @@ Only members that were added after the founding are discovered. A caller that wa
 Gateways tell wallets of each other from the list that the operator's commands send them. That missed a wallet that was away throughout, so ledger replicas get the addresses too, and give them out with the genesis.
 Putting them into the charter would do both, but adding a gateway would then need two governor keys and a final block.
 
+## Under load
+
+In one run on four shared cores, both groups went from one member to five and back to three at 100 trades a second. None of 4,462 trades was refused or late, and the longest pause was 38 ms.
+The chain was young, so there was almost nothing to copy. I did not resize at peak load, or on a long chain.
+
 ## What is left
 
 - A whole folder that goes back to before its group grew has lost both copies of the roster. A lone member listens for two seconds before it goes on, and the leader calls every member four times a second, so this needs the others to be down or cut off too.

@@ -11,6 +11,8 @@ def scenario():
         maker, taker = c.funded(maker="100 ETH 9000 USDC 5 FEE", taker="9000 USDC 1 BTC 50 FEE")
         maker("buy", 90, "BTC/USDC", "--price", 100)
         maker("sell", 100, "ETH/USDC", "--price", 100)
+        # A new desk starts from the notes that the final ledger shows.
+        c.settle(maker)
         daemon = Daemon(taker)
         terms = {"market": "ETH/USDC", "amount": "0.01", "price": "100", "ioc": True}
         for batch in range(BATCHES):
@@ -27,6 +29,7 @@ def scenario():
         shown = maker.restored("phone")("balance")
         held, right = amounts(shown["balances"]), maker.held()
         check(held == right, f"the restored folder shows {show(held)}, and not {show(right)}")
+        waiting = sum(row["status"] != "final" for row in maker.history("trade"))
         return f"it has all {waiting} fills that are not final"
 
 

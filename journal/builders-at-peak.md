@@ -104,6 +104,11 @@ quicker link, so it shows little of these two changes.
 
 After 2 s away it served in 5.1, 8.8 and 7.9 s. After 5 s away it took 17 s: 4.6 to load, 3 to take the log, and 9.4 to check it. Nothing was changed. Loading replays three blocks on one thread, and each block since costs its proofs again.
 
+## Who posts
+
+In the longest run the posting builder changed about 55 times, as builders that were all behind took turns at being 2 s ahead. A poster now has 12 s to reach another's batch, for as long as it builds at least three quarters as fast.
+A plain limit of 12 s was not chosen, as a poster that has stopped would then hold admission for that long. Only a unit test covers this, and no run at that rate has been made since.
+
 ## Left as it is
 
 A pool of provers that starts on an idle chain has no batch to earn trust with. Admission counts on one and a half times those that have. Keeping a final batch for such trials would need every builder to keep the same one.

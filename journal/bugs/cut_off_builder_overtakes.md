@@ -28,7 +28,7 @@ A backup that is under ten minutes old gets no fence if [no witness](young_backu
 - **It came back, and was chosen to post because it had built the most.** The sequencers also stopped sealing when they heard of its batches. Now a log that has given later receipts goes on sealing, and neither chooses that builder nor names it as a source of batches.
   Trading stays shut until one of the later batches is final, which makes the lost ones void. A builder is chosen only after the core has compared it with the log, which takes one more report at its start.
 
-The tests are `a_new_builder_posts_alone_only_once_the_ledger_would_expose_a_backup_that_lacks_it` and `a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt`.
+The tests are `tests/repro/new_builder_overtakes.py`, `a_new_builder_posts_alone_only_once_the_ledger_would_expose_a_backup_that_lacks_it` and `a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt`.
 
 A list of builders beside the genesis file was not chosen, as a backup of a whole machine takes that back too.
 

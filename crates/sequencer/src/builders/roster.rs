@@ -13,7 +13,9 @@ use veil_settlement::Outlook;
 const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// So does one that takes this long to reach a batch or a block that another has reached.
 const LAG_MAX: Duration = Duration::from_secs(2);
-/// Or this long to have a proof that another has. Builders verify in turn, so each is often a little behind.
+/// The one that posts may take this long for a batch, if it builds about as fast as the best.
+const STEADY_LAG_MAX: Duration = Duration::from_secs(12);
+/// Any may take this long to have a proof that another has. Builders verify in turn, so each is often a little behind.
 const PROOF_LAG_MAX: Duration = Duration::from_secs(10);
 /// And one that has disk for fewer actions than a busy second brings, and for half of another's or less.
 const DISK_ROOM_MIN: u32 = 1 << 20;
@@ -48,18 +50,37 @@ impl<Way> Heard<Way> {
     }
 }
 
-/// A count that another builder has reached and this one has not, and since when.
 #[derive(Default)]
-struct Lag(Option<(u64, Instant)>);
+struct Lag(Option<Chase>);
+
+/// A count that another builder has reached and this one has not.
+#[derive(Clone, Copy)]
+struct Chase {
+    target: u64,
+    since: Instant,
+    /// This one's count at that time.
+    start: u64,
+    /// It has since gone at least three quarters as far as the best.
+    keeps_pace: bool,
+}
 
 impl Lag {
     fn update(&mut self, now: Instant, own: u64, best: u64) {
-        let open = self.0.filter(|(target, _)| own < *target && *target <= best);
-        self.0 = open.or((own < best).then_some((best, now)));
+        let open = self.0.filter(|chase| own < chase.target && chase.target <= best);
+        let open = open.map(|chase| {
+            let gone = own.saturating_sub(chase.start);
+            Chase { keeps_pace: gone > 0 && gone.saturating_add(gone / 3) >= best - chase.target, ..chase }
+        });
+        let new = Chase { target: best, since: now, start: own, keeps_pace: false };
+        self.0 = open.or((own < best).then_some(new));
     }
 
     fn is_within(&self, limit: Duration, now: Instant) -> bool {
-        self.0.is_none_or(|(_, since)| now - since < limit)
+        self.0.is_none_or(|chase| now - chase.since < limit)
+    }
+
+    fn keeps_pace_within(&self, limit: Duration, now: Instant) -> bool {
+        self.0.is_some_and(|chase| chase.keeps_pace) && self.is_within(limit, now)
     }
 }
 
@@ -152,6 +173,9 @@ impl<Way> Roster<Way> {
         let most_room = working().map(|(.., outlook)| outlook.disk_room).max().unwrap_or(0);
         let mut ranked: Vec<_> = working().collect();
         ranked.sort_by_key(|(id, heard, outlook)| {
+            // Builders that are all behind take turns at being ahead, and none would post sooner.
+            let stays = heard.posting.posts
+                && heard.in_batches.keeps_pace_within(STEADY_LAG_MAX, now);
             let fitness = [
                 heard.is_recent(now),
                 heard.in_blocks.is_within(LAG_MAX, now),
@@ -159,7 +183,7 @@ impl<Way> Roster<Way> {
                 !heard.posting.is_stuck,
                 heard.in_proofs.is_within(PROOF_LAG_MAX, now),
                 2 * outlook.slots() > most_slots,
-                heard.in_batches.is_within(LAG_MAX, now),
+                stays || heard.in_batches.is_within(LAG_MAX, now),
                 outlook.disk_room >= DISK_ROOM_MIN || outlook.disk_room > most_room / 2,
             ];
             Reverse((fitness, self.chosen == Some(*id), heard.posting.posts, outlook.built))
@@ -221,6 +245,23 @@ mod tests {
         assert_eq!(world.run(100, a_little_behind), Some(1));
         let slow = |step| vec![(1, outlook(50 + step / 2, 8)), (2, outlook(step + 10, 8))];
         assert_eq!(world.run(60, slow), Some(2));
+    }
+
+    #[test]
+    fn a_poster_that_builds_as_fast_as_the_best_may_be_seconds_behind_it() {
+        let chosen = |built: fn(u64) -> u64| {
+            let World { mut roster, mut now, .. } = World::new();
+            let choices = (0..300).map(|step| {
+                now += STEP;
+                roster.take_report(now, 1, 1, outlook(built(step), 8), POSTS);
+                roster.take_report(now, 2, 2, outlook(200 + step, 8), IDLE);
+                roster.choose(now, true);
+                roster.chosen
+            });
+            choices.take_while(|chosen| *chosen == Some(1)).count()
+        };
+        let (steady, far_behind) = (chosen(|step| 150 + step), chosen(|step| step));
+        assert_eq!([steady, far_behind, chosen(|step| 150 + step / 2)], [300, 120, 20]);
     }
 
     #[test]

@@ -25,6 +25,7 @@ A backup that is under ten minutes old gets no fence if [no witness](young_backu
 
 - **It went on posting while no sequencer answered.** It now does so only once the ledger has a piece of a batch from after it joined, or of every batch that it has heard of. Either shows the restored sequencers their loss, and they make a fence.
   A poster sends a batch's data as soon as it has that, so this holds back only a builder that has got nothing through since it started.
+  The first fix left such a builder its lease of 3 s, and the posts that it had begun, which are tried for 30 s. Its unit tests passed, and the script then broke a receipt. It now stops both as soon as no sequencer answers.
 - **It came back, and was chosen to post because it had built the most.** The sequencers also stopped sealing when they heard of its batches. Now a log that has given later receipts goes on sealing, and neither chooses that builder nor names it as a source of batches.
   Trading stays shut until one of the later batches is final, which makes the lost ones void. A builder is chosen only after the core has compared it with the log, which takes one more report at its start.
 
@@ -32,4 +33,4 @@ The tests are `tests/repro/new_builder_overtakes.py`, `a_new_builder_posts_alone
 
 A list of builders beside the genesis file was not chosen, as a backup of a whole machine takes that back too.
 
-**What remains.** If the builder that comes back is the only one, it must be restarted before the later receipts can settle. Chains that lack the fourth rules have no empty batch, and so [wait for their upgrade](old_rules_ignore_lost_receipt.md).
+**What remains.** A builder takes up to 3 s to notice sequencers that fall silent, so a restore must not be quicker than that. Chains that lack the fourth rules have no empty batch, and so [wait for their upgrade](old_rules_ignore_lost_receipt.md).

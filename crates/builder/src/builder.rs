@@ -107,6 +107,7 @@ impl Builder {
             ledger: ledger.clone(),
             statuses: statuses.clone(),
             leads_until: sequencers.leads_until(),
+            is_stranded: sequencers.is_stranded(),
             verifier,
         };
         let pipeline = Pipeline::start(settling, stop.clone())?;

@@ -20,11 +20,20 @@ pub struct Mandate {
     /// The batches that were stored when the log had learned of this builder.
     known_from: Option<u64>,
     stored: u64,
+    /// No sequencer answers, and the ledger would not show them a loss. It may send nothing more.
+    pub is_stranded: bool,
 }
 
 impl Mandate {
     pub fn new(unattended_for: Duration) -> Self {
-        Self { told_at: None, unattended_for, leaders_answers: 0, known_from: None, stored: 0 }
+        Self {
+            told_at: None,
+            unattended_for,
+            leaders_answers: 0,
+            known_from: None,
+            stored: 0,
+            is_stranded: false,
+        }
     }
 
     /// Takes `member`'s part of each sequencer's last answer, or silence, and returns the new end.
@@ -49,8 +58,9 @@ impl Mandate {
         }
         let is_attended = has_leader || deputy.is_some();
         let is_shown = shown >= self.stored || self.known_from.is_some_and(|first| shown > first);
-        let goes_on = is_shown && !is_attended;
-        Some(self.told_at? + if goes_on { self.unattended_for.max(LEASE) } else { LEASE })
+        self.is_stranded = !is_shown && !is_attended;
+        let told_at = self.told_at.filter(|_| !self.is_stranded)?;
+        Some(told_at + if is_attended { LEASE } else { self.unattended_for.max(LEASE) })
     }
 
     fn count_batches(&mut self, heard: &[Option<ReportReply>], member: usize) {
@@ -109,8 +119,8 @@ mod tests {
             let reply = leader(true).map(|reply| ReportReply { stored_batches, ..reply });
             mandate.renew(&[reply], 0, start, 4);
         }
-        let ends = [4, 5].map(|shown| mandate.renew(&[None], 0, start, shown).unwrap() - start);
-        assert_eq!(ends, [LEASE, Duration::from_secs(600)]);
+        let ends = [4, 5].map(|shown| mandate.renew(&[None], 0, start, shown));
+        assert_eq!(ends, [None, Some(start + Duration::from_secs(600))]);
     }
 
     #[test]

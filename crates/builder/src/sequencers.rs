@@ -32,6 +32,7 @@ pub struct Sequencers {
     heard: watch::Sender<Vec<Option<ReportReply>>>,
     mandate: Mutex<Mandate>,
     leads_until: watch::Sender<Option<Instant>>,
+    is_stranded: watch::Sender<bool>,
     /// The sequencers' last rebuild before this builder took its batches.
     rebuilt_at: AtomicU64,
 }
@@ -57,6 +58,7 @@ impl Sequencers {
             own,
             mandate: Mutex::new(Mandate::new(deadline)),
             leads_until: watch::Sender::new(None),
+            is_stranded: watch::Sender::new(false),
             rebuilt_at: AtomicU64::new(0),
         })
     }
@@ -64,6 +66,11 @@ impl Sequencers {
     /// Until when this builder is to grant jobs and post.
     pub fn leads_until(&self) -> watch::Receiver<Option<Instant>> {
         self.leads_until.subscribe()
+    }
+
+    /// See [`Mandate::is_stranded`].
+    pub fn is_stranded(&self) -> watch::Receiver<bool> {
+        self.is_stranded.subscribe()
     }
 
     pub fn any_answers(&self) -> bool {
@@ -142,6 +149,7 @@ impl Sequencers {
                 }
                 let until =
                     self.mandate.lock().renew(&self.heard.borrow(), member, asked_at, shown());
+                self.is_stranded.send_replace(self.mandate.lock().is_stranded);
                 if self.leads_until.send_replace(until).is_some() != until.is_some() {
                     let posts = until.is_some();
                     tracing::info!(posts, "the lead among the builders has changed");

@@ -26,12 +26,17 @@ const PROBE_IDS: usize = 2048;
 
 pub(crate) async fn run(shared: &Shared) {
     let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None, operator: None };
+    let mut is_stranded = shared.setup.is_stranded.clone();
     loop {
         let status = shared.setup.statuses.borrow().clone().map(|tip| tip.status);
         let outcome = match status.filter(|_| shared.setup.leads()) {
             Some(status) => {
                 shared.delivery.lock().begin_round(Instant::now(), status.head.height);
-                poster.round(&status).await
+                tokio::select! {
+                    biased;
+                    Ok(_) = is_stranded.wait_for(|is_stranded| *is_stranded) => Ok(0),
+                    sent = poster.round(&status) => sent,
+                }
             }
             None => Ok(0),
         };

@@ -69,7 +69,10 @@ impl Lag {
         let open = self.0.filter(|chase| own < chase.target && chase.target <= best);
         let open = open.map(|chase| {
             let gone = own.saturating_sub(chase.start);
-            Chase { keeps_pace: gone > 0 && gone.saturating_add(gone / 3) >= best - chase.target, ..chase }
+            Chase {
+                keeps_pace: gone > 0 && gone.saturating_add(gone / 3) >= best - chase.target,
+                ..chase
+            }
         });
         let new = Chase { target: best, since: now, start: own, keeps_pace: false };
         self.0 = open.or((own < best).then_some(new));
@@ -174,8 +177,8 @@ impl<Way> Roster<Way> {
         let mut ranked: Vec<_> = working().collect();
         ranked.sort_by_key(|(id, heard, outlook)| {
             // Builders that are all behind take turns at being ahead, and none would post sooner.
-            let stays = heard.posting.posts
-                && heard.in_batches.keeps_pace_within(STEADY_LAG_MAX, now);
+            let stays =
+                heard.posting.posts && heard.in_batches.keeps_pace_within(STEADY_LAG_MAX, now);
             let fitness = [
                 heard.is_recent(now),
                 heard.in_blocks.is_within(LAG_MAX, now),

@@ -3,7 +3,7 @@
 A model found it by reading the page. Any two tokens make a market, so anyone can make thousands with small orders.
 
 **Cause.** The page listed every market that had a resting order, and named each in its feed's address. With 1,501 real markets on a busy machine, typing eight characters took 1.4 s, against 0.3 s after the fix.
-With 9,000 in a planted answer, the feed never opened, so the page stayed stale and sent nothing, not even a cancel.
+With 9,000 in a planted answer, the feed was refused with status 414, so the page never went live and could send nothing, not even a cancel.
 
 **Fix.** The page lists 30 markets and the chosen one. It prefers those of the chain's first tokens, since a stranger cannot change that order. Any other can be typed in.
 

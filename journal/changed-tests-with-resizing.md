@@ -1,0 +1,36 @@
+# Did resizing, backups and the faster order path weaken the tests?
+
+Three changed tests were weaker than before. The others are as strict or stricter.
+
+## What was checked
+
+A model that wrote none of the changes read the diff from commit 9860f79a to 0e7fb480. It read each existing test, script and harness that was changed or deleted, with the unit tests inside source files, `.ci` and `.config/nextest.toml`.
+It ran none of them, so each verdict comes from reading. It did not review new tests, except where one succeeds an old one.
+
+## Weaker
+
+| Test | What was lost |
+|---|---|
+| The order simulation's check that nothing trades after its cancel | It excuses an order whose rows a restore lost before any fill. The excuse holds even if the cancel came after the last restore, when its bar still stands. |
+| `a_daemon_follows_an_exchange_whose_members_all_move_even_if_it_sleeps_through_it` | The woken daemon's first answer had to show no cancelled price. The test now waits for a new price, and accepts anything until then. Its new neighbour refuses an old price only when all members are stopped. |
+| The fault harness's order flow | Orders expire after 12 blocks again, which is harder. But one that expires before it opens now passes, even if no fault was under way. |
+
+## As strict or stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| `cut_off_builder_overtakes`, `backup_behind_builder`, `young_backup_lacks_receipt`, `slow_gateway_misses_backup`, `restarted_gateway_misses_backup`, and two tests in `truth.rs` | They erase the replicas' memos, as a reboot does | As strict. Memos would otherwise do the work of the part under test, and `memos_show_backup` covers a kill with no reboot |
+| `majority_stops_at_a_restart` | Three sequencers stop in order, and are not killed | Stricter. Its later steps still kill them |
+| `a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt` | An expected failure became a test that the log bars the builder | Stricter. A test in the builder's `mandate.rs` covers the time while it is cut off |
+| `a_follower_waits_for_room_when_its_disk_is_full`, and three entries of `open.toml` | Failures are no longer expected | Stricter |
+| `taken_offer_dated_early` | Three folders must show the time of the taking | Stricter |
+| `offers_end_cleanly_and_two_devices_share_one_phrase` | It does not wait for the offer's last block | Stricter |
+| `a_start_cancels_the_quotes_of_a_crash_at_once_even_those_that_it_never_saved` | The unsaved quote comes from a folder that goes back to a copy | As strict |
+| The model of resuming, and the group's tests of it | Witnesses are sets, and there are more cases | Stricter |
+| The simulator's check that no node exits | A removed replica may exit with that one error | As strict |
+| The check that alerts name real metrics | It excuses `veil_backup_age_seconds` | As strict, as a test of backups reads that metric |
+| The test of a folder's own quotes | It checks tags in place of ids | As strict, as the mark has moved there |
+| `.ci/lints` | The Python example is checked together with the client | As strict. The two exceptions to mypy's rules concern only CCXT |
+| The tests of following moves, of key files of 0.2.0, and of the cluster's page | They moved | The same assertions |
+
+The remaining edits add cases, or follow a new name or argument.

@@ -1,10 +1,10 @@
 # Did resizing, backups and the faster order path weaken the tests?
 
-Three changed tests were weaker than before. The others are as strict or stricter.
+Three changed tests are weaker than before, and a fourth was repaired. The others are as strict or stricter.
 
 ## What was checked
 
-A model that wrote none of the changes read the diff from commit 9860f79a to 0e7fb480. It read each existing test, script and harness that was changed or deleted, with the unit tests inside source files, `.ci` and `.config/nextest.toml`.
+A model that wrote none of the changes read the diff from commit 9860f79a to 0e7fb480, and then on to d5e76696. It read each existing test, script and harness that was changed or deleted, with the unit tests inside source files, `.ci` and `.config/nextest.toml`.
 It ran none of them, so each verdict comes from reading. It did not review new tests, except where one succeeds an old one.
 
 ## Weaker
@@ -13,7 +13,12 @@ It ran none of them, so each verdict comes from reading. It did not review new t
 |---|---|
 | The order simulation's check that nothing trades after its cancel | It excuses an order whose rows a restore lost before any fill. The excuse holds even if the cancel came after the last restore, when its bar still stands. |
 | `a_daemon_follows_an_exchange_whose_members_all_move_even_if_it_sleeps_through_it` | The woken daemon's first answer had to show no cancelled price. The test now waits for a new price, and accepts anything until then. Its new neighbour refuses an old price only when all members are stopped. |
-| The fault harness's order flow | Orders expire after 12 blocks again, which is harder. But one that expires before it opens now passes, even if no fault was under way. |
+| `seats_used_again`, which is new since 9860f79a | A withdrawal had to succeed at once after each change. It is now tried for two minutes, whatever the failure. Only a refusal that passes, as for a slow prover, needs that. |
+
+## Repaired
+
+The fault harness's orders expire after 12 blocks again, which is harder. But one that expired before it opened then passed, even with no fault under way.
+The harness now fails such a run, and a planted defect tests that check.
 
 ## As strict or stricter
 
@@ -31,6 +36,9 @@ It ran none of them, so each verdict comes from reading. It did not review new t
 | The check that alerts name real metrics | It excuses `veil_backup_age_seconds` | As strict, as a test of backups reads that metric |
 | The test of a folder's own quotes | It checks tags in place of ids | As strict, as the mark has moved there |
 | `.ci/lints` | The Python example is checked together with the client | As strict. The two exceptions to mypy's rules concern only CCXT |
+| `cut_off_builder_overtakes`, a second time | Its steps moved to `overtaking.py`, and the builder reaches the sequencers for six blocks before the later batch is proven | Stricter |
+| `a_retired_node_is_shut_out_for_good_and_only_the_governor_hands_out_keys` | It expects a refusal only for the last ledger replica | As strict, as groups can now shrink |
+| The fixture of beddc04 | Its market must keep its tick again | Stricter |
 | The tests of following moves, of key files of 0.2.0, and of the cluster's page | They moved | The same assertions |
 
 The remaining edits add cases, or follow a new name or argument.

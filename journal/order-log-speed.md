@@ -1,6 +1,6 @@
 # How many fills the sequencers carry
 
-A model measured and changed this. The aim is 30,000 fills a second through one group with 8 cores each, and a leader within twice its floor. The rate is met with room to spare. The leader is still at three times its floor.
+A model measured and changed this. The aim is 30,000 fills a second through one group with 8 cores each, and a leader within twice its floor. The rate is met for orders and fills alone. Moves and reads were not tuned. The leader is still at three times its floor.
 
 ## How it was measured
 

@@ -34,7 +34,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 
 ### Checks and the code
 
-- `.ci/long` has never been run whole ([test-queue](test-queue.md)). Some of the order path's simulated seeds [fail](bugs/order-seeds-fail.md).
+- `.ci/long` has never been run whole ([test-queue](test-queue.md)).
 - The gateway's waits in an overload are looser than in 0.3.0, and the two goals conflict ([gateway-credit](gateway-credit.md)). [changed-tests-review](changed-tests-review.md) lists the other looser checks.
   The cluster test of a stolen prover certificate passes without its fix, which only unit tests guard.
 - The signature scheme has had two readings by models. Its 100 proven bits rest on a recent theorem, with about a bit to spare ([proven-security](proven-security.md)).
@@ -78,6 +78,9 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [catching-up-on-fills](catching-up-on-fills.md) | How does a wallet catch up on many fills? | In pages that grow | Reasoned | |
 | [load-through-desks](load-through-desks.md) | How do the load tool and the fault harness trade? | Through real desks | Reasoned | |
 | [breaks](breaks.md) | When must resting orders be suspended? | Whenever no majority kept running | Reasoned | |
+| [order-log-speed](order-log-speed.md) | How many fills do the sequencers carry? | Hashes in vector lanes, and entries that do not bunch | Measured | |
+| [daemon-speed](daemon-speed.md) | How does one daemon make thousands of orders a second? | Its desk's thread only decides, and reads come from memory | Measured | |
+| [load-at-scale](load-at-scale.md) | How does the load reach 400,000 traders? | Cheaper desks, and runs in shares | Measured | |
 
 ## The ledger's rules
 
@@ -136,6 +139,10 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [ledger](ledger.md) | How is the base ledger built? | Transactions in the log, and blocks as small entries | Partly | |
 | [moving-the-archive](moving-the-archive.md) | How does the archive outgrow a disk? | Old parts move, and leave holes | Reasoned | [whose-data](whose-data.md) |
 | [whose-data](whose-data.md) | What keeps a node off another's files? | Each directory names its owner | Reasoned | |
+| [resizing](resizing.md) | How does a group grow and shrink? | The leader makes the log follow the roster | Reasoned | |
+| [gathering-leaders](gathering-leaders.md) | How do leaders gather in one site? | An exchange's lead follows the sequencers' | Reasoned | |
+| [backups](backups.md) | How is a running cluster backed up and restored? | An image of each group at one moment, in encrypted pieces | Reasoned | |
+| [rolling-upgrades](rolling-upgrades.md) | How do two releases run in one cluster? | A format level that the ledger holds | Reasoned | |
 
 ## Wallets and exchanges
 
@@ -161,6 +168,11 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [fill-record](fill-record.md) | How does a bot miss no fill? | The daemon keeps a numbered log | Reasoned | [order-host](order-host.md) |
 | [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter took the usual course. It was taken out again | Partly | [order-desk](order-desk.md) |
 | [market-rules](market-rules.md) | What stops dust and a book filled for free? | Ticks, least values and shorter chains | Reasoned | |
+| [payments](payments.md) | How is someone paid in private? | Invoices, under keys that every device watches | Reasoned | |
+| [view-keys](view-keys.md) | What is less than the whole phrase? | View keys, and mandates as certificates | Reasoned | |
+| [limited-tokens](limited-tokens.md) | Where are a token's limits enforced? | In the desk | Reasoned | |
+| [trading-page](trading-page.md) | Where does the trading page run? | In the wallet's daemon, on its public API | Reasoned | |
+| [python-client](python-client.md) | How does a CCXT script trade? | One body for CCXT's two forms | Reasoned | |
 
 ## Operating, testing and measuring
 

@@ -7,7 +7,7 @@ BATCHES, BATCH = 36, 128
 
 
 def scenario():
-    with cluster("12s", "--sequencers", 1, "--exchange-members", 1) as c:
+    with cluster("4s", "--sequencers", 1, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="100 ETH 9000 USDC 5 FEE", taker="9000 USDC 1 BTC 50 FEE")
         maker("buy", 90, "BTC/USDC", "--price", 100)
         maker("sell", 100, "ETH/USDC", "--price", 100)

@@ -17,7 +17,8 @@ use crate::workload::Trader;
 
 /// A trader keeps quotes standing once it has been the maker this many times as often as the taker.
 const MAKER_RATIO: u64 = 4;
-const RECENT_MAX: usize = 16;
+/// A change waits for the fills that overtook it. Those of the earliest of so many have long come.
+const RECENT_MAX: usize = 256;
 
 pub(crate) struct ThroughExchange {
     pub(super) pit: Pit,

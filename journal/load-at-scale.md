@@ -48,18 +48,21 @@ Two runs of 6a9984a0 sent 5,000 trades a second from 400,000 traders for 51 s, w
 Funding took 37 and 47 s, and the tool grew to 3.8 GB. No trade was refused. The first five seconds had a p99 of 1.8 and 2.5 s. From the third five on, the p50 was 43 to 71 ms and the p99 130 to 237.
 The tool took 770 to 940 µs a trade then. With 100,000 traders at 7,000 a second it took 650.
 
+A third run, at 3e22f484, went to its end. All 255,545 trades were final, and all 400,000 traders recovered exactly. Over the whole run the p50 was 62 ms and the p99 445, of which 19 and 346 passed before the taker's
+order left, mostly while a quote opened or a desk started.
+
 **The tool's profile is flat,** which was a surprise, as signatures were expected to be most of it.
 
 | Part | Share |
 |---|---|
-| The desks' own logic and their trees | 30% |
+| The desks' own logic and their trees, with 8% in small generic functions | 30% |
 | Signatures, keys, seals and hashes | 23% |
 | Waking threads and tasks | 18% |
 | Allocating and copying | 13% |
 | The rest of the kernel, the network and the tool's own code | 16% |
 
-So the cryptography's floor is about 190 µs with this many moves and starts. Giving each desk one thread for good was not tried. Nor was a cheaper path through the desk for a change that needs no signature, which is
-the largest part that lasts.
+So the cryptography's floor is about 190 µs with this many moves and starts. Much of the rest looked like misses of the cache, so each desk was [given one thread for good](load-pinned-desks.patch).
+That lost: 859 and 929 µs against 722 and 777. A change that needs no signature takes the tool about 30 µs, and is the largest part that lasts. A cheaper path for it through the desk was not tried.
 
 ## Independent makers and takers
 
@@ -67,7 +70,11 @@ the largest part that lasts.
 Replaying the book in the tool would also check priority, but needs the exchange's order of arrival, which no client sees.
 
 It has its own generator with deep pockets, since the reference traffic's relies on knowing each trade's result. Copies do not share its markets, as each needs both sides of a fill.
-A million resting orders and 40,000 connections were not run: the machine allows a process 20,000 descriptors.
+
+One run had 1,500 markets, 1,000 orders and 100,000 changes a second, 20,000 resting orders and a jump, with the stand-in for proofs. It made 31,882 fills, and broke no promise. Outside the jump, an order's p99 was 23 to 53 ms.
+At the jump, the 36,000 cancels took up to 352 ms, 373 orders were refused as overloaded while makers signed again, and the p99 was 1.2 s.
+
+A million resting orders were not run. Nor were more than 200 connections, and the machine allows a process only 20,000 descriptors.
 
 ## The headline run
 

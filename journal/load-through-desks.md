@@ -58,6 +58,8 @@ Of 8,905 trades, 7,481 got receipts, and the one prover's backlog refused the re
 
 ## What is open
 
+This is as it was written then. [load-at-scale](load-at-scale.md) and [moves-for-orders](moves-for-orders.md) go on from here.
+
 - **Moves.** A desk splits a note off for each new quote, and moves a deposit before its first order. The reference traffic has 198,000 places for makers' quotes, and a fifth of its
   trades have a quote of their own. So a long run will have at least 0.2 moves a trade unless desks reuse their notes, and the aim of 195 bytes a trade allows about 0.04.
 - The tool signs a quote only when it must. It does not force a fifth of all changes to be signed, as the design's traffic has it. `veil bench exchange` signs every one.

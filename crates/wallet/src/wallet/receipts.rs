@@ -17,10 +17,13 @@ use super::entries::{Receipted, Spent};
 use super::view::View;
 use super::{Error, Notice, Status, Wallet};
 use crate::note::are_both_own;
+use crate::trader::Pulse;
 use crate::{Activity, BadAnswer, Event, OwnedNote};
 
 /// Another device may trade faster than one lookup a step can follow.
 const FOLLOW_FOR: Duration = Duration::from_secs(20);
+/// The wallet stops following its own desk once that has gained so many actions on it.
+const DESK_LEAD_MAX: u64 = 64;
 /// A ledger that is down must not hold up a receipt for long.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 /// An action that turns up this soon after a look which lacked it counts as happening now.
@@ -288,6 +291,10 @@ impl Wallet {
         });
         let mut behind: HashSet<_> = unchecked.map(OwnedNote::nullifier).collect();
         behind.extend(view.ahead.unpaid().nullifiers());
+        let is_at_desk =
+            |note: &OwnedNote| view.at_desk.contains_key(&note.nullifier()) || view.is_queued(note);
+        let agrees_with_desk =
+            view.knows_orders && !view.at_desk.is_empty() && view.notes().all(is_at_desk);
         let mut unexplained = None;
         while started.elapsed() < FOLLOW_FOR {
             let asked = Instant::now();
@@ -317,12 +324,18 @@ impl Wallet {
                     behind.extend(made.map(OwnedNote::nullifier));
                 }
             }
-            if behind.is_empty() {
+            if behind.is_empty() || (agrees_with_desk && self.is_outpaced_by_desk().await) {
                 view.followed_at = Some(asked);
                 return Ok(());
             }
         }
         Err(Error::OperatorDown("another device trades too fast to follow".into()))
+    }
+
+    /// Whether the folder's own desk trades too fast to be caught up with.
+    async fn is_outpaced_by_desk(&self) -> bool {
+        let is_ahead = |pulse: Pulse| pulse.last_spend > self.state.spends_taken + DESK_LEAD_MAX;
+        self.trader.pulse().await.is_ok_and(is_ahead)
     }
 
     fn apply(

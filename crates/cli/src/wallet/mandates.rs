@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Map, Value, json};
 use tokio::sync::mpsc;
 use veil_disk::durable;
 use veil_market::{Kind, Side};
@@ -56,9 +56,15 @@ pub struct Quote {
 
 /// One line of `quote`'s input.
 #[derive(Deserialize)]
+struct Line {
+    order: String,
+    #[serde(flatten)]
+    setting: Map<String, Value>,
+}
+
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 struct Setting {
-    order: String,
     /// With no price and no amount, the quote leaves the book.
     price: Option<String>,
     amount: Option<String>,
@@ -166,11 +172,12 @@ fn set(
     grants: &[Grant],
     line: &str,
 ) -> anyhow::Result<()> {
-    let Setting { order, price, amount } = serde_json::from_str(line)?;
+    let Line { order, setting } = serde_json::from_str(line)?;
     let grant = grant_for(grants, &order)?;
     let market = grant.terms.market;
     let off_book = (grant.terms.price, 0);
-    let read = || {
+    let read = || -> anyhow::Result<_> {
+        let Setting { price, amount } = serde_json::from_value(Value::Object(setting))?;
         ensure!(price.is_some() == amount.is_some(), "give both a price and an amount, or neither");
         let Some((price, amount)) = price.zip(amount) else { return Ok(off_book) };
         Ok((

@@ -43,6 +43,11 @@ fn a_machine_with_no_wallet_quotes_within_what_the_owner_signed_until_she_cancel
     let await_line = |part: &str| {
         while !lines.recv_timeout(PATIENCE).expect(part).contains(part) {}
     };
+    // A line that cannot be read must not leave the old price.
+    for (price, shown) in [(json!("101"), json!("101")), (json!(102), Value::Null)] {
+        writeln!(input, "{}", json!({ "order": ask, "price": price, "amount": "1" })).unwrap();
+        await_book(json!([null, shown]));
+    }
     let mut set = |order: &Value, price, amount| {
         writeln!(input, "{}", json!({ "order": order, "price": price, "amount": amount })).unwrap();
     };
@@ -61,6 +66,7 @@ fn a_machine_with_no_wallet_quotes_within_what_the_owner_signed_until_she_cancel
     // A new leader knows no price until it is told again.
     set(&ask, "95", "9");
     cluster.json("cluster stop exchange-0");
+    await_line("the exchange does not answer");
     cluster.json("cluster start exchange-0");
     await_line(r#""price":"95","amount":"2""#);
     eventually("the exchange", || bob.run("book ETH/USDC").status.success().then_some(()));

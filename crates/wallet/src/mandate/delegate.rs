@@ -35,9 +35,20 @@ pub struct DelegateNews {
     /// The quote's id.
     pub quote: OrderId,
     /// Its price and the base units that are open, `None` if nothing is to be, or why it cannot stand.
-    pub standing: Result<Option<(Rate, u64)>, OffBook>,
+    pub standing: Result<Option<(Rate, u64)>, NotStanding>,
     /// The base units that it has traded in all.
     pub filled: u64,
+}
+
+/// Why a quote does not stand as it was set.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NotStanding {
+    /// The exchange has said so.
+    #[error(transparent)]
+    OffBook(OffBook),
+    /// No renewal has been confirmed for as long as one lasts.
+    #[error("the exchange does not answer; the price is set again when it does")]
+    Unanswered,
 }
 
 struct MemberLink {
@@ -60,6 +71,8 @@ struct Quote {
     first_revision: u64,
     result: Option<Result<(), OffBook>>,
     told: Option<DelegateNews>,
+    /// When an exchange last answered a setting or a renewal.
+    answered: Instant,
 }
 
 impl Delegate {
@@ -120,7 +133,10 @@ impl Delegate {
             }
             tokio::select! {
                 Some((member, event)) = self.events.recv() => self.hear(member, event),
-                _ = self.renewals.tick() => self.state_all(),
+                _ = self.renewals.tick() => {
+                    self.state_all();
+                    self.news.extend(self.quotes.iter_mut().filter_map(Quote::take_news));
+                }
             }
         }
     }
@@ -209,6 +225,7 @@ impl Quote {
             first_revision: 0,
             result: None,
             told: None,
+            answered: Instant::now(),
         }
     }
 
@@ -237,6 +254,7 @@ impl Quote {
         match message {
             FromExchange::Fill(fill, _) => self.filled = self.filled.max(Some(fill.after.filled)),
             FromExchange::Stated { revision, filled, result, .. } => {
+                self.answered = Instant::now();
                 // An exchange that has no such quote knows nothing of its fills either.
                 if result != Err(OffBook::NoSuchQuote) || self.filled.is_none() {
                     self.filled = Some(filled);
@@ -252,7 +270,11 @@ impl Quote {
     fn take_news(&mut self) -> Option<DelegateNews> {
         let filled = self.filled?;
         let open = self.total().saturating_sub(filled);
-        let standing = self.result?.map(|()| (open > 0).then_some((self.price, open)));
+        let result = match self.answered.elapsed() < GUARD_LIFETIME {
+            true => self.result?.map_err(NotStanding::OffBook),
+            false => Err(NotStanding::Unanswered),
+        };
+        let standing = result.map(|()| (open > 0).then_some((self.price, open)));
         let news = DelegateNews { quote: self.grant.quote(), standing, filled };
         (self.told.replace(news) != Some(news)).then_some(news)
     }

@@ -6,5 +6,5 @@
 mod delegate;
 mod grant;
 
-pub use self::delegate::{Delegate, DelegateNews};
+pub use self::delegate::{Delegate, DelegateNews, NotStanding};
 pub use self::grant::{Grant, MandateError};

@@ -80,6 +80,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [breaks](breaks.md) | When must resting orders be suspended? | Whenever no majority kept running | Reasoned | |
 | [order-log-speed](order-log-speed.md) | How many fills do the sequencers carry? | Hashes in vector lanes, and entries that do not bunch | Measured | |
 | [daemon-speed](daemon-speed.md) | How does one daemon make thousands of orders a second? | Its desk's thread only decides, and reads come from memory | Measured | |
+| [moves-for-orders](moves-for-orders.md) | Why does a trade need moves? | Desks reuse and split notes ahead | Measured | |
 | [load-at-scale](load-at-scale.md) | How does the load reach 400,000 traders? | Cheaper desks, and runs in shares | Measured | |
 
 ## The ledger's rules
@@ -219,3 +220,4 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 | [limits-review](limits-review.md) | Those arguments, of which several do not hold |
 | [changed-tests-after-0.4.0](changed-tests-after-0.4.0.md) | The tests that changed after 7a32b546 |
 | [order-path-tests-review](order-path-tests-review.md) | The tests that changed with the order path |
+| [changed-tests-with-resizing](changed-tests-with-resizing.md) | The tests that changed with resizing, backups and the faster order path |

@@ -42,3 +42,7 @@ The harness now fails such a run, and a planted defect tests that check.
 | The tests of following moves, of key files of 0.2.0, and of the cluster's page | They moved | The same assertions |
 
 The remaining edits add cases, or follow a new name or argument.
+
+## Afterwards
+
+The check of a cancelled order is now excused only by a restore that follows the cancel, and the woken daemon must again never show the old price. The reviewing model asked for both, and has not read them.

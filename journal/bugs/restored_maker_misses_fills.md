@@ -7,6 +7,6 @@ A model that tested the wallet from outside restored a maker's phrase while thou
 
 **Fix.** An action whose inputs are unknown waits for the next page. And the wallet follows at the operator every note that the desk lacks, so any other such gap is closed or reported.
 
-**Test.** The script of this name. On a machine so slow that most fills are final before the restore, it does not reach the fault, and its last line shows that.
+**Test.** The script of this name, which fails without the fix. It needs the first notes to be final, or the desk has none to start from. On a machine so slow that most fills are final before the restore, it does not reach the fault, and its last line shows that.
 
 The root is that the wallet and the desk both follow notes ([wallet-and-desk](../wallet-and-desk.md)).

@@ -1,6 +1,6 @@
 """A maker's order fills thousands of times, and its proceeds are merged into a bid that trades. The phrase is restored before any of that is final."""
 
-from lib import *
+from patient import *
 
 # The desk tells the wallet of 4,096 actions at a time.
 BATCHES, BATCH = 36, 128
@@ -9,8 +9,8 @@ BATCHES, BATCH = 36, 128
 def scenario():
     with cluster("4s", "--sequencers", 1, "--exchange-members", 1) as c:
         maker, taker = c.funded(maker="100 ETH 9000 USDC 5 FEE", taker="9000 USDC 1 BTC 50 FEE")
-        maker("buy", 90, "BTC/USDC", "--price", 100)
-        maker("sell", 100, "ETH/USDC", "--price", 100)
+        steadily(maker, "buy", 90, "BTC/USDC", "--price", 100)
+        steadily(maker, "sell", 100, "ETH/USDC", "--price", 100)
         # A new desk starts from the notes that the final ledger shows.
         c.settle(maker)
         daemon = Daemon(taker)
@@ -21,9 +21,9 @@ def scenario():
             daemon.call("POST", "/batch", {"calls": calls})
         maker("cancel", "--all")
         # The ask's note has no slot for BTC, so it sends its USDC to that of the first bid.
-        maker("buy", maker.held()["USDC"] / 100, "BTC/USDC", "--price", 100)
-        for _ in range(30):
-            daemon.post("/orders", side="sell", **terms | {"market": "BTC/USDC"})
+        steadily(maker, "buy", maker.held()["USDC"] / 100, "BTC/USDC", "--price", 100)
+        for _ in range(10):
+            steadily(taker, "sell", "0.01", "BTC/USDC", "--price", 100)
         c.stall(True)
 
         shown = maker.restored("phone")("balance")

@@ -20,8 +20,7 @@ pub(crate) struct Referee {
     /// Each trader's fills, with what they gave, got and paid.
     pub fills: BTreeMap<PublicKey, BTreeMap<Nullifier, (Slot, Slot, u64)>>,
     pub barred: BTreeSet<RowId>,
-    /// The log has gone back to a backup, and so may have forgotten what it said.
-    pub has_restored: bool,
+    pub restores: usize,
     pub is_undecided_restore: bool,
     pub last_end: Time,
     /// The key of the note that each signed ticket stands on.
@@ -66,6 +65,11 @@ fn words(hash: TicketHash) -> [u32; 8] {
 }
 
 impl Referee {
+    /// Whether the log has gone back to a backup, and so may have forgotten what it said.
+    pub fn has_restored(&self) -> bool {
+        self.restores > 0
+    }
+
     pub fn see_signed(&mut self, open: &Open) {
         self.keys.insert(words(open.ticket_hash()), open.signed.order.head.key);
     }
@@ -136,7 +140,7 @@ impl Referee {
 
     /// The backup's rows are there again, and the later ones are lost.
     pub fn restore(&mut self) {
-        self.has_restored = true;
+        self.restores += 1;
         self.is_undecided_restore = true;
         self.holders.clear();
         self.barred.clear();

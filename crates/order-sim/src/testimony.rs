@@ -20,8 +20,9 @@ pub(crate) struct Testimony {
     refused: BTreeSet<Owned>,
     /// What each order had traded when a cancel of it was said to be done.
     cancelled: BTreeMap<Owned, Traded>,
-    /// Those of them that had not opened, or that a restore had lost before any fill.
-    barred: BTreeSet<Owned>,
+    /// Those of them that had not opened, or that a restore had lost before any fill. Each has the
+    /// number of restores before its cancel.
+    barred: BTreeMap<Owned, usize>,
     /// The most base units that any call has asked of each order.
     sizes: BTreeMap<Owned, (Side, u64)>,
 }
@@ -69,7 +70,7 @@ impl Testimony {
             Outcome::Refused(_) if asked.places => {
                 let is_barred = referee.barred.contains(&RowId::of(&trader, id));
                 assert!(
-                    is_barred || referee.has_restored,
+                    is_barred || referee.has_restored(),
                     "invariant 8: the log has not barred a refused id"
                 );
                 self.refused.insert(asked.order);
@@ -102,7 +103,7 @@ impl Testimony {
         assert!(is_ended || !asked.cancels, "invariant 8: a cancel is done, and its order is open");
         if is_ended && asked.cancels {
             assert!(
-                !referee.is_open(&order) || referee.has_restored,
+                !referee.is_open(&order) || referee.has_restored(),
                 "invariant 8: the cancelled order {} is open",
                 summary.id
             );
@@ -114,14 +115,16 @@ impl Testimony {
             self.cancelled.insert(order, traded);
             let mut rows = known.into_iter().flat_map(|known| &known.rows);
             let has_no_trace = traded.fills == 0 && rows.all(|id| referee.rows[id].is_lost());
-            self.barred.extend(has_no_trace.then_some(order));
+            if has_no_trace {
+                self.barred.entry(order).or_insert(referee.restores);
+            }
         }
     }
 
     /// Checks that nothing has since happened which an outcome ruled out.
     pub fn check(&self, referee: &Referee) {
         for (order, known) in &referee.orders {
-            let is_excused = referee.has_restored;
+            let is_excused = referee.has_restored();
             assert!(
                 is_excused || !self.refused.contains(order),
                 "invariant 8: a refused order opened"
@@ -135,8 +138,8 @@ impl Testimony {
                 );
             }
             // A restore loses the bar on such an id, and another folder may then use it.
-            let then =
-                self.cancelled.get(order).filter(|_| !(is_excused && self.barred.contains(order)));
+            let has_lost_bar = self.barred.get(order).is_some_and(|then| *then < referee.restores);
+            let then = self.cancelled.get(order).filter(|_| !has_lost_bar);
             assert!(
                 then.is_none_or(|then| *then == known.traded),
                 "the order {} traded after its cancel was done",

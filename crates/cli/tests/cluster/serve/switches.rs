@@ -202,7 +202,9 @@ fn a_daemon_follows_an_exchange_whose_members_all_move_even_if_it_sleeps_through
     daemon.done("POST /orders", order("latest", 102));
     sleeper.signal("CONT");
     eventually("the latest price", || {
-        (sleeper.call("GET /book?market=T0/T1", &Value::Null).1["ask"] == "102").then_some(())
+        let (_, book) = sleeper.call("GET /book?market=T0/T1", &Value::Null);
+        assert_ne!(book["ask"], "101");
+        (book["ask"] == "102").then_some(())
     });
 }
 

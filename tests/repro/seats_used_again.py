@@ -1,6 +1,6 @@
 """Sequencers of a local cluster come and go until their seats and addresses have been used again, beside one that never starts. The cluster must then come back from a backup."""
 
-from lib import *
+from patient import *
 
 
 def scenario():
@@ -19,7 +19,7 @@ def scenario():
             shown = lambda: [(node["voters"], node["waiting_for"]) for node in c.nodes("sequencer")]
             until(lambda: shown() == [(voters, None)] * voters, f"{voters} voters")
             # On a busy machine the prover can be behind, and trades are then refused for a while.
-            until(lambda: not alice.attempt("withdraw", 1, "USDC").code, "a receipt", 120, 1)
+            steadily(alice, "withdraw", 1, "USDC")
 
         (absent,) = add(free_address())
         command("remove", absent["name"])

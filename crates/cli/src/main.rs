@@ -12,7 +12,7 @@ use veil::{Output, describe, notice};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A wallet computes on other threads. More workers would only wake each other, and each keep a heap.
+/// A wallet computes on other threads. More workers would only wake each other.
 const WALLET_WORKERS: usize = 4;
 
 /// Veilmarket, a private trading rollup.

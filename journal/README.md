@@ -16,7 +16,7 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 - A fill of an order from 0.3.0 can reach `GET /fills` late and with no receipt ([independent-check](independent-check.md)).
 - Of the simulator's six seeds that failed at 1c766de, 4739 still does. It loses no receipt. The 10,000 have not been played again, but seeds 0 to 1,389 passed at d7a9588 ([simulator](simulator.md)).
 - A sequencer whose key file has a flipped bit in its version stays down until that data is removed.
-- The new order path's nodes and the wallet's closures have had no review for privacy ([fifth-rules-privacy-review](fifth-rules-privacy-review.md)).
+- The new order path's nodes, the wallet's closures, invoices and view keys have had no review for privacy ([fifth-rules-privacy-review](fifth-rules-privacy-review.md)).
 
 ### Speed
 
@@ -26,10 +26,11 @@ The README's [known issues](../README.md#known-issues) list the open bugs, and [
 - A second of 150,000 trades has a p99 of 76 to 240 ms, and one gateway on a starved host can get part of it refused. At 5,000 a second, p99 is 17 ms and the aim 15 ([cheaper-receipts](cheaper-receipts.md)).
 - On one shared machine, the median wait for a receipt is 1.5 to 3.5 ms longer than in 0.3.0.
 - The audit checks 59,000 to 84,000 trades a second and the ledger 89,000 to 99,000, where the aim is 100,000 ([verifying-speed](verifying-speed.md)).
-- The new order path has not been timed on real nodes.
+- The whole order path has had no long run, and misses its aims for waits and for moves ([load-at-scale](load-at-scale.md)). So does the daemon, also for memory ([daemon-speed](daemon-speed.md)).
+  An exchange carries 76 to 87% of its capacity in an overload ([exchange-speed](exchange-speed.md)).
 - `restore` takes a round trip for each direct swap, and waits for a final root on a busy chain. It was not timed on 10 million trades, nor one node at 20,000 look-ups a second.
 - One batch is still proven on one core, and the fifth rules' proof was not timed on an idle machine ([short-masks](short-masks.md)).
-- The order table takes 8.4 to 9.1 µs a fill, where the aim is 7 ([order-table](order-table.md)). The book and the desk are not tuned either.
+- The order table takes 8.4 to 9.1 µs a fill, where the aim is 7 ([order-table](order-table.md)).
 - Provers that start on an idle chain are not trusted until they have proven something ([builders-at-peak](builders-at-peak.md)).
 
 ### Checks and the code

@@ -95,3 +95,8 @@ veil load --cluster cluster --out run --through exchange --rate 30000 --traders 
 ```
 
 Nearly every trade of the first seconds needs a move. To meet that at a lower rate, use `--rate 10000 --burst 30000 --burst-at 120 --burst-seconds 1200 --seconds 1320`, though a burst has no busy seconds.
+
+## A question for separate machines
+
+At 30,000 trades a second the tool alone needs about 24 cores, so one machine cannot say which node limits the whole path. The sequencers carry that rate when they get only fills.
+Do they with real desks' moves and reads, and do the exchanges and gateways? A short run with bursts and no top-up of proofs answers that.

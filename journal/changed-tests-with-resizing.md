@@ -46,3 +46,6 @@ The remaining edits add cases, or follow a new name or argument.
 ## Afterwards
 
 The check of a cancelled order is now excused only by a restore that follows the cancel, and the woken daemon must again never show the old price. The reviewing model asked for both, and has not read them.
+
+A second model read those changes, and found both requests only partly met. The excuse counts from an order's first cancel, since a later one can be answered from the folder's history with no new bar.
+The woken daemon may still show the price 100 for a moment, as prices follow a cancel with a delay. That model also noted that `restored_maker_misses_fills` passes on a machine too slow to reach its fault.

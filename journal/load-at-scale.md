@@ -100,3 +100,5 @@ Nearly every trade of the first seconds needs a move. To meet that at a lower ra
 
 At 30,000 trades a second the tool alone needs about 24 cores, so one machine cannot say which node limits the whole path. The sequencers carry that rate when they get only fills.
 Do they with real desks' moves and reads, and do the exchanges and gateways? A short run with bursts and no top-up of proofs answers that.
+
+They do not: [the burst stopped all fills](bugs/burst_stops_fills.md).

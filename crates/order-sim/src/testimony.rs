@@ -117,6 +117,8 @@ impl Testimony {
             let has_no_trace = traded.fills == 0 && rows.all(|id| referee.rows[id].is_lost());
             if has_no_trace {
                 self.barred.entry(order).or_insert(referee.restores);
+            } else {
+                self.barred.remove(&order);
             }
         }
     }

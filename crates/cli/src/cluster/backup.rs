@@ -164,9 +164,12 @@ fn report_to(
     });
 }
 
+/// The files at the top of a cluster's directory that a backup has.
+pub(super) const SHARED_FILES: [&str; 4] = [MANIFEST, GENESIS, UPGRADE, DIRECTORY_FILE];
+
 /// What a directory needs beside its keys, which no backup holds, and a hash of each key in use.
 fn files_of(cluster: &ClusterDir) -> anyhow::Result<Files> {
-    let shared = [MANIFEST, GENESIS, UPGRADE, DIRECTORY_FILE].map(|name| cluster.path().join(name));
+    let shared = SHARED_FILES.map(|name| cluster.path().join(name));
     let configs = cluster.nodes().iter().map(|node| cluster.node_dir(node).join(CONFIG));
     let paths = shared.into_iter().chain([cluster.market_rules_path()]).chain(configs);
     let mut files = Files::new();

@@ -18,9 +18,10 @@ use veil_disk::durable;
 use veil_protocol::{Encoded, Height};
 use veil_rpc::keyfile;
 
-use super::backup::{KEY_HASH, data_key, hash_of_key, made_at, time_of};
+use super::backup::{KEY_HASH, SHARED_FILES, data_key, hash_of_key, made_at, time_of};
 use super::dir::{ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED};
 use super::hosts;
+use super::market_rules::MARKET_RULES;
 use super::node_files::DATA_KEY;
 use crate::node::CONFIG;
 use crate::{Output, settings};
@@ -61,6 +62,12 @@ impl Restore {
         let backup = Backup::open(Place::new(&self.from)?, key).await.with_context(unusable)?;
         let (moment, files) = (backup.moment(), backup.files().await.with_context(unusable)?);
         let mut cluster = directory(dir, &files)?;
+        ensure!(
+            files.keys().all(|name| is_backed_up(name))
+                && cluster.nodes().iter().all(|node| is_plain(&node.name)),
+            "{}: it names a file or a node that no cluster has, so it may be forged",
+            unusable()
+        );
         let _lock = cluster.lock_keys()?;
         let exported = self.export.as_deref().map(|file| {
             height_of(file, &moment, &files).with_context(|| format!("in {}", file.display()))
@@ -167,6 +174,20 @@ fn ensure_keys(dir: &Path, files: &Files) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Whether a real backup can have a file of this name. A thief of the data key could forge one with others.
+fn is_backed_up(name: &str) -> bool {
+    match name.split_once('/') {
+        None => SHARED_FILES.contains(&name),
+        Some((KEYS, file)) => file == MARKET_RULES || (is_plain(file) && file.ends_with(KEY_HASH)),
+        Some((node, file)) => is_plain(node) && file == CONFIG,
+    }
+}
+
+/// Whether `name` is that of an entry in a folder, and leads nowhere else.
+fn is_plain(name: &str) -> bool {
+    Path::new(name).file_name().is_some_and(|last| last == name)
+}
+
 /// The backup's copies of the files that the directory has lost, or surely has older ones of.
 fn outdated_files(cluster: &ClusterDir, files: &Files, moment: &Moment) -> anyhow::Result<Files> {
     let mut outdated = Files::new();
@@ -203,4 +224,20 @@ fn height_of(file: &Path, moment: &Moment, files: &Files) -> anyhow::Result<Heig
         );
     }
     Ok(height)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_backup_can_name_no_key_and_nothing_outside_the_directory() {
+        for name in ["cluster.toml", "genesis.bin", "sequencer-0/node.toml"] {
+            assert!(is_backed_up(name), "{name}");
+        }
+        let outside = ["/etc/passwd", "../cluster.toml", "../node.toml", "a/../../node.toml"];
+        for name in outside.into_iter().chain(["keys/governor.key", ".bashrc", ""]) {
+            assert!(!is_backed_up(name), "{name}");
+        }
+    }
 }

@@ -19,3 +19,13 @@ That is [a known issue](copied_folder_orders_again.md). The check already excuse
 
 Failing every call that arrived before the desk heard of a break would also cover a desk that had heard no clock for five seconds. It would fail the first call after each
 restart of the sequencers, though. What remains needs a sweep and then a whole restore while one call waits, and that call has not been answered, so it may count as the later one.
+
+## A second run
+
+The same seeds were played at commit a8730965, and nine failed.
+
+Eight divided by zero when the desk looked for a note for a resting order that needed no funds, probably a quote that had sold out. That is fixed, and `an_order_that_needs_no_funds_does_not_make_the_desk_panic` plays one of them.
+
+**Seed 5395 is open,** as the expected failure `no_other_device_opens_a_traded_id_again_after_a_restore`. An order has one fill, and an unnoticed restore then loses its id. Another device gets the same call 77 ms later, and opens the id again.
+Seed 8286 above may have been the same. The guess was that the device placed it before it had searched after the break. But making orders wait for that search did not mend the seed, so that change was dropped.
+All other seeds passed with it and the first fix.

@@ -179,7 +179,9 @@ impl Desk {
         };
         let fitting = planner.to_rest_on(&need, can_spare);
         if let Some(note) = fitting.filter(|_| need.fees == 0) {
-            let size = terms.size.saturating_mul((note.held(asset) / amount).min(room));
+            // An order may have nothing left to give.
+            let times = note.held(asset).checked_div(amount).unwrap_or(1);
+            let size = terms.size.saturating_mul(times.min(room));
             let roomy = LimitOrder { size, ..terms };
             let fits = roomy.total().is_ok()
                 && self.need_of(order, &roomy, fills).is_met_by(&note.balances);

@@ -49,3 +49,9 @@ The check of a cancelled order is now excused only by a restore that follows the
 
 A second model read those changes, and found both requests only partly met. The excuse counts from an order's first cancel, since a later one can be answered from the folder's history with no new bar.
 The woken daemon may still show the price 100 for a moment, as prices follow a cancel with a delay. That model also noted that `restored_maker_misses_fills` passes on a machine too slow to reach its fault.
+
+Two more tests each failed in one full run of three, and were changed with their assertions as they were. No other model has checked that.
+
+- `setting_taken_for_old_quote` read the taker's book only to word a message, and got a true 503 as that daemon had not dialled again yet. The message now leaves the price out.
+- `quotes_go_when_the_bot_hangs_the_daemon_hangs_or_the_exchange_is_lost` found a quote open after its feed had said that the exchange was lost. The likely cause is that this news was of the
+  daemon's own pause, and not of the kill. The test now takes it from a feed that has first seen the exchange up. If it fails again, the daemon is at fault.

@@ -42,8 +42,7 @@ def scenario():
         check(
             result["outcome"] != "done" or left == 1,
             f"a setting of 1 ETH got 504, and its repeat was done with "
-            f"{'the old' if result['id'] == old else 'a new'} quote's id, while {left} ETH is open "
-            f"and the best ask is {taker.get('/book?market=ETH/USDC')['ask']}",
+            f"{'the old' if result['id'] == old else 'a new'} quote's id, while {left} ETH is open",
         )
         return f"the repeat was {result['outcome']}, with {left} ETH open"
 

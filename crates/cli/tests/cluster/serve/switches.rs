@@ -77,10 +77,13 @@ fn quotes_go_when_the_bot_hangs_the_daemon_hangs_or_the_exchange_is_lost() {
     await_lapse();
     drop(feed);
 
-    let mut feed = daemon.feed(ARMED);
+    let feed = daemon.feed(ARMED);
     daemon.set(&[lasting("sell", 101)]);
+    // An earlier feed may also have been told that the exchange was lost in the daemon's pause.
+    let mut watcher = daemon.feed("");
+    watcher.find("status", |news| news["exchange"] == true);
     cluster.signal("exchange-0", "KILL");
-    feed.find("status", |news| news["exchange"] == false);
+    watcher.find("status", |news| news["exchange"] == false);
     let listed = daemon.get("/quotes");
     assert_eq!(
         (&listed["up_to_date"], &listed["quotes"][0]["status"]),
@@ -88,7 +91,7 @@ fn quotes_go_when_the_bot_hangs_the_daemon_hangs_or_the_exchange_is_lost() {
     );
     std::thread::sleep(veil_market::GUARD_LIFETIME);
     cluster.json("cluster start exchange-0");
-    feed.find("status", |news| news["exchange"] == true);
+    watcher.find("status", |news| news["exchange"] == true);
     await_lapse();
 
     // The feed has stayed open, and guards what is set from now on.

@@ -1,7 +1,7 @@
 # Bugs
 
 Each bug has a file here, fixed or not, with its cause and its test. One that has a script in [tests/repro](../../tests/repro) has that script's name.
-The README's [known issues](../../README.md#known-issues) list the open ones.
+The [known issues](../../docs/known-issues.md) list the open ones.
 
 The 62 that were known at commit beddc04 are named `known-N`, but for these, which share a file:
 

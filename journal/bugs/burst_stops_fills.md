@@ -33,3 +33,9 @@ that are given up cost a bar too. An exchange's credit is a fixed number of orde
 its steered trades fill nothing when an order is repeated, so real traders might fare better.
 
 The next steps are to profile the leader's workers, to bound an exchange's credit by time, and to let reads and repeats give way to new orders. A local leader that is kept to two cores should show the same.
+
+## A partial fix that was held back
+
+[This patch](../held-back-from-0.5.0.patch), against 03e5b332, bounds an exchange's orders in flight by time. On the same layout it refused none at 5,000 a second, and fills went on through 20 s at 30,000, though they were still slow after it.
+A first version let the leader check only two reads at once, and then only half of 5,000 a second got timely receipts.
+The patch also fixes seed 5395 and rewrites much of the manual. It is not applied, because four tests failed with it. The causes are unknown for `kills::an_order_rests_once_and_fills_once` and the simulator's seed 1467.

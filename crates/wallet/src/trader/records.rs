@@ -24,7 +24,7 @@ use crate::{Rollup, Vault, VaultError};
 
 /// A checkpoint costs several syncs, so the next waits this long, or until the past has grown by [`LAYER_BYTES`].
 const CHECKPOINT_GAP: Duration = Duration::from_millis(500);
-const LAYER_BYTES: usize = 512 << 10;
+const LAYER_BYTES: usize = 128 << 10;
 /// Once this much waits in memory, the log waits for the archive.
 const UNFILED_BYTES_MAX: usize = 16 << 20;
 

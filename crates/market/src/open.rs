@@ -2,7 +2,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    Action, Balances, Breach, ChainId, CheckedAction, Note, Rules, SignedStandingOrder, TicketHash,
+    Action, Balances, Breach, ChainId, CheckedAction, Commitment, Rules, SignedStandingOrder, Step,
+    TicketHash,
 };
 
 use crate::{BadTicket, Decline, FundingMove, MoveKey, Ticket};
@@ -43,20 +44,9 @@ impl Open {
 
     /// [`Self::check`] for each, at a fraction of the cost.
     pub fn check_each(opens: &[&Self], rules: &Rules) -> Vec<Result<(), Decline>> {
-        let orders = opens.iter().zip(Self::check_orders(opens, &rules.chain));
-        let moves = Vec::from_iter(
-            orders.map(|(open, order)| order.and_then(|()| open.execute_move(rules))),
-        );
-        let are_moves_signed = CheckedAction::are_signed(moves.iter().flatten().flatten(), rules);
-        let confirm = |verdict: Result<Option<CheckedAction>, Decline>| {
-            let funding_move = verdict?;
-            if are_moves_signed || CheckedAction::are_signed(funding_move.iter(), rules) {
-                Ok(())
-            } else {
-                Err(Decline::Move(Breach::Unsigned.into()))
-            }
-        };
-        moves.into_iter().map(confirm).collect()
+        let orders = Self::check_orders(opens, &rules.chain);
+        let moves = Self::check_moves(opens, orders, |moves| Action::check_all(moves, rules));
+        moves.into_iter().map(|verdict| verdict.map(drop)).collect()
     }
 
     /// [`Self::check_each`] without the moves, which are not an exchange's to check.
@@ -75,15 +65,47 @@ impl Open {
 
     /// [`Self::check`] without the signatures. Returns the move, which it has executed.
     pub fn check_unsigned(&self, rules: &Rules) -> Result<Option<CheckedAction>, Decline> {
-        self.check_order(&rules.chain)?;
-        self.execute_move(rules)
+        Self::check_each_unsigned(&[self], rules).remove(0)
     }
 
-    fn execute_move(&self, rules: &Rules) -> Result<Option<CheckedAction>, Decline> {
-        match &self.funding_move {
-            Some(FundingMove::Plain(action)) => self.check_move(action, rules).map(Some),
-            Some(FundingMove::Sealed(_)) | None => Ok(None),
-        }
+    /// [`Self::check_unsigned`] for each, with the moves' hashes in vector lanes.
+    pub fn check_each_unsigned(
+        opens: &[&Self],
+        rules: &Rules,
+    ) -> Vec<Result<Option<CheckedAction>, Decline>> {
+        let orders = opens.iter().map(|open| Ok(open.check_order(&rules.chain)?)).collect();
+        Self::check_moves(opens, orders, |moves| Action::execute_all(moves, rules))
+    }
+
+    /// Runs `check` once, on the moves of all whose `orders` have passed.
+    fn check_moves(
+        opens: &[&Self],
+        orders: Vec<Result<(), Decline>>,
+        check: impl FnOnce(Vec<Action>) -> Vec<Result<CheckedAction, Breach>>,
+    ) -> Vec<Result<Option<CheckedAction>, Decline>> {
+        let moves = opens.iter().zip(orders).map(|(open, order)| order.and(open.plain_move()));
+        let moves = Vec::from_iter(moves);
+        let moving = opens.iter().zip(&moves).filter(|(_, action)| matches!(action, Ok(Some(_))));
+        let steps = Step::of_each(moving.clone().map(|(open, _)| open.signed.order.head));
+        let notes = steps.iter().zip(moving).map(|(step, (open, _))| (step.id, open.balances));
+        let notes = Step::commitments(&Vec::from_iter(notes));
+        let actions = moves.iter().flatten().flatten().copied().cloned().collect();
+        let mut checked = check(actions).into_iter().zip(notes);
+        let confirm = |(open, action): (&&Self, Result<Option<&Action>, Decline>)| {
+            let Some(_) = action? else { return Ok(None) };
+            let (action, note) = checked.next().expect("each move was checked");
+            let action = action.map_err(|breach| Decline::Move(breach.into()))?;
+            open.is_funded_by(&action, note)
+                .then_some(Some(action))
+                .ok_or(BadTicket::Mismatched.into())
+        };
+        opens.iter().zip(moves).map(confirm).collect()
+    }
+
+    fn plain_move(&self) -> Result<Option<&Action>, Decline> {
+        let Some(FundingMove::Plain(action)) = &self.funding_move else { return Ok(None) };
+        action.check_submittable().map_err(|breach| Decline::Move(breach.into()))?;
+        Ok(Some(action))
     }
 
     fn check_order(&self, chain: &ChainId) -> Result<(), BadTicket> {
@@ -98,15 +120,12 @@ impl Open {
         is_bound.then_some(()).ok_or(BadTicket::Mismatched)
     }
 
-    fn check_move(&self, action: &Action, rules: &Rules) -> Result<CheckedAction, Decline> {
-        let executed = Action::execute_submitted(vec![action.clone()], rules).remove(0);
-        let action = executed.map_err(|breach| Decline::Move(breach.into()))?;
-        let note = Note { head: self.signed.order.head, balances: self.balances };
-        let (commitment, legs) = (note.commitment(), action.posted().legs());
+    /// `commitment` is that of the order's first note.
+    fn is_funded_by(&self, action: &CheckedAction, commitment: Commitment) -> bool {
+        let legs = action.posted().legs();
         // A successor can have the key of a note that the move spends, and is then born spent.
         let makes_note = legs.iter().any(|leg| leg.commitment == commitment)
             && legs.iter().all(|leg| leg.key != self.ticket.note);
-        let is_swap = action.posted().withdrawal().is_none();
-        if makes_note && is_swap { Ok(action) } else { Err(BadTicket::Mismatched.into()) }
+        makes_note && action.posted().withdrawal().is_none()
     }
 }

@@ -50,25 +50,41 @@ pub struct VerifiedParcel {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct VerifiedRequest(pub(crate) Arc<SignedRequest>);
 
+/// A parcel that keeps rule M2. Its signatures have not been checked.
+#[derive(Clone)]
+pub struct BoundedParcel(Parcel);
+
+impl BoundedParcel {
+    pub fn new(parcel: Parcel) -> Result<Self, Fault> {
+        let weight: usize = parcel.commands.iter().map(Command::weight).sum();
+        let fits = parcel.commands.len() <= PARCEL_COMMANDS_MAX
+            && weight <= PARCEL_WEIGHT_MAX
+            && !parcel.commands.iter().any(is_oversized);
+        fits.then_some(Self(parcel)).ok_or(Fault::Oversized)
+    }
+
+    fn unseal(self, key: &MoveKey) -> Parcel {
+        let commands = self.0.commands.into_iter().map(|command| unseal(command, key)).collect();
+        Parcel { commands, ..self.0 }
+    }
+}
+
 impl VerifiedParcel {
-    /// Rules M2 and M3. It unseals the parcel's moves, and checks all of its orders' signatures at once.
+    /// Rules M2 and M3.
     pub fn new(parcel: Parcel, rules: Rules, move_key: &MoveKey) -> Result<Self, Fault> {
-        let Parcel { exchange, term, first, commands } = parcel;
-        let weight: usize = commands.iter().map(Command::weight).sum();
-        if commands.len() > PARCEL_COMMANDS_MAX
-            || weight > PARCEL_WEIGHT_MAX
-            || commands.iter().any(is_oversized)
-        {
-            return Err(Fault::Oversized);
-        }
-        let commands =
-            Vec::from_iter(commands.into_iter().map(|command| unseal(command, move_key)));
-        let opens = commands.iter().filter_map(|command| match command {
+        Ok(Self::each(vec![BoundedParcel::new(parcel)?], rules, move_key).remove(0))
+    }
+
+    /// Rule M3. It unseals the parcels' moves, and checks all of their orders' signatures at once.
+    pub fn each(parcels: Vec<BoundedParcel>, rules: Rules, move_key: &MoveKey) -> Vec<Self> {
+        let parcels = Vec::from_iter(parcels.into_iter().map(|parcel| parcel.unseal(move_key)));
+        let commands = parcels.iter().flat_map(|parcel| &parcel.commands);
+        let opens = commands.filter_map(|command| match command {
             Command::Open(open) => Some(&**open),
             _ => None,
         });
         let mut verdicts = Open::check_each(&Vec::from_iter(opens), &rules).into_iter();
-        let verify = |command: Command| match &command {
+        let mut verify = |command: Command| match &command {
             Command::Open(open) => Some(match verdicts.next().expect("each open has a verdict") {
                 Ok(()) => command,
                 Err(reason) => Command::Decline { ticket: Box::new(open.ticket), reason },
@@ -76,8 +92,11 @@ impl VerifiedParcel {
             Command::Request(request) => request.is_signed(&rules.chain).then_some(command),
             _ => Some(command),
         };
-        let commands = commands.into_iter().map(verify).collect();
-        Ok(Self { exchange, term, first, commands, rules, refusal: None })
+        let verified = |Parcel { exchange, term, first, commands }| {
+            let commands = commands.into_iter().map(&mut verify).collect();
+            Self { exchange, term, first, commands, rules, refusal: None }
+        };
+        parcels.into_iter().map(verified).collect()
     }
 
     /// The most actions that it can add to the open batch.

@@ -62,7 +62,7 @@ mod trade;
 mod traders;
 
 pub use applied::{Applied, Audience};
-pub use input::{Fault, Input, VerifiedParcel, VerifiedRequest};
+pub use input::{BoundedParcel, Fault, Input, VerifiedParcel, VerifiedRequest};
 pub use outcome::Outcome;
 pub use prepared::Prepared;
 pub use rollup::Rollup;

@@ -110,8 +110,13 @@ impl From<VerifiedParcel> for PreparedParcel {
     fn from(parcel: VerifiedParcel) -> Self {
         let actions_max = parcel.actions_max();
         let VerifiedParcel { exchange, term, first, commands, rules, refusal } = parcel;
-        let mut commands =
-            Vec::from_iter(commands.into_iter().map(|command| prepare(command, &rules)));
+        let opens = Vec::from_iter(commands.iter().filter_map(|command| match command {
+            Some(Command::Open(open)) => Some(&**open),
+            _ => None,
+        }));
+        let mut verdicts = Open::check_each_unsigned(&opens, &rules).into_iter();
+        let prepare = |command| prepare(command, &rules, &mut verdicts);
+        let mut commands = Vec::from_iter(commands.into_iter().map(prepare));
         hash_notes(&mut commands);
         Self { exchange, term, first, commands, actions_max, rules, refusal }
     }
@@ -126,13 +131,18 @@ impl From<Arc<SignedRequest>> for PreparedRequest {
     }
 }
 
-fn prepare(command: Option<Command>, rules: &Rules) -> PreparedCommand {
+/// An `Open` takes the next of `verdicts`.
+fn prepare(
+    command: Option<Command>,
+    rules: &Rules,
+    verdicts: &mut impl Iterator<Item = Result<Option<CheckedAction>, Decline>>,
+) -> PreparedCommand {
     let decline = |ticket: Ticket, reason| {
         let (id, hash) = (ticket.row_id(), ticket.hash(&rules.chain));
         PreparedCommand::Decline(Box::new(Declining { id, ticket, hash, reason }))
     };
     match command {
-        Some(Command::Open(open)) => match open.check_unsigned(rules) {
+        Some(Command::Open(open)) => match verdicts.next().expect("each open has a verdict") {
             Ok(funding_move) => PreparedCommand::Open(Box::new(opening(&open, funding_move))),
             Err(reason) => decline(open.ticket, reason),
         },

@@ -43,6 +43,7 @@ pub struct Saving {
 #[expect(clippy::large_enum_variant, reason = "nearly every message is an input")]
 enum Message {
     Input(Input, Instant),
+    Together(Vec<Input>),
     Committed(Reading),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
     Read(Box<dyn FnOnce(&OrderingState) + Send>),
@@ -84,6 +85,11 @@ impl CoreHandle {
     /// Waits while the inbox is full. Without a state, the core ignores it.
     pub async fn send(&self, input: Input) {
         self.post(Message::Input(input, Instant::now())).await;
+    }
+
+    /// Like [`Self::send`], for inputs that one step is to take, so that they can share an entry.
+    pub async fn send_together(&self, inputs: Vec<Input>) {
+        self.post(Message::Together(inputs)).await;
     }
 
     /// Like [`Self::send`], for a committed entry that is still on a worker.
@@ -213,6 +219,7 @@ impl Driver {
                 }
                 inputs.push(input);
             }
+            (Message::Together(together), _) => inputs.extend(together),
             (Message::Committed(entry), _) => {
                 inputs.push(entry.await?);
                 // The table's entries take milliseconds each. Held back until a step's end, they

@@ -101,7 +101,9 @@ pub async fn run_with(
     monitor.watch_disks(config.cache.dir.clone());
 
     let routes = custody.add_routes(Service::routes(node.clone()));
-    let routes = orders::add_routes(routes, node.clone());
+    let (intake, checking) = orders::intake(node.clone());
+    shells.spawn(checking);
+    let routes = orders::add_routes(routes, node.clone(), intake);
     let mut routes = builders::add_routes(
         node.replica.add_routes(routes),
         node.builders.clone(),

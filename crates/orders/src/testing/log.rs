@@ -15,8 +15,8 @@ use veil_protocol::{
 
 use super::rollup::MemoryRollup;
 use crate::{
-    Audience, Fault, Input, Limits, Outcome, Prepared, Sender, Table, VerifiedParcel,
-    VerifiedRequest,
+    Audience, BoundedParcel, Fault, Input, Limits, Outcome, Prepared, Sender, Table,
+    VerifiedParcel, VerifiedRequest,
 };
 
 pub struct MemoryLog {
@@ -108,7 +108,17 @@ impl MemoryLog {
 
     /// Verifies a parcel, and commits it in an entry of its own.
     pub fn send(&mut self, parcel: Parcel) -> Result<Committed, Fault> {
-        Ok(self.commit([Input::Parcel(VerifiedParcel::new(parcel, self.rules(), &self.move_key)?)]))
+        self.send_together([parcel])
+    }
+
+    /// The same for parcels that are verified together, and share an entry.
+    pub fn send_together(
+        &mut self,
+        parcels: impl IntoIterator<Item = Parcel>,
+    ) -> Result<Committed, Fault> {
+        let parcels = parcels.into_iter().map(BoundedParcel::new).collect::<Result<_, _>>()?;
+        let verified = VerifiedParcel::each(parcels, self.rules(), &self.move_key);
+        Ok(self.commit(verified.into_iter().map(Input::Parcel)))
     }
 
     /// The same for a request that comes through a gateway.

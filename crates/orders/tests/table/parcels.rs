@@ -219,3 +219,42 @@ fn m3_an_order_with_the_other_kind_of_signature_fails_before_that_is_checked() {
     let unsigned = BadTicket::from(Breach::Unsigned);
     assert_eq!(open.check_unsigned(&scene.log.rules()).err(), Some(unsigned.into()));
 }
+
+/// The faults recur at odd distances, so each falls in many vector lanes and in every place of a parcel.
+#[test]
+fn m3_parcels_that_are_checked_together_keep_each_verdict_with_its_order() {
+    let mut scene = Scene::new();
+    let (mut commands, mut expected) = (Vec::new(), Vec::new());
+    let mut last_signature = scene.maker(|_| {}).open.signed.signature;
+    for number in 0..60 {
+        let (held, rules) = (scene.note(ANN), scene.log.rules());
+        let (mut split, [rest, _]) = scene.traders[ANN].split(&held, (BASE, 10), &rules);
+        let note = if number % 5 < 2 { &held } else { &rest };
+        let mut order = scene.sign_on(ANN, note, limit(Side::Sell, 10, Kind::PostOnly), |_| {});
+        let Action::Swap { legs, .. } = &mut split else { unreachable!() };
+        expected.push(match number % 5 {
+            1 => Seen::Declined(BadTicket::Mismatched.into()),
+            2 => {
+                std::mem::swap(&mut order.open.signed.signature, &mut last_signature);
+                Seen::Declined(BadTicket::from(Breach::Unsigned).into())
+            }
+            3 => {
+                legs[1].signed.signature = last_signature;
+                Seen::Declined(Decline::Move(Breach::Unsigned.into()))
+            }
+            _ => order.opened(),
+        });
+        order.open.funding_move = (number % 5 > 0).then(|| split.into());
+        commands.push(order.opening());
+    }
+    let empty = scene.parcel(HOME, []);
+    let parcel = |(commands, first): (&[Command], u64)| Parcel {
+        first,
+        commands: commands.to_vec(),
+        ..empty
+    };
+    let parcels = commands.chunks(7).zip((empty.first..).step_by(7)).map(parcel);
+    let mut answers = seen(&scene.log.send_together(parcels).unwrap());
+    answers.retain(|answer| *answer != Seen::Moved);
+    assert_eq!(answers, expected);
+}

@@ -5,15 +5,15 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 use tonic::{Status, Streaming};
 use veil_api::orders::{Packed, ToLog};
-use veil_market::{Command, ExchangeId, Moment, PARCEL_WEIGHT_MAX, Parcel};
-use veil_orders::VerifiedParcel;
+use veil_market::{Command, ExchangeId, Moment, PARCEL_WEIGHT_MAX};
+use veil_orders::BoundedParcel;
 
+use super::intake::{Arrival, Content, Intake, JOB_WEIGHT};
 use crate::core::{CREDIT_MAX, Call, CallId, Input};
 use crate::node::Node;
 use crate::subscription::{Interest, Subscription};
@@ -50,15 +50,22 @@ struct Allowance {
 /// One stream of a member.
 pub struct MemberStream {
     node: Arc<Node>,
+    intake: Intake,
     name: String,
     pub exchange: ExchangeId,
     imaging: Arc<tokio::sync::Mutex<()>>,
-    _counted: OwnedSemaphorePermit,
+    /// A stream counts until its parcels have been checked, so a member gains nothing by leaving it.
+    counted: Arc<OwnedSemaphorePermit>,
 }
 
 impl Allowances {
     /// Fails unless the log's directory lists a member with this `name`.
-    pub async fn admit(&self, node: Arc<Node>, name: &str) -> Result<MemberStream, Status> {
+    pub async fn admit(
+        &self,
+        node: Arc<Node>,
+        intake: Intake,
+        name: &str,
+    ) -> Result<MemberStream, Status> {
         let exchange = exchange_of(&node, name).await?;
         let fresh =
             || Allowance { streams: Semaphore::new(STREAMS_MAX).into(), imaging: Arc::default() };
@@ -66,8 +73,8 @@ impl Allowances {
             self.0.lock().entry(name.into()).or_insert_with(fresh).clone();
         let too_many =
             |_| Status::resource_exhausted(format!("{name} has {STREAMS_MAX} streams open"));
-        let _counted = streams.try_acquire_owned().map_err(too_many)?;
-        Ok(MemberStream { node, name: name.into(), exchange, imaging, _counted })
+        let counted = streams.try_acquire_owned().map_err(too_many)?.into();
+        Ok(MemberStream { node, intake, name: name.into(), exchange, imaging, counted })
     }
 }
 
@@ -109,7 +116,7 @@ impl MemberStream {
             }
         };
         let ended = self.while_listed(leading, outbound).await;
-        self.node.core.send(Input::Call { call, epoch, message: Call::Left }).await;
+        let _ = self.intake.send(Arrival { call, epoch, content: Content::Checked(Call::Left) });
         ended
     }
 
@@ -151,24 +158,18 @@ impl MemberStream {
             _ => return Err(out_of_turn()),
         }
         let mut heard_at = Instant::now();
-        let admit = move |message: Packed| {
-            let is_due = heard_at.elapsed() >= PULSE_INTERVAL;
-            if is_due {
-                heard_at = Instant::now();
-            }
-            async move {
-                if is_due {
-                    to_core(Call::Pulse).await;
-                }
-                self.admit(message, window).await
-            }
-        };
-        let admitted = inbound.try_filter_map(admit).boxed();
         // One exchange may not keep the others' parcels from the workers.
-        let verifying = admitted.map_ok(|(parcel, weight)| self.verify(parcel, weight));
-        let mut verified = verifying.try_buffered(self.node.workers.cores()).boxed();
-        while let Some(parcel) = verified.try_next().await? {
-            to_core(parcel).await;
+        let turns = Arc::new(Semaphore::new(self.node.workers.cores() * JOB_WEIGHT));
+        while let Some(message) = inbound.message().await? {
+            if heard_at.elapsed() >= PULSE_INTERVAL {
+                heard_at = Instant::now();
+                to_core(Call::Pulse).await;
+            }
+            let Some((parcel, weight)) = self.admit(message, window).await? else { continue };
+            let turn = turns.clone().acquire_many_owned(weight.min(JOB_WEIGHT) as u32).await;
+            let permits = (turn.expect("nothing closes the turns"), self.counted.clone());
+            let content = Content::Unchecked { parcel, weight, permits: Box::new(permits) };
+            let _ = self.intake.send(Arrival { call, epoch, content });
         }
         Err(left())
     }
@@ -178,7 +179,7 @@ impl MemberStream {
         &self,
         message: Packed,
         window: &Semaphore,
-    ) -> Result<Option<(Parcel, usize)>, Status> {
+    ) -> Result<Option<(BoundedParcel, usize)>, Status> {
         let parcel = match message.parse()? {
             ToLog::Parcel(parcel) if parcel.exchange == self.exchange => parcel,
             ToLog::Parcel(_) => return Err(self.other_exchange()),
@@ -187,17 +188,10 @@ impl MemberStream {
         };
         let work: usize = parcel.commands.iter().map(Command::weight).sum();
         let weight = work.max(message.object.len().div_ceil(BYTES_PER_WEIGHT)).min(WINDOW);
+        let parcel = BoundedParcel::new(parcel)
+            .map_err(|fault| Status::invalid_argument(fault.to_string()))?;
         window.acquire_many(weight as u32).await.expect("nothing closes a window").forget();
         Ok(Some((parcel, weight)))
-    }
-
-    async fn verify(&self, parcel: Parcel, weight: usize) -> Result<Call, Status> {
-        let rules = self.node.core.summary.borrow().as_ref().ok_or_else(Node::loading)?.rules;
-        let move_key = self.node.receipt_signer.move_key();
-        let verified =
-            self.node.workers.run(move || VerifiedParcel::new(parcel, rules, &move_key)).await;
-        let parcel = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
-        Ok(Call::Parcel { parcel: Box::new(parcel), weight })
     }
 
     pub fn other_exchange(&self) -> Status {

@@ -15,8 +15,9 @@ use veil_market::{Ask, Command, Fault, GatewayRequest};
 use veil_orders::VerifiedRequest;
 use veil_rpc::{Role, caller_name, require_role};
 
+use super::intake::{Arrival, Content, Intake};
 use super::members::{Allowances, MESSAGE_BYTES_MAX, MemberStream};
-use crate::core::{Call, Input};
+use crate::core::Call;
 use crate::node::Node;
 use crate::subscription::{Interest, Subscription};
 
@@ -30,6 +31,7 @@ type Messages = BoxStream<'static, Result<Packed, Status>>;
 
 struct Service {
     node: Arc<Node>,
+    intake: Intake,
     allowances: Allowances,
     /// Reads have their own room, so that a flood of them keeps no cancel out.
     reads: Arc<Semaphore>,
@@ -43,10 +45,10 @@ struct Logged {
     subscription: Subscription,
 }
 
-pub fn add_routes(routes: Routes, node: Arc<Node>) -> Routes {
+pub fn add_routes(routes: Routes, node: Arc<Node>, intake: Intake) -> Routes {
     let room = || Arc::new(Semaphore::new(REQUESTS_WEIGHT_MAX));
     let service =
-        Service { node, allowances: Allowances::default(), reads: room(), changes: room() };
+        Service { node, intake, allowances: Allowances::default(), reads: room(), changes: room() };
     routes.add_service(OrdersServer::new(service).max_decoding_message_size(MESSAGE_BYTES_MAX))
 }
 
@@ -57,21 +59,22 @@ impl Service {
         self.node.check_has_no_doubt().map(|()| epoch)
     }
 
-    async fn log(&self, interest: Interest, message: Call) -> Result<Logged, Status> {
+    fn log(&self, interest: Interest, message: Call) -> Result<Logged, Status> {
         let epoch = self.epoch()?;
         let subscription = self.node.core.posts.subscribe(interest);
-        self.node.core.send(Input::Call { call: subscription.call, epoch, message }).await;
+        let content = Content::Checked(message);
+        let _ = self.intake.send(Arrival { call: subscription.call, epoch, content });
         Ok(Logged { node: self.node.clone(), epoch, subscription })
     }
 
     async fn member(&self, name: &str) -> Result<MemberStream, Status> {
-        self.allowances.admit(self.node.clone(), name).await
+        self.allowances.admit(self.node.clone(), self.intake.clone(), name).await
     }
 
     /// It comes from an entry of its own, so it is fresh, and does not show when the last trade was.
     async fn listing(&self) -> Result<Packed, Status> {
         let _room = take_room(&self.reads, 1)?;
-        self.log(Interest::Result, Call::Listing).await?.receive().await
+        self.log(Interest::Result, Call::Listing)?.receive().await
     }
 }
 
@@ -136,7 +139,7 @@ impl Orders for Service {
         let verified = self.node.workers.run(move || VerifiedRequest::new(asked, &chain)).await;
         let request = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
         let interest = Interest::Answers(request.signed().clone());
-        let mut logged = self.log(interest, Call::Request { request, weight }).await?;
+        let mut logged = self.log(interest, Call::Request { request, weight })?;
         // Until there is an answer, a failure lets the caller try another replica.
         let first = logged.receive().await?;
         let rest = stream::unfold((logged, room), async |(mut logged, room)| {
@@ -155,8 +158,7 @@ impl Orders for Service {
 
     async fn operate(&self, request: Request<Packed>) -> Result<Response<Operated>, Status> {
         require_role(&request, &[Role::Admin])?;
-        let mut logged =
-            self.log(Interest::Result, Call::Operator(request.get_ref().parse()?)).await?;
+        let mut logged = self.log(Interest::Result, Call::Operator(request.get_ref().parse()?))?;
         if let Some(fault) = logged.receive().await?.parse::<Option<Fault>>()? {
             return Err(Status::failed_precondition(fault.to_string()));
         }

@@ -149,8 +149,18 @@ impl Book {
     }
 
     pub fn take_output(&mut self) -> Output {
+        Output { parcels: self.take_parcels(), ..self.take_news() }
+    }
+
+    /// The same without parcels, so that more commands can gather.
+    pub fn take_news(&mut self) -> Output {
         let notices = std::mem::take(&mut self.notices);
-        Output { parcels: self.take_parcels(), notices, prices: self.take_prices() }
+        Output { parcels: Vec::new(), notices, prices: self.take_prices() }
+    }
+
+    /// The commands that the next output's parcels will have.
+    pub fn unsent(&self) -> &[Command] {
+        self.leadership.as_ref().map_or(&[], |leadership| &leadership.unsent)
     }
 
     /// The best listed order on one side of a market, among those that `counts`.

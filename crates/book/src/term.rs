@@ -44,7 +44,7 @@ pub struct Leadership {
     judged: u64,
     pending: VecDeque<Pending>,
     /// The last commands of `pending`, which the caller has not taken yet.
-    unsent: Vec<Command>,
+    pub unsent: Vec<Command>,
     pub opens_in_flight: u32,
     pub fills_in_flight: u32,
 }

@@ -44,7 +44,10 @@ impl Chases {
         let first_gap = Duration::from_millis(match chase {
             Chase::Fills => 50,
             Chase::Cancel => 100,
-            Chase::Open | Chase::Read | Chase::Set => 250,
+            Chase::Set => 250,
+            // An order may wait this long at a busy exchange, and asking sooner only adds to the load.
+            // A stream loses nothing unless it breaks, and a new one hears everything again at once.
+            Chase::Open | Chase::Read => 1000,
         });
         self.is_in_pass[chase as usize] = true;
         self.paces[chase as usize].take(now, first_gap)

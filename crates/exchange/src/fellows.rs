@@ -16,8 +16,9 @@ use crate::config::{Config, Error};
 use crate::shared::Shared;
 
 const INTERVAL: Duration = Duration::from_secs(1);
-/// A member that has moved must be found well before it takes itself for shut off.
-const LISTING_INTERVAL: Duration = Duration::from_secs(3);
+/// A member that has moved must be found well before it takes itself for shut off, and a
+/// leader's window must soon follow a log that has become slower.
+const LISTING_INTERVAL: Duration = Duration::from_secs(1);
 
 pub async fn compare(config: &Config, shared: &Shared) -> Result<Infallible, Error> {
     let urls = watch::Sender::new(Vec::new());
@@ -28,18 +29,24 @@ pub async fn compare(config: &Config, shared: &Shared) -> Result<Infallible, Err
         }
     };
     tokio::select! {
-        failed = find(config, &urls) => failed,
+        failed = find(config, shared, &urls) => failed,
         never = comparing => never,
     }
 }
 
-/// Keeps the other members' `urls` as the log's directory has them.
-async fn find(config: &Config, urls: &watch::Sender<Vec<NodeUrl>>) -> Result<Infallible, Error> {
+/// Keeps the other members' `urls` as the log's directory has them, and times the log.
+async fn find(
+    config: &Config,
+    shared: &Shared,
+    urls: &watch::Sender<Vec<NodeUrl>>,
+) -> Result<Infallible, Error> {
     let sequencers = OrdersClient::new(&config.sequencers, &config.identity)?;
     let authority = config.sequencers.first().ok_or(veil_rpc::Error::NoUrls)?.authority();
     let own_name = config.identity.name()?;
     loop {
+        let asked = Instant::now();
         if let Ok(SignedListing { listing, .. }) = sequencers.listing().await {
+            *shared.log_round_trip.lock() = asked.elapsed();
             let members = listing.directory.exchanges.get(&config.exchange()).into_iter().flatten();
             let others = members.filter(|member| member.name != own_name);
             let found =

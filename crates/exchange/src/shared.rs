@@ -26,6 +26,8 @@ pub struct Shared {
     pub fitness: watch::Sender<Fitness>,
     pub reach: Mutex<Reach>,
     pub distance: Mutex<Distance>,
+    /// How long its last listing took. That goes through the log, and waits for no check of an order.
+    pub log_round_trip: Mutex<Duration>,
     pub counts: Counts,
 }
 
@@ -63,6 +65,7 @@ impl Shared {
             fitness: watch::Sender::new(fitness),
             reach: Mutex::default(),
             distance: Mutex::default(),
+            log_round_trip: Mutex::default(),
             counts: Counts::default(),
         }
     }

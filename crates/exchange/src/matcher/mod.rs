@@ -11,6 +11,7 @@ mod from_traders;
 mod state;
 #[cfg(test)]
 mod tests;
+mod window;
 
 use std::sync::Arc;
 

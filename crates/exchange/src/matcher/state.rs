@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use veil_api::orders::{FromLog, ToLog};
 use veil_book::Book;
-use veil_market::{FromExchange, Pair, Prices, SignedMoment, Time};
+use veil_market::{Command, FromExchange, Pair, Prices, SignedMoment, Time};
 use veil_protocol::PublicKey;
 
 use super::flight::{Flight, Permits};
@@ -75,14 +75,18 @@ impl Matcher {
         if self.started.elapsed() > REDISCOVERY {
             self.book.note_cancels_repeated();
         }
-        let output = self.book.take_output();
+        let unsent = self.book.unsent();
+        let is_due = self.flight.is_worth_sending(unsent.len()) || unsent.iter().any(ends_orders);
+        let output = if is_due { self.book.take_output() } else { self.book.take_news() };
         if let Some(candidacy) = &self.candidacy {
             for parcel in output.parcels {
                 self.flight.send(&parcel);
                 let _ = candidacy.to_log.send(ToLog::Parcel(parcel));
             }
         }
-        self.permits.set_unused(self.book.unused_credit() as usize);
+        let round_trip = *self.shared.log_round_trip.lock();
+        let room = self.flight.room_for_orders(round_trip, Instant::now());
+        self.permits.set_unused(room.min(self.book.unused_credit() as usize));
         let counts = &self.shared.counts;
         counts.open_orders.store(self.book.order_count() as u64, Relaxed);
         counts.fills_in_flight.store(self.book.fills_in_flight().into(), Relaxed);
@@ -112,4 +116,8 @@ impl Matcher {
             is_new_term || has_rung || !prices.is_empty()
         });
     }
+}
+
+fn ends_orders(command: &Command) -> bool {
+    matches!(command, Command::Request(signed) if signed.request.ask.ends_orders())
 }

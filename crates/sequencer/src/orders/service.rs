@@ -25,6 +25,10 @@ use crate::subscription::{Interest, Subscription};
 const REQUESTS_WEIGHT_MAX: usize = 1 << 18;
 /// A call takes memory, however little it asks.
 const CALL_WEIGHT_MIN: usize = 16;
+/// The most cancels, sweeps and timers that are with the workers at once. Parcels queue behind them.
+const URGENT_CHECKS_MAX: usize = 32;
+/// The same for reads and bars. Wallets send those when orders are slow, so they must not slow orders.
+const OTHER_CHECKS_MAX: usize = 2;
 const QUEUED_MESSAGES: usize = 4;
 
 type Messages = BoxStream<'static, Result<Packed, Status>>;
@@ -33,9 +37,11 @@ struct Service {
     node: Arc<Node>,
     intake: Intake,
     allowances: Allowances,
-    /// Reads have their own room, so that a flood of them keeps no cancel out.
+    /// Reads and bars have their own room, so that a flood of them keeps no cancel out.
     reads: Arc<Semaphore>,
     changes: Arc<Semaphore>,
+    urgent_checks: Semaphore,
+    other_checks: Semaphore,
 }
 
 /// A call that is on its way through the log.
@@ -47,8 +53,15 @@ struct Logged {
 
 pub fn add_routes(routes: Routes, node: Arc<Node>, intake: Intake) -> Routes {
     let room = || Arc::new(Semaphore::new(REQUESTS_WEIGHT_MAX));
-    let service =
-        Service { node, intake, allowances: Allowances::default(), reads: room(), changes: room() };
+    let service = Service {
+        node,
+        intake,
+        allowances: Allowances::default(),
+        reads: room(),
+        changes: room(),
+        urgent_checks: Semaphore::new(URGENT_CHECKS_MAX),
+        other_checks: Semaphore::new(OTHER_CHECKS_MAX),
+    };
     routes.add_service(OrdersServer::new(service).max_decoding_message_size(MESSAGE_BYTES_MAX))
 }
 
@@ -132,11 +145,18 @@ impl Orders for Service {
         self.epoch()?;
         let asked: GatewayRequest = request.get_ref().parse()?;
         let weight = Command::Request(asked.signed.clone()).weight();
-        let is_read = matches!(asked.signed.request.ask, Ask::Read(_) | Ask::List { .. });
-        let room = take_room(if is_read { &self.reads } else { &self.changes }, weight)?;
+        let (room, checks) = match asked.signed.request.ask {
+            Ask::Cancel(_) | Ask::Sweep(_) | Ask::Timer { .. } => {
+                (&self.changes, &self.urgent_checks)
+            }
+            Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) => (&self.reads, &self.other_checks),
+        };
+        let room = take_room(room, weight)?;
 
         let chain = self.node.chain;
+        let turn = checks.acquire().await;
         let verified = self.node.workers.run(move || VerifiedRequest::new(asked, &chain)).await;
+        drop(turn);
         let request = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
         let interest = Interest::Answers(request.signed().clone());
         let mut logged = self.log(interest, Call::Request { request, weight })?;

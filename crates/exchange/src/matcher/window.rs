@@ -1,0 +1,36 @@
+//! How many orders a leader may have unjudged, so that none waits long for the log.
+//!
+//! It is what the log has judged in the time that an order should take. While the sequencers keep up,
+//! that doubles with each round trip. Otherwise the queue stays here, where cancels overtake it and
+//! orders can be turned away unchecked. See `journal/bugs/burst_stops_fills.md`.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+/// Each exchange keeps this many more in the sequencers' queue, so busy ones come to equal shares.
+const ORDERS_MIN: usize = 64;
+/// How long orders may queue at the sequencers. A wallet repeats a cancel after 100 ms.
+const QUEUE_TIME: Duration = Duration::from_millis(25);
+
+#[derive(Default)]
+pub struct Window {
+    /// When each recent parcel was judged, and how many orders it had.
+    judged: VecDeque<(Instant, usize)>,
+    orders: usize,
+}
+
+impl Window {
+    pub fn note_judged(&mut self, orders: usize, now: Instant) {
+        self.judged.push_back((now, orders));
+        self.orders += orders;
+    }
+
+    /// A call that waits behind no order gets through the log in `round_trip`.
+    pub fn size(&mut self, round_trip: Duration, now: Instant) -> usize {
+        let is_old = |(at, _): &mut (Instant, usize)| now - *at > round_trip + QUEUE_TIME;
+        while let Some((_, orders)) = self.judged.pop_front_if(is_old) {
+            self.orders -= orders;
+        }
+        ORDERS_MIN + self.orders
+    }
+}

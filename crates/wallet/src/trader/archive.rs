@@ -53,7 +53,6 @@ enum Fleeting {
 #[derive(Default)]
 struct Layer {
     last_entry: u64,
-    bytes: usize,
     values: BTreeMap<Key, Vec<u8>>,
     fleeting: BTreeMap<Fleeting, Vec<Key>>,
 }
@@ -191,11 +190,6 @@ impl Archive {
         !self.recent.lock().closed.is_empty()
     }
 
-    /// How much has come since the last checkpoint.
-    pub fn open_bytes(&self) -> usize {
-        self.recent.lock().open.bytes
-    }
-
     /// The last of the log's entries that the tree is known to have. Filing one again does no harm.
     pub fn last_filed(&self) -> u64 {
         let read = |transaction: ReadTransaction| {
@@ -283,9 +277,7 @@ impl Archive {
     fn put(&self, shelf: &Shelf, number: u64, value: &impl BorshSerialize) -> Key {
         let key = (self.shelves.place_of(shelf), number);
         let bytes = borsh::to_vec(value).expect("writing to memory cannot fail");
-        let open = &mut self.recent.lock().open;
-        open.bytes += bytes.len();
-        open.values.insert(key, bytes);
+        self.recent.lock().open.values.insert(key, bytes);
         key
     }
 

@@ -8,7 +8,6 @@ use std::collections::VecDeque;
 use std::sync::atomic::Ordering;
 use std::sync::{Arc, mpsc};
 use std::thread::JoinHandle;
-use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::UnboundedSender;
 use veil_desk::Record;
@@ -22,18 +21,18 @@ use super::views::OrderFill;
 use super::writing::{Job, Writer};
 use crate::{Rollup, Vault, VaultError};
 
-/// A checkpoint costs several syncs, so the next waits this long, or until the past has grown by [`LAYER_BYTES`].
-const CHECKPOINT_GAP: Duration = Duration::from_millis(500);
-const LAYER_BYTES: usize = 512 << 10;
-/// Once this much waits in memory, the log waits for the archive.
-const UNFILED_BYTES_MAX: usize = 16 << 20;
+/// A checkpoint costs several syncs, so it waits for this many changes of notes and orders.
+const CHANGES_MIN: usize = 4096;
+/// After this many the log waits for the archive, so that what a start reads has a bound.
+const CHANGES_MAX: usize = 4 * CHANGES_MIN;
 
 /// Nothing here waits for the disk, but dropping it does.
 pub(super) struct Records {
     pub index: Index,
     pub archive: Arc<Archive>,
     last_entry: u64,
-    next_checkpoint: Instant,
+    /// The changes since the last checkpoint. A start takes the first one that the desk offers.
+    changes: usize,
     /// `None` if nothing is saved.
     writer: Option<(mpsc::Sender<Job>, JoinHandle<()>)>,
     /// For each sync under way, its last entry and the last fill and spend up to there.
@@ -67,7 +66,7 @@ impl Records {
             index: Index::default(),
             archive: archive.into(),
             last_entry: first - 1,
-            next_checkpoint: Instant::now(),
+            changes: CHANGES_MIN,
             writer: None,
             syncs: VecDeque::new(),
         };
@@ -106,6 +105,7 @@ impl Records {
     }
 
     pub fn append(&mut self, record: Box<Record>) {
+        self.changes += record.notes.len() + record.orders.len() + record.facts.len();
         self.add(Entry::Record(record));
     }
 
@@ -115,12 +115,10 @@ impl Records {
 
     /// A checkpoint only repeats the records before it, so it is left out while the archive is busy.
     pub fn checkpoint(&mut self, record: Box<Record>) {
-        let unfiled = self.archive.open_bytes();
-        let is_early = Instant::now() < self.next_checkpoint && unfiled < LAYER_BYTES;
-        if is_early || (self.archive.is_filing() && unfiled < UNFILED_BYTES_MAX) {
+        if self.changes < CHANGES_MIN || (self.archive.is_filing() && self.changes < CHANGES_MAX) {
             return;
         }
-        self.next_checkpoint = Instant::now() + CHECKPOINT_GAP;
+        self.changes = 0;
         self.archive.close_layer(self.last_entry);
         self.add(Entry::Checkpoint(record, self.index.clone()));
         self.add(Entry::Continued);

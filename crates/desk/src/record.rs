@@ -179,7 +179,7 @@ impl Fact {
 }
 
 impl Record {
-    fn changes(&self) -> usize {
+    pub fn changes(&self) -> usize {
         self.notes.len()
             + self.orders.len()
             + self.fills.len()

@@ -105,7 +105,7 @@ impl Records {
     }
 
     pub fn append(&mut self, record: Box<Record>) {
-        self.changes += record.notes.len() + record.orders.len() + record.facts.len();
+        self.changes += record.changes();
         self.add(Entry::Record(record));
     }
 

@@ -16,6 +16,7 @@ from pathlib import Path
 HERE = Path(__file__).resolve().parent
 PATIENCE_S = 600
 LISTS = tomllib.loads((HERE / "open.toml").read_text())
+LONG: list[str] = LISTS["long"]
 OPEN: dict[str, str] = LISTS["open"]
 UPGRADES: dict[str, list[str]] = LISTS["upgrades"]
 
@@ -23,13 +24,13 @@ UPGRADES: dict[str, list[str]] = LISTS["upgrades"]
 def cases() -> Iterator[str]:
     texts = {path.stem: path.read_text() for path in sorted(HERE.glob("*.py"))}
     names = [name for name, text in texts.items() if re.search(r"^ *main\(", text, re.MULTILINE)]
-    if unknown := {*OPEN, *UPGRADES} - set(names):
+    if unknown := {*LONG, *OPEN, *UPGRADES} - set(names):
         sys.exit(f"open.toml names scripts that do not exist: {sorted(unknown)}")
     for name in names:
         if name in UPGRADES:
             yield from (f"upgrade::{name}::{commit}" for commit in UPGRADES[name])
             continue
-        yield f"repro::{name}"
+        yield f"long::{name}" if name in LONG else f"repro::{name}"
         if re.search(r'\bCONTROL\b|"control"', texts[name]):
             yield f"control::{name}"
 

@@ -49,7 +49,7 @@ fn demo() -> Command {
 fn repro(case: &str) -> Trial {
     let mut run = command("python3 -B tests/repro/run.py");
     match Vec::from_iter(case.split("::"))[..] {
-        ["repro", name] => run.arg(name),
+        ["repro" | "long", name] => run.arg(name),
         ["control", name] => run.args([name, "control"]),
         ["upgrade", name, commit] => {
             run.arg(name).env("VEIL_OLD", format!("{ROOT}/target/releases/{commit}/veil"))

@@ -100,8 +100,7 @@ impl Desk {
     fn take_end(&mut self, ended: Ended, position: Position, era: Era) {
         let may_be_behind = self.search.is_under_way();
         let has_seen_break = ended.row.as_ref().is_some_and(|row| row.ticket.era != era);
-        let may_lack_fills =
-            has_seen_break && self.search.finished <= self.search.last_before_break;
+        let may_lack_fills = has_seen_break && !self.search.has_searched_this_era();
         let order = match ended.row.clone().filter(|row| self.is_own_row(row)) {
             Some(row) => self.take_row(row, position, None).map(|order| {
                 order.has_stood |=

@@ -197,8 +197,8 @@ impl Desk {
             _ => None,
         };
         let outcome = match &pending.shape {
-            // An earlier start may have sent it, and only a round would have shown that.
-            _ if !pending.is_decided && pending.places && self.search.finished == 0 => {
+            // Another start or device may have sent it, and only a round would have shown that.
+            _ if !pending.is_decided && pending.places && !self.search.has_searched_this_era() => {
                 Outcome::Unknown
             }
             _ if !pending.is_decided && pending.missing > 0 => Outcome::Failed(Failure::Deadline),

@@ -91,6 +91,8 @@ impl Desk {
                 keys.push(key);
                 made[0].undo.made.push(name);
             }
+            let spent = Vec::from_iter(made.iter().map(|made| made.undo.spent.key()));
+            self.pass_round_on(&spent, &keys);
             if news != News::Sighted {
                 self.journal.add_spend(Spend {
                     sequence: 0,

@@ -90,6 +90,10 @@ impl Desk {
         let market =
             if let Wish::Place(place) = call.wish { Some(place.market.pair()) } else { None };
         let moment = self.moment_to_decide().filter(|_| !self.must_wait(market))?;
+        // A break may have lost the id of an order that has traded, which only its fills then show.
+        if !self.search.has_searched_this_era() {
+            return None;
+        }
         let mut order = match call.wish {
             Wish::Place(place) => match self.order_to_place(id, &place, call)? {
                 Ok(order) => order,

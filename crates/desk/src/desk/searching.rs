@@ -44,6 +44,13 @@ impl Lookup {
 }
 
 impl Search {
+    /// The notes that the round has yet to be shown unspent.
+    fn unvouched(&self) -> impl Iterator<Item = &Key> {
+        let asked = self.lookups.values().flat_map(|lookup| &lookup.checks);
+        let checks = self.unchecked.iter().chain(asked.map(|(key, _, check)| (key, check)));
+        checks.filter(|(_, check)| check.is_for_round).map(|(key, _)| key)
+    }
+
     /// The most steps of one line in a look-up.
     fn line_page(&self) -> u32 {
         PAGE * 8u32.pow(self.widenings)
@@ -131,6 +138,16 @@ impl Desk {
         }
     }
 
+    /// A round that is waiting to hear of a move's `spent` notes goes on with those that it `made`.
+    /// Its own look-up will show it nothing new, if someone else has told of the move first.
+    pub(super) fn pass_round_on(&mut self, spent: &[Key], made: &[Key]) {
+        if self.search.unvouched().any(|key| spent.contains(key)) {
+            for key in made {
+                self.add_check(*key, Check { steps: STEPS_FIRST, is_for_round: true });
+            }
+        }
+    }
+
     fn add_check(&mut self, key: Key, Check { steps, is_for_round }: Check) {
         let check = self.search.unchecked.entry(key).or_insert(Check { steps, is_for_round });
         check.steps = check.steps.max(steps);
@@ -199,11 +216,9 @@ impl Desk {
     /// Ends the round if nothing is left of it.
     pub(super) fn close_round(&mut self) {
         let search = &mut self.search;
-        let asked =
-            search.lookups.values().flat_map(|lookup| &lookup.checks).map(|(.., check)| check);
         let is_over = search.finished < search.started
             && !search.is_listing
-            && !search.unchecked.values().chain(asked).any(|check| check.is_for_round);
+            && search.unvouched().next().is_none();
         if is_over {
             search.finished = search.started;
             search.waiting.retain(|id| {

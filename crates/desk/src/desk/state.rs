@@ -236,6 +236,11 @@ impl Search {
     pub fn is_under_way(&self) -> bool {
         self.is_wanted || self.finished < self.started
     }
+
+    /// Whether a whole round has passed since the desk started, and since the latest break.
+    pub fn has_searched_this_era(&self) -> bool {
+        self.finished > self.last_before_break
+    }
 }
 
 impl Pending {

@@ -1,10 +1,11 @@
 //! What a folder shows of orders that another has placed.
 
-use veil_desk::{Quote, Status, Summary};
+use veil_desk::{Input, Quote, Status, Summary, Wish};
 use veil_market::ExchangeId;
 use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
+use veil_protocol::PostedAction;
 
 use crate::scene::*;
 
@@ -74,4 +75,55 @@ fn another_device_shows_a_quote_as_its_exchange_has_it_or_says_that_it_cannot_kn
     world.set_exchange_up(ExchangeId(0), false);
     assert_eq!(look(&mut world, phone, &stated).status, Status::Unknown);
     world.settle();
+}
+
+/// A laptop has made several moves and then a sale, whose id a restore has lost. Returns a phone that
+/// was offline meanwhile, and the first actions that it has missed.
+fn phone_that_missed_a_sale() -> (World, Device, Vec<PostedAction>) {
+    let mut world = World::new(0, 1);
+    let laptop = world.trader(&[(FEE, 10 * UNIT), (ETH, 60 * UNIT)]);
+    let buyer = world.trader(&[(FEE, 10 * UNIT), (USDC, 10_000 * UNIT)]);
+    let phone = world.restore_phrase(laptop);
+    place(&mut world, buyer, "bid", limit(Buy, 5, 100));
+    world.run(ms(1000));
+    world.back_up();
+    world.set_online(phone, false);
+    let mut first_actions = Vec::new();
+    for level in 0..6 {
+        place(&mut world, laptop, &format!("ask {level}"), limit(Sell, 1, 200 + level));
+        if level == 1 {
+            first_actions = world.actions();
+        }
+    }
+    assert_eq!(place(&mut world, laptop, "sale", limit(Sell, 1, 100)).traded.fills, 1);
+    // With these funds the phone could sell again before it has caught up.
+    world.deposit(phone, &[(FEE, UNIT), (ETH, UNIT)]);
+    world.restore();
+    world.decide_break();
+    // The phone no longer takes the old era for the current one.
+    world.run(ms(6000));
+    place(&mut world, buyer, "second bid", limit(Buy, 5, 100));
+    world.set_online(phone, true);
+    (world, phone, first_actions)
+}
+
+/// The phone's scan tells of a move at each moment of its search in turn.
+#[test]
+fn no_other_device_opens_a_traded_id_again_after_a_restore() {
+    for steps in 0..40 {
+        for is_restarted in [false, true] {
+            let (mut world, phone, first_actions) = phone_that_missed_a_sale();
+            if is_restarted {
+                world.crash(phone);
+                world.start(phone);
+            }
+            let again = world.call(phone, "sale", Wish::Place(limit(Sell, 1, 100)));
+            (0..steps).for_each(|_| world.step());
+            for action in first_actions {
+                world.input(phone, Input::Settled(action.into()));
+            }
+            assert_eq!(done(&world.wait(again).outcome).traded.fills, 1);
+            assert_eq!(world.trades(), 1, "after {steps} steps");
+        }
+    }
 }

@@ -20,13 +20,6 @@ fn an_order_that_needs_no_funds_does_not_make_the_desk_panic() {
     run_seed(2967);
 }
 
-/// This bug is open: see `journal/bugs/order-seeds-fail.md`.
-#[test]
-#[should_panic(expected = "invariant 3: a second order has one id")]
-fn no_other_device_opens_a_traded_id_again_after_a_restore() {
-    run_seed(5395);
-}
-
 #[test]
 fn a_seed_gives_the_same_run_each_time() {
     assert_eq!(run_seed(43), run_seed(43));

@@ -222,13 +222,6 @@ impl Rollup {
         is_believed.then_some(GenuineReceipt(receipt)).ok_or(BadAnswer::Unsigned)
     }
 
-    /// [`Self::verify`] for news that will not be compared with the ledger's batches. Those alone
-    /// can confirm a receipt that they have passed.
-    pub fn verify_unsettled(&self, receipt: Receipt) -> Result<GenuineReceipt, BadAnswer> {
-        let is_passed = receipt.promise.is_passed_by(&self.terms.load().settled);
-        if is_passed { Err(BadAnswer::False) } else { self.verify(receipt) }
-    }
-
     /// [`Self::verify`] for each receipt, at about a third of the cost when all are good.
     pub fn verify_all(&self, receipts: Vec<Receipt>) -> Vec<Result<GenuineReceipt, BadAnswer>> {
         let charter = &self.terms.load().charter;

@@ -3,8 +3,6 @@
 //! The wallet's state holds each receipt that it has taken until that settles, and is saved whole. A busy
 //! daemon has hundreds of thousands. So it leaves those with the desk, and the scan takes each as it settles.
 
-use std::collections::HashMap;
-
 use veil_api::gateway;
 use veil_api::ledger::Excerpt;
 use veil_chain::Header;
@@ -22,16 +20,14 @@ impl Wallet {
     /// Reads the desk's actions that a scan up to `finalized` should find.
     pub(super) async fn expect_spends(&mut self, finalized: &Header) {
         let mut after = self.state.spends_taken;
-        self.loans.expected = HashMap::new();
+        self.backlog.begin_scan();
         while let Ok(page) = self.trader.spends(after).await {
-            let known = self.loans.expected.len();
             after = page.last().map_or(after, |spend| spend.sequence);
             let is_expected = |spend: &Spend| {
                 spend.receipt.as_ref().is_some_and(|receipt| is_due(receipt, &finalized.rollup))
             };
             let due = page.into_iter().filter(is_expected);
-            self.loans.expected.extend(due.map(|spend| (spend.legs[0].nullifier(), spend)));
-            if self.loans.expected.len() == known {
+            if !self.backlog.expect(due) {
                 return;
             }
         }
@@ -39,16 +35,13 @@ impl Wallet {
 
     /// Adds what the desk knows to an `entry` of `excerpt`, if that keeps the desk's receipt.
     pub(super) fn with_expected(&mut self, entry: Entry, excerpt: &Excerpt) -> Entry {
-        let spend = self.loans.expected.remove(&entry.event.id);
+        let spend = self.backlog.take_expected(&entry.event.id);
         let is_kept =
             |spend: &Spend| spend.receipt.as_ref().is_some_and(|receipt| keeps(excerpt, receipt));
         let Some(Spend { sequence, receipt, order, time, .. }) = spend.filter(is_kept) else {
             return entry;
         };
-        self.loans.kept.insert(sequence);
-        while self.loans.kept.remove(&(self.state.spends_taken + 1)) {
-            self.state.spends_taken += 1;
-        }
+        self.state.spends_taken = self.backlog.mark_found(sequence, self.state.spends_taken);
         let order = match (order, entry.event.activity) {
             (Some((id, market)), Activity::Trade(swap)) => {
                 let usual = || self.rollup().usual_market([swap.give.asset, swap.get.asset]);

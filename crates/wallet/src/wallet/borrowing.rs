@@ -55,10 +55,10 @@ impl Wallet {
         }
         // The desk would wait for the notes that this command has borrowed so far.
         self.give_back().await;
-        self.loans.are_open = true;
+        self.loans.open();
         let fees = FEES_WANTED * self.rollup().fee();
         match self.call_desk(Wish::Borrow { loan: LoanId::BRIEF, funds, fees }).await? {
-            Outcome::Done(Effect::Lent(name)) => self.loans.borrowed.push(Nullifier::of_key(&name)),
+            Outcome::Done(Effect::Lent(name)) => self.loans.add(&[Nullifier::of_key(&name)]),
             Outcome::Failed(Failure::NoFunds | Failure::NoFees) => {}
             _ => return Err(Error::NotFreed),
         }
@@ -83,8 +83,7 @@ impl Wallet {
     /// Returns whether no order has taken or spent any of `notes`.
     async fn borrow(&mut self, view: &mut View, mut notes: Vec<Nullifier>) -> bool {
         notes.retain(|note| view.holds(note));
-        self.loans.borrowed.extend(&notes);
-        self.loans.are_open = true;
+        self.loans.add(&notes);
         self.confer(view, Duration::ZERO).await;
         notes.iter().all(|note| view.holds(note) && !view.is_in_use(note))
     }

@@ -29,9 +29,9 @@ impl Wallet {
     /// zero, the desk first searches for what other devices have done.
     pub(super) async fn confer(&mut self, view: &mut View, patience: Duration) {
         let exiting = view.notes().filter(|note| self.is_exiting(view, note));
-        self.loans.exiting = exiting.map(OwnedNote::nullifier).collect();
-        self.loans.operators_clock = view.now();
-        self.loans.is_frozen = view.ledger.finalized.frozen && !view.is_behind;
+        self.conference.exiting = exiting.map(OwnedNote::nullifier).collect();
+        self.conference.operators_clock = view.now();
+        self.conference.is_frozen = view.ledger.finalized.frozen && !view.is_behind;
         // An earlier release's fills must have their numbers before the desk finds any.
         if self.state.remains.is_some() {
             return;
@@ -39,7 +39,7 @@ impl Wallet {
         if !patience.is_zero() {
             let Ok(found) = self.brief_desk(patience).await else { return };
             view.knows_orders |= found.has_searched;
-            self.loans.has_searched |= found.has_searched;
+            self.conference.has_searched |= found.has_searched;
             // A note that the search's spends leave over must not pass for one that the desk has just made.
             view.knows_orders &= self.take_spends(view).await.is_ok();
         }
@@ -65,11 +65,7 @@ impl Wallet {
 
     /// Frees the notes that the running command has borrowed, but for those that it keeps.
     pub(super) async fn give_back(&mut self) {
-        self.loans.borrowed.clear();
-        if std::mem::take(&mut self.loans.are_open)
-            && !self.vault.is_released()
-            && self.state.remains.is_none()
-        {
+        if self.loans.close() && !self.vault.is_released() && self.state.remains.is_none() {
             // If this fails, any later briefing does the same.
             let _ = self.brief_desk(Duration::ZERO).await;
         }
@@ -142,7 +138,7 @@ impl Wallet {
             if sightings.len() == self.state.sightings.len() { sightings.len() } else { 0 };
         let mut has_searched = false;
         loop {
-            let is_frozen = self.loans.is_frozen && told == self.state.sightings.len();
+            let is_frozen = self.conference.is_frozen && told == self.state.sightings.len();
             let holdings = self
                 .trader
                 .confer(Briefing { sightings, is_frozen, ..self.briefing() }, patience)
@@ -179,12 +175,13 @@ impl Wallet {
 
     /// One with no sightings.
     fn briefing(&self) -> Briefing {
-        let offered = self.offers_open_at(self.loans.operators_clock).map(|offer| offer.nullifier);
-        let exiting = self.loans.exiting.iter().copied();
+        let offered =
+            self.offers_open_at(self.conference.operators_clock).map(|offer| offer.nullifier);
+        let exiting = self.conference.exiting.iter().copied();
         Briefing {
             sightings: Vec::new(),
             is_frozen: false,
-            borrowed: self.loans.borrowed.clone(),
+            borrowed: self.loans.notes().to_vec(),
             kept: offered.chain(self.reserved_notes()).chain(exiting).collect(),
             spared: self.state.exposures.offered_elsewhere().collect(),
         }
@@ -207,13 +204,13 @@ impl Wallet {
                     .as_ref()
                     .is_some_and(|receipt| !receipt.promise.is_passed_by(&settled))
             };
-            if self.loans.leaves_backlog
+            if self.backlog.is_left_out
                 && let Some(first) = spends.iter().position(is_unsettled)
             {
                 spends.truncate(first);
             }
             let Some(last) = spends.last().map(|spend| spend.sequence) else { return Ok(()) };
-            spends.retain(|spend| !self.loans.kept.remove(&spend.sequence));
+            self.backlog.pass_over_found(&mut spends);
             // The desk may come to a merge by one of its notes before it has found the other.
             // That and all that follows from it must wait, even for a later page.
             spends.append(&mut early);

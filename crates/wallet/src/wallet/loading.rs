@@ -51,6 +51,8 @@ impl Wallet {
             state,
             running: None,
             loans: Default::default(),
+            backlog: Default::default(),
+            conference: Default::default(),
             awaited: "",
             warnings: Mutex::default(),
             is_scratch: false,

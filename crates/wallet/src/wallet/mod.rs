@@ -19,6 +19,7 @@ mod elsewhere;
 mod entries;
 mod error;
 mod exit;
+mod expected;
 mod exposure;
 mod flight;
 mod funding;
@@ -29,6 +30,7 @@ mod invoices;
 mod leaving;
 pub(crate) mod legacy;
 mod loading;
+mod loans;
 mod notes;
 mod offer_times;
 mod offered_elsewhere;
@@ -83,7 +85,9 @@ pub struct Wallet {
     settled: Scanner,
     state: State,
     running: Option<Running>,
-    loans: state::Loans,
+    loans: loans::Loans,
+    backlog: expected::Backlog,
+    conference: state::Conference,
     /// What the user was last told that the wallet waits for.
     awaited: &'static str,
     /// What the running command has warned of.

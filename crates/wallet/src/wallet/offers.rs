@@ -162,7 +162,7 @@ impl Wallet {
         let timing = drafted.timing.map(|timing| Timing { until, ..timing });
         let offer = Offer { timing, ..drafted }.seal(self.rollup())?;
         self.state.signatures.add_leg(key, salt, expiry);
-        self.loans.are_open = true;
+        self.loans.open();
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });
         Ok(offer)
     }

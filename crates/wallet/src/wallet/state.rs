@@ -1,14 +1,13 @@
 //! What a wallet saves, beside the checkpoint of its scan. Each part has its rules in a file of its own.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
-use veil_desk::RequestTag;
-use veil_desk::{Sighting, Spend};
+use veil_desk::{RequestTag, Sighting};
 use veil_protocol::Height;
 use veil_protocol::Receipt;
 use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
@@ -193,23 +192,13 @@ pub(super) struct Unconfirmed {
     pub deadline: Height,
 }
 
-/// What a briefing of the desk needs beyond the saved state.
+/// What the wallet remembers between briefings of the desk, and does not save.
 #[derive(Default)]
-pub(super) struct Loans {
-    /// The notes that the running command is about to spend.
-    pub borrowed: Vec<Nullifier>,
-    /// Whether the desk may have lent that command any, or has yet to hear what it did.
-    pub are_open: bool,
+pub(super) struct Conference {
     /// These three are as in the latest view.
     pub exiting: Vec<Nullifier>,
     pub operators_clock: Option<u64>,
     pub is_frozen: bool,
     /// Whether the desk has finished a search since the wallet was opened.
     pub has_searched: bool,
-    /// The desk's actions that the scan should find, by the first note that each spends.
-    pub expected: HashMap<Nullifier, Spend>,
-    /// The numbers of those that it has found, beyond [`State::spends_taken`].
-    pub kept: HashSet<u64>,
-    /// The latest view lacks the desk's unsettled actions, as there are too many.
-    pub leaves_backlog: bool,
 }

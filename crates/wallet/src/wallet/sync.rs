@@ -21,7 +21,7 @@ const STATUS_AGE_MAX: Duration = Duration::from_secs(5);
 
 /// The desk's unsettled actions, when there are very many.
 #[derive(PartialEq)]
-enum Backlog {
+enum Unsettled {
     IsNeeded,
     MayWait,
 }
@@ -36,14 +36,14 @@ impl Wallet {
         }
     }
 
-    /// The view may [lack the desk's unsettled actions](super::state::Loans::leaves_backlog).
+    /// The view may lack the desk's unsettled actions, if they are too many.
     pub(super) async fn catch_up_to_view(&mut self) -> Result<View, Error> {
         self.running = None;
         self.take_directory().await?;
         // A desk that keeps running searches by itself.
-        let has_searched = self.loans.has_searched || self.trader.is_daemon();
+        let has_searched = self.conference.has_searched || self.trader.is_daemon();
         let search = if has_searched { Duration::ZERO } else { OPERATOR_PATIENCE };
-        let view = self.sync_within(OPERATOR_PATIENCE, search, Backlog::MayWait).await?;
+        let view = self.sync_within(OPERATOR_PATIENCE, search, Unsettled::MayWait).await?;
         self.hand_over_remains(&view).await?;
         Ok(view)
     }
@@ -56,13 +56,13 @@ impl Wallet {
     /// Catches up with everything. A node that is down is noted in the view, and no error.
     pub(super) async fn sync(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.sync_within(OPERATOR_PATIENCE, OPERATOR_PATIENCE, Backlog::IsNeeded).await
+        self.sync_within(OPERATOR_PATIENCE, OPERATOR_PATIENCE, Unsettled::IsNeeded).await
     }
 
     /// [`Self::sync`] for a command that is likely to sign actions.
     pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
-        self.sync_within(PATIENCE_TO_ACT, OPERATOR_PATIENCE, Backlog::IsNeeded).await
+        self.sync_within(PATIENCE_TO_ACT, OPERATOR_PATIENCE, Unsettled::IsNeeded).await
     }
 
     /// [`Self::sync`] for a command that only reads, telling the user what it could not find out.
@@ -107,7 +107,7 @@ impl Wallet {
         &mut self,
         patience: Duration,
         search: Duration,
-        backlog: Backlog,
+        unsettled: Unsettled,
     ) -> Result<View, Error> {
         let connection = self.connection.clone();
         let operator = connection.operator_status(patience);
@@ -125,8 +125,8 @@ impl Wallet {
         {
             view.operator = Err(error);
         }
-        self.loans.leaves_backlog =
-            backlog == Backlog::MayWait && self.has_long_backlog(&view).await.unwrap_or(false);
+        self.backlog.is_left_out =
+            unsettled == Unsettled::MayWait && self.has_long_backlog(&view).await.unwrap_or(false);
         self.sight_old_deposits(&view);
         self.apply_receipts(&mut view);
         self.take_old_fills(&mut view).await;
@@ -166,7 +166,7 @@ impl Wallet {
             self.confer(view, search).await;
             view.knows_orders |= search.is_zero();
         }
-        if !self.loans.leaves_backlog {
+        if !self.backlog.is_left_out {
             self.follow_operator(view).await?;
         }
         self.look_doubts_up(view).await

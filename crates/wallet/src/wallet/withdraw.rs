@@ -147,7 +147,7 @@ impl Wallet {
         self.state.reservations.push(reservation);
         self.give_back().await;
         let waited = self.wait_for(Goal::Distance(batch)).await;
-        self.loans.are_open = true;
+        self.loans.open();
         let rollup = &self.connection.rollup;
         self.state.reservations.retain(|it| it.intent != intent && it.holds(rollup));
         waited?;

@@ -40,11 +40,6 @@ impl Wallet {
         }
     }
 
-    /// Whether a command with this id has ended for good.
-    pub fn has_outcome(&self, id: &RequestId) -> Result<bool, Error> {
-        Ok(self.intent_of(id)?.is_some_and(|intent| intent.conclusion.is_some()))
-    }
-
     /// Makes the intent for `command` the running one: an earlier run's, or else a new one.
     pub(super) fn take_up(&mut self, command: Command) -> Result<Option<Claim>, Error> {
         let Command { request, id, wait } = command;

@@ -97,7 +97,7 @@ fn phone_that_missed_a_sale() -> (World, Device, Vec<PostedAction>) {
     }
     assert_eq!(place(&mut world, laptop, "sale", limit(Sell, 1, 100)).traded.fills, 1);
     // With these funds the phone could sell again before it has caught up.
-    world.deposit(phone, &[(FEE, UNIT), (ETH, UNIT)]);
+    world.deposit(phone, &[(FEE, 100 * UNIT), (ETH, 600 * UNIT)]);
     world.restore();
     world.decide_break();
     // The phone no longer takes the old era for the current one.

@@ -39,6 +39,8 @@ pub struct Progress {
     pub moves: u64,
     /// The p50 and the p99 of the waits for the last few seconds' receipts.
     pub recent_waits: Option<[Duration; 2]>,
+    /// The p50 and the p99 of the waits from receipt to final, for the trades that were last seen final.
+    pub recent_finality: Option<[Duration; 2]>,
     pub last_refusal: Option<String>,
 }
 
@@ -81,6 +83,9 @@ impl fmt::Display for Progress {
                 write!(f, ", {finalized} final, {moves} moves")?;
                 if let Some([p50, p99]) = self.recent_waits {
                     write!(f, "; lately p50 {p50:.1?}, p99 {p99:.1?}")?;
+                }
+                if let Some([p50, p99]) = self.recent_finality {
+                    write!(f, "; to final p50 {p50:.1?}, p99 {p99:.1?}")?;
                 }
                 self.last_refusal
                     .iter()

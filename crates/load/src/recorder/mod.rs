@@ -47,6 +47,7 @@ pub(crate) struct Recorder {
     pause: Pause,
     requotes: Waits,
     recent: Waits,
+    recent_finality: Waits,
     recent_since: Duration,
     /// When a trade was last answered or written, or none was open.
     last_advance: Instant,
@@ -69,6 +70,7 @@ impl Recorder {
             pause: Pause::default(),
             requotes: Waits::new(),
             recent: Waits::new(),
+            recent_finality: Waits::new(),
             recent_since: Duration::ZERO,
             last_advance: Instant::now(),
             progress: Progress { phase: Phase::Trading, ..Progress::default() },
@@ -154,10 +156,10 @@ impl Recorder {
             Event::Final(batch) => self.settled.add(batch),
         }
         if at >= self.recent_since + RECENT {
-            let waits = std::mem::take(&mut self.recent).percentiles(Duration::from_secs(1));
-            let both = waits.p50.zip(waits.p99);
-            self.progress.recent_waits =
-                both.map(|(p50, p99)| [p50, p99].map(Duration::from_secs_f64));
+            self.progress.recent_waits = take_p50_and_p99(&mut self.recent);
+            // Blocks can be further apart than these reports.
+            self.progress.recent_finality =
+                take_p50_and_p99(&mut self.recent_finality).or(self.progress.recent_finality);
             self.recent_since = at;
         }
         self.close(false)
@@ -239,6 +241,9 @@ impl Recorder {
             Some((_, Err(_))) => {}
         }
         if let Some(Verdict::Final { at, late }) = verdict {
+            if let Some((receipted, _)) = row.answer {
+                self.recent_finality.add(at.saturating_sub(receipted));
+            }
             row.finalized = Some(at);
             self.progress.finalized += 1;
             self.summary.late += u64::from(late);
@@ -279,4 +284,9 @@ impl Recorder {
         }
         Ok((summary, self.model))
     }
+}
+
+fn take_p50_and_p99(waits: &mut Waits) -> Option<[Duration; 2]> {
+    let seconds = std::mem::take(waits).percentiles(Duration::from_secs(1));
+    Some([seconds.p50?, seconds.p99?].map(Duration::from_secs_f64))
 }

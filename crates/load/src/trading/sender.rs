@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tokio_util::task::TaskTracker;
 use veil_protocol::{Breach, Refusal};
 
@@ -16,6 +16,9 @@ use crate::workload::Trade;
 
 /// How long a trade goes on being signed again.
 const REPLAN_PATIENCE: Duration = Duration::from_secs(60);
+/// When more trades wait to be tried again than can be in this time, the rest count as refused. Traders
+/// do not send the orders of a whole overload again after it.
+const REPLAN_QUEUE_PATIENCE: Duration = Duration::from_secs(10);
 
 /// The pause before a trade is signed again doubles, so that retries cannot keep a queue full.
 const REPLAN_PAUSE_MIN: Duration = Duration::from_millis(5);
@@ -71,9 +74,9 @@ impl<V: Venue> Sender<V> {
                 Err(reason) if deserves_replan(&reason) && began.elapsed() < REPLAN_PATIENCE => {
                     drop(permit.take());
                     sleep(pause).await;
-                    permit = self.replans.acquire().await.ok();
-                    if began.elapsed() > REPLAN_PATIENCE + REPLAN_PAUSE_MAX {
-                        break Err(reason);
+                    match timeout(REPLAN_QUEUE_PATIENCE, self.replans.acquire()).await {
+                        Ok(granted) => permit = granted.ok(),
+                        Err(_) => break Err(reason),
                     }
                     self.events.send(Event::Replanned);
                     pause = REPLAN_PAUSE_MAX.min(2 * pause);

@@ -7,6 +7,7 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use foldhash::HashSet;
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, RngExt, SeedableRng};
 
@@ -63,32 +64,34 @@ impl Reference {
         self.share_over(tokens, Share::WHOLE)
     }
 
-    /// The same for only the trades in the markets of `share`, and the traders who deal in those.
+    /// The same for only the trades in the markets of `share`.
+    ///
+    /// Most traders could deal in several shares, and a block takes only so many deposits. So a share
+    /// draws its trades beforehand, and leaves out the traders and holdings that those never touch.
     pub fn share_over(&self, tokens: usize, share: Share) -> Result<Workload, ReferenceError> {
+        let workload = self.fund_all(tokens, share)?;
+        if share == Share::WHOLE {
+            return Ok(workload);
+        }
+        let sides =
+            self.fund_all(tokens, share)?.trades.flat_map(|trade| [trade.maker, trade.taker]);
+        Ok(narrow(workload, &sides.map(|side| (side.trader, side.token)).collect()))
+    }
+
+    /// The trades of `share`, with the traders and funds of the whole traffic.
+    fn fund_all(&self, tokens: usize, share: Share) -> Result<Workload, ReferenceError> {
         let tokens = tokens.clamp(2, TOKENS);
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(self.seed);
         let arrivals = self.arrivals(&mut rng)?;
         let market =
             Market::draw(self.traders, tokens, &mut rng).ok_or(ReferenceError::TooFewTraders)?;
-        let mut traders = Vec::new();
-        let mut places = vec![None; market.portfolios.len()];
-        for (name, portfolio) in market.portfolios.iter().enumerate() {
-            if share.concerns(portfolio.tokens()) {
-                places[name] = Some(traders.len() as Trader);
-                traders.push(name as u64);
-            }
-        }
         let (mut dealer, funding) = Dealer::new(market, rng);
-        let own =
-            |funds: Funding| Some(Funding { trader: places[funds.trader as usize]?, ..funds });
-        let funding = funding.into_iter().filter_map(own).collect();
         let trades = arrivals.zip(1..).filter_map(move |(due, row)| {
-            let own = |side: Side| Some(Side { trader: places[side.trader as usize]?, ..side });
             let [maker, taker] = dealer.deal(share)?;
-            Some(Trade { row, due, maker: own(maker)?, taker: own(taker)? })
+            Some(Trade { row, due, maker, taker })
         });
         Ok(Workload {
-            traders,
+            traders: (0..self.traders.into()).collect(),
             tokens,
             funding,
             fee_tokens: self.fee_tokens(),
@@ -116,6 +119,25 @@ impl Reference {
         }
         Ok(Arrivals::new(self.rate, self.length, self.burst, Xoshiro256PlusPlus::from_rng(rng)))
     }
+}
+
+/// Keeps only the holdings that are `used`, and their traders.
+fn narrow(workload: Workload, used: &HashSet<(Trader, Token)>) -> Workload {
+    let mut places = vec![0; workload.traders.len()];
+    let mut funding = workload.funding;
+    funding.retain(|funds| used.contains(&(funds.trader, funds.token)));
+    let mut traders = Vec::new();
+    for holdings in funding.chunk_by_mut(|one, other| one.trader == other.trader) {
+        let former = holdings[0].trader as usize;
+        places[former] = traders.len() as Trader;
+        traders.push(workload.traders[former]);
+        holdings.iter_mut().for_each(|funds| funds.trader = places[former]);
+    }
+    let trades = workload.trades.map(move |trade| {
+        let own = |side: Side| Side { trader: places[side.trader as usize], ..side };
+        Trade { maker: own(trade.maker), taker: own(trade.taker), ..trade }
+    });
+    Workload { traders, funding, trades: Box::new(trades), ..workload }
 }
 
 /// Draws trades that both sides can pay for.
@@ -252,6 +274,14 @@ mod tests {
         }
         assert!(trades(5000, 1).len().abs_diff(count) < count / 100);
         assert!(["0/3", "4/3", "1/0", "3"].iter().all(|text| text.parse::<Share>().is_err()));
+    }
+
+    #[test]
+    fn a_share_funds_only_what_its_trades_touch() {
+        let workload = reference(5000, 1).share_over(TOKENS, "2/6".parse().unwrap()).unwrap();
+        let sides = workload.trades.flat_map(|trade| [trade.maker, trade.taker]);
+        let used = HashSet::from_iter(sides.map(|side| (side.trader, side.token)));
+        assert!(used == workload.funding.iter().map(|row| (row.trader, row.token)).collect());
     }
 
     #[test]

@@ -21,12 +21,6 @@ impl Share {
     pub(super) fn has(self, [one, other]: [Token; 2]) -> bool {
         (one + other) % self.count == self.number % self.count
     }
-
-    /// Whether it has a market in any two of these tokens.
-    pub(super) fn concerns(self, tokens: impl Iterator<Item = Token> + Clone) -> bool {
-        let has_market = |one| tokens.clone().any(|other| one != other && self.has([one, other]));
-        tokens.clone().any(has_market)
-    }
 }
 
 impl FromStr for Share {

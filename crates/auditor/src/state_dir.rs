@@ -1,13 +1,14 @@
 //! The directory in which an audit keeps its place: its nullifier set, and a bookmark.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::{File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::ChainState;
+use veil_disk::checked;
 use veil_disk::durable::{self, at};
-use veil_protocol::{ChainId, Encoded, Format, hash_of};
+use veil_protocol::{ChainId, Encoded, Format};
 use veil_store::Location;
 
 use crate::{Error, LateBatch};
@@ -54,28 +55,21 @@ impl StateDir {
     }
 
     pub(crate) fn read(&self) -> Result<Option<Bookmark>, Error> {
-        let path = self.path.join(BOOKMARK_FILE);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
-            bytes => bytes.map_err(at(&path)).map_err(Error::State)?,
+        let contents = match checked::read(&self.path.join(BOOKMARK_FILE)) {
+            Err(error) if error.kind() == ErrorKind::InvalidData => {
+                return Err(self.unusable("its bookmark is damaged"));
+            }
+            contents => contents.map_err(Error::State)?,
         };
-        let whole = bytes.split_first_chunk().filter(|(sum, body)| **sum == checksum(body));
-        let (_, body) = whole.ok_or_else(|| self.unusable("its bookmark is damaged"))?;
-        Bookmark::decode(body).map(Some).map_err(|cause| self.unusable(cause))
+        contents.as_deref().map(Bookmark::decode).transpose().map_err(|cause| self.unusable(cause))
     }
 
     /// The nullifiers that it speaks of must be on disk already.
     pub(crate) fn write(&self, bookmark: &Bookmark) -> Result<(), Error> {
-        let body = bookmark.encode();
-        durable::write(&self.path.join(BOOKMARK_FILE), &[&checksum(&body), &body[..]].concat())
-            .map_err(Error::State)
+        checked::write(&self.path.join(BOOKMARK_FILE), &bookmark.encode()).map_err(Error::State)
     }
 
     pub(crate) fn unusable(&self, cause: impl ToString) -> Error {
         Error::UnusableState { dir: self.path.clone(), cause: cause.to_string() }
     }
-}
-
-fn checksum(body: &[u8]) -> [u8; 32] {
-    hash_of("veil/audit-bookmark", &body)
 }

@@ -2,6 +2,7 @@
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
+pub mod checked;
 mod data_key;
 pub mod durable;
 mod machine;
@@ -11,4 +12,4 @@ pub mod tiered;
 pub mod uncached;
 
 pub use data_key::{DataKey, OpenError};
-pub use machine::{Memory, free_disk_bytes, is_in_memory, total_disk_bytes};
+pub use machine::{Memory, free_disk_bytes, is_in_memory, least_free_disk_bytes, total_disk_bytes};

@@ -59,6 +59,13 @@ pub fn free_disk_bytes(dir: &Path) -> io::Result<u64> {
     disk_bytes(dir, |disk| disk.f_bavail)
 }
 
+/// What can still be written to the fullest of the disks that hold `dirs`.
+///
+/// Nodes decide by this what they may promise, so a disk that cannot be measured counts as full.
+pub fn least_free_disk_bytes(dirs: &[impl AsRef<Path>]) -> u64 {
+    dirs.iter().map(|dir| free_disk_bytes(dir.as_ref()).unwrap_or(0)).min().unwrap_or(0)
+}
+
 /// Whether `dir` is on a file system that exists only in memory.
 pub fn is_in_memory(dir: &Path) -> bool {
     const TMPFS_MAGIC: u32 = 0x0102_1994;

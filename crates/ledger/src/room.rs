@@ -5,7 +5,7 @@
 //! gaps let batches in flight settle, and owners leave.
 
 use std::convert::Infallible;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
@@ -15,7 +15,7 @@ use tokio::time::{sleep, timeout};
 use tonic::Status;
 use veil_api::ledger::proto::RoomRequest;
 use veil_chain::Transaction;
-use veil_disk::{free_disk_bytes, total_disk_bytes};
+use veil_disk::{least_free_disk_bytes, total_disk_bytes};
 use veil_replication::Need;
 
 use crate::group_time::GroupTime;
@@ -106,12 +106,13 @@ impl Room {
     }
 }
 
-fn percent_left(dir: &std::path::Path, reserve_mib: Option<u64>) -> Option<u32> {
+/// Returns `None` if no reserve is to be kept.
+fn percent_left(dir: &Path, reserve_mib: Option<u64>) -> Option<u32> {
     let reserve = match reserve_mib {
         Some(mib) => mib.saturating_mul(1 << 20),
-        None => RESERVE_BYTES.min(total_disk_bytes(dir).ok()? / 4),
+        None => total_disk_bytes(dir).map_or(RESERVE_BYTES, |total| RESERVE_BYTES.min(total / 4)),
     };
-    let percent = free_disk_bytes(dir).ok()?.saturating_mul(100).checked_div(reserve)?;
+    let percent = least_free_disk_bytes(&[dir]).saturating_mul(100).checked_div(reserve)?;
     Some(percent.min(TRADES_PERCENT.into()) as u32)
 }
 
@@ -128,6 +129,14 @@ fn of_group(members: Vec<Option<u32>>, leader: Option<usize>) -> u32 {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_disk_that_cannot_be_measured_counts_as_full() {
+        let dir = tempfile::tempdir().unwrap();
+        assert_eq!(percent_left(dir.path(), Some(1)), Some(100));
+        assert_eq!(percent_left(&dir.path().join("gone"), Some(1)), Some(0));
+        assert_eq!(percent_left(&dir.path().join("gone"), None), Some(0));
+    }
 
     #[test]
     fn the_group_has_the_room_that_its_leader_and_a_majority_have() {

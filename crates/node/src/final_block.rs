@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 
 use tokio::sync::watch;
 use veil_api::ledger::{LedgerClient, LedgerError, LedgerStatus};
-use veil_disk::durable;
-use veil_protocol::{Height, hash_of};
+use veil_disk::{checked, durable};
+use veil_protocol::Height;
 
 use crate::LedgerTip;
 
@@ -85,15 +85,10 @@ async fn has(
 
 /// A damaged file counts as none, so that it cannot keep a node from a sound ledger.
 fn read(path: &Path) -> Option<Seen> {
-    let (seen, sum): (Seen, [u8; 32]) = borsh::from_slice(&std::fs::read(path).ok()?).ok()?;
-    (sum == checksum(seen)).then_some(seen)
+    borsh::from_slice(&checked::read(path).ok()??).ok()
 }
 
 fn write(path: &Path, seen: Seen) -> io::Result<()> {
     path.parent().map(durable::create_dir).transpose()?;
-    durable::write(path, &borsh::to_vec(&(seen, checksum(seen)))?)
-}
-
-fn checksum(seen: Seen) -> [u8; 32] {
-    hash_of("veil/node/final-block", &seen)
+    checked::write(path, &borsh::to_vec(&seen)?)
 }

@@ -1,11 +1,10 @@
-//! Small files that hold one value: a checksum, a format version and the value in borsh.
+//! [Checked files](checked) that hold one value: a format version, and the value in borsh.
 
-use std::{fs, io, path::Path};
+use std::{io, path::Path};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_disk::checked;
 use veil_disk::durable::{self, at};
-
-use crate::error::damage;
 
 /// The version of everything in the data directory, the log included, but for two files.
 const FORMAT_VERSION: u16 = 1;
@@ -17,8 +16,7 @@ pub(crate) fn encode(value: &impl BorshSerialize) -> io::Result<Vec<u8>> {
 }
 
 fn encode_as(version: u16, value: &impl BorshSerialize) -> io::Result<Vec<u8>> {
-    let body = borsh::to_vec(&(version, value))?;
-    Ok([blake3::hash(&body).as_slice(), &body].concat())
+    Ok(checked::with_checksum(&borsh::to_vec(&(version, value))?))
 }
 
 pub(crate) fn write(path: &Path, value: &impl BorshSerialize) -> io::Result<()> {
@@ -27,7 +25,7 @@ pub(crate) fn write(path: &Path, value: &impl BorshSerialize) -> io::Result<()> 
 
 /// `None` if there is no such file.
 pub(crate) fn read<T: BorshDeserialize>(path: &Path) -> io::Result<Option<T>> {
-    read_with(path, decode)
+    read_with(path, parse)
 }
 
 pub(crate) fn write_second(path: &Path, value: &impl BorshSerialize) -> io::Result<()> {
@@ -39,28 +37,26 @@ pub(crate) fn read_either<First: BorshDeserialize, T: BorshDeserialize>(
     path: &Path,
     migrate: impl FnOnce(First) -> T,
 ) -> io::Result<Option<T>> {
-    read_with(path, |bytes| match version_and_body(bytes)? {
+    read_with(path, |contents| match version_and_body(contents)? {
         (SECOND_VERSION, body) => borsh::from_slice(body),
-        _ => decode(bytes).map(migrate),
+        _ => parse(contents).map(migrate),
     })
 }
 
-fn read_with<T>(path: &Path, decode: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<Option<T>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        bytes => bytes.and_then(|bytes| decode(&bytes)).map(Some).map_err(at(path)),
-    }
+fn read_with<T>(path: &Path, parse: impl FnOnce(&[u8]) -> io::Result<T>) -> io::Result<Option<T>> {
+    checked::read(path)?.map(|contents| parse(&contents).map_err(at(path))).transpose()
 }
 
-fn version_and_body(bytes: &[u8]) -> io::Result<(u16, &[u8])> {
-    let parts = bytes.split_first_chunk::<32>();
-    let checked = parts.filter(|(checksum, body)| blake3::hash(body) == **checksum);
-    let (_, mut body) = checked.ok_or_else(|| damage("wrong checksum"))?;
-    Ok((u16::deserialize(&mut body)?, body))
+fn version_and_body(mut contents: &[u8]) -> io::Result<(u16, &[u8])> {
+    Ok((u16::deserialize(&mut contents)?, contents))
 }
 
 pub(crate) fn decode<T: BorshDeserialize>(bytes: &[u8]) -> io::Result<T> {
-    match version_and_body(bytes)? {
+    parse(checked::verify(bytes)?)
+}
+
+fn parse<T: BorshDeserialize>(contents: &[u8]) -> io::Result<T> {
+    match version_and_body(contents)? {
         (FORMAT_VERSION, body) => borsh::from_slice(body),
         (other, _) => Err(io::Error::new(
             io::ErrorKind::Unsupported,

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::sleep;
-use veil_disk::{Memory, free_disk_bytes};
+use veil_disk::{Memory, least_free_disk_bytes};
 use veil_node::DiskWatch;
 use veil_protocol::BATCH_ACTIONS_MAX;
 use veil_replication::{Need, Replica};
@@ -52,8 +52,7 @@ impl Resources {
             .as_ref()
             .map_or(0, |it| ((it.unstored_batches + 1) * BATCH_ACTIONS_MAX) as u64);
         let history = self.history.borrow().clone();
-        // A disk that cannot even be measured is not one to promise anything on.
-        let free = self.dirs.iter().map(|dir| free_disk_bytes(dir).unwrap_or(0)).min().unwrap_or(0);
+        let free = least_free_disk_bytes(&self.dirs);
         let nullifier_room = history.map_or(u64::MAX, |history| history.room().unwrap_or(0));
         if free.saturating_sub(unstored * STORED_BYTES_PER_ACTION) >> 20 < self.reserves.disk_mib {
             Some("disk")

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use futures::{FutureExt, StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -108,7 +109,11 @@ impl Link {
 
 impl<Tag: Clone> Dialler<Tag> {
     async fn run(mut self) {
-        let mut pause = PAUSE_MIN;
+        let backoff = ExponentialBuilder::new()
+            .with_min_delay(PAUSE_MIN)
+            .with_max_delay(PAUSE_MAX)
+            .without_max_times();
+        let mut pauses = backoff.build();
         while !self.queued.is_closed() || !self.queued.is_empty() {
             let dialled = Instant::now();
             let Err(cause) = self.converse().await;
@@ -117,8 +122,10 @@ impl<Tag: Clone> Dialler<Tag> {
             if self.queued.is_closed() || self.events.send(closed).await.is_err() {
                 return;
             }
-            let has_lasted = dialled.elapsed() > PAUSE_MAX;
-            pause = if has_lasted { PAUSE_MIN } else { PAUSE_MAX.min(2 * pause) };
+            if dialled.elapsed() > PAUSE_MAX {
+                pauses = backoff.build();
+            }
+            let pause = pauses.next().unwrap_or(PAUSE_MAX);
             // A member's clients would otherwise all come back at one moment.
             sleep(pause.mul_f64(rand::random_range(0.5..1.5))).await;
         }

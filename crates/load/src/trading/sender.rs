@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use backon::{BackoffBuilder, ExponentialBuilder};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -67,19 +68,24 @@ impl<V: Venue> Sender<V> {
     }
 
     async fn see_through(self: Arc<Self>, turn: Turn, trade: Trade) {
-        let (began, mut pause, mut sent) = (Instant::now(), REPLAN_PAUSE_MIN, None);
+        let began = Instant::now();
+        let mut pauses = ExponentialBuilder::new()
+            .with_min_delay(REPLAN_PAUSE_MIN)
+            .with_max_delay(REPLAN_PAUSE_MAX)
+            .without_max_times()
+            .build();
+        let mut sent = None;
         let mut permit = None;
         let answer = loop {
             match self.venue.attempt(turn, &trade, &mut sent).await {
                 Err(reason) if deserves_replan(&reason) && began.elapsed() < REPLAN_PATIENCE => {
                     drop(permit.take());
-                    sleep(pause).await;
+                    sleep(pauses.next().unwrap_or(REPLAN_PAUSE_MAX)).await;
                     match timeout(REPLAN_QUEUE_PATIENCE, self.replans.acquire()).await {
                         Ok(granted) => permit = granted.ok(),
                         Err(_) => break Err(reason),
                     }
                     self.events.send(Event::Replanned);
-                    pause = REPLAN_PAUSE_MAX.min(2 * pause);
                 }
                 answer => break answer,
             }

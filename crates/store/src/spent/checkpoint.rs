@@ -4,7 +4,6 @@
 //! start may ask for the set as it was at the checkpoint before the last, so nothing later than that,
 //! the *floor*, is written into the leaves or the index.
 
-use std::fs;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -12,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use veil_disk::durable::{self, at};
+use veil_disk::{checked, durable};
 use veil_protocol::{Encoded, Format};
 
 use super::checked_keys::ChecksumsHash;
@@ -80,14 +79,13 @@ impl Manifest {
     /// `None` if there is none.
     pub fn read(dir: &Path) -> Result<Option<Self>, Error> {
         let path = dir.join(FILE);
-        let bytes = match fs::read(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-            bytes => bytes.map_err(at(&path))?,
+        let contents = match checked::read(&path) {
+            Err(error) if error.kind() == io::ErrorKind::InvalidData => {
+                return Err(Error::damaged_cache(&path));
+            }
+            contents => contents?,
         };
-        let parts = bytes.split_first_chunk::<32>();
-        let checked = parts.filter(|(hash, body)| blake3::hash(body) == **hash);
-        let (_, body) = checked.ok_or_else(|| Error::damaged_cache(&path))?;
-        Ok(Some(Self::decode(body).map_err(io::Error::other)?))
+        Ok(contents.as_deref().map(Self::decode).transpose().map_err(io::Error::other)?)
     }
 
     /// The next start will rebuild.
@@ -139,8 +137,7 @@ impl Checkpoints {
             runs: runs.iter().map(|run| run.place.clone()).collect(),
             addition: addition.as_ref().map(|addition| addition.record()).unwrap_or_default(),
         };
-        let body = manifest.encode();
-        durable::write(&self.dir.join(FILE), &[blake3::hash(&body).as_slice(), &body].concat())?;
+        checked::write(&self.dir.join(FILE), &manifest.encode())?;
 
         self.floor.store(manifest.floor, Relaxed);
         *last = Last { len: manifest.len(), _runs: runs };

@@ -15,7 +15,7 @@ use crate::membership::{Membership, Seating, Seats};
 use crate::network::Network;
 use crate::node::Node;
 use crate::parting::Parting;
-use crate::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide};
+use crate::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide, reign_of};
 use crate::testimony::Run;
 use crate::types::Position;
 use crate::{port, resumption};
@@ -224,9 +224,16 @@ impl<'a> Join<'a> {
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         let floor = decide(&reports, Seating::of(&members), uptime, is_witnessed);
         let floor = floor.or_else(|waiting| self.resumed_floor(&reports).ok_or(waiting));
-        if let Ok(Floor { lineup, .. }) = floor {
-            // Until then its log could show it as the voter that once had its seat.
+        if let Ok(Floor { lineup, ballot, .. }) = floor {
             let is_vouched = self.node.standing.lock().condition == Condition::Vouched;
+            let unknown = self.node.memo.tenancy().unknown_to(&members, reign_of(ballot.term));
+            if !unknown.is_empty() && !is_vouched {
+                return Err(format!(
+                    "a call from members {unknown:?}, as its folder is a copy from before they were \
+                     added; start them, or give them up with `veil cluster trust-disk`"
+                ));
+            }
+            // Until then its log could show it as the voter that once had its seat.
             if !lineup.latest.members().has(self.node.config.member) && !is_vouched {
                 return Err("the group's leader to take it in".into());
             }

@@ -56,6 +56,7 @@ mod status;
 mod succession;
 mod survey;
 mod takeover;
+mod tenancy;
 mod testimony;
 mod timing;
 mod trust;

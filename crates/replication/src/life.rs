@@ -25,7 +25,8 @@ use crate::peers::Client;
 use crate::proposal::{self, Proposer, Queued};
 use crate::roster::Roster;
 use crate::succession::Succession;
-use crate::survey::Condition;
+use crate::survey::{Condition, reign_of};
+use crate::tenancy::Tenancy;
 use crate::{Config, EntryShortener, Error, Leadership, compaction, peers, resizing, takeover};
 
 /// How long a stopping replica waits for the machine, a snapshot and the log.
@@ -75,7 +76,7 @@ impl Life {
         let ballot = disk.extent().ballot.unwrap_or_default();
         // Emptying every disk is the operator's way to give up all that the group has promised.
         if condition != Condition::Blank {
-            memo.recall_milestone();
+            memo.recall_group();
         }
         match condition == Condition::Restarted && memo.claim(ballot, disk.last()) {
             true => condition = Condition::Resuming,
@@ -139,6 +140,7 @@ impl Life {
             let (monitor, forwarding) = (Monitor::new(node, raft), proposal::forward(queued, raft));
             let compaction = compaction::run(node, raft);
             tokio::try_join!(
+                keep_noting_tenancy(node),
                 monitor.run(),
                 join.catch_up(raft),
                 forwarding,
@@ -150,6 +152,17 @@ impl Life {
             outcome = serving => outcome,
             Err(error) = background => Err(error),
         }
+    }
+}
+
+/// This begins after the survey, which needs the tenancy that the last run noted.
+async fn keep_noting_tenancy(node: &Node) -> Result<Infallible, Error> {
+    let mut roster = node.roster.members.subscribe();
+    loop {
+        let reign = reign_of(node.disk.extent().ballot.unwrap_or_default().term);
+        let tenancy = Tenancy::of(&roster.borrow_and_update(), reign);
+        node.memo.note_tenancy(tenancy)?;
+        roster.changed().await.expect("the roster outlives this call");
     }
 }
 

@@ -12,6 +12,7 @@ use veil_disk::durable::at;
 
 use crate::files::blocking;
 use crate::membership::Seats;
+use crate::tenancy::Tenancy;
 use crate::testimony::{Released, Run};
 use crate::types::{Ballot, Incarnation, Incarnations, Milestone, Position};
 use crate::{Config, record};
@@ -37,6 +38,8 @@ struct Note {
     running_since: Option<u64>,
     /// It is a fact about the group, so it outlasts a [renunciation](Memo::renounce).
     milestone: Option<Milestone>,
+    /// This outlasts a renunciation too.
+    tenancy: Tenancy,
 }
 
 pub(crate) struct Memo {
@@ -87,9 +90,12 @@ impl Memo {
         fits
     }
 
-    /// Takes up the last run's milestone, whichever disk this is.
-    pub fn recall_milestone(&self) {
-        self.state.lock().note.milestone = self.read().and_then(|(_, note)| note.milestone);
+    /// Takes up what the last run knew of the group, whichever disk this is.
+    pub fn recall_group(&self) {
+        let Some((_, last)) = self.read() else { return };
+        let note = &mut self.state.lock().note;
+        note.milestone = last.milestone;
+        note.tenancy = last.tenancy;
     }
 
     /// Other users can write to the directory, so only a file of the data's own user counts.
@@ -119,7 +125,8 @@ impl Memo {
     /// the memo said of them may be from before it ran on another machine.
     pub fn renounce(&self) {
         let mut state = self.state.lock();
-        let note = Note { milestone: state.note.milestone, ..Note::default() };
+        let Note { milestone, tenancy, .. } = state.note;
+        let note = Note { milestone, tenancy, ..Note::default() };
         *state = State { note, ..State::default() };
         state.note.incarnations[self.member] = Some(self.fresh);
         // One that is left names an incarnation that the others will not confirm.
@@ -159,6 +166,14 @@ impl Memo {
 
     pub fn milestone(&self) -> Option<Milestone> {
         self.state.lock().note.milestone
+    }
+
+    pub fn note_tenancy(&self, tenancy: Tenancy) -> io::Result<()> {
+        self.change(|note| note.tenancy = tenancy)
+    }
+
+    pub fn tenancy(&self) -> Tenancy {
+        self.state.lock().note.tenancy
     }
 
     pub fn note_witnesses(&self, witnesses: Seats) -> io::Result<()> {

@@ -160,6 +160,44 @@ fn a_founder_on_an_empty_disk_or_one_from_when_it_was_alone_waits_for_the_newcom
     }
 }
 
+/// The founder of a group that has grown to three is put back to when it was alone. All are down.
+fn put_back_the_founders_whole_folder() -> (Group, Client) {
+    let (mut group, mut client) = running(1, Tuning::default());
+    let copy = group.disk(0).with_extension("copy");
+    group.kill(0);
+    copy_tree(&group.disk(0), &copy);
+    group.start_all();
+    grow(&mut group, &mut client, 2);
+
+    (0..3).for_each(|member| group.kill(member));
+    group.wipe(0);
+    fs::rename(copy, group.disk(0)).unwrap();
+    (group, client)
+}
+
+#[test]
+fn a_founder_whose_whole_folder_is_from_when_it_was_alone_waits_for_the_newcomers() {
+    let (mut group, mut client) = put_back_the_founders_whole_folder();
+    for _ in 0..2 {
+        group.start(0).unwrap();
+        assert_waits(&group, 0, "a call from members [1, 2]");
+        group.kill(0);
+    }
+    group.start_all();
+    client.write(&group, 10);
+    client.check(&group);
+}
+
+#[test]
+fn the_operator_can_give_up_the_members_that_an_old_folder_does_not_name() {
+    let (mut group, _) = put_back_the_founders_whole_folder();
+    group.start_trusted(0);
+    group.wait_ready(0);
+    group.kill(0);
+    group.start_all();
+    Client::new(100).write(&group, 10);
+}
+
 #[test]
 fn a_trusted_backup_from_before_a_removal_goes_on_without_those_that_have_left() {
     let (mut group, mut client) = running(3, Tuning::default());

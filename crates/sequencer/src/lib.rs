@@ -47,6 +47,7 @@ mod rebuild;
 mod receipt_signer;
 mod recent_entries;
 mod resources;
+mod rounds;
 mod saved_rules;
 mod second_check;
 mod self_check;

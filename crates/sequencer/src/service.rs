@@ -29,6 +29,7 @@ use crate::archive::Found;
 use crate::history::Probe;
 use crate::node::Node;
 use crate::ordering::{NullifierStatus, OrderingState, Spender};
+use crate::rounds::Rounds;
 use crate::session::{AT_ONCE, Session};
 
 const CALLERS: &[Role] = &[Role::Gateway, Role::Admin];
@@ -38,21 +39,29 @@ const QUEUED_ANSWERS: usize = 64;
 pub struct Service {
     node: Arc<Node>,
     streams_opened: AtomicU64,
+    /// Each of these costs the leader a message to every follower.
+    barriers: Rounds<Result<(), Status>>,
 }
 
 impl Service {
     pub fn routes(node: Arc<Node>) -> Routes {
-        Routes::new(SequencerServer::new(Self { node, streams_opened: AtomicU64::new(0) }))
+        let service = Self { node, streams_opened: AtomicU64::new(0), barriers: Rounds::new() };
+        Routes::new(SequencerServer::new(service))
     }
 
     /// [`Node::catch_up`], before a question about notes. The leader may have heard of a loss from a
     /// gateway or a builder that cannot reach this replica.
     async fn follow_leader<T>(&self, request: &Request<T>) -> Result<(), Status> {
         require_role(request, CALLERS)?;
-        self.node.catch_up().await?;
-        let leader = self.node.replica.leadership().borrow().leader;
-        let leader = leader.ok_or_else(|| Status::unavailable("the sequencers have no leader"))?;
-        self.node.peers.confirm_log(leader).await
+        let node = self.node.clone();
+        let barrier = async move {
+            node.catch_up().await?;
+            let leader = node.replica.leadership().borrow().leader;
+            let leader =
+                leader.ok_or_else(|| Status::unavailable("the sequencers have no leader"))?;
+            node.peers.confirm_log(leader).await
+        };
+        self.barriers.join(barrier).await
     }
 
     /// Looks at the ordering state, unless that may not be the chain's.
@@ -182,6 +191,9 @@ impl Sequencer for Service {
         let history = node.history.borrow().clone().ok_or_else(Node::loading)?;
         let probed = node.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
         let spenders = self.read(|ordering| spenders(ordering, probed)).await?;
+        if spenders.iter().all(Option::is_none) {
+            return Ok(Response::new(spenders.iter().map(|_| None).collect()));
+        }
         let mut found = Vec::with_capacity(spenders.len());
         for spender in spenders {
             found.push(match spender {

@@ -5,7 +5,6 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesOrdered;
@@ -15,9 +14,8 @@ use veil_orders::{BoundedParcel, VerifiedParcel};
 
 use crate::core::{Call, CallId, Input};
 use crate::node::Node;
+use crate::rounds::ROUND_GAP;
 
-/// The least time between two rounds. What comes after a longer lull does not wait.
-const ROUND_GAP: Duration = Duration::from_millis(2);
 /// A round is split into jobs of about this weight, which take a worker a few milliseconds each.
 pub const JOB_WEIGHT: usize = 192;
 

@@ -19,7 +19,7 @@ It could not get ePrint 2024/1037. It had the paper's bounds only as Plonky3's c
 The review reproduced findings 1 to 4 with throwaway tests, which are not kept.
 
 1. **A funding move shows an exchange the trader's account and holdings.** `Open::funding_move` is a whole action in the clear. In the simulator, a first order to sell 3 ETH showed its exchange a note of 100 FEE, 100 ETH and 500,000 USDC, and that note's origin.
-   A deposit's origin is on the ledger beside its account. So the exchange can put a name to the trader's key, which every exchange knows. Today's wallet sends such a move to a gateway for just [that reason](../docs/wallet.md#keeping-the-account-apart).
+   A deposit's origin is on the ledger beside its account. So the exchange can put a name to the trader's key, which every exchange knows. Today's wallet sends such a move to a gateway for just [that reason](../docs/funds.md#keeping-your-accounts-apart-from-your-trades).
    The exchange needs nothing in the move. Seal it to the operator, as an offer's leg is sealed, or send it through a gateway first.
 2. **One signed `List` lets an exchange watch a trader for ever.** A read has no time limit and names no carrier. The desk lists its rows every minute, and sends the request to every member of every exchange if a gateway has not answered in 100 ms.
    Replayed after 30 days and a break, it gave one exchange a new row at another. That has the market, side, size, price and amounts filled, and the name and commitment that find its legs on the ledger.

@@ -55,7 +55,7 @@ The manual now allows 12 blocks for those. The check was not loosened to match, 
 
 Three smaller things were seen.
 
-- A frozen daemon dates a fill by when it thaws, here up to 8 s late. [The wallet](../docs/wallet.md#history) says within 5 s for a served directory.
+- A frozen daemon dates a fill by when it thaws, here up to 8 s late. [The wallet](../docs/history.md#history) says within 5 s for a served directory.
 - A paused gateway held two orders for over 5 s in each run. In the earlier one, a paused ledger leader held three for 6 to 7 s.
 - At 50d7f3b one `accept` was refused for want of a quorum as the sequencers' leader was killed. It never settled.
 
@@ -160,7 +160,7 @@ While the leading sequencer's clock was an hour ahead, a good offer was refused 
 
 The first kind is new, and it seems to be the price of a fix. To mend the row that was an hour late, 47816d1 lets no row be later than its block. So a block with an early
 time overrules a wallet that saw the right one. Withdrawals and moves in those blocks are an hour early too, though the check counts only fills.
-[The manual](../docs/wallet.md#history) of that commit promises those rows their own moment. The third kind came just after the clock jumps, and its cause was not found.
+[The manual](../docs/history.md#history) of that commit promises those rows their own moment. The third kind came just after the clock jumps, and its cause was not found.
 
 **The checker's own faults.** A first run was stopped at the power cut of all servers, because the checker did not expect a guarded feed to be refused with 503 while
 the exchange is down. Before that, it took the second exchange's name for `exchange-1`, which on several machines is a member of the first.

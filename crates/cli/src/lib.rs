@@ -38,5 +38,5 @@ pub use vectors::version;
 
 /// The manual's Rust examples must compile.
 #[cfg(doctest)]
-#[doc = include_str!("../../../docs/exchange.md")]
+#[doc = include_str!("../../../docs/rust.md")]
 struct Manual;

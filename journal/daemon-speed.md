@@ -86,3 +86,4 @@ A command's profile is flat. It loads the desk, makes each note's key again, and
 - **The desk's thread is the bottleneck.** It takes 35% of the CPU time, or 125 to 175 µs an order, so at 5,000 a second orders and reads queue for it. The archive's encoding and hashing could move to the writer's thread, and orders could be hashed in lanes.
 - **An order costs more as the tree grows,** probably because each still dirties two random pages. One holds what would undo its fill, which is kept for a day though it is useless once the fill is final.
 - **What fills the memory was not traced.** One guess is that a wallet locks its pages, so the allocator can give none back, while each catching up and each filing has a new thread.
+  Another, from reading the code, is that a scan holds all of the desk's actions that have settled since the last one, in `Backlog`. Neither was measured.

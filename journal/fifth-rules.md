@@ -110,3 +110,10 @@ no cancelled order came back, and only the live step could close a line.
 ## Switched off
 
 No command starts the fifth rules, because nothing places standing orders yet. Turn them on, in `veil cluster init` and `veil operator upgrade`, once the exchanges and the wallet do, and once the wallet's exit sends closures.
+
+## On a running cluster
+
+`tests/repro/thousands_of_fills_offline.py` fills one order 5,000 times while its owner is away. Real proofs settle those, with no top-up. It audits the chain and stops every node but the ledger. A new folder then finds all 5,000 fills from the phrase,
+and its exit ends in a freeze and a claim of 5,000 USDC and 30 ETH. `.ci/long` runs it.
+
+The cluster tests in `outrunning.rs` cover an operator that fills an order ahead of its owner's exit. Their sequencers are unchanged, and only hide the fills. No cluster test has a sequencer that goes on filling after it has seen the exit.

@@ -26,6 +26,17 @@ The same seeds were played at commit a8730965, and nine failed.
 
 Eight divided by zero when the desk looked for a note for a resting order that needed no funds, probably a quote that had sold out. That is fixed, and `an_order_that_needs_no_funds_does_not_make_the_desk_panic` plays one of them.
 
-**Seed 5395 is open,** as the expected failure `no_other_device_opens_a_traded_id_again_after_a_restore`. An order has one fill, and an unnoticed restore then loses its id. Another device gets the same call 77 ms later, and opens the id again.
-Seed 8286 above may have been the same. The guess was that the device placed it before it had searched after the break. But making orders wait for that search did not mend the seed, so that change was dropped.
-All other seeds passed with it and the first fix.
+In seed 5395 an order has one fill, and an unnoticed restore then loses its id. Another device gets the same call 77 ms later, and opens the id again. Seed 8286 above may have been the same. A model found two causes.
+
+1. The desk placed an order before it had searched after the break. Now an order waits for a whole round, as it does after a start. Quotes have random ids, and do not wait.
+2. A round could end before it had followed every note. It asked about a note, and something else told of that note's move first, such as an older look-up or the wallet's scan. The round's own answer then made no new note, so the round never asked about the successors.
+   Now a move passes the round's check on to the notes that it makes, whoever tells of it. This fault was in every round, also the first after a start.
+
+The first fix had been tried alone, and dropped because the seed still failed. That was a wrong conclusion. A trace with it showed a finished round that had not found the fill, which led to the second cause.
+
+With both fixes the seed plays other calls, so its passing shows nothing. `no_other_device_opens_a_traded_id_again_after_a_restore` is now a script, in which the scan tells of a move at each step of the search in turn. It fails with either fix taken out.
+Its first forms passed without the fixes, because the phone signed on a note that was spent, was declined, and caught up meanwhile. It now has a larger, fresh note.
+
+**Weighed and dropped.** Checking the successors of every move during a round is simpler, but a wallet that keeps making moves would never end a round.
+
+**What remains.** A round takes a gateway's word that a note is unspent. It also ends, and asks for another, if the desk cannot believe a receipt that the gateway shows. After a restore, an order that is placed just then could still repeat one that has traded. No test plays that.

@@ -50,3 +50,16 @@ small suites, the scripts and the demo run together, with the simulator on idle 
 They had 28,000 words by `wc -w`, against a budget of 15,000. Lists of tests, constraint groups, faults and commands went, as the code or `--help` states them.
 What is left is numbered rules, byte layouts, limits and arguments of soundness. A client in another language needs the layouts, because the `.proto` files
 carry most objects as opaque bytes. We stopped there.
+
+## Checked files, free disk and backing off
+
+A later pass took the three mechanisms that a review had found repeated.
+
+**Checked files.** `veil_disk::checked` now writes and reads a replica's records, the spent set's checkpoint, a builder's final block and an audit's bookmark. The first two already had its layout, and the others had not been released.
+Key files, `trust` and `.owner` keep their own checks, because people and other programs read them as text. The two files of markets' rules keep theirs too. One is released, so moving it would add a migration and remove nothing.
+
+**Free disk.** The review proposed one sampler for all nodes. Their loops turned out to share only the measurement: a sequencer also weighs memory and its followers, and a ledger replica asks its peers.
+So they now share `least_free_disk_bytes`, with one rule: a disk that cannot be measured is full. The ledger used to take such a disk for a healthy one.
+
+**Backing off.** We expected about twenty loops, and found three whose pauses grow. Two now use the `backon` crate. The third is the desk's, which must be a pure function of the time that it is given.
+The other loops poll at a fixed pace on purpose, because a pause that grows during an outage would be added to the failover.

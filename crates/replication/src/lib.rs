@@ -8,6 +8,41 @@
 //! takes part again. So no acknowledged command is lost while at most a minority of the disks is
 //! emptied, damaged or replaced by an old copy. With a [`Config::memo_dir`], a replica whose machine
 //! has not rebooted can show that its disk is whole, and then needs only a majority.
+//!
+//! # Terms
+//!
+//! | Term | Meaning |
+//! |---|---|
+//! | Seat | One of a group's seven places. It is a member's id in Raft |
+//! | Roster | The address of the machine in each seat. The log says only which seats vote |
+//! | Survey | The questions that a starting member puts to all the others |
+//! | Floor | The greatest vote and log that a survey finds. The member acts as if it had promised them |
+//! | Memo | A note of a member's last vote and entry, kept in its machine's memory and so in no backup |
+//! | Run | One start of a member |
+//! | Incarnation | The runs that have shared one memo |
+//! | Witness | A member that saw another stop in order, and can say that it has not run since |
+//! | Reign | The upper half of a term. It rises when the operator trusts a disk or restores a backup |
+//! | Era | A number that the state machine raises when it gives up its earlier history |
+//!
+//! # A map of the modules
+//!
+//! Start at `life`, which opens the directory, joins the group and runs every task. A module that calls
+//! itself pure holds a rule and does no I/O, so its tests can try every case.
+//!
+//! | Job | Modules |
+//! |---|---|
+//! | The public interface | `replica`, `machine`, `config`, `status`, `error` |
+//! | Running a replica | `life` runs the tasks, `node` is what they share, `monitor` publishes who leads, and `timing` measures |
+//! | The way of a command | `proposal` queues it, `log` stores it, `append` sends it to followers, and `applier` hands it to `machine_thread` |
+//! | Calls between members | `peers` connects, `network` calls, `service` answers, and `wire` and `types` encode |
+//! | The data directory | `claim` locks it, and `disk` judges it. `record`, `files`, `era` and `old_keys` look after its files |
+//! | Snapshots | `growth` says when one is due, `compaction` takes it, and `snapshot` stores, sends and checks it, with the caller's `inspector` |
+//! | Rejoining | `join` drives the rule in `survey`. A majority is enough after a crash (`memo`, `resumption`), an orderly stop (`parting`, `testimony`) or the operator's order (`trust`) |
+//! | Noticing old data | `breaks` tells when the whole group may have gone back, and `tenancy` when a folder is from before the group grew |
+//! | Changing members | `roster` spreads the news, `resizing` makes the log follow it, and `membership` counts majorities |
+//! | Replacing a dead leader | `takeover` does so early, and `silence` says how long to wait otherwise |
+//! | Replacing a poor leader | `succession` hands over, on the evidence of `needs`, `fitness`, `standstill`, `port` and `knocking` |
+//! | Backups and imports | `image` copies a running group and plants the copy, and `amendment` changes a stopped member |
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

@@ -46,6 +46,7 @@ These are single runs of that command on a machine that was busy with compilers,
 | Let the core hold entries back | Not built. It has no timer finer than 20 ms, and the lanes would stay empty |
 | One barrier at a time, with no timer | Not built. It would double the wait across sites, and one that hangs would hold up the next |
 | Gateways merge their clients' look-ups | Not built. One client's look-up in the archive would delay or fail the others' |
+| A gateway has at most four questions at the leader, and asks a follower the rest | [Built](leader-questions-to-followers.patch), and not taken. It passes the sequencers' tests, but its only load run was spoilt by a backlog of proofs, so its gain is not known |
 
 ## What is left
 

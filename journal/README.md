@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options, what failed and why one was chosen. Entries are never pruned, so
-an older one may describe code that has since been replaced, in whole or in part. Its successor is then named here. The [manual](../README.md#documentation)
+an older one may describe code that has since been replaced, in whole or in part. Its successor is then named here. The [manual](../docs/README.md)
 describes the product as it is.
 
 *Measured* means that at least two options were built and timed or counted. *Partly* means that the chosen design was measured and the

@@ -25,14 +25,17 @@ use crate::{Rollup, Vault, VaultError};
 const CHANGES_MIN: usize = 4096;
 /// After this many the log waits for the archive, so that what a start reads has a bound.
 const CHANGES_MAX: usize = 4 * CHANGES_MIN;
+/// Changes of quotes are large and leave fewer facts than this to file, so their checkpoint never waits.
+const FEW_FACTS: usize = 128;
 
 /// Nothing here waits for the disk, but dropping it does.
 pub(super) struct Records {
     pub index: Index,
     pub archive: Arc<Archive>,
     last_entry: u64,
-    /// The changes since the last checkpoint. A start takes the first one that the desk offers.
+    /// The changes since the start or the last checkpoint, and the facts among them.
     changes: usize,
+    facts: usize,
     /// `None` if nothing is saved.
     writer: Option<(mpsc::Sender<Job>, JoinHandle<()>)>,
     /// For each sync under way, its last entry and the last fill and spend up to there.
@@ -66,7 +69,8 @@ impl Records {
             index: Index::default(),
             archive: archive.into(),
             last_entry: first - 1,
-            changes: CHANGES_MIN,
+            changes: 0,
+            facts: 0,
             writer: None,
             syncs: VecDeque::new(),
         };
@@ -106,6 +110,7 @@ impl Records {
 
     pub fn append(&mut self, record: Box<Record>) {
         self.changes += record.changes();
+        self.facts += record.facts.len();
         self.add(Entry::Record(record));
     }
 
@@ -115,10 +120,12 @@ impl Records {
 
     /// A checkpoint only repeats the records before it, so it is left out while the archive is busy.
     pub fn checkpoint(&mut self, record: Box<Record>) {
-        if self.changes < CHANGES_MIN || (self.archive.is_filing() && self.changes < CHANGES_MAX) {
+        let due = if self.archive.is_filing() { CHANGES_MAX } else { CHANGES_MIN };
+        if self.changes < due && self.facts >= FEW_FACTS {
             return;
         }
         self.changes = 0;
+        self.facts = 0;
         self.archive.close_layer(self.last_entry);
         self.add(Entry::Checkpoint(record, self.index.clone()));
         self.add(Entry::Continued);

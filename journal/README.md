@@ -48,6 +48,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [order-log-speed](order-log-speed.md) | How many fills do the sequencers carry? | Hashes in vector lanes, and entries that do not bunch | Measured | |
 | [daemon-speed](daemon-speed.md) | How does one daemon make thousands of orders a second? | Its desk's thread only decides, and reads come from memory | Measured | |
 | [moves-for-orders](moves-for-orders.md) | Why does a trade need moves? | Desks reuse and split notes ahead | Measured | |
+| [leader-intake](leader-intake.md) | How does the sequencers' leader spend less on each order? | It checks and logs in rounds of 2 ms, and shares read barriers | Measured | |
 | [load-at-scale](load-at-scale.md) | How does the load reach 400,000 traders? | Cheaper desks, and runs in shares | Measured | |
 
 ## The ledger's rules
@@ -184,6 +185,8 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [fifth-rules-soundness-review](fifth-rules-soundness-review.md) | The soundness of the fifth rules and of short masks |
 | [fifth-rules-privacy-review](fifth-rules-privacy-review.md) | Their privacy, and that of the new order path's messages |
 | [limits-core](limits-core.md), [limits-wallet](limits-wallet.md) | Which known issues no design removes, and which could be fixed |
+| [limits-going-back](limits-going-back.md) | Three ways of going back to old data that no rule can notice |
+| [order-path-at-scale](order-path-at-scale.md) | Runs of the order path on separate machines |
 | [limits-review](limits-review.md) | Those arguments, of which several do not hold |
 | [changed-tests-after-0.4.0](changed-tests-after-0.4.0.md) | The tests that changed after 7a32b546 |
 | [order-path-tests-review](order-path-tests-review.md) | The tests that changed with the order path |

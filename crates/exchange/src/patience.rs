@@ -11,6 +11,8 @@ const STANDING: Duration = Duration::from_secs(2);
 const OVERLOADED_WAIT_MAX: Duration = Duration::from_millis(50);
 /// Nor would a queue of more orders than this. Four times the capacity fills it within a tenth of a second.
 const BACKLOG_MAX: usize = 8192;
+/// An overload is over once nothing has been turned away for this long. Its queue clears far more often.
+const OVERLOAD_MEMORY: Duration = Duration::from_millis(500);
 /// For this long a new leader takes all that has piled up while there was none.
 const CATCHING_UP: Duration = Duration::from_secs(2);
 
@@ -19,6 +21,7 @@ const CATCHING_UP: Duration = Duration::from_secs(2);
 pub struct Patience {
     /// The first and the last time that it was found slow, since it last cleared.
     slow: Option<(Instant, Instant)>,
+    overloaded_until: Option<Instant>,
     /// The orders that wait.
     pub backlog: usize,
     pub term_began: Option<Instant>,
@@ -34,12 +37,17 @@ impl Patience {
             self.slow = Some((first, now));
         }
         let is_catching_up = self.term_began.is_some_and(|began| now < began + CATCHING_UP);
+        let is_overloaded = now - first > STANDING || Some(now) < self.overloaded_until;
         let wait_max = match is_catching_up {
             false if self.backlog > BACKLOG_MAX => PROMPT,
-            false if now - first > STANDING => OVERLOADED_WAIT_MAX,
+            false if is_overloaded => OVERLOADED_WAIT_MAX,
             _ => WAIT_MAX,
         };
-        now - since > wait_max
+        let is_spent = now - since > wait_max;
+        if is_spent && wait_max < WAIT_MAX {
+            self.overloaded_until = Some(now + OVERLOAD_MEMORY);
+        }
+        is_spent
     }
 }
 
@@ -51,7 +59,8 @@ mod tests {
     fn a_flood_is_cut_short_at_once_unless_a_new_leader_is_catching_up() {
         let start = Instant::now();
         let later = start + Duration::from_millis(60);
-        let flooded = |term_began| Patience { slow: None, backlog: BACKLOG_MAX + 1, term_began };
+        let flooded =
+            |term_began| Patience { backlog: BACKLOG_MAX + 1, term_began, ..Patience::default() };
         assert!(flooded(None).is_spent(start, later));
         assert!(!flooded(Some(start)).is_spent(start, later));
     }

@@ -64,7 +64,7 @@ impl Flight {
         commands >= worth_sending(self.commands).min(GATHERED_MAX)
     }
 
-    pub fn send(&mut self, parcel: &Parcel) {
+    pub fn send(&mut self, parcel: &Parcel, now: Instant) {
         let is_free =
             |command: &&Command| matches!(command, Command::Decline { .. } | Command::Request(_));
         let free_weight = parcel.commands.iter().filter(is_free).map(Command::weight).sum();
@@ -72,19 +72,19 @@ impl Flight {
         let is_order = |command: &&Command| matches!(command, Command::Open(_));
         let orders = parcel.commands.iter().filter(is_order).count();
         let end = parcel.first + commands as u64;
-        self.parcels.push_back(Sent { end, commands, orders, free_weight, at: Instant::now() });
+        self.parcels.push_back(Sent { end, commands, orders, free_weight, at: now });
         self.free_weight += free_weight;
         self.commands += commands;
         self.orders += orders;
     }
 
     /// The commands below the number `next` have been judged.
-    pub fn land(&mut self, next: u64) {
+    pub fn land(&mut self, next: u64, now: Instant) {
         while let Some(sent) = self.parcels.pop_front_if(|sent| sent.end <= next) {
             self.free_weight -= sent.free_weight;
             self.commands -= sent.commands;
             self.orders -= sent.orders;
-            self.window.note_judged(sent.orders, Instant::now());
+            self.window.note_judged(sent.orders, now);
             Stage::Leader.record_since(sent.at, sent.commands);
         }
     }

@@ -123,7 +123,7 @@ impl Matcher {
                     _ = counts.rejections.fetch_add(1, Relaxed)
                 }
                 Event::Judged { term, next } if Some(*term) == self.book.term() => {
-                    self.flight.land(*next)
+                    self.flight.land(*next, Instant::now())
                 }
                 _ => {}
             }

@@ -8,6 +8,8 @@ mod chunk;
 mod flight;
 mod from_log;
 mod from_traders;
+#[cfg(test)]
+mod overload_tests;
 mod state;
 #[cfg(test)]
 mod tests;

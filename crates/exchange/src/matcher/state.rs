@@ -80,7 +80,7 @@ impl Matcher {
         let output = if is_due { self.book.take_output() } else { self.book.take_news() };
         if let Some(candidacy) = &self.candidacy {
             for parcel in output.parcels {
-                self.flight.send(&parcel);
+                self.flight.send(&parcel, Instant::now());
                 let _ = candidacy.to_log.send(ToLog::Parcel(parcel));
             }
         }

@@ -139,6 +139,30 @@ impl Scene {
     }
 }
 
+pub fn parcel_of_one_order() -> Parcel {
+    let mut scene = Scene::leading();
+    let open = scene.sale();
+    scene.send(ToExchange::Open(open.into()), false).unwrap();
+    scene.parcels().remove(0)
+}
+
+#[test]
+fn a_log_that_falls_behind_gets_larger_parcels_and_no_more_orders_but_each_cancel_at_once() {
+    let mut scene = Scene::leading();
+    let mut ids = Vec::new();
+    while scene.matcher.shared.credit.available_permits() > 0 {
+        let open = scene.sale();
+        ids.push(open.ticket.id);
+        scene.send(ToExchange::Open(open.into()), false).unwrap();
+        assert!(ids.len() < 100, "the streams still have credit");
+    }
+    assert!(scene.parcels().len() < ids.len() / 2);
+    for id in ids {
+        scene.ask(Ask::Cancel(vec![id]), false).unwrap();
+        assert_eq!(scene.parcels().len(), 1);
+    }
+}
+
 #[test]
 fn a_member_leads_once_both_streams_have_brought_its_grant() {
     for [first, second] in

@@ -17,7 +17,7 @@ use veil_rpc::{Role, caller_name, require_role};
 
 use super::intake::{Arrival, Content, Intake};
 use super::members::{Allowances, MESSAGE_BYTES_MAX, MemberStream};
-use crate::core::Call;
+use crate::core::{Call, Input};
 use crate::node::Node;
 use crate::subscription::{Interest, Subscription};
 
@@ -72,12 +72,21 @@ impl Service {
         self.node.check_has_no_doubt().map(|()| epoch)
     }
 
-    fn log(&self, interest: Interest, message: Call) -> Result<Logged, Status> {
+    fn subscribe(&self, interest: Interest) -> Result<Logged, Status> {
         let epoch = self.epoch()?;
         let subscription = self.node.core.posts.subscribe(interest);
-        let content = Content::Checked(message);
-        let _ = self.intake.send(Arrival { call: subscription.call, epoch, content });
         Ok(Logged { node: self.node.clone(), epoch, subscription })
+    }
+
+    fn log(&self, interest: Interest, message: Call) -> Result<Logged, Status> {
+        let logged = self.subscribe(interest)?;
+        let content = Content::Checked(message);
+        let _ = self.intake.send(Arrival {
+            call: logged.subscription.call,
+            epoch: logged.epoch,
+            content,
+        });
+        Ok(logged)
     }
 
     async fn member(&self, name: &str) -> Result<MemberStream, Status> {
@@ -87,7 +96,14 @@ impl Service {
     /// It comes from an entry of its own, so it is fresh, and does not show when the last trade was.
     async fn listing(&self) -> Result<Packed, Status> {
         let _room = take_room(&self.reads, 1)?;
-        self.log(Interest::Result, Call::Listing)?.receive().await
+        let mut logged = self.subscribe(Interest::Result)?;
+        // Exchanges take its time for that of a log with no queue, so it must not wait behind parcels.
+        let call = logged.subscription.call;
+        self.node
+            .core
+            .send(Input::Call { call, epoch: logged.epoch, message: Call::Listing })
+            .await;
+        logged.receive().await
     }
 }
 

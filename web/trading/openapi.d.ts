@@ -1039,6 +1039,8 @@ export interface components {
             /** @enum {string} */
             type: "final";
         } | {
+            /** @description The names of the exchanges that are so crowded that their prices on the feed may be old. */
+            delayed_exchanges: string[];
             /** @description Whether the exchange that the feed or the daemon names does, or else every one. */
             exchange: boolean;
             ledger: boolean;

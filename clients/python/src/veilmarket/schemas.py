@@ -120,6 +120,7 @@ class PricesMessage(TypedDict):
 
 
 class StatusMessage(TypedDict):
+    delayed_exchanges: list[str]
     exchange: bool
     ledger: bool
     silent_exchanges: list[str]

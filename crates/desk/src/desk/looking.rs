@@ -13,8 +13,13 @@ use crate::pace::Chase;
 const INQUIRY_GAP: Duration = Duration::from_millis(250);
 
 impl Desk {
+    /// Whether `exchange` is so crowded that the prices which it sends unasked may be old.
+    pub fn are_prices_delayed(&self, exchange: ExchangeId) -> bool {
+        self.links.get(&exchange).is_some_and(|link| link.is_rationed)
+    }
+
     /// Whether the prices of `pair` are no older than a call that `arrived` then. If not, it asks.
-    pub(super) fn has_fresh_prices(
+    pub fn has_fresh_prices(
         &mut self,
         exchange: ExchangeId,
         pair: Pair,

@@ -239,7 +239,7 @@ impl Clerk {
     fn serve_waiting(&mut self) -> Result<(), String> {
         for Waiting { awaited, since, deadline, reply } in std::mem::take(&mut self.waiting) {
             let is_late = Instant::now() >= deadline;
-            match self.step(awaited, is_late, self.last_failure > Some(since))? {
+            match self.step(awaited, since, is_late)? {
                 Step::Wait(awaited) => {
                     self.waiting.push(Waiting { awaited, since, deadline, reply })
                 }
@@ -249,10 +249,20 @@ impl Clerk {
         Ok(())
     }
 
-    fn step(&mut self, awaited: Awaited, is_late: bool, is_cut_off: bool) -> Result<Step, String> {
+    fn step(&mut self, awaited: Awaited, since: Instant, is_late: bool) -> Result<Step, String> {
         let engine = &mut self.engine;
-        let gives_up = is_late || is_cut_off;
+        let gives_up = is_late || self.last_failure > Some(since);
         Ok(match awaited {
+            Awaited::Present(Present::Prices(exchange, Some(pair)))
+                if engine.exchanges.prices(exchange).is_some()
+                    && !engine.desk.has_fresh_prices(exchange, pair, engine.time_at(since)) =>
+            {
+                engine.poll()?;
+                match is_late {
+                    true => Step::Done(Err(TradeError::ExchangeSilent(exchange))),
+                    false => Step::Wait(awaited),
+                }
+            }
             Awaited::Present(present) => {
                 self.read(present, is_late).map_or(Step::Wait(awaited), Step::Done)
             }
@@ -266,7 +276,7 @@ impl Clerk {
                 self.workload.count_briefing(&briefing, &engine.desk);
                 engine.handle(Input::Brief(briefing));
                 engine.poll()?;
-                self.step(Awaited::Conference(None), is_late, is_cut_off)?
+                self.step(Awaited::Conference(None), since, is_late)?
             }
             Awaited::Conference(None) if gives_up || engine.desk.has_searched() => {
                 let reply = Reply::Holdings(engine.desk.holdings());

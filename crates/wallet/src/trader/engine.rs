@@ -272,9 +272,11 @@ impl Engine {
             return;
         };
         let exchanges = directory.exchanges.keys().copied();
+        let delayed =
+            Vec::from_iter(exchanges.clone().filter(|id| self.desk.are_prices_delayed(*id)));
         let silent = Vec::from_iter(exchanges.filter(|id| self.exchanges.prices(*id).is_none()));
         let exchange = silent.is_empty() && !directory.exchanges.is_empty();
-        let reach = Reach { exchange, silent, ledger: self.reach.borrow().ledger };
+        let reach = Reach { exchange, silent, delayed, ledger: self.reach.borrow().ledger };
         self.note_reach(reach);
         for (exchange, pair, prices) in self.exchanges.changed.drain(..) {
             let is_home = directory.home(pair) == Some(exchange);

@@ -210,7 +210,12 @@ impl Start {
             disk: Disk::default(),
             callers: Default::default(),
             news: broadcast::Sender::new(if self.role == Role::Daemon { NEWS_QUEUED } else { 1 }),
-            reach: watch::Sender::new(Reach { exchange: false, silent: Vec::new(), ledger: true }),
+            reach: watch::Sender::new(Reach {
+                exchange: false,
+                silent: Vec::new(),
+                delayed: Vec::new(),
+                ledger: true,
+            }),
         };
         engine.reroute();
         Ok((engine, heard))

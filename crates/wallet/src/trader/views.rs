@@ -111,6 +111,8 @@ pub struct Reach {
     pub exchange: bool,
     /// The exchanges whose leaders do not.
     pub silent: Vec<ExchangeId>,
+    /// The exchanges that are so crowded that the prices which they send unasked may be old.
+    pub delayed: Vec<ExchangeId>,
     /// Without it, nothing becomes final.
     pub ledger: bool,
 }

@@ -79,6 +79,8 @@ pub enum Message {
         exchange: bool,
         /// The names of the exchanges that do not.
         silent_exchanges: Vec<String>,
+        /// The names of the exchanges that are so crowded that their prices on the feed may be old.
+        delayed_exchanges: Vec<String>,
         ledger: bool,
     },
     /// Something that a person should read, such as that a receipt was broken.
@@ -246,11 +248,15 @@ fn status(reach: &Reach, chosen: Option<ExchangeId>) -> Vec<Message> {
     let exchange = chosen.map_or(reach.exchange, |chosen| !reach.silent.contains(&chosen));
     let ledger = reach.ledger;
     let silent_exchanges = reach.silent.iter().map(ToString::to_string).collect();
+    let delayed_exchanges = reach.delayed.iter().map(ToString::to_string).collect();
     let lost =
         [(exchange, "exchange"), (ledger, "ledger")].into_iter().filter(|(answers, _)| !answers);
     let notices =
         lost.map(|(_, node)| Message::Notice { message: format!("the {node} is out of reach") });
-    [Message::Status { exchange, silent_exchanges, ledger }].into_iter().chain(notices).collect()
+    [Message::Status { exchange, silent_exchanges, delayed_exchanges, ledger }]
+        .into_iter()
+        .chain(notices)
+        .collect()
 }
 
 async fn tell(socket: &mut WebSocket, message: &Message) -> anyhow::Result<()> {

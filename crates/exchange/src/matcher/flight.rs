@@ -84,7 +84,7 @@ impl Flight {
             self.free_weight -= sent.free_weight;
             self.commands -= sent.commands;
             self.orders -= sent.orders;
-            self.window.note_judged(sent.orders, now);
+            self.window.note_judged(sent.orders, now - sent.at, now);
             Stage::Leader.record_since(sent.at, sent.commands);
         }
     }

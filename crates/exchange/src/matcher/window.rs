@@ -10,27 +10,33 @@ use std::time::{Duration, Instant};
 /// Each exchange keeps this many more in the sequencers' queue, so busy ones come to equal shares.
 const ORDERS_MIN: usize = 64;
 /// How long orders may queue at the sequencers. A wallet repeats a cancel after 100 ms.
-const QUEUE_TIME: Duration = Duration::from_millis(25);
+const QUEUE_TIME: Duration = Duration::from_millis(15);
 
 #[derive(Default)]
 pub struct Window {
     /// When each recent parcel was judged, and how many orders it had.
     judged: VecDeque<(Instant, usize)>,
     orders: usize,
+    /// How long the latest took.
+    wait: Duration,
 }
 
 impl Window {
-    pub fn note_judged(&mut self, orders: usize, now: Instant) {
+    pub fn note_judged(&mut self, orders: usize, wait: Duration, now: Instant) {
         self.judged.push_back((now, orders));
         self.orders += orders;
+        self.wait = wait;
     }
 
     /// A call that waits behind no order gets through the log in `round_trip`.
     pub fn size(&mut self, round_trip: Duration, now: Instant) -> usize {
-        let is_old = |(at, _): &mut (Instant, usize)| now - *at > round_trip + QUEUE_TIME;
+        let aim = round_trip + QUEUE_TIME;
+        // Verdicts come in lumps, so any time shorter than one wait would overstate the rate.
+        let period = self.wait.max(aim);
+        let is_old = |(at, _): &mut (Instant, usize)| now - *at > period;
         while let Some((_, orders)) = self.judged.pop_front_if(is_old) {
             self.orders -= orders;
         }
-        ORDERS_MIN + self.orders
+        ORDERS_MIN + (self.orders as f64 * aim.div_duration_f64(period)) as usize
     }
 }

@@ -25,10 +25,9 @@ use crate::subscription::{Interest, Subscription};
 const REQUESTS_WEIGHT_MAX: usize = 1 << 18;
 /// A call takes memory, however little it asks.
 const CALL_WEIGHT_MIN: usize = 16;
-/// The most cancels, sweeps and timers that are with the workers at once. Parcels queue behind them.
-const URGENT_CHECKS_MAX: usize = 32;
-/// The same for reads and bars. Wallets send those when orders are slow, so they must not slow orders.
-const OTHER_CHECKS_MAX: usize = 2;
+/// The most requests of each kind that are with the workers at once, and so ahead of a parcel. A turn
+/// lasts a millisecond or two on a busy machine, so a few would be too few for wallets that start.
+const CHECKS_MAX: usize = 64;
 const QUEUED_MESSAGES: usize = 4;
 
 type Messages = BoxStream<'static, Result<Packed, Status>>;
@@ -59,8 +58,8 @@ pub fn add_routes(routes: Routes, node: Arc<Node>, intake: Intake) -> Routes {
         allowances: Allowances::default(),
         reads: room(),
         changes: room(),
-        urgent_checks: Semaphore::new(URGENT_CHECKS_MAX),
-        other_checks: Semaphore::new(OTHER_CHECKS_MAX),
+        urgent_checks: Semaphore::new(CHECKS_MAX),
+        other_checks: Semaphore::new(CHECKS_MAX),
     };
     routes.add_service(OrdersServer::new(service).max_decoding_message_size(MESSAGE_BYTES_MAX))
 }

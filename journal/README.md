@@ -46,6 +46,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [load-through-desks](load-through-desks.md) | How do the load tool and the fault harness trade? | Through real desks | Reasoned | |
 | [breaks](breaks.md) | When must resting orders be suspended? | Whenever no majority kept running | Reasoned | |
 | [order-log-speed](order-log-speed.md) | How many fills do the sequencers carry? | Hashes in vector lanes, and entries that do not bunch | Measured | |
+| [exchange-speed](exchange-speed.md) | How fast is the exchange that only matches? | | Measured | |
 | [daemon-speed](daemon-speed.md) | How does one daemon make thousands of orders a second? | Its desk's thread only decides, and reads come from memory | Measured | |
 | [moves-for-orders](moves-for-orders.md) | Why does a trade need moves? | Desks reuse and split notes ahead | Measured | |
 | [leader-intake](leader-intake.md) | How does the sequencers' leader spend less on each order? | It checks and logs in rounds of 2 ms, and shares read barriers | Measured | |
@@ -164,7 +165,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [scale](scale.md) | What limited the first large runs? | The load tool, and then snapshots | Measured | [fifty-thousand](fifty-thousand.md) |
 | [earlier-figures](earlier-figures.md) | What did releases 0.2.0 and 0.3.0 measure? | | Measured | [fifty-thousand](fifty-thousand.md) |
 | [fifty-thousand](fifty-thousand.md) | What limits 30,000 and 50,000 trades a second? | The builders' cores, and the sequencers' in a busy second | Measured | |
-| [exchange-speed](exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | [exchange-path](exchange-path.md), [immediate-orders](immediate-orders.md) |
+| [replicated-exchange-speed](replicated-exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | [exchange-path](exchange-path.md), [immediate-orders](immediate-orders.md) |
 | [exchange-path](exchange-path.md) | How is an exchange's path to a receipt shortened? | Early fills, small entries and fewer checks of signatures | Measured | |
 
 ## Reviews

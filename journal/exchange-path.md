@@ -2,7 +2,7 @@
 
 The aim was one exchange at 5,000 fills a second of the reference traffic, with an order-to-receipt p50 of 20 ms and p99 of 50, and four at 20,000.
 **The rates are met, and so is one exchange's median. Its p99 is met in ordinary seconds only**, because a busy second of 15,000 fills is more than one leader can carry.
-[The earlier runs](exchange-speed.md) are the starting point.
+[The earlier runs](replicated-exchange-speed.md) are the starting point.
 
 ## How it was measured
 

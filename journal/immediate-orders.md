@@ -7,7 +7,7 @@ order as a command, and a quote's note keeps its proceeds until the quote ends.
 ## The problem
 
 A hedger got 12 to 28 immediate orders a second through the daemon, and the aim was 1,000 at a p99 of 15 ms. Each was a command: it loaded the wallet, asked the ledger,
-the operator and the exchange, and saved the whole state three times, one order after another. [An earlier design](exchange-speed.md) stopped at three obstacles:
+the operator and the exchange, and saved the whole state three times, one order after another. [An earlier design](replicated-exchange-speed.md#immediate-orders-through-the-daemon) stopped at three obstacles:
 request ids that last for ever, notes that other commands want too, and a state file that grows with every unsettled fill.
 
 The floor is one sync in the daemon, one commit at the exchange, and a receipt, which takes one commit of the sequencers.

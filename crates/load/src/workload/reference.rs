@@ -73,9 +73,8 @@ impl Reference {
         if share == Share::WHOLE {
             return Ok(workload);
         }
-        let sides =
-            self.fund_all(tokens, share)?.trades.flat_map(|trade| [trade.maker, trade.taker]);
-        Ok(narrow(workload, &sides.map(|side| (side.trader, side.token)).collect()))
+        let used = self.fund_all(tokens, share)?.trades.flat_map(holdings_of).collect();
+        Ok(narrow(workload, &used))
     }
 
     /// The trades of `share`, with the traders and funds of the whole traffic.
@@ -119,6 +118,16 @@ impl Reference {
         }
         Ok(Arrivals::new(self.rate, self.length, self.burst, Xoshiro256PlusPlus::from_rng(rng)))
     }
+}
+
+/// The holdings that a trade changes.
+fn holdings_of(Trade { maker, taker, .. }: Trade) -> [(Trader, Token); 4] {
+    [
+        (maker.trader, maker.token),
+        (maker.trader, taker.token),
+        (taker.trader, maker.token),
+        (taker.trader, taker.token),
+    ]
 }
 
 /// Keeps only the holdings that are `used`, and their traders.
@@ -279,8 +288,7 @@ mod tests {
     #[test]
     fn a_share_funds_only_what_its_trades_touch() {
         let workload = reference(5000, 1).share_over(TOKENS, "2/6".parse().unwrap()).unwrap();
-        let sides = workload.trades.flat_map(|trade| [trade.maker, trade.taker]);
-        let used = HashSet::from_iter(sides.map(|side| (side.trader, side.token)));
+        let used = HashSet::from_iter(workload.trades.flat_map(holdings_of));
         assert!(used == workload.funding.iter().map(|row| (row.trader, row.token)).collect());
     }
 

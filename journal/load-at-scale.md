@@ -102,3 +102,23 @@ At 30,000 trades a second the tool alone needs about 24 cores, so one machine ca
 Do they with real desks' moves and reads, and do the exchanges and gateways? A short run with bursts and no top-up of proofs answers that.
 
 They do not: [the burst stopped all fills](bugs/burst_stops_fills.md).
+
+## Funding in shares
+
+In that run, six shares took 319 to 413 s to make their deposits final. A block takes 65,536 deposited notes. Each share funded every holding of every trader who could deal in it, which by estimate made two million notes.
+
+| Option | Judgement |
+|---|---|
+| Draw the share's trades first, and fund only what they touch | Chosen. It leaves the trades as they were |
+| Give each share its own traders and tokens | It needs the fewest notes in a long run, but has six times the markets |
+| Deposit while trading | It would mix the funding's cost into the waits |
+
+In the next short run, the deposits were final after 68 to 80 s. That version funded only the tokens that a trader gives, which failed the test of shares. Funding those that it receives too has not been timed.
+In 20 minutes at 30,000 trades a second nearly everyone trades, so by estimate such a run still needs five minutes. A wide trader now starts with fewer notes in a share, which may spare it some first moves.
+
+## Retries in an overload
+
+After the burst, each load still had tens of thousands of trades waiting to be tried again. A trade that waits 10 s for its turn now counts as refused.
+That was not enough: in the next overload, one load's receipts had a median wait of 141 s, of which 119 passed in the tool. Trades also wait, with no bound, for their makers' quotes and for the trades that pay for them.
+
+Skipping the first search of a starting desk would spare the leader a list and a look-up for each. It was dropped, because a real wallet that starts makes that search too.

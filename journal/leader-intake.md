@@ -38,6 +38,20 @@ These are single runs of that command on a machine that was busy with compilers,
 | With the intake, and a parcel's moves hashed together | 674, 563, 473 | 454, 387, 377 |
 | And shared barriers | 591, 516, 479 | 426, 364, 389 |
 
+Those overstate the gain. Commit 0058cc55 then ran with and without both changes, alternately, on a machine of 32 EPYC cores that ran nothing else, with `--rate 5000`. Each cell has three runs.
+
+| | Without | With |
+|---|---|---|
+| The leader, seconds 0 to 5 | 1,184, 780, 793 | 687, 702, 694 |
+| Seconds 5 to 10 | 1,884, 588, 583 | 534, 550, 538 |
+| Seconds 10 to 15 | 1,613, 575, 539 | 538, 546, 536 |
+| Two followers, seconds 5 to 10 | 1,077, 440, 425 | 417, 407, 405 |
+| The exchange's leader, then | 536, 236, 229 | 264, 265, 255 |
+| A receipt's p99 then, in ms | 2,300, 1,100, 1,900 | 223, 252, 220 |
+
+The first run without them collapsed, and had 28,238 trades refused. Against the other two, the leader saves 12% and then 8%, and in the last five seconds nothing beyond the noise.
+The exchange's leader pays about 12% more, for a reason that is not known. The clearer gain is in the tail, though the runs without also lost more time to their host: 14 to 40 CPU-seconds against 8 to 12.
+
 ## Other options
 
 | Option | Verdict |

@@ -1,7 +1,7 @@
 # Journal
 
 Each entry records one design decision: the problem, the options, what failed and why one was chosen. Entries are never pruned, so
-an older one may describe code that has since been replaced, in whole or in part. Its successor is then named here. The [manual](../README.md#documentation)
+an older one may describe code that has since been replaced, in whole or in part. Its successor is then named here. The [manual](../docs/README.md)
 describes the product as it is.
 
 *Measured* means that at least two options were built and timed or counted. *Partly* means that the chosen design was measured and the
@@ -46,8 +46,10 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [load-through-desks](load-through-desks.md) | How do the load tool and the fault harness trade? | Through real desks | Reasoned | |
 | [breaks](breaks.md) | When must resting orders be suspended? | Whenever no majority kept running | Reasoned | |
 | [order-log-speed](order-log-speed.md) | How many fills do the sequencers carry? | Hashes in vector lanes, and entries that do not bunch | Measured | |
+| [exchange-speed](exchange-speed.md) | How fast is the exchange that only matches? | | Measured | |
 | [daemon-speed](daemon-speed.md) | How does one daemon make thousands of orders a second? | Its desk's thread only decides, and reads come from memory | Measured | |
 | [moves-for-orders](moves-for-orders.md) | Why does a trade need moves? | Desks reuse and split notes ahead | Measured | |
+| [leader-intake](leader-intake.md) | How does the sequencers' leader spend less on each order? | It checks and logs in rounds of 2 ms, and shares read barriers | Measured | |
 | [load-at-scale](load-at-scale.md) | How does the load reach 400,000 traders? | Cheaper desks, and runs in shares | Measured | |
 
 ## The ledger's rules
@@ -163,7 +165,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [scale](scale.md) | What limited the first large runs? | The load tool, and then snapshots | Measured | [fifty-thousand](fifty-thousand.md) |
 | [earlier-figures](earlier-figures.md) | What did releases 0.2.0 and 0.3.0 measure? | | Measured | [fifty-thousand](fifty-thousand.md) |
 | [fifty-thousand](fifty-thousand.md) | What limits 30,000 and 50,000 trades a second? | The builders' cores, and the sequencers' in a busy second | Measured | |
-| [exchange-speed](exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | [exchange-path](exchange-path.md), [immediate-orders](immediate-orders.md) |
+| [replicated-exchange-speed](replicated-exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | [exchange-path](exchange-path.md), [immediate-orders](immediate-orders.md) |
 | [exchange-path](exchange-path.md) | How is an exchange's path to a receipt shortened? | Early fills, small entries and fewer checks of signatures | Measured | |
 
 ## Reviews
@@ -184,6 +186,8 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [fifth-rules-soundness-review](fifth-rules-soundness-review.md) | The soundness of the fifth rules and of short masks |
 | [fifth-rules-privacy-review](fifth-rules-privacy-review.md) | Their privacy, and that of the new order path's messages |
 | [limits-core](limits-core.md), [limits-wallet](limits-wallet.md) | Which known issues no design removes, and which could be fixed |
+| [limits-going-back](limits-going-back.md) | Three ways of going back to old data that no rule can notice |
+| [order-path-at-scale](order-path-at-scale.md) | Runs of the order path on separate machines |
 | [limits-review](limits-review.md) | Those arguments, of which several do not hold |
 | [changed-tests-after-0.4.0](changed-tests-after-0.4.0.md) | The tests that changed after 7a32b546 |
 | [order-path-tests-review](order-path-tests-review.md) | The tests that changed with the order path |

@@ -10,5 +10,5 @@ A model found it on real processes, in 0.4.0.
 
 **Test.** `tests/repro/old_calls_delay_crash_cancel.py` counts the bytes that a start reads, and times nothing.
 
-**It came back** when checkpoints were put off for up to 512 KiB of facts: a start read 7.3 to 9.8 MB, where the script allows about 9.4. Spacing them by 4,096 changes made it 9 to 14 MB.
-They now wait for 128 KiB at most, unless the archive is busy. The script is unchanged. What that costs a busy daemon has not been measured.
+**It came back.** To save syncs, checkpoints were put half a second apart, and left out for up to 16 MB of facts while the archive was busy. What a start read then depended on the machine's speed:
+7.3 to 9.8 MB where the script allows about 9.4. Spacing them by 4,096 to 16,384 changes made it worse, at 9 to 14 MB, since a quote's change takes some 700 bytes. So that spacing now holds only while there are many facts to file. The script is unchanged.

@@ -15,6 +15,7 @@ use veil_market::{Ask, Command, Fault, GatewayRequest};
 use veil_orders::VerifiedRequest;
 use veil_rpc::{Role, caller_name, require_role};
 
+use super::intake::{Arrival, Content, Intake};
 use super::members::{Allowances, MESSAGE_BYTES_MAX, MemberStream};
 use crate::core::{Call, Input};
 use crate::node::Node;
@@ -24,16 +25,22 @@ use crate::subscription::{Interest, Subscription};
 const REQUESTS_WEIGHT_MAX: usize = 1 << 18;
 /// A call takes memory, however little it asks.
 const CALL_WEIGHT_MIN: usize = 16;
+/// The most requests of each kind that are with the workers at once, and so ahead of a parcel. A turn
+/// lasts a millisecond or two on a busy machine, so a few would be too few for wallets that start.
+const CHECKS_MAX: usize = 64;
 const QUEUED_MESSAGES: usize = 4;
 
 type Messages = BoxStream<'static, Result<Packed, Status>>;
 
 struct Service {
     node: Arc<Node>,
+    intake: Intake,
     allowances: Allowances,
-    /// Reads have their own room, so that a flood of them keeps no cancel out.
+    /// Reads and bars have their own room, so that a flood of them keeps no cancel out.
     reads: Arc<Semaphore>,
     changes: Arc<Semaphore>,
+    urgent_checks: Semaphore,
+    other_checks: Semaphore,
 }
 
 /// A call that is on its way through the log.
@@ -43,10 +50,17 @@ struct Logged {
     subscription: Subscription,
 }
 
-pub fn add_routes(routes: Routes, node: Arc<Node>) -> Routes {
+pub fn add_routes(routes: Routes, node: Arc<Node>, intake: Intake) -> Routes {
     let room = || Arc::new(Semaphore::new(REQUESTS_WEIGHT_MAX));
-    let service =
-        Service { node, allowances: Allowances::default(), reads: room(), changes: room() };
+    let service = Service {
+        node,
+        intake,
+        allowances: Allowances::default(),
+        reads: room(),
+        changes: room(),
+        urgent_checks: Semaphore::new(CHECKS_MAX),
+        other_checks: Semaphore::new(CHECKS_MAX),
+    };
     routes.add_service(OrdersServer::new(service).max_decoding_message_size(MESSAGE_BYTES_MAX))
 }
 
@@ -57,21 +71,38 @@ impl Service {
         self.node.check_has_no_doubt().map(|()| epoch)
     }
 
-    async fn log(&self, interest: Interest, message: Call) -> Result<Logged, Status> {
+    fn subscribe(&self, interest: Interest) -> Result<Logged, Status> {
         let epoch = self.epoch()?;
         let subscription = self.node.core.posts.subscribe(interest);
-        self.node.core.send(Input::Call { call: subscription.call, epoch, message }).await;
         Ok(Logged { node: self.node.clone(), epoch, subscription })
     }
 
+    fn log(&self, interest: Interest, message: Call) -> Result<Logged, Status> {
+        let logged = self.subscribe(interest)?;
+        let content = Content::Checked(message);
+        let _ = self.intake.send(Arrival {
+            call: logged.subscription.call,
+            epoch: logged.epoch,
+            content,
+        });
+        Ok(logged)
+    }
+
     async fn member(&self, name: &str) -> Result<MemberStream, Status> {
-        self.allowances.admit(self.node.clone(), name).await
+        self.allowances.admit(self.node.clone(), self.intake.clone(), name).await
     }
 
     /// It comes from an entry of its own, so it is fresh, and does not show when the last trade was.
     async fn listing(&self) -> Result<Packed, Status> {
         let _room = take_room(&self.reads, 1)?;
-        self.log(Interest::Result, Call::Listing).await?.receive().await
+        let mut logged = self.subscribe(Interest::Result)?;
+        // Exchanges take its time for that of a log with no queue, so it must not wait behind parcels.
+        let call = logged.subscription.call;
+        self.node
+            .core
+            .send(Input::Call { call, epoch: logged.epoch, message: Call::Listing })
+            .await;
+        logged.receive().await
     }
 }
 
@@ -129,14 +160,21 @@ impl Orders for Service {
         self.epoch()?;
         let asked: GatewayRequest = request.get_ref().parse()?;
         let weight = Command::Request(asked.signed.clone()).weight();
-        let is_read = matches!(asked.signed.request.ask, Ask::Read(_) | Ask::List { .. });
-        let room = take_room(if is_read { &self.reads } else { &self.changes }, weight)?;
+        let (room, checks) = match asked.signed.request.ask {
+            Ask::Cancel(_) | Ask::Sweep(_) | Ask::Timer { .. } => {
+                (&self.changes, &self.urgent_checks)
+            }
+            Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) => (&self.reads, &self.other_checks),
+        };
+        let room = take_room(room, weight)?;
 
         let chain = self.node.chain;
+        let turn = checks.acquire().await;
         let verified = self.node.workers.run(move || VerifiedRequest::new(asked, &chain)).await;
+        drop(turn);
         let request = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
         let interest = Interest::Answers(request.signed().clone());
-        let mut logged = self.log(interest, Call::Request { request, weight }).await?;
+        let mut logged = self.log(interest, Call::Request { request, weight })?;
         // Until there is an answer, a failure lets the caller try another replica.
         let first = logged.receive().await?;
         let rest = stream::unfold((logged, room), async |(mut logged, room)| {
@@ -155,8 +193,7 @@ impl Orders for Service {
 
     async fn operate(&self, request: Request<Packed>) -> Result<Response<Operated>, Status> {
         require_role(&request, &[Role::Admin])?;
-        let mut logged =
-            self.log(Interest::Result, Call::Operator(request.get_ref().parse()?)).await?;
+        let mut logged = self.log(Interest::Result, Call::Operator(request.get_ref().parse()?))?;
         if let Some(fault) = logged.receive().await?.parse::<Option<Fault>>()? {
             return Err(Status::failed_precondition(fault.to_string()));
         }

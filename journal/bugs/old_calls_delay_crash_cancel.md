@@ -10,5 +10,16 @@ A model found it on real processes, in 0.4.0.
 
 **Test.** `tests/repro/old_calls_delay_crash_cancel.py` counts the bytes that a start reads, and times nothing.
 
-**It came back.** To save syncs, checkpoints were put half a second apart, and left out for up to 16 MB of facts while the archive was busy. What a start read then depended on the machine's speed:
-7.3 to 9.8 MB where the script allows about 9.4. Spacing them by 4,096 to 16,384 changes made it worse, at 9 to 14 MB, since a quote's change takes some 700 bytes. So that spacing now holds only while there are many facts to file. The script is unchanged.
+**It came back.** A start read 7.3 to 9.8 MB, where the script allows about 9.4, so CI failed by chance. Three guesses were made without a measurement, and all were wrong.
+
+| Guess | Change | What a start then read |
+|---|---|---|
+| The clock spaces checkpoints too widely | Space them by 4,096 to 16,384 changes | 9 to 14 MB |
+| They wait for too many bytes | Wait for 128 KiB, and not 512 | 9.8 MB |
+| The log is mostly outdated orders | Never put off the checkpoint of such a log | 9.5 MB |
+
+A print of each checkpoint's sizes then showed that none was put off near the crash, and that 99% of the log was the calls' outcomes, at 8 KB each. The desk counted eight quotes of an outcome as one change, so it
+offered a checkpoint only every 1.6 MB. A start reads two such files. It may also file both, and by inference the rest of its reading was the tree's pages for that.
+
+Each quote now counts as one change, so a file ends soon after 512 KiB. A busy archive also no longer puts off a checkpoint of large values, as only small ones gain from being filed together.
+So the bound does not depend on the machine's speed. The script is unchanged.

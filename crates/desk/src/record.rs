@@ -171,7 +171,7 @@ impl Fact {
     /// How many changes of a note take about as much room.
     fn weight(&self) -> usize {
         match self {
-            Self::Call { outcome: Outcome::Done(Effect::Quotes(parts)), .. } => 1 + parts.len() / 8,
+            Self::Call { outcome: Outcome::Done(Effect::Quotes(parts)), .. } => 1 + parts.len(),
             Self::Quoting { changes, .. } => 1 + changes.len() / 64,
             _ => 1,
         }

@@ -32,6 +32,10 @@ const TABLE: TableDefinition<Key, &[u8]> = TableDefinition::new("past");
 const FILED: TableDefinition<(), u64> = TableDefinition::new("filed");
 const FLEETING_KEPT: u64 = 100_000;
 const CACHE_BYTES: usize = 32 << 20;
+/// Once this much waits in memory, the log waits for the archive.
+const UNFILED_BYTES_MAX: usize = 16 << 20;
+/// Larger values fill a page of the tree alone, so filing many of them together saves nothing.
+const SMALL_VALUE_BYTES: usize = 2 << 10;
 /// The most fills or spends in one reply.
 const PAGE: u64 = 4096;
 /// The most fills of an order that are read without a thread for it.
@@ -189,6 +193,13 @@ impl Archive {
 
     pub fn is_filing(&self) -> bool {
         !self.recent.lock().closed.is_empty()
+    }
+
+    /// Whether the open layer should go on growing, because an earlier one is still being filed.
+    pub fn is_gathering(&self) -> bool {
+        let Recent { closed, open } = &*self.recent.lock();
+        let room = UNFILED_BYTES_MAX.min(open.values.len() * SMALL_VALUE_BYTES);
+        !closed.is_empty() && open.bytes <= room
     }
 
     /// How much has come since the last checkpoint.

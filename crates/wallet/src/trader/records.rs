@@ -25,8 +25,6 @@ use crate::{Rollup, Vault, VaultError};
 /// A checkpoint costs several syncs, so the next waits this long, or until the past has grown by [`LAYER_BYTES`].
 const CHECKPOINT_GAP: Duration = Duration::from_millis(500);
 const LAYER_BYTES: usize = 512 << 10;
-/// Once this much waits in memory, the log waits for the archive.
-const UNFILED_BYTES_MAX: usize = 16 << 20;
 
 /// Nothing here waits for the disk, but dropping it does.
 pub(super) struct Records {
@@ -115,9 +113,9 @@ impl Records {
 
     /// A checkpoint only repeats the records before it, so it is left out while the archive is busy.
     pub fn checkpoint(&mut self, record: Box<Record>) {
-        let unfiled = self.archive.open_bytes();
-        let is_early = Instant::now() < self.next_checkpoint && unfiled < LAYER_BYTES;
-        if is_early || (self.archive.is_filing() && unfiled < UNFILED_BYTES_MAX) {
+        let is_early =
+            Instant::now() < self.next_checkpoint && self.archive.open_bytes() < LAYER_BYTES;
+        if is_early || self.archive.is_gathering() {
             return;
         }
         self.next_checkpoint = Instant::now() + CHECKPOINT_GAP;

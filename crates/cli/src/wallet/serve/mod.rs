@@ -83,8 +83,13 @@ impl Command {
 
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let token = Token::from_environment()?;
-        let listener = tokio::net::TcpListener::bind(self.listen).await;
-        let listener = listener.with_context(|| format!("cannot listen on {}", self.listen))?;
+        let listen = async || {
+            let listener = tokio::net::TcpListener::bind(self.listen).await;
+            listener.with_context(|| format!("cannot listen on {}", self.listen))
+        };
+        // A bad address must show before anything is cancelled. The port then stays shut while the
+        // daemon opens, because its cancel of old quotes would also stop each call that was waiting.
+        drop(listen().await?);
         let vault = session.unlock()?;
         let notices = feed::Notices::default();
         // Before connecting, so that no move falls between the two.
@@ -92,6 +97,7 @@ impl Command {
         let exchange = UsualExchange(session.target.named_exchange()?);
         let connection = session.connect().await?.with_listener(notices.listener());
         let daemon = Daemon::open(vault, connection).await?;
+        let listener = listen().await?;
 
         let (url, stopped) =
             (format!("http://{}", listener.local_addr()?), crate::signal::on_interrupt()?);

@@ -3,7 +3,9 @@
 Each bug has a file here, fixed or not, with its cause and its test. One that has a script in [tests/repro](../../tests/repro) has that script's name.
 The [known issues](../../docs/known-issues.md) list the open ones.
 
-The 62 that were known at commit beddc04 are named `known-N`, but for these, which share a file:
+## Bugs that share a file
+
+The 62 bugs that were known at commit beddc04 have files named `known-N`, except for these:
 
 | N | File |
 |---|---|
@@ -18,3 +20,425 @@ The 62 that were known at commit beddc04 are named `known-N`, but for these, whi
 | 58 | [Tests that were loosened, failures that were never traced, and what was not run](known-53-weak-tests.md) |
 | 59 | [The quick fault schedules failed on a machine that was short of CPU](known-54-starved-fault-schedules.md) |
 | 62 | [Rows of a history had wrong times](known-12-times-of-rows.md) |
+
+## All bugs
+
+These are in the order of their files' names.
+
+- [An interrupted `cluster add` could not be run again](add_cannot_be_rerun.md)
+- [Preparing the move of every member began the chain again](all_moves_prepared.md)
+- [A flipped bit in the ledger's archive was copied until no sound replica was left](archive_damage_copied.md)
+- [Replicas that started without their log's disk erased their archives](archive_erased_without_log_disk.md)
+- [The 97th rotation of the authority stopped the cluster for good](authority_rotated_too_often.md)
+- [A deposit was shown as available before an order could use it](available_before_taken_in.md)
+- [Restored sequencers gave receipts under a batch number that a builder held](backup_behind_builder.md)
+- [A backup of the sequencers lifted a later halt for a time](backup_lifts_halt.md)
+- [One restored sequencer undid a rebuild](backup_undoes_rebuild.md)
+- [`balance` cancelled the order that another folder had placed under the same request id](balance_cancels_standbys_order.md)
+- [After one lost order, another folder was `refused` and the request then traded](barred_id_refuses_standby.md)
+- [An upgrade straight from beddc04 lost the markets' rules](beddc04_rules_lost.md)
+- [Sequencers that knew they were behind gave false answers](behind_sequencers_answer.md)
+- [Sequencers on an old backup emptied the book](behind_sequencers_end_orders.md)
+- [A daemon that was paused for under half a second passed the fence](briefly_paused_daemon.md)
+- [A transfer that was broken off made the leader keep all its log](broken_off_transfer_keeps_log.md)
+- [A burst through exchanges stops all fills](burst_stops_fills.md)
+- [With a short exit delay, plain load froze the rollup](busy_freeze.md)
+- [Members of two groups could take each other for their own](calls_name_no_group.md)
+- [A cancel of all listed no orders if one had a fill under way](cancel_all_hides_fill.md)
+- [A cancel of all listed only 256 of its 400 orders](cancel_all_omits_filled_orders.md)
+- [A rerun of `cancel --all` could leave the first run unfinished for ever](cancel_alone_leaves_unfinished.md)
+- [After `rotate-key authority`, `cancel --all` was done and the order then filled](cancel_as_wrong_trader.md)
+- [A cancel by name is `done` while a crashed daemon's quote stands on an exchange that is away](cancel_by_name_misses_leftover.md)
+- [Another device's cancel by id missed a quote's refill](cancel_misses_refill.md)
+- [A cancel said more than it knew when a node was out of reach](cancel_rerun_says_failed.md)
+- [On a full disk `cancel` ended the order and said `failed`](cancel_says_failed.md)
+- [One fill under way blocked the cancelling of other quotes](cancel_stuck_behind_fill.md)
+- [A cancel took over an immediate order's request id](cancel_takes_immediates_id.md)
+- [A cancel waited for the wallet's hung disk](cancel_waits_for_hung_disk.md)
+- [A few cancels froze the daemon while the wallet's disk hung](cancels_hang_daemon.md)
+- [`challenge` tied a note to the account that had deposited](challenge_names_depositor.md)
+- [`cluster status --check` passes while an exchange that has lost the ledger refuses every order](check_misses_exchange_without_ledger.md)
+- [`cluster status --check` passed while an exchange's only gateway lacked its key](check_misses_keyless_gateway.md)
+- [`cluster status --check` passed while an exchange reached no gateway](check_misses_stranded_exchange.md)
+- [A claimed exit had an earlier claim's time](claim_time.md)
+- [The Python client said that a call had not taken effect when it could not know](client_denies_sent_call.md)
+- [A sequencer's wrong clock moved the times of orders and fills ahead for good](clock_ahead_at_break.md)
+- [Closed feeds used up a daemon's 1,024 markets](closed_feeds_use_up_markets.md)
+- [A `cluster.toml` in UTF-16 was called missing](cluster_toml_utf16.md)
+- [A ledger replica whose cold disk was replaced could never start](cold_disk_lost_stops_start.md)
+- [A copied folder made an order or an offer again under a used request id](copied_folder_orders_again.md)
+- [An offer under one request id was taken twice, from a folder and its copy](copied_offer_on_second_note.md)
+- [After a crash, a daemon for another exchange left the old quotes standing](crash_leftover_on_other_exchange.md)
+- [A crashed daemon's quote arrived after the restart, and stood unlisted](crashed_quote_lands_late.md)
+- [A batch that was given up could break later receipts](cut_off_builder_overtakes.md)
+- [A daemon took another exchange at the same address for its own](daemon_changes_exchange.md)
+- [A daemon that had lost only the ledger signed quotes that had expired](daemon_checks_heights.md)
+- [A failed write to standard error left a daemon deaf to fills](daemon_deaf_after_full_disk.md)
+- [A daemon that was given its exchange's URLs never followed the members when they moved](daemon_stays_at_moved_members.md)
+- [One flipped bit on the leading sequencer ruined a sound follower](damage_spreads.md)
+- [A sequencer did not mend a damaged batch file](damaged_batch_file.md)
+- [A leader could begin to encrypt with a damaged data key](damaged_data_key.md)
+- [A damaged leader kept a group of five from catching up](damaged_snapshot_source.md)
+- [`quote` left a bot wrong about its prices](delegate_misleads_bot.md)
+- [`DELETE /quotes` succeeded while a crashed daemon's quote stood](delete_misses_leftover_quotes.md)
+- [Idle HTTP connections used up a replica's file descriptors](descriptors_used_up.md)
+- [A dropped transfer was called done a day later](dropped_transfer_a_day_later.md)
+- [A payment of nothing made a wallet name its fresh account](dusted_account.md)
+- [A request id placed its order again after a rise of the fee or `revoke --all`](ended_order_placed_again.md)
+- [A cancel went to another exchange at a reused address](exchange_address_reused.md)
+- [An exchange could hide a quote's fill from a running daemon](exchange_hides_quote_fill.md)
+- [An exchange's leader that had lost the ledger kept the lead, and refused every order after a change of fee](exchange_leader_without_ledger.md)
+- [Replacing the gateways stopped the exchange](exchange_loses_gateways.md)
+- [An exchange's member with no data reported 0 open orders](exchange_metrics_zero.md)
+- [`balance` counted an exit twice](exit_counted_twice.md)
+- [`exit --wait` reported twice the funds after a freeze](exit_demands_twice.md)
+- [`exit` showed notes to everyone though the operator worked](exit_forced_by_blip.md)
+- [An exit did not revoke the successors of some moves](exit_misses_unmade_move.md)
+- [A passing refusal made `exit` show every note](exit_outwaits_refusal.md)
+- [`exit` withdrew from a note that an exchange had seen](exit_pays_from_shown_note.md)
+- [A rerun of `exit` did nothing](exit_rerun.md)
+- [The test of killed exits waited on the wrong device](exit_test_waited_on_wrong_device.md)
+- [An expected failure could hide a lost receipt](expected_failure_hides_loss.md)
+- [An export that was cut within its genesis was not called invalid](export_cut_in_genesis.md)
+- [An exchange made a sale of 1 ETH sell 1.9](false_out_of_links.md)
+- [An exchange made one quote sell again and again](false_refill.md)
+- [On a slow link a builder never got a batch](feed_livelock_slow_link.md)
+- [An order that was lost four times traded again from another folder](fifth_attempt_orders_twice.md)
+- [A fill was announced after its sync had failed](fill_announced_after_failed_sync.md)
+- [After a rebuild, a real fill never reached the record](fill_lost_after_rebuild.md)
+- [Another device's filled order was shown as lost](filled_order_shown_lost.md)
+- [One flipped bit deleted a daemon's later fills](fills_cut_after_bit_flip.md)
+- [Final trades stayed in the sequencers' logs](final_trades_stay_on_disk.md)
+- [Five replicas stopped with a healthy majority](five_stop_with_a_majority.md)
+- [One client could saturate a cluster](flood_refuses_other_clients.md)
+- [Two folders placed one request's order twice, or one said `refused` and the other placed it](folders_disagree_on_order.md)
+- [Followers called a note unspent after the leader had named the loss of its receipt](follower_answers_after_displaced_receipt.md)
+- [`balance` paid a finished transfer again](forgotten_transfer.md)
+- [`withdraw` without `--to` paid the first account](fresh_payee_ignored.md)
+- [A daemon that was frozen dated most missed fills at its waking](frozen_daemon_misdates_fills.md)
+- [A call that waited in a frozen daemon's socket passed the fence](frozen_daemon_passes_fence.md)
+- [A leader whose text log blocked was never replaced](frozen_disk_keeps_leader.md)
+- [Sequencers wait for ever for a fence on a frozen rollup](frozen_fence_never_ends.md)
+- [At 4,096 quotes, one new name failed the whole call](full_board_keeps_old_quotes.md)
+- [A gateway that has seen lost final blocks lets trading go on](gateway_misses_lost_blocks.md)
+- [A gateway's restart during a `replace` lost the order](gateway_outage_loses_replaced_order.md)
+- [A new governor voided the revocations of an unfinished move](governor_replaced_during_move.md)
+- [81 small orders locked a whole wallet](grid_locks_wallet.md)
+- [Under cancel on disconnect, a refused `/replace` lost the old order](guarded_replace_loses_order.md)
+- [A transfer that paid a part said that it paid all](half_transfer.md)
+- [A change of leader during a halt cancelled the market's quotes](halt_cancels_restated_quote.md)
+- [An added or emptied exchange traded in a halted market](halt_lifted_by_new_log.md)
+- [An emptied exchange lost a halt that its first leader had missed](halt_lost_with_stale_member.md)
+- [A market was called halted while an added exchange traded it](halt_shown_for_first_exchange.md)
+- [A daemon whose terminal closed left its quotes](hangup_leaves_quotes.md)
+- [`cancel --all --hard` on another device left an order's note](hard_cancel_all_misses_notes.md)
+- [With the exchange away, a hard cancel of everything through the daemon spent no note](hard_cancel_gives_up.md)
+- [`cancel --hard` was done with the exchange down, and the order then filled](hard_cancel_misses_other_chain.md)
+- [A hard cancel of a filled order ended another order](hard_cancel_of_filled_ends_other.md)
+- [Another device's hard cancel of one order can be refused](hard_cancel_refused_on_other_device.md)
+- [A rerun of `cancel --all --hard` said `done` and spent no note](hard_cancel_rerun.md)
+- [A hard cancel of all skipped the quotes](hard_cancel_skips_quotes.md)
+- [Setting or hard-cancelling 4,096 quotes took minutes](hard_cancel_takes_a_minute.md)
+- [A hard cancel of another device's order spent the note that its exchange named](hard_cancel_trusts_note.md)
+- [A hard cancel left its orders on the book while the ledger was silent](hard_cancel_waits_for_ledger.md)
+- [One client's copies of a write all but stopped a ledger with slow links](hedged_writes_clog_ledger.md)
+- [One ledger replica's hung cold disk held up deposits](hung_cold_disk_stops_deposits.md)
+- [Receipts went on while a disk hung that their batches needed](hung_disk_gets_receipts.md)
+- [A leader whose nullifier index hung kept the lead](hung_index_disk_keeps_leader.md)
+- [A hung disk under the leader's keys stopped all trading](hung_keys_disk_stops_trading.md)
+- [Each leader whose disk hung stayed longer than the last](hung_leaders_stay_ever_longer.md)
+- [A cancel that named its market in the wrong place cancelled every market](ignored_input.md)
+- [An interrupted immediate order traded twice](immediate_trades_twice.md)
+- [One flipped bit made immediate orders' request ids trade again](immediates_cut_after_bit_flip.md)
+- [An interrupted offer that another folder had finished was made a second time](interrupted_offer_taken_twice.md)
+- [`--json` printed nothing for a mistyped account, and left out what stayed behind](json_gaps.md)
+- [A missing key file was made anew, and one that an editor had saved was refused](key_files_as_found.md)
+- [A command that was killed as it printed stayed unfinished for ever](killed_as_it_prints.md)
+- [A killed hard cancel reran as refused, though it took effect](killed_hard_cancel_refused.md)
+- [One stolen machine can void the receipts in flight](known-2-one-machine-holds-both-keys.md)
+- [After an upgrade, the operator's key alone could fork an idle chain](known-3-idle-fork.md)
+- [Losing most of a group's disks loses receipts](known-4-most-disks-lost.md)
+- [A fill that the exchange has forgotten never reaches the record](known-5-forgotten-fill.md)
+- [A restored exchange revives cancelled orders](known-6-restored-exchange.md)
+- [A copied folder paid a request id again](known-8-copied-folder.md)
+- [`Purse` took a gateway's refusal on trust](known-9-purse-trusts-refusals.md)
+- [A lying gateway could show funds that were spent](known-10-gateway-shows-spent-funds.md)
+- [Wallets took receipts that the bond does not cover](known-11-uncovered-receipts.md)
+- [Rows of a history had wrong times](known-12-times-of-rows.md)
+- [An offer that a higher fee had ended came back when the fee fell](known-14-offer-returns.md)
+- [`GET /orders?all=true` left quotes out](known-15-orders-omit-quotes.md)
+- [The daemon announced and counted fills unchecked](known-16-unchecked-fills.md)
+- [A lying ledger replica can show a wallet a false balance](known-17-lying-ledger.md)
+- [A refused ledger transaction could take effect later](known-18-refused-transaction.md)
+- [A receipt rested on one follower's word that the signatures were good](known-19-dishonest-sequencer.md)
+- [The bond pays a fixed sum for a false receipt](known-20-receipts-deter-little.md)
+- [A flood of valid exits delayed another without bound](known-21-flood-of-exits.md)
+- [An operator could hold a quoting wallet's exit for three exit delays](known-22-exit-after-quotes.md)
+- [Strangers could fill the table of refused resends](known-23-free-resends.md)
+- [A crowd of queries held up other wallets' catching up and history](known-24-crowds.md)
+- [A trader could stall a market, and can fill the book, cheaply](known-26-cheap-stalls-and-a-full-book.md)
+- [Some sixty addresses can shrink every client's share of memory](known-27-shrunken-shares.md)
+- [A dishonest operator or exchange can fill an order that was cancelled or has just expired](known-28-signed-terms.md)
+- [A chain of orders that buys the fee token cannot be run down](known-29-fee-token-chain.md)
+- [A moved replica's old certificate went on working](known-30-keys-outlive-machines.md)
+- [The cryptography has had no outside audit](known-31-unaudited-cryptography.md)
+- [A ledger replica could tell which batches held a wallet's trades](known-32-replica-learns-batches.md)
+- [Metrics showed anyone when trades were made](known-33-live-metrics.md)
+- [`exit` exposed more than it had to](known-34-exit-exposes-more.md)
+- [A taker could link a maker to a withdrawal on a quiet chain](known-35-withdrawal-shares-batch.md)
+- [Deposits and withdrawals are public, and a small crowd hides little](known-36-edges-and-crowds.md)
+- [Core dumps and swap could hold notes and keys](known-37-dumps-and-swap.md)
+- [A false exchange can learn a trader's key at another](known-38-false-exchange-learns-key.md)
+- [With one of three replicas down, a restart of a second stops the group](known-39-restart-beside-a-dead-member.md)
+- [Losing every builder's disk on a long chain can make receipts late](known-40-every-builder-wiped.md)
+- [Admission did not count the builder's memory](known-41-builders-memory.md)
+- [Followers could fill their disks while the leader took trades](known-42-followers-fill-up.md)
+- [A paused ledger replica stopped trading for seconds](known-43-paused-ledger-leader.md)
+- [A wallet on a full disk showed no balance](known-44-balance-on-full-disk.md)
+- [A busy wallet's memory had no bound](known-45-busy-wallet-grows.md)
+- [Some short stalls and some memory were never explained](known-46-unexplained-stalls.md)
+- [A new pool was believed in all that it claimed](known-47-cold-pool.md)
+- [A long outage spent the honest receipt key](known-48-outage-spends-key.md)
+- [Refusals on a cluster that looks healthy](known-50-needless-refusals.md)
+- [The fee does not always cover the cost](known-51-fee-below-cost.md)
+- [The README understated the delay of an exit](known-52-delay-of-an-exit.md)
+- [Tests that were loosened, failures that were never traced, and what was not run](known-53-weak-tests.md)
+- [The quick fault schedules failed on a machine that was short of CPU](known-54-starved-fault-schedules.md)
+- [A wiped sequencer filled its cache's disk while it caught up](known-60-cache-disk-fills.md)
+- [Six of 10,000 simulator seeds failed](known-61-simulator-seeds.md)
+- [A gateway could take the time out of an offer](lapsed_offer.md)
+- [A taker pays a move for an offer that only the clock has ended](lapsed_offer_costs_taker.md)
+- [A restored wallet called late actions final](late_after_restore.md)
+- [A rollback that was noticed late lifted a halt](late_gateway_lifts_halt.md)
+- [A market order traded late, far outside its slippage](late_market_order.md)
+- [A late replacement from another device gets one fill](late_replacement_fills_once.md)
+- [Constant reorganizations made receipts late](late_under_reorgs.md)
+- [An exchange can spot the fills of a note's later quotes](later_quotes_can_be_spotted.md)
+- [A leader that lost its large packets kept the lead](leader_loses_large_packets.md)
+- [A leader whose links to the gateways lost many packets kept the lead](leader_loses_packets_to_gateways.md)
+- [A leader that could not be called was never replaced](leader_port_closed.md)
+- [A leader whose port took no new connections kept the lead](leader_takes_no_new_callers.md)
+- [Three suspected faults of the third rules](leads-on-the-third-rules.md)
+- [With `--ledger` alone, a wallet still called the exchange](ledger_alone.md)
+- [An old charter ended an exchange's orders as `fee_raised`](ledger_backup_ends_orders.md)
+- [A restored ledger went unnoticed, and receipts were given that could not settle](ledger_backup_forgotten.md)
+- [A ledger leader that alone was short of disk refused every post](ledger_leader_short_of_disk.md)
+- [A daemon that restarted with another exchange's URL forgot its quotes](leftover_on_unnamed_exchange.md)
+- [A load run with many traders never closed](load_leaves_unguarded_quote.md)
+- [A load through an exchange never traded again after its lease lapsed](load_never_renews_lease.md)
+- [A lone prover that slowed to a fifth made receipts late](lone_prover_slows.md)
+- [A restored long history counted a claim twice](long_history_claim.md)
+- [On a short disk, a look-up that spanned three windows was never answered](lookups_never_answered.md)
+- [The wallet missed the loss of a block that it had called final](lost_final_blocks.md)
+- [In a market with a lot, four small trades ended a large quote](lot_ends_large_quote.md)
+- [The sample maker stopped quoting when its exchange was removed](maker_outlives_exchange.md)
+- [A malformed write was told to try again](malformed_write_called_unavailable.md)
+- [Another device's fills lack their order once many orders have traded](many_orders_unnamed.md)
+- [An old ledger log replayed into other blocks](marked_key.md)
+- [A stranger's 64 bytes kept an upgraded ledger or exchange from starting](marked_signature.md)
+- [A market order paid 2,100 while another exchange asked 2,000](market_order_misses_best_ask.md)
+- [One damaged bit in `market-rules` halted another market](market_rules_unchecked.md)
+- [A match that was refused twice as a resend ended a resting order](match_barred_twice.md)
+- [Sequencers that all went back to a backup ignored their memos](memos-show-backup.md)
+- [A second device took a merge for a trade](merge_seen_as_trade.md)
+- [A sequencer showed the ledger's counts as zero while it did not know them](metrics_zero_when_unknown.md)
+- [Under a name with only an IPv6 address, nodes ran and could not be reached](name_with_only_ipv6.md)
+- [After a rebuild, `/fills` never became `up_to_date`](never_up_to_date_after_rebuild.md)
+- [A young backup went unnoticed soon after the receipt key was replaced](new_key_hides_backup.md)
+- [A replica that once could not start a thread never took a snapshot again](no_snapshots_after_thread_limit.md)
+- [A restart invented a fill of a cancelled quote](offer_as_fill.md)
+- [An interrupted offer's rerun shared its note with a later order](offer_shares_orders_note.md)
+- [A crashed daemon's quotes stood for 10 s into its restart](old_calls_delay_crash_cancel.md)
+- [A replaced data key went on reading an exchange's disk](old_data_key_reads_on.md)
+- [On an idle chain, a replaced data key went on reading the sequencers' disks](old_data_key_reads_sequencer.md)
+- [A sequencer on a given-up disk fed a builder, and a later receipt was broken](old_disk_feeds_builder.md)
+- [Replaced receipt keys could take the whole bond](old_keys_drain.md)
+- [Another folder placed an order again under a request id from before the upgrade](old_request_id_placed_again.md)
+- [Before an upgrade, sequencers ignored proof of a lost receipt](old_rules_ignore_lost_receipt.md)
+- [Copying an exchange's members one at a time ended every order](one_at_a_time_copies_end_orders.md)
+- [One member on a copy ended every order](one_copy_ends_orders.md)
+- [Seeds of the order path's simulation that failed](order-seeds-fail.md)
+- [An order traded after its exchange's gateway had called the match spent, invalid or expired](order_ended_by_lying_gateway.md)
+- [An immediate order was `refused` on the word of its exchange's gateway, and traded](order_refused_by_lying_gateway.md)
+- [After an orderly stop, a daemon on another exchange could not cancel while the old one was down](orderly_stop_needs_old_exchange.md)
+- [One member's wrong clock expired resting orders](orders_expire_on_failover.md)
+- [Orders and quotes stayed `open` after a freeze](orders_open_after_freeze.md)
+- [An exchange that was added during a failed rotation lost its traders](orders_orphaned_by_rotation.md)
+- [`orders` showed a quote at a price that it had left](orders_stale_price.md)
+- [Another device's command can end an order that has just been placed](other_device_ends_new_order.md)
+- [A command ended another device's offer or order, and did not say so](other_devices_note_spent_silently.md)
+- [A folder said what it could not know of another's orders](other_folders_orders.md)
+- [Another folder's smaller payment passed for a part of this one](other_terms_taken_for_part.md)
+- [A member that had just voted could depose the leader that it elected](overtaken_election.md)
+- [`own_account` was false between the trader's own accounts](own_account_column.md)
+- [Visitors behind a proxy used up the health check's allowance](page_behind_proxy.md)
+- [The page had a verdict and a list of nodes of its own](page_differs_from_status.md)
+- [A stranger's markets could stop everyone's trading page](page_lists_every_market.md)
+- [The web page called moved replicas down](page_misses_moves.md)
+- [After a node was removed, the page named the wrong one as down](page_names_wrong_node.md)
+- [With no builder, the web page said that no receipt was overdue](page_with_no_builder.md)
+- [Two folders that ran one request at once made two orders, or refused one that stood](paused_folder_orders_twice.md)
+- [A paused gateway got a refused action a receipt after a rebuild](paused_gateway_revives_refused.md)
+- [`orders --place-again` brought back an order that another device had cancelled](place_again_revives_cancelled.md)
+- [A copied folder repeated an offer that had no FEE for a move](poor_offer_made_again.md)
+- [One broken link, from the posting builder to the ledger's leader, stopped settlement](poster_cut_from_leader.md)
+- [A builder that got no proofs stayed the poster](poster_gets_no_proofs.md)
+- [A power cut as a rebuild began left the sequencers waiting](power_cut_as_rebuild_begins.md)
+- [After a loss of power, the repeat of a `POST /quotes` counted as a new call](power_loss_repeats_quotes.md)
+- [What a challenge took for a given-up receipt paid for later lateness](prepaid_lateness.md)
+- [Prices of tokens with 18 decimals were wrong](price_overflow.md)
+- [`history` in a pager stopped the wallet's daemon](printing_holds_wallet.md)
+- [One stolen prover could freeze the chain, and a restart brought a hang back into the pace](prover_overstates_time.md)
+- [A prover that held over 16,384 proofs was never heard again](prover_with_too_many_proofs.md)
+- [Provers never learned of a revocation](provers_miss_revocations.md)
+- [An order that another device put back stayed `cancelled` after it filled](put_back_order_shown_cancelled.md)
+- [A restart left a busy maker's quiet quotes on the book](quiet_quote_survives_crash.md)
+- [A starting daemon refused its first quotes as cancelled](quote_at_start.md)
+- [A quote ended early when its market's rules changed](quote_ends_on_new_rules.md)
+- [A quote was done on a note that a command had spent](quote_on_note_spent_by_command.md)
+- [A quote was done on a note that the daemon had spent](quote_on_spent_note.md)
+- [Quotes held up to 76 times their size](quotes_lock_funds.md)
+- [A refused `replace` lost the old order if another device spent meanwhile](raced_replace_loses_order.md)
+- [A restart soon after a rebuild counted sound sequencers as lost](rebuild_half_applied.md)
+- [A post that waited in the ledger's pool overtook a rebuild](rebuild_overtaken_by_pool.md)
+- [`cluster rebuild` started nodes without `--yes`](rebuild_starts_nodes.md)
+- [`cluster rebuild` did not return while a gateway or an exchange was down](rebuild_waits_for_dead_gateway.md)
+- [`cluster rebuild` failed with one disk left, and advised what had just been done](rebuild_with_one_disk_left.md)
+- [A broken receipt was given the block of another batch](receipt_block_drifts.md)
+- [A quote that had moved was put back at its old price, or its old limit](refill_at_old_price.md)
+- [A quote whose fourth fill fell into a change of leader was not put back](refill_lost_in_failover.md)
+- [The daemon put a quote back after `cancel --all`](refill_undoes_cancel.md)
+- [A refunded deposit was called tradable](refunded_deposit.md)
+- [A refused action got a receipt after a rebuild](refusal_after_rebuild.md)
+- [The ledger keeps refused transactions with no bound](refusals_have_no_bound.md)
+- [A feed that was refused cancelled the daemon's earlier orders](refused_feed_cancels_orders.md)
+- [A wait for pieces never ended](refused_piece_never_resent.md)
+- [A refused `replace` ended the old order](refused_replace.md)
+- [A gateway refused a settled action under an old log's charter](refused_under_old_charter.md)
+- [A member that died as a candidate waited for a dead one](rejoining_as_a_candidate.md)
+- [A poster that was removed or cut off stopped its successor's groups](removed_builder_keeps_provers.md)
+- [A gateway that stays away can empty an intact book at the exchange's start](removed_gateway_empties_book.md)
+- [A removed gateway stayed connected after a failed rotation](removed_gateway_stays.md)
+- [An exchange went on calling a removed gateway after `rotate-key authority`](removed_gateway_under_new_authority.md)
+- [A setting that had sold was `refused` at a daemon that had restarted on another exchange](repeat_asks_other_exchange.md)
+- [After a crash, the repeat of a quotes call is `unknown` while an exchange that was never used is down](repeat_needs_unused_exchange.md)
+- [A quote whose call was repeated was never put back](repeated_quote_not_refilled.md)
+- [`replace` cut `--fills 1000` to 256](replace_cuts_fills.md)
+- [`replace` dropped an order's `--fills`](replace_exceeds_fills.md)
+- [`replace` lengthened an order's life while the ledger stood still](replace_extends_life.md)
+- [`replace` from a second device left both orders](replace_leaves_both.md)
+- [A `replace` under way put a cancelled order back](replace_outlives_cancel.md)
+- [The rerun of a `replace` placed its order after a cancel](replace_rerun_after_cancel.md)
+- [A replica that was replaced at its own address kept its certificate](replace_same_address.md)
+- [A dishonest exchange chose the terms that a second device's `replace` signed](replace_signs_exchanges_price.md)
+- [An exchange could show a second device one order in place of another](replace_takes_other_orders_terms.md)
+- [A `replace` that needed the old note could lose both orders](replace_with_move.md)
+- [An order that another device replaced stayed `cancelled` on the one that placed it](replaced_order_shown_cancelled.md)
+- [The feed never told that `replace` ended a quote](replaced_quote_not_told.md)
+- [A ledger replica can guess a withdrawal's block](replica_guesses_withdrawal.md)
+- [A setting within `limit` was done with less than `amount` open](reprice_of_matched_quote.md)
+- [The rerun of a killed `cancel --all` listed no orders](rerun_of_cancel_lists_nothing.md)
+- [A rerun of a paid withdrawal said `failed`](rerun_says_failed.md)
+- [With no builder up, a resend of a settled action stayed unknown](resend_needs_builder.md)
+- [With the only builder's disk full, a resend of a settled action stayed unknown](resend_needs_builders_disk.md)
+- [One setting of a quote sold its amount twice](resent_move_sells_twice.md)
+- [A second `add` added more replicas, a refused `remove` was half done, and a restart suspended every order](resizing-reruns.md)
+- [An orderly restart of the leader ended leases](restart_ends_leases.md)
+- [A restart during the wait for a silent gateway revived a cancelled order](restart_in_doubt_revives_order.md)
+- [With a builder down, a rolling restart of the sequencers stopped trading](restart_with_dead_builder.md)
+- [A young backup went unnoticed if the gateways restarted too](restarted_gateway_misses_backup.md)
+- [The first trials of backups and restores found seven faults](restore_first_trials.md)
+- [A restore wrote any path that its backup named](restore_writes_any_path.md)
+- [A restored folder showed a wrong balance as up to date](restored_maker_misses_fills.md)
+- [A restored folder showed too large an amount](restored_order_too_large.md)
+- [Parts stayed on a retired cold disk](retired_disk_keeps_parts.md)
+- [Other gateways were not told of a receipt that was first given to a resend](retry_receipt_not_spread.md)
+- [`revoke` passed over an offer that could still be taken](revoke_after_clock_jump.md)
+- [A lying gateway made `revoke --all` leave an offer open](revoke_all_believes_gateway.md)
+- [A parked note stopped `revoke --all`](revoke_all_parked.md)
+- [Another device's `revoke` missed an offer of nearly all FEE](revoke_misses_offer_of_all_fee.md)
+- [Another device's `revoke` missed the offer of a wallet with no FEE](revoke_misses_unmarked_offer.md)
+- [A rival spend was answered with the other's receipt](rival_receipt.md)
+- [A rolled-back exchange revived cancelled orders if it could not read the gateways' mark](rollback_with_gateway_away.md)
+- [An exchange that went back to a snapshot revived cancelled orders](rolled_back_exchange_revives_order.md)
+- [A market's rules kept wrong decimals if they were set just after `list-token`](rules_keep_wrong_decimals.md)
+- [`balance` called a running `fund` interrupted](running_called_interrupted.md)
+- [An upgrade would have hidden one note in 16 million](salts_from_before_ladders.md)
+- [An operator could put a trader's note where the phrase did not find it](same_action.md)
+- [Two folders paid one request id after a reorg](same_id_twice_after_reorg.md)
+- [OpenAPI's `Done_Cancelled` lacked the order's fields](schema_lacks_fields.md)
+- [A second folder shrank an order that had been signed again](second-folder-shrinks-order.md)
+- [A deposit vanished from another device's `balance`](second_device_balance.md)
+- [Fills on a second exchange never reached the record](second_exchange_fills.md)
+- [Opening a feed hid a price change from other feeds](second_feed_hides_price.md)
+- [A leading sequencer that alone had lost a link kept the lead](sequencer_leader_cut_off.md)
+- [A repeated setting was `done` though it never took effect](setting_taken_for_old_quote.md)
+- [Moving bid and ask past each other could lose the bid](shift_meets_own_quote.md)
+- [A shown price could not be traded](shown_price.md)
+- [Trading stayed shut after a builder's long stall](shut_after_builder_stall.md)
+- [A prover that hung during a job shut trading for 50 blocks](shut_after_prover_hang.md)
+- [A prover that hangs twice in one job shuts trading for 50 blocks](shut_after_two_prover_hangs.md)
+- [A standby placed a request's order again while the first exchange was down](silent_exchange_orders_twice.md)
+- [Restoring a site failed, or rewrote final blocks that an export still had](site_restore.md)
+- [A young backup went unnoticed while the gateway that could show it was away](slow_gateway_misses_backup.md)
+- [With slow links on every ledger replica, receipts settle late](slow_ledger_links_stall.md)
+- [Admission did not count the link to the ledger](slow_link_to_ledger.md)
+- [A move that waits for a slow disk leaves a quote less than half of its `expires`](slow_move_shortens_quote.md)
+- [Small blocks made receipts late](small_blocks.md)
+- [A starting sequencer's old height ended resting orders](stale_height_ends_orders.md)
+- [An order that a standby had placed and ended on another exchange was placed again](standbys_ended_order_placed_again.md)
+- [One small call in each block stopped settlement](starved_pieces.md)
+- [A wallet that had lost its state file paid a request again](state_file_lost.md)
+- [The status said that trades were taken while the only gateway lacked its key](status_misses_keyless_gateway.md)
+- [A sequencer's status left out its builder, and gave zeros for unknown counts](status_omits_inside_builder.md)
+- [The public status dated the first trade of each batch](status_shows_trade_time.md)
+- [A stock TLS client was locked out by the second rotation of the authority](stock_client_after_rotations.md)
+- [A builder could spoil a batch for the next one in line](stolen_builder_spoils_batch.md)
+- [A stolen prover with valid proofs could make receipts late](stolen_prover_holds_jobs.md)
+- [The simulator did not name a lost receipt if the cluster then stopped](stopped_run_is_not_judged.md)
+- [A stranger made a request id pay twice after a reorg](stranger_resends_dropped_payment.md)
+- [A survivor's finished move was called unfinished](survivor_called_unmoved.md)
+- [An order that crossed was signed without fees, and a failing exchange then ended it](taker_signed_without_fees.md)
+- [A thread of a node could die alone](thread_dies_alone.md)
+- [An order on its way outlived `/cancel-after`](timer_misses_order_on_its_way.md)
+- [`/cancel-after` left the orders on a second exchange](timer_skips_second_exchange.md)
+- [An exchange's leader kept the lead though only traders could not reach it](traders_cannot_reach_leader.md)
+- [A trim ended a quote for good in a halt or after a new tick](trim_ends_quote.md)
+- [Each trim gave a quote its whole `fills` again](trim_exceeds_fills.md)
+- [A quote that was being trimmed came back after a cancel](trim_undoes_cancel.md)
+- [A forgotten `trust_disk` lost receipts when one disk failed](trust_disk_left_on.md)
+- [After `trust_disk`, one old disk undid all that was confirmed since](trust_disk_old_disk_returns.md)
+- [One flipped bit turned revocation off](trust_file_unchecked.md)
+- [A hung disk could hold every network thread](trust_read_in_poll.md)
+- [Two devices' equal transfers became one](twin_transfers.md)
+- [Two members on backups, beside one that had hung, revived a cancelled order](two_backups_and_lagging_member.md)
+- [Two daemons both called quotes on the same funds done](two_exchanges_one_phrase.md)
+- [Preparing two moves stopped a group, and preparing all of them began the chain again](two_moves_prepared.md)
+- [Two devices replaced one order, and neither order was left](two_replaces_lose_order.md)
+- [A replica took its group for unbroken before it had the group's log](unbroken_before_catching_up.md)
+- [History called an unpaid exit final](unclaimed_exit_final.md)
+- [Waiting exits had no time](undated_rows.md)
+- [A folder that gave an order up cancelled the one that another folder had placed](undecided_order_cancels_standbys.md)
+- [A moved replica's old machine gave advice that did not work](undo_move_as_told.md)
+- [The folder of an undone move revoked the replica that stayed](undone_move_revokes.md)
+- [A settled withdrawal stayed unknown once the operator was gone](unknown_for_ever.md)
+- [A timer, and a cancel with no ledger, skipped an exchange that only the wallet remembered](unnamed_exchange_skipped.md)
+- [An exchange closed a connection that had about 4,500 unread cancels](unread_cancels_close_stream.md)
+- [A quote moved before its call was saved, so the repeat sold again](unsaved_move_sells_twice.md)
+- [A folder cannot name an order that it never saw open](unseen_order_unnamed.md)
+- [Sequencers that an earlier release had rebuilt did not start after the upgrade](upgrade_after_rebuild.md)
+- [Unreleased changes kept the data of beddc04 from opening](upgrade_from_beddc04.md)
+- [After an upgrade, history listed deposits after what spent them](upgraded_history_order.md)
+- [A command that waited for a stalled daemon placed its order after a cancel of all](waiting_command_outlives_cancel.md)
+- [A waiting withdrawal kept all of a wallet's funds from other commands](waiting_withdrawal_holds_all.md)
+- [Wallets that beddc04 saved did not open](wallet_layout_without_version.md)
+- [Four small wrong answers of wallet commands](wallet_reports_what_it_did.md)
+- [Three small faults of wallet commands](wallet_says_too_much_or_little.md)
+- [A founder whose whole folder went back led the group that it once was](whole_folder_goes_back.md)
+- [A sequencer that was sized by the manual could not recover](wiped_sequencer_has_no_room.md)
+- [`--without` let a move cost a group its majority](without_stops_healthy_member.md)
+- [A daemon that had been frozen said `up_to_date` before it had caught up](woken_daemon_says_up_to_date.md)
+- [A daemon that woke showed an old price](woken_daemon_shows_old_price.md)
+- [A prover escaped its bar by taking a new name](wrong_proof_under_new_name.md)
+- [Sequencers on a young backup took trades though they had lost receipts](young_backup_lacks_receipt.md)
+- [An offer that named the zero nullifier was taken, and then called someone else's](zero_offer.md)

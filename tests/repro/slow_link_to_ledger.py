@@ -23,9 +23,11 @@ def scenario():
     with cluster("500ms", "--exchanges", 0, "--sequencers", 1, "--builders", 1) as c:
         cuttable.relay(c, "builder", "ledger")
         c.accepting()
-        if "control" not in sys.argv:
-            is_slow.set()
         refusal = lambda: "waiting to be" in (c.status()["refusing"] or "")
+        if "control" in sys.argv:
+            check(not within(20, refusal), "trades are refused though the link is fast")
+            return "trades were taken while the link was fast"
+        is_slow.set()
         check(within(120, refusal), "trades are taken though a proof would take 22 blocks to post")
         is_slow.clear()
         c.accepting()

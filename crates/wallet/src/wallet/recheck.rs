@@ -45,19 +45,7 @@ impl Wallet {
             self.vault.load(&name).ok().flatten().unwrap_or_default();
         let from = checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.cursor.batch);
         let checkpoint = checkpoint.unwrap_or_else(|| first_checkpoint(self.rollup()));
-        let state = State { payouts, ..State::default() };
-        let settled = scanner(self.rollup(), &self.seed, checkpoint, &state);
-        let (vault, connection) = (self.vault.share(), self.connection.clone());
-        let mut truth = Self::with_state(
-            vault,
-            connection,
-            self.trader.clone(),
-            self.seed.clone(),
-            settled,
-            state,
-        );
-        truth.is_scratch = true;
-        Box::pin(truth.scan(finalized)).await?;
+        let truth = self.scan_again(checkpoint, payouts, finalized).await?;
 
         self.correct_payouts(truth.state.payouts.clone());
         if !self.has_scanned_like(&truth, from)? {
@@ -67,6 +55,29 @@ impl Wallet {
         let saved =
             self.save().and_then(|()| Ok(durable::remove(&path).map_err(VaultError::from)?));
         self.unless_only_reading(saved)
+    }
+
+    /// A scratch wallet of the same seed, which has scanned from `checkpoint` and saves nothing.
+    pub(super) async fn scan_again(
+        &self,
+        checkpoint: Checkpoint,
+        payouts: Vec<Payout>,
+        finalized: &Header,
+    ) -> Result<Self, Error> {
+        let state = State { payouts, ..State::default() };
+        let settled = scanner(self.rollup(), &self.seed, checkpoint, &state);
+        let (vault, connection) = (self.vault.share(), self.connection.clone());
+        let mut scratch = Self::with_state(
+            vault,
+            connection,
+            self.trader.clone(),
+            self.seed.clone(),
+            settled,
+            state,
+        );
+        scratch.is_scratch = true;
+        Box::pin(scratch.scan(finalized)).await?;
+        Ok(scratch)
     }
 
     /// Notes that have been claimed since are in no scan, so `truth` may hold more.

@@ -4,9 +4,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use veil_chain::FINALITY_DEPTH;
 use veil_desk::Sighting;
-use veil_market::{Cause, ExchangeId, OrderId, Side};
+use veil_market::{Cause, ExchangeId, OrderId};
 use veil_protocol::Nullifier;
 
 use super::fills;
@@ -17,15 +16,13 @@ use super::orders::{
 use super::remains::Remains;
 use crate::trader::{self, Cancel, Imported, OldOutcome, OldRequest, RecordedFill};
 use crate::wallet::conferring::{deposited, spent};
-use crate::wallet::entries::{Entry, Status};
 use crate::wallet::exposure::Exposure;
 use crate::wallet::history::Label;
 use crate::wallet::intent::claim;
-use crate::wallet::receipts::{in_ms, unix_ms};
 use crate::wallet::state::{State, chain_tag};
 use crate::wallet::view::View;
 use crate::wallet::{Error, Wallet};
-use crate::{Activity, Checkpoint, Mark, VaultError};
+use crate::{Checkpoint, VaultError};
 
 /// The most fills or outcomes that go to the desk at once.
 const PART: usize = 4096;
@@ -89,7 +86,7 @@ impl Wallet {
         let recorded = fills::read(&self.vault, &chain_tag(self.rollup()))?;
         let mut fills = Vec::from_iter(recorded.into_iter().map(RecordedFill::from));
         if is_last {
-            self.add_unnumbered(&mut fills).await?;
+            self.add_unnumbered(&mut fills, &view.ledger.finalized).await?;
         }
         for part in fills.chunks(PART) {
             self.trader.import(Imported { fills: part.to_vec(), ..Imported::default() }).await?;
@@ -156,54 +153,6 @@ impl Wallet {
         self.label_fills(&labels);
         orders.retain(|order| order.state != OrderState::Rejected || !order.fills.is_empty());
         Ok(orders.into_iter().map(|order| (order.id, order.into())).collect())
-    }
-
-    /// Adds to `fills` those of old chains that no daemon had numbered yet.
-    async fn add_unnumbered(&self, fills: &mut Vec<RecordedFill>) -> Result<(), Error> {
-        let stands =
-            BTreeMap::from_iter(fills.iter().map(|old| (old.fill.spent, old.voids.is_none())));
-        let mut entries = self.find_closed(
-            |_| false,
-            |entry| entry.link.is_some() && stands.get(&entry.event.id) != Some(&true),
-        )?;
-        let receipted = self.state.receipted.iter().filter(|held| {
-            !held.disowned
-                && stands.get(&held.event.id) != Some(&true)
-                && held
-                    .own_leg()
-                    .is_some_and(|leg| Mark::is_of_chain(&self.seed, &leg.key, &leg.salt))
-        });
-        entries.extend(receipted.map(|held| Entry::promised(held, Status::Receipted)));
-        let clock = self.connection.ledger.clock().await?;
-        let block_time = self.rollup().genesis().block_time();
-        for entry in entries {
-            let Activity::Trade(swap) = entry.event.activity else { continue };
-            let opened =
-                entry.height.and_then(|height| clock.time_of(height + FINALITY_DEPTH, block_time));
-            let usual = || self.rollup().usual_market([swap.give.asset, swap.get.asset]);
-            let market = entry.order.map_or_else(usual, |order| order.market);
-            let side = if market.base == swap.give.asset { Side::Sell } else { Side::Buy };
-            let (size, value) = side.give_and_get(swap.give.amount, swap.get.amount);
-            fills.push(RecordedFill {
-                sequence: fills.len() as u64 + 1,
-                unix_ms: entry.unix_ms.or(opened.map(in_ms)).unwrap_or_else(unix_ms),
-                is_time_exact: entry.unix_ms.is_some(),
-                order: entry.order.map(|order| order.id),
-                exchange: None,
-                quote: None,
-                market,
-                side,
-                fee: entry.event.fee.max(0).unsigned_abs(),
-                fill: trader::OrderFill {
-                    size,
-                    value,
-                    receipt: entry.receipt,
-                    spent: entry.event.id,
-                },
-                voids: None,
-            });
-        }
-        Ok(())
     }
 }
 

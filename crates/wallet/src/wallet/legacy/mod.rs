@@ -12,6 +12,7 @@ mod second;
 mod third;
 mod traded_chains;
 pub(crate) mod traded_orders;
+mod unnumbered;
 
 use super::intent::Intent;
 use super::state::State;

@@ -1,5 +1,7 @@
 """One order fills 5,000 times while its owner is away. Real proofs settle them, and with the operator gone the phrase alone finds every fill and gets the funds out."""
 
+from collections import Counter
+
 from books import *
 from patient import *
 
@@ -45,8 +47,8 @@ def scenario():
         held, right = amounts(restored["balances"]), {"ETH": 30, "USDC": FILLS}
         check(held == right, f"the phrase gave {show(held)}")
         rows = bare(heir, "history", "--all", ledger=ledgers)["history"]
-        fills = sum(row["kind"] == "trade" and row["status"] == "final" for row in rows)
-        check(fills == FILLS, f"the phrase gave {fills} final fills")
+        fills = Counter(row["status"] for row in rows if row["kind"] == "trade")
+        check(fills == {"final": FILLS}, f"the phrase gave these fills: {dict(fills)}")
 
         named = ",".join(node["url"] for node in ledgers)
         left = veil(
@@ -57,7 +59,7 @@ def scenario():
         check(not after["balances"], "funds were left behind")
         check(amounts(after["ledger_balances"]) == right, "the ledger did not pay all the funds")
         c.audit()
-        return f"the phrase gave all {fills} fills, and the exit paid {show(held)}"
+        return f"the phrase gave all {FILLS} fills, and the exit paid {show(held)}"
 
 
 main(scenario)

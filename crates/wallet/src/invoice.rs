@@ -39,8 +39,8 @@ impl Encoded for Invoice {
 }
 
 impl Invoice {
-    /// The allowance pays for this many actions: a move and a withdrawal.
-    pub(crate) const ACTIONS_ALLOWED: u64 = 2;
+    /// The allowance pays for this many actions: a trade and a withdrawal, each after a move.
+    pub(crate) const ACTIONS_ALLOWED: u64 = 4;
 
     /// Its name.
     pub fn id(&self) -> InvoiceId {

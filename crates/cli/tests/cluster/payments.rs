@@ -35,20 +35,21 @@ fn a_payee_with_no_funds_is_paid_once_and_finds_that_from_its_phrase() {
     let again = cluster.restore("phone", &alices_phrase).0.json("pay first");
     assert_eq!((&again["receipt"], &again["repeated"]), (&receipt, &true.into()));
     assert_eq!(bob.ends("pay first", "refused")["code"], "already_taken");
-    assert_eq!([alice.holds(), bob.holds()], ["0.9928 FEE, 75 USDC, 1 ETH", "1 FEE, 100 USDC"]);
-    assert_eq!(cluster.restore("early", &phrase).0.holds(), "0.0048 FEE, 25 USDC");
+    assert_eq!([alice.holds(), bob.holds()], ["0.988 FEE, 75 USDC, 1 ETH", "1 FEE, 100 USDC"]);
+    assert_eq!(cluster.restore("early", &phrase).0.holds(), "0.0096 FEE, 25 USDC");
 
     // The funds can be traded at once.
     alice.json("sell 1 ETH/USDC --price 20");
     assert_eq!(shop.json("buy 1 ETH/USDC --price 20")["filled"], "1");
     assert_eq!(open(), 0);
+    shop.json("withdraw 1 ETH");
     shop.await_final();
     let [got] = &shop.history("payment")[..] else { panic!("one payment") };
     let [gave] = &alice.history("payment")[..] else { panic!("one payment") };
     let fields = ["place", "got_amount", "fee", "invoice", "receipt", "approximate_time"];
     assert_eq!(
         json!(fields.map(|field| &got[field])),
-        json!(["rollup", "25", "-0.0048", issued["id"], receipt, false])
+        json!(["rollup", "25", "-0.0096", issued["id"], receipt, false])
     );
     assert_eq!((&gave["gave_amount"], &gave["got_amount"]), (&"25".into(), &Value::Null));
     [&shop, &alice].into_iter().for_each(assert_explains_the_balance);

@@ -37,10 +37,10 @@ fn a_payee_with_nothing_finds_its_payment_from_the_seed_and_can_withdraw_it() {
         let received = Activity::Received(invoice.funds, invoice.id());
         assert_eq!(
             Vec::from_iter(events.iter().map(|event| (event.activity, event.fee))),
-            [(received, -48)]
+            [(received, -96)]
         );
         let paid = scan(&operator, seed(1)).1[1];
-        assert_eq!((paid.activity, paid.fee), (Activity::Paid(invoice.funds), 72));
+        assert_eq!((paid.activity, paid.fee), (Activity::Paid(invoice.funds), 120));
 
         let mut payee = Purse::new(seed(2), notes);
         let withdrawal = Withdrawal { asset: Asset(asset), amount: 150, payee: PublicKey([1; 32]) };
@@ -73,7 +73,7 @@ fn an_invoice_is_paid_once_in_full_and_to_its_payee_alone() {
         Invoice { funds: Slot { amount: 149, ..real.funds }, ..real.clone() },
         Invoice { funds: Slot { amount: 151, ..real.funds }, ..real.clone() },
         Invoice { funds: Slot { asset: Asset(2), ..real.funds }, ..real.clone() },
-        Invoice { allowance: 47, ..real.clone() },
+        Invoice { allowance: 95, ..real.clone() },
         Invoice { leg: other.leg, ..real.clone() },
     ] {
         assert!(matches!(try_to_pay(forged), Ok(Err(Refusal::Invalid(_)))));

@@ -4,7 +4,7 @@
 //! streams can watch every market, and a slow one skips prices that have changed again.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use veil_market::{FromExchange, Pair, Prices, SignedMoment, Term, Time};
@@ -18,6 +18,8 @@ const MESSAGE_PRICES_MAX: usize = 1 << 15;
 pub struct Bulletin {
     term: Option<Term>,
     clock: Option<SignedMoment>,
+    /// When `clock` came.
+    clock_heard: Option<Instant>,
     /// The time of the last clock that every stream is to get. A new stream gets the very latest.
     rung: Option<Time>,
     /// Each market's prices, by the number of their last change.
@@ -46,6 +48,11 @@ impl Bulletin {
         self.term
     }
 
+    /// The log's time, which is taken to go on while the log is silent.
+    pub fn now(&self) -> Option<Time> {
+        Some(self.clock.as_ref()?.moment.time + self.clock_heard?.elapsed())
+    }
+
     pub fn show(&mut self, pair: Pair, prices: Prices) {
         if let Some(earlier) = self.numbers.insert(pair, self.changes) {
             self.prices.remove(&earlier);
@@ -59,6 +66,7 @@ impl Bulletin {
         let time = clock.moment.time;
         let is_due = self.rung.is_none_or(|rung| time >= rung + CLOCK_INTERVAL);
         self.clock = Some(clock);
+        self.clock_heard = Some(Instant::now());
         if is_due {
             self.rung = Some(time);
         }

@@ -2,6 +2,7 @@
 
 use std::io::{BufRead, Read, stdin};
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
@@ -101,7 +102,8 @@ impl Mandate {
         let placed = trader.place(request, self.naming.request_id.as_ref()).await;
         trader.release();
         let judged = judge(&rollup, placed, |order| {
-            let written = durable::write(&path, trader.grant(&order)?.to_text().as_bytes());
+            let grant = trader.grant(&order, Duration::from_millis(self.expires))?;
+            let written = durable::write(&path, grant.to_text().as_bytes());
             written.context("the order is placed, but its mandate cannot be written")?;
             let mut shown = order_rows::with_fills(&rollup, &order);
             shown.text += &format!(

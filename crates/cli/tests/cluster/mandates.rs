@@ -63,6 +63,13 @@ fn a_machine_with_no_wallet_quotes_within_what_the_owner_signed_until_she_cancel
     set(&ask, "89", "1");
     await_line("beyond the one that the owner signed");
 
+    let mut thief = cluster.spawn("wallet quote bid --wallet nowhere");
+    let stolen = json!({ "order": bid, "price": "85", "amount": "1" });
+    writeln!(thief.stdin.as_ref().unwrap(), "{stolen}").unwrap();
+    await_line("someone else has set this quote");
+    thief.kill().and_then(|()| thief.wait()).unwrap();
+    await_book(json!(["80", null]));
+
     // A new leader knows no price until it is told again.
     set(&ask, "95", "9");
     cluster.json("cluster stop exchange-0");
@@ -89,8 +96,11 @@ fn an_exchange_lets_a_delegate_state_and_hear_of_its_own_quote_alone() {
     owner.place(quote).unwrap();
     let chain = owner.venue.chain;
     let [delegate, stranger] = [1, 2].map(|byte| SigningKey::from_bytes(&[byte; 32]));
-    let mandate =
-        Mandate::new(&chain, &owner.trader.seed.account_key(), quote.id, delegate.public());
+    let owner_key = owner.trader.seed.account_key();
+    let [mandate, expired] = [Time::NEVER, Time(1)]
+        .map(|expiry| Mandate::new(&chain, &owner_key, quote.id, delegate.public(), expiry));
+    let mut prolonged = expired.clone();
+    prolonged.expiry = Time::NEVER;
     let other_id = OrderId(quote.id.0 + 1);
     let mut widened = mandate.clone();
     widened.quote = other_id;
@@ -100,14 +110,17 @@ fn an_exchange_lets_a_delegate_state_and_hear_of_its_own_quote_alone() {
         revision: 1,
         price: rate(6),
         total: 1000,
-        until: Time::NEVER,
+        until: owner.venue.moment.time,
     };
     let sweep = owner.trader.request(Ask::Sweep(None), owner.venue.moment);
     let messages = [
         ToExchange::Set(Set { id: other_id, ..set }),
         ToExchange::Request(sweep),
+        ToExchange::Set(Set { revision: u64::MAX, ..set }),
+        ToExchange::Set(Set { until: Time::NEVER, ..set }),
         ToExchange::Set(set),
     ];
+    assert!(!expired.allows(&ToExchange::Set(set), set.until));
     let stated =
         |id| FromExchange::Stated { id, term: set.term, revision: 1, filled: 0, result: Ok(()) };
     assert!(mandate.shows(&stated(quote.id)) && !mandate.shows(&stated(other_id)));
@@ -138,6 +151,7 @@ fn an_exchange_lets_a_delegate_state_and_hear_of_its_own_quote_alone() {
     };
     assert_eq!(heard_by(&stranger, &mandate), Err(Code::Unauthenticated));
     assert_eq!(heard_by(&delegate, &widened), Err(Code::Unauthenticated));
-    let rejected = vec![(0, Rejection::BeyondMandate), (1, Rejection::BeyondMandate)];
+    assert_eq!(heard_by(&delegate, &prolonged), Err(Code::Unauthenticated));
+    let rejected = Vec::from_iter((0..4).map(|item| (item, Rejection::BeyondMandate)));
     assert_eq!(heard_by(&delegate, &mandate), Ok((rejected, Err(OffBook::BeyondLimit))));
 }

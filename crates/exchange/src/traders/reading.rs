@@ -132,8 +132,11 @@ impl Reading<'_> {
             DecodeError::Oversized { .. } => Rejection::Oversized,
             _ => Rejection::Malformed,
         })?;
-        if mandate.as_ref().is_some_and(|mandate| !mandate.allows(&message)) {
-            return Err(Rejection::BeyondMandate);
+        if let Some(mandate) = mandate {
+            let now = self.stream.shared.bulletin.borrow().now().ok_or(Rejection::NotLeading)?;
+            if !mandate.allows(&message, now) {
+                return Err(Rejection::BeyondMandate);
+            }
         }
         let named = match &message {
             ToExchange::Open(open) => &open.ticket.trader,

@@ -49,6 +49,9 @@ pub enum NotStanding {
     /// No renewal has been confirmed for as long as one lasts.
     #[error("the exchange does not answer; the price is set again when it does")]
     Unanswered,
+    /// The exchange has taken a setting that this delegate never sent.
+    #[error("someone else has set this quote; if that was not your bot, cancel the mandate")]
+    SetByAnother,
 }
 
 struct MemberLink {
@@ -70,6 +73,8 @@ struct Quote {
     /// The first revision of the latest setting. Results of earlier ones are out of date.
     first_revision: u64,
     result: Option<Result<(), OffBook>>,
+    /// Whether the latest revision came from another holder of the mandate.
+    is_set_by_another: bool,
     told: Option<DelegateNews>,
     /// When an exchange last answered a setting or a renewal.
     answered: Instant,
@@ -193,8 +198,11 @@ impl Delegate {
             return;
         };
         let Some(now) = self.clock.map(|(time, heard)| time + heard.elapsed()) else { return };
+        if now >= quote.grant.mandate.expiry {
+            return quote.expire();
+        }
         // The time puts it after every revision of a delegate that ran earlier.
-        quote.revision = now.0.max(quote.revision + 1);
+        quote.revision = now.0.max(quote.revision.saturating_add(1));
         let Quote { revision, price, .. } = *quote;
         let set = Set {
             id: quote.grant.quote(),
@@ -202,7 +210,7 @@ impl Delegate {
             revision,
             price,
             total: quote.total(),
-            until: now + GUARD_LIFETIME,
+            until: quote.grant.mandate.expiry.min(now + GUARD_LIFETIME),
         };
         link.send_as(vec![(quote.guest.clone(), ToExchange::Set(set))]);
     }
@@ -224,6 +232,7 @@ impl Quote {
             revision: 0,
             first_revision: 0,
             result: None,
+            is_set_by_another: false,
             told: None,
             answered: Instant::now(),
         }
@@ -233,9 +242,16 @@ impl Quote {
         self.price = price;
         self.amount = amount;
         self.filled_at_set = self.filled;
-        self.first_revision = self.revision + 1;
+        self.first_revision = self.revision.saturating_add(1);
         self.result = None;
         self.told = None;
+    }
+
+    /// No exchange answers for a mandate that has ended.
+    fn expire(&mut self) {
+        self.filled.get_or_insert(0);
+        self.result = Some(Err(OffBook::NoSuchQuote));
+        self.answered = Instant::now();
     }
 
     /// A setting that was refused must not come back by a renewal. One that only lapsed may.
@@ -259,7 +275,14 @@ impl Quote {
                 if result != Err(OffBook::NoSuchQuote) || self.filled.is_none() {
                     self.filled = Some(filled);
                 }
-                if revision >= self.first_revision && !self.is_refused() {
+                // The answer to an earlier revision leaves this as it is.
+                if revision >= self.revision {
+                    self.is_set_by_another = revision > self.revision;
+                }
+                if revision > self.revision {
+                    // The next renewal then takes the quote back.
+                    self.revision = revision;
+                } else if revision >= self.first_revision && !self.is_refused() {
                     self.result = Some(result);
                 }
             }
@@ -271,6 +294,7 @@ impl Quote {
         let filled = self.filled?;
         let open = self.total().saturating_sub(filled);
         let result = match self.answered.elapsed() < GUARD_LIFETIME {
+            true if self.is_set_by_another => Err(NotStanding::SetByAnother),
             true => self.result?.map_err(NotStanding::OffBook),
             false => Err(NotStanding::Unanswered),
         };

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use veil_desk::trader_key;
-use veil_market::{ExchangeId, LimitOrder, Mandate, OrderId};
+use veil_market::{ExchangeId, LimitOrder, Mandate, OrderId, Time};
 use veil_protocol::{
     ChainId, DecodeError, Encoded, Format, Seed, SigningKey, checked_hex, hash_of,
     pasted_checked_hex,
@@ -53,17 +53,18 @@ impl Encoded for Grant {
 }
 
 impl Grant {
-    /// The delegate's key follows from the order's id, so a repeat gives the same grant.
+    /// The delegate's key follows from the order's id and end, so a repeat gives the same grant.
     pub(crate) fn new(
         seed: &Seed,
         chain: &ChainId,
         quote: OrderId,
         exchange: ExchangeId,
         terms: LimitOrder,
+        expiry: Time,
     ) -> Self {
-        let secret = hash_of("veil/delegate", &(seed, chain, quote));
+        let secret = hash_of("veil/delegate", &(seed, chain, quote, expiry));
         let delegate = SigningKey::from_bytes(&secret).public();
-        let mandate = Mandate::new(chain, &trader_key(seed, chain), quote, delegate);
+        let mandate = Mandate::new(chain, &trader_key(seed, chain), quote, delegate, expiry);
         Self { chain: *chain, exchange, terms, mandate, secret }
     }
 

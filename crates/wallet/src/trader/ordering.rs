@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 use veil_desk::{Effect, Failure, Outcome as Ending, Status, Summary, Wish, order_id};
-use veil_market::{Cause, OrderId, Side};
+use veil_market::{Cause, OrderId, Side, Time};
 use veil_protocol::Seed;
 
 use super::claims::Run;
@@ -114,9 +114,19 @@ impl Trader {
         Ok(order_id(&self.seed()?, self.rollup().chain(), request_id))
     }
 
-    /// What another machine needs to move `order`, which was placed with a delegated limit.
-    pub fn grant(&self, order: &Order) -> Result<Grant, Error> {
-        Ok(Grant::new(&self.seed()?, self.rollup().chain(), order.id, order.exchange, order.terms))
+    /// What another machine needs to move `order`, which was placed with a delegated limit. It ends
+    /// when the order is `lifetime` old.
+    pub fn grant(&self, order: &Order, lifetime: Duration) -> Result<Grant, Error> {
+        let placed = Duration::from_millis(order.unix_ms.unwrap_or_default());
+        let expiry = Time(0) + placed + lifetime;
+        Ok(Grant::new(
+            &self.seed()?,
+            self.rollup().chain(),
+            order.id,
+            order.exchange,
+            order.terms,
+            expiry,
+        ))
     }
 
     fn seed(&self) -> Result<Seed, Error> {

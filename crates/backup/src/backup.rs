@@ -6,12 +6,11 @@ use std::time::SystemTime;
 
 use futures::TryStreamExt;
 use futures::future::try_join_all;
-use veil_disk::DataKey;
 use veil_replication::{Config, Planting};
 
 use crate::manifest::{Copied, Manifest};
 use crate::store::{Store, latest_in};
-use crate::{Error, Files, Group, Moment, Place};
+use crate::{Error, Files, Group, Keys, Moment, Place};
 
 /// The latest backup in a place.
 pub struct Backup {
@@ -21,8 +20,8 @@ pub struct Backup {
 
 impl Backup {
     /// Reads only the manifest. It never falls back to an earlier one, which would lose more than was meant.
-    pub async fn open(place: Place, key: DataKey) -> Result<Self, Error> {
-        let store = Store { place, key };
+    pub async fn open(place: Place, keys: Keys) -> Result<Self, Error> {
+        let store = Store { place, keys };
         Ok(Self { manifest: latest_manifest(&store).await?, store })
     }
 

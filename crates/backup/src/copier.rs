@@ -2,11 +2,12 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::{TryStreamExt, stream};
 use tonic::Status;
-use veil_replication::{HashedFile, ImageSource};
+use veil_replication::{HashedFile, Image, ImageSource};
 
 use crate::Error;
 use crate::manifest::{Copied, PIECE_BYTES, Piece, unmerged};
@@ -19,6 +20,7 @@ pub(crate) struct Copier<'a> {
     pub held: &'a BTreeMap<String, u64>,
     /// The number of the backup that is being made.
     pub backup: u64,
+    pub has_copied_damage: AtomicBool,
 }
 
 /// Gives the start of a range of bytes or entries, and where the rest starts.
@@ -32,10 +34,11 @@ impl Copier<'_> {
 
     pub async fn image(
         &self,
-        member: &ImageSource,
+        members: &[ImageSource],
         Taken { image, is_sequel }: Taken,
         earlier: Option<&Copied>,
     ) -> Result<Copied, Error> {
+        let member = &members[0];
         let indexes = image.entries();
         let same_log =
             earlier.filter(|old| is_sequel && old.image.entries().start == indexes.start);
@@ -55,8 +58,19 @@ impl Copier<'_> {
         for file in &image.growing {
             let kept =
                 self.reusable(earlier.and_then(|old| old.growing.get(&file.name)), file.length);
-            is_same_history &= is_sequel || ends_alike(member, &file.name, &kept).await?;
+            // After an import or a restore, the member's files may have gone another way.
+            if let Some(last) = kept.last().filter(|_| !is_sequel) {
+                is_same_history &= self.has_piece(member, &file.name, last).await?;
+            }
             growing.insert(file.name.clone(), kept);
+        }
+        let checked = earlier.filter(|_| is_same_history);
+        if let Some(name) = self.first_damaged(members, &image, checked, &growing).await? {
+            // A place with no backup has nothing to lose, and the rest may be all that can be saved.
+            match earlier {
+                Some(_) => return Err(Error::DamagedSource(name)),
+                None => self.has_copied_damage.store(true, Relaxed),
+            }
         }
         for file in &image.growing {
             let kept = growing.remove(&file.name).filter(|_| is_same_history).unwrap_or_default();
@@ -66,10 +80,50 @@ impl Copier<'_> {
         Ok(Copied { image, entries, fixed, growing })
     }
 
+    /// Has the member check what will be read beyond the `kept` pieces, and names a file that it could
+    /// not mend. Bytes that are still as the `earlier` backup had them were checked then.
+    async fn first_damaged(
+        &self,
+        members: &[ImageSource],
+        image: &Image,
+        earlier: Option<&Copied>,
+        kept: &BTreeMap<String, Vec<Piece>>,
+    ) -> Result<Option<String>, Error> {
+        let member = &members[0];
+        let earlier_pieces = |name: &str| {
+            earlier.and_then(|old| old.growing.get(name)).map_or(&[][..], Vec::as_slice)
+        };
+        let mut is_unchanged = true;
+        for (name, kept) in kept {
+            for piece in earlier_pieces(name).iter().skip(kept.len()) {
+                // The file of a member that is behind may end before the piece does.
+                is_unchanged =
+                    is_unchanged && self.has_piece(member, name, piece).await.unwrap_or(false);
+            }
+        }
+        let unchecked = Vec::from_iter(image.growing.iter().map(|file| {
+            let last = earlier_pieces(&file.name).last().filter(|_| is_unchanged);
+            (file.name.as_str(), last.map_or(0, |piece| piece.end)..file.length)
+        }));
+        // A sequencer can only check its files whole, which would take longer with every snapshot.
+        for other in members[1..].iter().filter(|_| earlier.is_some() && is_unchanged) {
+            if are_alike([member, other], &unchecked).await.unwrap_or(false) {
+                return Ok(None);
+            }
+        }
+        let mut damaged = None;
+        for (name, bytes) in unchecked {
+            if !member.check(name, bytes).await? {
+                damaged.get_or_insert_with(|| name.to_owned());
+            }
+        }
+        Ok(damaged)
+    }
+
     /// Stores `plain` as one piece, unless that would repeat the `earlier` one.
     pub async fn whole(&self, plain: Vec<u8>, earlier: Option<Piece>) -> Result<Piece, Error> {
         match earlier {
-            Some(piece) if self.holds(&piece) && blake3::hash(&plain) == piece.hash => Ok(piece),
+            Some(piece) if self.holds(&piece) && self.store.hash(&plain) == piece.hash => Ok(piece),
             _ => self.add(plain.len() as u64, plain).await,
         }
     }
@@ -96,6 +150,18 @@ impl Copier<'_> {
         kept
     }
 
+    /// Whether the member's file has the bytes of `piece` in their place.
+    async fn has_piece(
+        &self,
+        member: &ImageSource,
+        name: &str,
+        piece: &Piece,
+    ) -> Result<bool, Error> {
+        let bytes = piece.end - piece.bytes..piece.end;
+        let (plain, _) = read_up_to(piece.bytes, bytes, &mut growing_file(member, name)).await?;
+        Ok(self.store.hash(&plain) == piece.hash)
+    }
+
     /// Adds to `pieces` until they cover `whole`.
     async fn extend(
         &self,
@@ -117,7 +183,7 @@ impl Copier<'_> {
 
     /// A run that was interrupted had the same number, so the place may hold the piece already.
     async fn add(&self, end: u64, plain: Vec<u8>) -> Result<Piece, Error> {
-        let hash = blake3::hash(&plain).into();
+        let hash = self.store.hash(&plain);
         let piece = Piece { backup: self.backup, hash, bytes: plain.len() as u64, end };
         if !self.holds(&piece) {
             self.store.add_piece(&piece, &plain).await?;
@@ -134,13 +200,22 @@ fn growing_file(member: &ImageSource, name: &str) -> impl Reader {
     }
 }
 
-/// Whether the member's file has the last of these pieces. After an import or a restore, its files may
-/// have gone another way.
-async fn ends_alike(member: &ImageSource, name: &str, pieces: &[Piece]) -> Result<bool, Error> {
-    let Some(last) = pieces.last() else { return Ok(true) };
-    let bytes = last.end - last.bytes..last.end;
-    let (plain, _) = read_up_to(last.bytes, bytes, &mut growing_file(member, name)).await?;
-    Ok(blake3::hash(&plain) == last.hash)
+/// Whether two members have the same bytes in these parts of their growing files.
+async fn are_alike(
+    members: [&ImageSource; 2],
+    parts: &[(&str, Range<u64>)],
+) -> Result<bool, Status> {
+    for (name, mut rest) in parts.iter().cloned() {
+        while !rest.is_empty() {
+            let [first, second] = members.map(|member| member.growing(name, rest.clone()));
+            let (first, second) = tokio::try_join!(first, second)?;
+            if first.is_empty() || first != second {
+                return Ok(false);
+            }
+            rest.start += first.len() as u64;
+        }
+    }
+    Ok(true)
 }
 
 async fn read_up_to(

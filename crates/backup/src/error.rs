@@ -19,6 +19,11 @@ pub enum Error {
     Damaged(String),
     #[error("{0} is damaged, or was made with a data key that this cluster's directory lacks")]
     Unopened(String),
+    #[error(
+        "{0} is not signed with this cluster's ledger-admin.key, so it may be forged; use another \
+         place, and replace the data key"
+    )]
+    Unsigned(String),
     #[error(transparent)]
     Format(#[from] DecodeError),
     #[error("another backup is being written there; give each its own place")]
@@ -37,7 +42,10 @@ pub enum Error {
     NoReplica(&'static str, String),
     #[error("a replica did not give its data: {}", .0.message())]
     Unread(#[from] tonic::Status),
-    #[error("a replica's copy of {0} is damaged; run this again once it has been mended")]
+    #[error(
+        "a replica's copy of {0} is damaged, so the backup was left as it is; run this again once \
+         that has been mended, or name a new place"
+    )]
     DamagedSource(String),
     #[error("blocks come faster than both groups answer; run this nearer to the cluster")]
     TooSlow,

@@ -2,7 +2,7 @@
 //!
 //! A backup holds an [image](veil_replication::Image) of the ledger and one of the sequencers, both of one
 //! moment, so a cluster that starts from it is as one that lost power then. The images are cut into
-//! encrypted *pieces*, and a *manifest* lists them. Writing the manifest is what makes a backup count.
+//! encrypted *pieces*, and a signed *manifest* lists them. Writing the manifest is what makes a backup count.
 //! `docs/spec/storage.md` has the format.
 
 mod backup;
@@ -19,4 +19,5 @@ pub use error::Error;
 pub use manifest::{Files, Group, Moment};
 pub use place::Place;
 pub use source::Source;
+pub use store::Keys;
 pub use writer::{Writer, Written};

@@ -60,7 +60,7 @@ pub(crate) struct Copied {
 pub(crate) struct Piece {
     /// The number of the backup that wrote it.
     pub backup: u64,
-    /// The BLAKE3 hash of its plain bytes.
+    /// The keyed hash of its plain bytes.
     pub hash: [u8; 32],
     pub bytes: u64,
     /// The offset or the entry's index at which the next piece starts.

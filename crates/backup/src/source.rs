@@ -36,9 +36,9 @@ impl Source {
         Ok(Self { ledger: LedgerClient::new(ledgers, Some(admin))?, members: members.into() })
     }
 
-    /// The member that gave the group's latest image.
-    pub(crate) fn member(&self, group: Group) -> &ImageSource {
-        &self.members[group as usize][0]
+    /// The first gave the group's latest image.
+    pub(crate) fn members(&self, group: Group) -> &[ImageSource] {
+        &self.members[group as usize]
     }
 
     /// The sequencers' image comes second, so it has every batch that the ledger's has. No block becomes

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use futures::{Stream, StreamExt, stream};
 use object_store::PutMode;
 use veil_disk::DataKey;
-use veil_protocol::Encoded;
+use veil_protocol::{Encoded, Signature, SigningKey};
 
 use crate::manifest::{Manifest, Piece, writer_of};
 use crate::{Error, Place};
@@ -13,9 +13,20 @@ use crate::{Error, Place};
 /// How many pieces are on their way at once.
 pub(crate) const PIECES_AT_ONCE: usize = 4;
 
+const MANIFEST_DOMAIN: &str = "veil/backup/manifest";
+
+/// The keys under which a backup is written and read.
+pub struct Keys {
+    /// It encrypts every object.
+    pub data: DataKey,
+    /// The ledger admin's key, which signs the manifest and names the pieces. Unlike the data key, it
+    /// is on no node, and is never replaced.
+    pub admin: SigningKey,
+}
+
 pub(crate) struct Store {
     pub place: Place,
-    pub key: DataKey,
+    pub keys: Keys,
 }
 
 /// The number of the latest manifest among these objects.
@@ -28,14 +39,22 @@ pub(crate) fn latest_in(objects: &BTreeMap<String, u64>) -> Option<u64> {
 impl Store {
     pub async fn manifest(&self, number: u64) -> Result<Manifest, Error> {
         let name = Manifest::name_for(number);
-        let plain = self.key.open(name.as_bytes(), &self.place.get(&name).await?);
-        Ok(Manifest::decode(&plain.map_err(|_| Error::Unopened(name))?)?)
+        let plain = self.keys.data.open(name.as_bytes(), &self.place.get(&name).await?);
+        let plain = plain.map_err(|_| Error::Unopened(name.clone()))?;
+        let Some((encoded, signature)) = plain.split_last_chunk::<64>() else {
+            return Err(Error::Unsigned(name));
+        };
+        let signature: Signature = borsh::from_slice(signature)?;
+        if !self.keys.admin.public().has_signed(MANIFEST_DOMAIN, &(number, encoded), &signature) {
+            return Err(Error::Unsigned(name));
+        }
+        Ok(Manifest::decode(encoded)?)
     }
 
     /// Whether one of the first few of these objects is under this key.
     pub async fn opens_any(&self, objects: &BTreeMap<String, u64>) -> Result<bool, Error> {
         for name in objects.keys().filter(|name| writer_of(name).is_some()).take(8) {
-            if self.key.open(name.as_bytes(), &self.place.get(name).await?).is_ok() {
+            if self.keys.data.open(name.as_bytes(), &self.place.get(name).await?).is_ok() {
                 return Ok(true);
             }
         }
@@ -45,14 +64,22 @@ impl Store {
     /// Of two writers with one number, only the first succeeds.
     pub async fn add_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
         let name = Manifest::name_for(manifest.number);
-        let sealed = self.key.seal(name.as_bytes(), &manifest.encode());
+        let mut plain = manifest.encode();
+        let signature = self.keys.admin.sign(MANIFEST_DOMAIN, &(manifest.number, &plain));
+        borsh::to_writer(&mut plain, &signature)?;
+        let sealed = self.keys.data.seal(name.as_bytes(), &plain);
         self.place.put(&name, sealed, PutMode::Create).await
+    }
+
+    /// It is keyed, so that a piece's name confirms no guess at its contents.
+    pub fn hash(&self, plain: &[u8]) -> [u8; 32] {
+        blake3::keyed_hash(&self.keys.admin.derive("veil/backup/pieces", &()), plain).into()
     }
 
     pub async fn piece(&self, piece: &Piece) -> Result<Vec<u8>, Error> {
         let name = piece.name();
-        let plain = self.key.open(name.as_bytes(), &self.place.get(&name).await?).ok();
-        plain.filter(|plain| blake3::hash(plain) == piece.hash).ok_or(Error::Damaged(name))
+        let plain = self.keys.data.open(name.as_bytes(), &self.place.get(&name).await?).ok();
+        plain.filter(|plain| self.hash(plain) == piece.hash).ok_or(Error::Damaged(name))
     }
 
     /// In order.
@@ -65,6 +92,6 @@ impl Store {
 
     pub async fn add_piece(&self, piece: &Piece, plain: &[u8]) -> Result<(), Error> {
         let name = piece.name();
-        self.place.put(&name, self.key.seal(name.as_bytes(), plain), PutMode::Overwrite).await
+        self.place.put(&name, self.keys.data.seal(name.as_bytes(), plain), PutMode::Overwrite).await
     }
 }

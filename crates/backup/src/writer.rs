@@ -8,7 +8,7 @@ use veil_disk::DataKey;
 use crate::copier::Copier;
 use crate::manifest::{Manifest, Piece, writer_of};
 use crate::store::{PIECES_AT_ONCE, Store, latest_in};
-use crate::{Error, Files, Group, Moment, Place, Source};
+use crate::{Error, Files, Group, Keys, Moment, Place, Source};
 
 /// Writes one backup after another. After an error, open a new one.
 pub struct Writer {
@@ -27,12 +27,15 @@ pub struct Written {
     /// What it had to add to the place.
     pub new_bytes: u64,
     pub total_bytes: u64,
+    /// Whether it took in damage that no replica could mend. Only a place's first backup does so.
+    pub has_copied_damage: bool,
 }
 
 impl Writer {
     /// If the manifest is damaged, the next backup is a whole new one.
-    pub async fn open(place: Place, key: DataKey) -> Result<Self, Error> {
-        let (held, store) = (place.list().await?, Store { place, key });
+    pub async fn open(place: Place, keys: Keys) -> Result<Self, Error> {
+        let held = place.list().await?;
+        let store = Store { place, keys };
         let Some(number) = latest_in(&held) else {
             return Ok(Self { store, latest: None, number: 0, held });
         };
@@ -46,7 +49,7 @@ impl Writer {
 
     /// False once the data key has been replaced by `key`.
     pub fn seals_with(&self, key: &DataKey) -> bool {
-        self.store.key.replacement() == key.replacement()
+        self.store.keys.data.replacement() == key.replacement()
     }
 
     /// Reads every piece, and returns what is wrong with any. The next backup copies those again.
@@ -73,10 +76,15 @@ impl Writer {
         let earlier = self.latest.as_ref();
         let (moment, [ledger, sequencers]) = source.take(earlier).await?;
         let number = self.number + 1;
-        let copier = Copier { store: &self.store, held: &self.held, backup: number };
+        let copier = Copier {
+            store: &self.store,
+            held: &self.held,
+            backup: number,
+            has_copied_damage: false.into(),
+        };
         let copy = |group, taken| {
             let earlier = earlier.map(|manifest| &manifest.groups[group as usize]);
-            copier.image(source.member(group), taken, earlier)
+            copier.image(source.members(group), taken, earlier)
         };
         let groups =
             tokio::try_join!(copy(Group::Ledger, ledger), copy(Group::Sequencers, sequencers))?;
@@ -87,8 +95,9 @@ impl Writer {
         let new = manifest.pieces().filter(|piece| !copier.holds(piece));
         let new_bytes = new.map(Piece::stored_bytes).sum();
         let total_bytes = manifest.pieces().map(Piece::stored_bytes).sum();
+        let has_copied_damage = copier.has_copied_damage.into_inner();
         self.commit(manifest).await?;
-        Ok(Written { moment, new_bytes, total_bytes })
+        Ok(Written { moment, new_bytes, total_bytes, has_copied_damage })
     }
 
     /// Writers may overlap, as when a timer starts one before the last has ended. One that has been passed

@@ -299,6 +299,10 @@ impl Replication for Service {
         answer(&self.lender.fixed(&self.node, file, offset).await?)
     }
 
+    async fn check_excerpt(&self, request: Request<Frame>) -> Answer {
+        answer(&lending::check(&self.node, from_admin(&request)?).await?)
+    }
+
     async fn install_snapshot(&self, request: Request<Frame>) -> Answer {
         let installed = tokio::spawn(self.clone().install(self.open(&request)?));
         answer(&installed.await.map_err(unavailable)??)

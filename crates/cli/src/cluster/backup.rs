@@ -1,6 +1,7 @@
 //! `veil cluster backup`: copies a running cluster to a folder or a bucket, once or continually.
 
 use std::net::{IpAddr, SocketAddr};
+use std::path::Path;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, ensure};
@@ -8,12 +9,14 @@ use serde_json::json;
 use tokio::sync::watch;
 use veil_api::custody::KeyKind;
 use veil_api::orders::DIRECTORY_FILE;
-use veil_backup::{Files, Moment, Place, Source, Writer, Written};
+use veil_backup::{Files, Keys, Moment, Place, Source, Writer, Written};
 use veil_disk::{DataKey, durable};
 use veil_monitor::Monitor;
+use veil_protocol::SigningKey;
 use veil_rpc::{Role, keyfile};
 
-use super::dir::{ClusterDir, GENESIS, MANIFEST, RESTORED, UPGRADE};
+use super::dir::{ADMIN_KEY, ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED, UPGRADE};
+use super::node_files::DATA_KEY;
 use crate::node::CONFIG;
 use crate::{Output, describe};
 
@@ -57,7 +60,7 @@ impl Backup {
             notice!("{}\nFollowing the cluster", self.summary(&written));
             written = self.follow(cluster, session, written).await?;
         }
-        let Written { moment, new_bytes, total_bytes } = written;
+        let Written { moment, new_bytes, total_bytes, .. } = written;
         let report = json!({
             "place": self.to,
             "time": time_of(&moment),
@@ -114,32 +117,38 @@ impl Backup {
             );
             // Nodes may have been added or moved since the last one.
             let cluster = ClusterDir::open(cluster.path())?;
-            let key = data_key(&cluster.key_path(KeyKind::Data))?;
-            let mut session = match kept.take().filter(|session| session.writer.seals_with(&key)) {
-                Some(session) => session,
-                None => {
-                    let [ledgers, sequencers] =
-                        [Role::Ledger, Role::Sequencer].map(|role| cluster.urls(role));
-                    Session {
-                        writer: Writer::open(Place::new(&self.to)?, key).await?,
-                        source: Source::new(&ledgers, &sequencers, &cluster.admin_identity())
-                            .await?,
+            let keys = backup_keys(cluster.path())?;
+            let mut session =
+                match kept.take().filter(|session| session.writer.seals_with(&keys.data)) {
+                    Some(session) => session,
+                    None => {
+                        let [ledgers, sequencers] =
+                            [Role::Ledger, Role::Sequencer].map(|role| cluster.urls(role));
+                        Session {
+                            writer: Writer::open(Place::new(&self.to)?, keys).await?,
+                            source: Source::new(&ledgers, &sequencers, &cluster.admin_identity())
+                                .await?,
+                        }
                     }
-                }
-            };
+                };
             if checks_place {
                 for flaw in session.writer.check().await? {
                     notice!("warning: {flaw}, so it is copied again");
                 }
             }
             let written = session.writer.write(&mut session.source, &files_of(&cluster)?).await?;
+            if written.has_copied_damage {
+                notice!(
+                    "warning: no replica has a sound copy of some blocks, and so nor has this backup; keep any older one"
+                );
+            }
             *kept = Some(session);
             anyhow::Ok(written)
         };
         attempt.await.with_context(|| format!("cannot back up to {}", self.to))
     }
 
-    fn summary(&self, Written { moment, new_bytes, total_bytes }: &Written) -> String {
+    fn summary(&self, Written { moment, new_bytes, total_bytes, .. }: &Written) -> String {
         format!(
             "{} holds the cluster as of {}, with {} final blocks. {new_bytes} of its {total_bytes} \
              bytes are new.",
@@ -191,8 +200,15 @@ pub(super) fn hash_of_key(key: &keyfile::Secret) -> Vec<u8> {
     veil_protocol::hash_of("veil/backup/key", &**key).into()
 }
 
+/// Those of the cluster's directory `dir`.
+pub(super) fn backup_keys(dir: &Path) -> anyhow::Result<Keys> {
+    let data = data_key(&dir.join(KEYS).join(DATA_KEY))?;
+    let secret = keyfile::read(&dir.join(KEYS).join(ADMIN_KEY))?;
+    Ok(Keys { data, admin: SigningKey::from_bytes(&secret) })
+}
+
 /// It seals with the key in use, and opens with every earlier one too.
-pub(super) fn data_key(path: &std::path::Path) -> anyhow::Result<DataKey> {
+pub(super) fn data_key(path: &Path) -> anyhow::Result<DataKey> {
     let secrets = keyfile::read_all(path)?;
     let key = DataKey::new(*secrets[0]);
     key.replace(&secrets[0], secrets[1..].iter().map(|secret| &**secret));

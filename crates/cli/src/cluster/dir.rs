@@ -17,6 +17,7 @@ pub(super) const UPGRADE: &str = "upgrade.bin";
 pub(super) const MANIFEST: &str = "cluster.toml";
 /// Names the backup and the hosts that the folders were written for, until the cluster trades again.
 pub(super) const RESTORED: &str = "restored";
+pub(super) const ADMIN_KEY: &str = "ledger-admin.key";
 pub(super) const KEYS: &str = "keys";
 
 /// Where commands look for a cluster if none is named.
@@ -200,7 +201,7 @@ impl ClusterDir {
 
     /// The key that signs the ledger's admin calls.
     pub fn admin_key_path(&self) -> PathBuf {
-        self.keys_dir().join("ledger-admin.key")
+        self.keys_dir().join(ADMIN_KEY)
     }
 
     /// The certificate for asking nodes about themselves.

@@ -1,9 +1,12 @@
 //! The procedures of docs/backups.md.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
+use veil_disk::DataKey;
+use veil_rpc::keyfile;
 
 use crate::harness::{
     Cluster, ask, await_deposits, copy_dir, eventually, send_signal, stderr, success,
@@ -34,11 +37,12 @@ fn assert_fails(cluster: &Cluster, line: &str, causes: &[&str]) {
 }
 
 /// A young chain would otherwise have only its log.
-fn take_snapshots_often(cluster: &Cluster) {
+fn take_snapshots_every(cluster: &Cluster, bytes: u64) {
     cluster.json("cluster down");
     for folder in entries(&cluster.path("cluster")) {
         if let Ok(text) = fs::read_to_string(folder.join("node.toml")) {
-            let often = text.replace("_every_bytes = 536870912", "_every_bytes = 100000");
+            let often =
+                text.replace("_every_bytes = 536870912", &format!("_every_bytes = {bytes}"));
             fs::write(folder.join("node.toml"), often).unwrap();
         }
     }
@@ -48,7 +52,7 @@ fn take_snapshots_often(cluster: &Cluster) {
 #[test]
 fn a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_order() {
     let cluster = Cluster::up_with("--sequencers 3 --exchange-members 1", "--block-time 1s");
-    take_snapshots_often(&cluster);
+    take_snapshots_every(&cluster, 100_000);
     let (rules, old_rules) = (cluster.path("cluster/keys/market-rules"), cluster.path("old-rules"));
     cluster.json("operator market BTC/USDC --halt");
     cluster.json("operator market BTC/USDC --resume");
@@ -155,6 +159,63 @@ fn a_later_backup_keeps_what_is_sound_and_mends_what_is_not() {
     assert_fails(&cluster, RESTORE, &["receipt.key lacks the key"]);
     fs::copy(key("operator"), key("data")).unwrap();
     assert_fails(&cluster, BACKUP, &["a data key that this cluster's directory lacks"]);
+}
+
+#[test]
+fn a_data_key_forges_no_backup_and_a_name_confirms_no_guess() {
+    let cluster = Cluster::up("--block-time 1s");
+    cluster.json(BACKUP);
+    let key = DataKey::new(*keyfile::read(&cluster.path("cluster/keys/data.key")).unwrap());
+    let open = |name: &str| {
+        let sealed = fs::read(cluster.path("backup").join(name)).unwrap();
+        key.open(name.as_bytes(), &sealed).unwrap()
+    };
+    for path in entries(&cluster.path("backup")) {
+        let name = path.file_name().unwrap().to_str().unwrap();
+        assert!(!name.contains(&blake3::hash(&open(name)).to_hex()[..16]), "{name}");
+    }
+
+    // The byte after the version belongs to the backup's time.
+    let mut forged = open("manifest-1");
+    forged[1] ^= 1;
+    for plain in [forged, open("manifest-1")] {
+        fs::write(cluster.path("backup/manifest-2"), key.seal(b"manifest-2", &plain)).unwrap();
+        assert_fails(&cluster, RESTORE, &["manifest-2", "may be forged"]);
+        assert_fails(&cluster, BACKUP, &["manifest-2", "may be forged"]);
+    }
+}
+
+#[test]
+fn damage_that_a_replica_has_not_noticed_replaces_no_backup() {
+    let cluster = Cluster::up("--block-time 300ms");
+    cluster.json(BACKUP);
+    take_snapshots_every(&cluster, 1000);
+    let files = [0, 1, 2].map(|replica| {
+        let path = cluster.path(&format!("cluster/ledger-{replica}/data/archive/blocks-v1.data"));
+        fs::File::options().read(true).write(true).open(path).unwrap()
+    });
+    let byte_of = |file: &fs::File| {
+        let mut byte = [0];
+        file.read_exact_at(&mut byte, 20).ok().map(|()| byte[0])
+    };
+    let has_many_blocks = |file: &fs::File| file.metadata().unwrap().len() > 2000;
+    eventually("final blocks", || files.iter().all(has_many_blocks).then_some(()));
+    let sound = byte_of(&files[0]).unwrap();
+    // Each try starts from the backup that has no archived blocks yet.
+    let back_up = || {
+        fs::remove_dir_all(cluster.path("trial")).ok();
+        copy_dir(&cluster.path("backup"), &cluster.path("trial"));
+        cluster.run("cluster backup --dir cluster --to trial", "")
+    };
+    files.iter().for_each(|file| file.write_all_at(&[!sound], 20).unwrap());
+    let refusal = "blocks-v1.index is damaged, so the backup was left as it is";
+    eventually("a snapshot with the damage", || stderr(&back_up()).contains(refusal).then_some(()));
+    let first = cluster.run("cluster backup --dir cluster --to new", "");
+    assert!(first.status.success() && stderr(&first).contains("no replica has a sound copy"));
+
+    files[2].write_all_at(&[sound], 20).unwrap();
+    let mended = back_up();
+    assert!(mended.status.success(), "{}", stderr(&mended));
 }
 
 #[test]

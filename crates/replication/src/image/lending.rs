@@ -17,7 +17,9 @@ use crate::files::blocking;
 use crate::log::READ_BYTES;
 use crate::node::{Node, metrics};
 use crate::snapshot::Snapshot;
+use crate::snapshot::inspection::Inspection;
 use crate::types::{Payload, Position};
+use crate::wire::Excerpt;
 
 /// A replaced snapshot takes up room, so it is not kept for a reader that has been silent for this long.
 const LOAN_TIME: Duration = Duration::from_secs(60);
@@ -93,6 +95,19 @@ pub(crate) async fn entries(node: &Node, indexes: Range<u64>) -> Result<(Bytes, 
         borsh::to_writer::<Entry, _>(&mut bytes, &(at, command))
     })?;
     Ok((bytes.into(), next))
+}
+
+/// Checks and mends the start of `excerpt`. Returns where that ends, and whether it is sound now.
+pub(crate) async fn check(node: &Node, excerpt: Excerpt) -> Result<(u64, bool), Status> {
+    let Excerpt { name, offset, length } = excerpt;
+    let inspection = Inspection::of_latest(node).ok_or_else(moved_on)?;
+    let end = inspection.files.length(&name)?;
+    if offset.saturating_add(length) > end {
+        return Err(moved_on());
+    }
+    let step = inspection.step(node, &name, offset..end).await?;
+    let is_sound = !step.met_damage || inspection.is_sound(&name, offset..step.until).await?;
+    Ok((step.until, is_sound))
 }
 
 fn moved_on() -> Status {

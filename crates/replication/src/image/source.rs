@@ -15,6 +15,8 @@ use crate::log::READ_BYTES;
 use crate::status::admin_client;
 use crate::wire::proto::replication_client::ReplicationClient;
 use crate::wire::{Excerpt, FRAME_BYTES_MAX, Frame};
+/// Some files can only be checked whole.
+const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
 
 /// A member confirms within two seconds that it is up to date, or refuses.
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(5);
@@ -54,6 +56,21 @@ impl ImageSource {
         let excerpt =
             Excerpt { name: name.into(), offset: bytes.start, length: bytes.end - bytes.start };
         reply(CHUNK_TIMEOUT, self.0.clone().read_excerpt(Frame::of(&excerpt))).await
+    }
+
+    /// Has the member check these bytes of a growing file, and mend them from the others' copies.
+    /// Returns whether they are sound now. One file's check may cover another's bytes too.
+    pub async fn check(&self, name: &str, mut bytes: Range<u64>) -> Result<bool, Status> {
+        let mut is_sound = true;
+        while !bytes.is_empty() {
+            let excerpt =
+                Excerpt { name: name.into(), offset: bytes.start, length: bytes.end - bytes.start };
+            let (until, is_part_sound): (u64, bool) =
+                reply(CHECK_TIMEOUT, self.0.clone().check_excerpt(Frame::of(&excerpt))).await?;
+            is_sound &= is_part_sound;
+            bytes.start = until;
+        }
+        Ok(is_sound)
     }
 }
 

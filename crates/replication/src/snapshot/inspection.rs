@@ -42,6 +42,13 @@ pub(crate) struct Step {
 }
 
 impl Inspection {
+    /// That of the latest snapshot, if it has anything to inspect.
+    pub fn of_latest(node: &Node) -> Option<Self> {
+        let snapshot = node.disk.snapshots.current()?;
+        let files = files_of(&snapshot, &node.disk.snapshots.growing_dir, &[]);
+        Some(Self { inspector: node.disk.inspector.clone()?, snapshot, files })
+    }
+
     /// Checks the start of `bytes`, and mends it. Fails with `InvalidData` if that is still to be done.
     pub async fn step(&self, node: &Node, name: &str, bytes: Range<u64>) -> io::Result<Step> {
         let Finding { until, suspects } = self.inspect(name, bytes.clone()).await?;
@@ -75,7 +82,7 @@ impl Inspection {
         blocking(move || inspector.inspect(&snapshot.dir, &files, &name, bytes)).await
     }
 
-    async fn is_sound(&self, name: &str, mut bytes: Range<u64>) -> io::Result<bool> {
+    pub async fn is_sound(&self, name: &str, mut bytes: Range<u64>) -> io::Result<bool> {
         while !bytes.is_empty() {
             let Finding { until, suspects } = self.inspect(name, bytes.clone()).await?;
             if !suspects.is_empty() {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
 
-use super::inspection::{Inspection, files_of};
+use super::inspection::Inspection;
 use crate::files::blocking;
 use crate::node::Node;
 
@@ -68,12 +68,7 @@ async fn scrub_growing_files(node: &Node) -> bool {
 
 /// Takes the latest snapshot each time, as holding one keeps its files on the disk.
 async fn step(node: &Node, name: &str, offset: u64) -> io::Result<u64> {
-    let (snapshots, inspector) = (&node.disk.snapshots, node.disk.inspector.clone());
-    let Some((snapshot, inspector)) = snapshots.current().zip(inspector) else {
-        return Ok(u64::MAX);
-    };
-    let files = files_of(&snapshot, &snapshots.growing_dir, &[]);
-    let Ok(length) = files.length(name) else { return Ok(u64::MAX) };
-    let inspection = Inspection { inspector, snapshot, files };
+    let Some(inspection) = Inspection::of_latest(node) else { return Ok(u64::MAX) };
+    let Ok(length) = inspection.files.length(name) else { return Ok(u64::MAX) };
     Ok(inspection.step(node, name, offset..length).await?.until)
 }

@@ -18,11 +18,10 @@ use veil_disk::durable;
 use veil_protocol::{Encoded, Height};
 use veil_rpc::keyfile;
 
-use super::backup::{KEY_HASH, SHARED_FILES, data_key, hash_of_key, made_at, time_of};
+use super::backup::{KEY_HASH, SHARED_FILES, backup_keys, hash_of_key, made_at, time_of};
 use super::dir::{ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED};
 use super::hosts;
 use super::market_rules::MARKET_RULES;
-use super::node_files::DATA_KEY;
 use crate::node::CONFIG;
 use crate::{Output, settings};
 
@@ -55,11 +54,10 @@ pub struct Restore {
 impl Restore {
     /// A local cluster's nodes are started with the program `veil`.
     pub async fn run(&self, dir: &Path, veil: &Path, output: Output) -> anyhow::Result<()> {
-        let key = data_key(&dir.join(KEYS).join(DATA_KEY));
-        let key =
-            key.context("a backup holds no keys, so the cluster's own must be in its directory")?;
+        let keys = backup_keys(dir)
+            .context("a backup holds no keys, so the cluster's own must be in its directory")?;
         let unusable = || format!("nothing was restored from {}", self.from);
-        let backup = Backup::open(Place::new(&self.from)?, key).await.with_context(unusable)?;
+        let backup = Backup::open(Place::new(&self.from)?, keys).await.with_context(unusable)?;
         let (moment, files) = (backup.moment(), backup.files().await.with_context(unusable)?);
         let mut cluster = directory(dir, &files)?;
         ensure!(

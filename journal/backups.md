@@ -40,6 +40,5 @@ So folders use our own durable files, and `Cargo.lock` holds `idna_adapter` at 1
 
 - A restore reads the backup twice, once to check it. It writes every member's copy on one machine.
 - Each round lists the place and writes a whole manifest. By calculation that is 50 MB and 800,000 names after a year at 1,000 trades a second, so a follower would then be minutes behind. A manifest in two levels would cure it.
-- Append-only files are not checked as they are read from a replica.
 - A backup makes no progress while the sequencers have no majority, though the ledger goes on.
 - Neither the fault harness nor the simulator draws a backup or a restore.

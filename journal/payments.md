@@ -25,7 +25,7 @@ Two folders cannot agree on who uses which key, as an unpaid invoice leaves no t
 
 - A folder whose account had never been used started at the present, because every note descended from a deposit. That is no longer so, and every new folder starts at the first batch. A birthday in the folder was weighed and dropped: it would rest on the machine's clock, and a wrong one would hide funds.
 - The allowance is always added. Asking for it only when the payee lacks FEE would show the payer that fact.
-- A payer refuses an allowance of over eight fees. It could otherwise hide 33 FEE in a field that few would read.
+- A payer refuses an allowance of over four times the usual one. It could otherwise hide 33 FEE in a field that few would read.
 - The file has a checksum, which offers lack. Only the operator could find damage in a sealed leg, and proving its refusal costs a move.
 - The design merged each payment into an ordinary note. That is not needed, as a payment's note is one.
 - `recover_all` does not watch invoices. It serves load runs of many thousands of phrases, and would derive 64 keys for each.

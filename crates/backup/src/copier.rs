@@ -34,11 +34,10 @@ impl Copier<'_> {
 
     pub async fn image(
         &self,
-        members: &[ImageSource],
+        (member, witnesses): (&ImageSource, &[ImageSource]),
         Taken { image, is_sequel }: Taken,
         earlier: Option<&Copied>,
     ) -> Result<Copied, Error> {
-        let member = &members[0];
         let indexes = image.entries();
         let same_log =
             earlier.filter(|old| is_sequel && old.image.entries().start == indexes.start);
@@ -65,7 +64,8 @@ impl Copier<'_> {
             growing.insert(file.name.clone(), kept);
         }
         let checked = earlier.filter(|_| is_same_history);
-        if let Some(name) = self.first_damaged(members, &image, checked, &growing).await? {
+        if let Some(name) = self.first_damaged(member, witnesses, &image, checked, &growing).await?
+        {
             // A place with no backup has nothing to lose, and the rest may be all that can be saved.
             match earlier {
                 Some(_) => return Err(Error::DamagedSource(name)),
@@ -81,15 +81,16 @@ impl Copier<'_> {
     }
 
     /// Has the member check what will be read beyond the `kept` pieces, and names a file that it could
-    /// not mend. Bytes that are still as the `earlier` backup had them were checked then.
+    /// not mend. Bytes that are still as the `earlier` backup had them were checked then, and those
+    /// that one of the `witnesses` has too need no check.
     async fn first_damaged(
         &self,
-        members: &[ImageSource],
+        member: &ImageSource,
+        witnesses: &[ImageSource],
         image: &Image,
         earlier: Option<&Copied>,
         kept: &BTreeMap<String, Vec<Piece>>,
     ) -> Result<Option<String>, Error> {
-        let member = &members[0];
         let earlier_pieces = |name: &str| {
             earlier.and_then(|old| old.growing.get(name)).map_or(&[][..], Vec::as_slice)
         };
@@ -105,8 +106,7 @@ impl Copier<'_> {
             let last = earlier_pieces(&file.name).last().filter(|_| is_unchanged);
             (file.name.as_str(), last.map_or(0, |piece| piece.end)..file.length)
         }));
-        // A sequencer can only check its files whole, which would take longer with every snapshot.
-        for other in members[1..].iter().filter(|_| earlier.is_some() && is_unchanged) {
+        for other in witnesses.iter().filter(|_| earlier.is_some() && is_unchanged) {
             if are_alike([member, other], &unchecked).await.unwrap_or(false) {
                 return Ok(None);
             }

@@ -36,9 +36,15 @@ impl Source {
         Ok(Self { ledger: LedgerClient::new(ledgers, Some(admin))?, members: members.into() })
     }
 
-    /// The first gave the group's latest image.
-    pub(crate) fn members(&self, group: Group) -> &[ImageSource] {
-        &self.members[group as usize]
+    /// The member that gave the group's latest image, and those whose bytes can vouch for its own.
+    pub(crate) fn members(&self, group: Group) -> (&ImageSource, &[ImageSource]) {
+        let members = &self.members[group as usize];
+        match group {
+            // A ledger replica copies damage that nobody can mend, so two may agree and both be wrong.
+            Group::Ledger => (&members[0], &[]),
+            // A sequencer can only check its files whole, which takes longer with every snapshot.
+            Group::Sequencers => (&members[0], &members[1..]),
+        }
     }
 
     /// The sequencers' image comes second, so it has every batch that the ledger's has. No block becomes

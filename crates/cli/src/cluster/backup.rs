@@ -139,7 +139,8 @@ impl Backup {
             let written = session.writer.write(&mut session.source, &files_of(&cluster)?).await?;
             if written.has_copied_damage {
                 notice!(
-                    "warning: no replica has a sound copy of some blocks, and so nor has this backup; keep any older one"
+                    "warning: no replica has a sound copy of some blocks, so this backup has that \
+                     damage too; keep any older one"
                 );
             }
             *kept = Some(session);

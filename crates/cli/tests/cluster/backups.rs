@@ -161,24 +161,30 @@ fn a_later_backup_keeps_what_is_sound_and_mends_what_is_not() {
     assert_fails(&cluster, BACKUP, &["a data key that this cluster's directory lacks"]);
 }
 
+fn data_key(cluster: &Cluster) -> DataKey {
+    DataKey::new(*keyfile::read(&cluster.path("cluster/keys/data.key")).unwrap())
+}
+
+/// The plain bytes of one of a backup's objects.
+fn opened(cluster: &Cluster, object: &Path) -> Vec<u8> {
+    let name = object.file_name().unwrap().as_encoded_bytes();
+    data_key(cluster).open(name, &fs::read(object).unwrap()).unwrap()
+}
+
 #[test]
 fn a_data_key_forges_no_backup_and_a_name_confirms_no_guess() {
     let cluster = Cluster::up("--block-time 1s");
     cluster.json(BACKUP);
-    let key = DataKey::new(*keyfile::read(&cluster.path("cluster/keys/data.key")).unwrap());
-    let open = |name: &str| {
-        let sealed = fs::read(cluster.path("backup").join(name)).unwrap();
-        key.open(name.as_bytes(), &sealed).unwrap()
-    };
     for path in entries(&cluster.path("backup")) {
         let name = path.file_name().unwrap().to_str().unwrap();
-        assert!(!name.contains(&blake3::hash(&open(name)).to_hex()[..16]), "{name}");
+        assert!(!name.contains(&blake3::hash(&opened(&cluster, &path)).to_hex()[..16]), "{name}");
     }
 
     // The byte after the version belongs to the backup's time.
-    let mut forged = open("manifest-1");
+    let (key, real) = (data_key(&cluster), opened(&cluster, &cluster.path("backup/manifest-1")));
+    let mut forged = real.clone();
     forged[1] ^= 1;
-    for plain in [forged, open("manifest-1")] {
+    for plain in [forged, real] {
         fs::write(cluster.path("backup/manifest-2"), key.seal(b"manifest-2", &plain)).unwrap();
         assert_fails(&cluster, RESTORE, &["manifest-2", "may be forged"]);
         assert_fails(&cluster, BACKUP, &["manifest-2", "may be forged"]);
@@ -187,35 +193,36 @@ fn a_data_key_forges_no_backup_and_a_name_confirms_no_guess() {
 
 #[test]
 fn damage_that_a_replica_has_not_noticed_replaces_no_backup() {
-    let cluster = Cluster::up("--block-time 300ms");
+    let cluster = Cluster::up("--block-time 1s");
     cluster.json(BACKUP);
     take_snapshots_every(&cluster, 1000);
     let files = [0, 1, 2].map(|replica| {
         let path = cluster.path(&format!("cluster/ledger-{replica}/data/archive/blocks-v1.data"));
         fs::File::options().read(true).write(true).open(path).unwrap()
     });
-    let byte_of = |file: &fs::File| {
-        let mut byte = [0];
-        file.read_exact_at(&mut byte, 20).ok().map(|()| byte[0])
-    };
-    let has_many_blocks = |file: &fs::File| file.metadata().unwrap().len() > 2000;
-    eventually("final blocks", || files.iter().all(has_many_blocks).then_some(()));
-    let sound = byte_of(&files[0]).unwrap();
+    let mut sound = [0; 100];
+    for file in &files {
+        eventually("a final block", || file.read_exact_at(&mut sound, 0).ok());
+    }
     // Each try starts from the backup that has no archived blocks yet.
     let back_up = || {
         fs::remove_dir_all(cluster.path("trial")).ok();
         copy_dir(&cluster.path("backup"), &cluster.path("trial"));
         cluster.run("cluster backup --dir cluster --to trial", "")
     };
-    files.iter().for_each(|file| file.write_all_at(&[!sound], 20).unwrap());
+    files.iter().for_each(|file| file.write_all_at(&[!sound[20]], 20).unwrap());
     let refusal = "blocks-v1.index is damaged, so the backup was left as it is";
     eventually("a snapshot with the damage", || stderr(&back_up()).contains(refusal).then_some(()));
-    let first = cluster.run("cluster backup --dir cluster --to new", "");
-    assert!(first.status.success() && stderr(&first).contains("no replica has a sound copy"));
+    let first = eventually("a backup in a new place", || {
+        let output = cluster.run("cluster backup --dir cluster --to new", "");
+        output.status.success().then(|| stderr(&output))
+    });
+    assert!(first.contains("no replica has a sound copy"), "{first}");
 
-    files[2].write_all_at(&[sound], 20).unwrap();
-    let mended = back_up();
-    assert!(mended.status.success(), "{}", stderr(&mended));
+    files[2].write_all_at(&sound, 0).unwrap();
+    eventually("a backup of the mended file", || back_up().status.success().then_some(()));
+    let trial = entries(&cluster.path("trial"));
+    assert!(trial.iter().any(|object| opened(&cluster, object).starts_with(&sound)));
 }
 
 #[test]

@@ -15,9 +15,9 @@ use crate::log::READ_BYTES;
 use crate::status::admin_client;
 use crate::wire::proto::replication_client::ReplicationClient;
 use crate::wire::{Excerpt, FRAME_BYTES_MAX, Frame};
-/// Some files can only be checked whole.
-const CHECK_TIMEOUT: Duration = Duration::from_secs(3600);
 
+/// Some files can only be checked whole.
+const CHECK_TIMEOUT: Duration = Duration::from_hours(1);
 /// A member confirms within two seconds that it is up to date, or refuses.
 const IMAGE_TIMEOUT: Duration = Duration::from_secs(5);
 const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);

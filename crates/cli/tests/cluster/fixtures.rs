@@ -328,7 +328,7 @@ fn assert_refused(cluster: &Cluster, file: &Path, (at, version): (usize, u8), co
     later[at] = version;
     fs::write(file, &later).unwrap();
     let output = cluster.run(command, "");
-    let named = stderr(&output).contains("format version 9");
+    let named = stderr(&output).contains("format version 8");
     assert!(!output.status.success() && named, "{file:?}: {}", stderr(&output));
     assert!(fs::read(file).unwrap() == later, "{file:?} was changed");
     fs::write(file, original).unwrap();
@@ -340,20 +340,20 @@ fn a_file_of_an_unknown_version_is_named_as_such_and_left_alone() {
     let node = |name: &str| format!("node --config cluster/{name}/node.toml");
     assert!(stderr(&cluster.run(&node("gateway-0"), "")).contains("veil cluster upgrade"));
     cluster.json("cluster upgrade");
-    let in_toml = ("version = ".len(), b'9');
+    let in_toml = ("version = ".len(), b'8');
     for (file, change, command) in [
         ("cluster/cluster.toml", in_toml, "cluster status".into()),
         ("cluster/gateway-0/node.toml", in_toml, node("gateway-0")),
-        ("cluster/gateway-0/genesis.bin", (0, 9), node("gateway-0")),
-        ("cluster/sequencer-0/exchanges.bin", (0, 9), node("sequencer-0")),
-        ("cluster/sequencer-0/data/nullifiers/nullifiers", (8, 9), node("sequencer-0")),
-        ("ledger.export", (8, 9), "audit --file ledger.export".into()),
+        ("cluster/gateway-0/genesis.bin", (0, 8), node("gateway-0")),
+        ("cluster/sequencer-0/exchanges.bin", (0, 8), node("sequencer-0")),
+        ("cluster/sequencer-0/data/nullifiers/nullifiers", (8, 8), node("sequencer-0")),
+        ("ledger.export", (8, 8), "audit --file ledger.export".into()),
     ] {
         assert_refused(&cluster, &cluster.path(file), change, &command);
     }
 
     cluster.json("cluster start ledger-0");
     let (alice, balance) = (cluster.path("alice"), "wallet balance --wallet alice");
-    assert_refused(&cluster, &alice.join("key"), ("veilwallet".len(), 9), balance);
-    assert_refused(&cluster, &only(&alice, "chain-"), (0, 9), balance);
+    assert_refused(&cluster, &alice.join("key"), ("veilwallet".len(), 8), balance);
+    assert_refused(&cluster, &only(&alice, "chain-"), (0, 8), balance);
 }

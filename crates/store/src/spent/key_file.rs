@@ -19,6 +19,7 @@ use crate::key::{KEY_BYTES, Key, KeySource, key_ranges};
 
 const MAGIC: &[u8; 8] = b"veilnull";
 const SEEDED_MAGIC: &[u8; 8] = b"veilseed";
+/// No checksum covers it. So every version has an odd number of ones, and a flipped bit gives none.
 const VERSION: u32 = 1;
 const HEADER_BYTES: u64 = 12;
 const SEED_BYTES: u64 = 40;
@@ -79,7 +80,7 @@ impl KeyFile {
         let [magic @ .., a, b, c, d] = header;
         let version = u32::from_le_bytes([a, b, c, d]);
         let is_seeded = magic == *SEEDED_MAGIC && len >= HEADER_BYTES + SEED_BYTES;
-        if magic != *MAGIC && !is_seeded {
+        if (magic != *MAGIC && !is_seeded) || version.count_ones().is_multiple_of(2) {
             return Err(Error::DamagedKeyFile { path });
         }
         if version != VERSION {

@@ -227,6 +227,10 @@ fn a_damaged_short_or_newer_file_is_refused() {
         let error = error_after(&|bytes| bytes[at] ^= 1);
         assert!(matches!(error, Error::DamagedKeyFile { .. }), "byte {at}: {error}");
     }
+    for bit in 0..32 {
+        let error = error_after(&|bytes| bytes[8 + bit / 8] ^= 1 << (bit % 8));
+        assert!(matches!(error, Error::DamagedKeyFile { .. }), "version's bit {bit}: {error}");
+    }
     for filler in [0, 0xff] {
         let error = error_after(&|bytes| bytes[500..2_000].fill(filler));
         assert!(matches!(error, Error::DamagedKeyFile { .. }), "{error}");

@@ -1,6 +1,6 @@
 # A backup could be forged, confirmed guesses, and copied damage
 
-A model found these by reading the code.
+A model found these.
 
 | How it showed | Cause | Fix |
 |---|---|---|

@@ -1,6 +1,6 @@
 # A new payee that had traded once could not withdraw
 
-A model found this by using the product.
+A model found this.
 
 **Cause.** An invoice's allowance was two fees. A move and a trade used up both.
 

@@ -1,6 +1,6 @@
 # A stolen mandate could pin its quote's price
 
-A model found this by reading the code.
+A model found this.
 
 **How it showed.** A thief set the quote with the greatest revision and no end. No later setting could follow that, and the owner's bot was told only that the exchange did not answer.
 The file was also good for ever, for any order with the same id.

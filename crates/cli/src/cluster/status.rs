@@ -79,6 +79,7 @@ pub struct Batches {
 impl Status {
     /// Asks every node. One that is down or paused delays the answer by a second or two at most.
     pub async fn of(cluster: &ClusterDir) -> anyhow::Result<Self> {
+        ensure_is_operators(cluster)?;
         let sequencers =
             SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
         let ledgers =
@@ -135,6 +136,18 @@ impl Status {
     pub fn leader(&self, role: Role) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| node.role == role && node.leader)
     }
+}
+
+/// Traders get `cluster.toml` alone.
+fn ensure_is_operators(cluster: &ClusterDir) -> anyhow::Result<()> {
+    let pages = Vec::from_iter(cluster.with_role(Role::Gateway).map(Node::monitor_url));
+    anyhow::ensure!(
+        cluster.keys_dir().exists(),
+        "this command is for the cluster's operator, whose directory has a folder `keys`; anyone \
+         else can see the cluster's state on its page, at {}",
+        pages.join(" or ")
+    );
+    Ok(())
 }
 
 impl NodeStatus {

@@ -19,6 +19,16 @@ fn new_cluster(dir: &Path) -> ClusterDir {
     init(&hosts_file(dir, HOSTS), &dir.join("cluster"), &ChainOptions::default()).unwrap()
 }
 
+#[tokio::test]
+async fn a_trader_who_asks_for_the_status_is_sent_to_the_page() {
+    let dir = tempfile::tempdir().unwrap();
+    let cluster = new_cluster(dir.path());
+    std::fs::copy(cluster.path().join("cluster.toml"), dir.path().join("cluster.toml")).unwrap();
+    let error = Status::of(&ClusterDir::open(dir.path()).unwrap()).await.err().unwrap();
+    let page = cluster.with_role(Role::Gateway).next().unwrap().monitor_url();
+    assert!(error.to_string().ends_with(&page), "{error}");
+}
+
 #[test]
 fn an_unlisted_folder_is_written_again_unless_it_holds_data() {
     let dir = tempfile::tempdir().unwrap();

@@ -1,0 +1,21 @@
+"""One device's order ends, and another asks for it once the sequencers have dropped its row. It should still show the terms. The finding is among the known issues. The control asks at once."""
+
+from books import *
+
+CONTROL = sys.argv[1:] == ["control"]
+
+
+def scenario():
+    with cluster("1s", "--exchange-members", 1, "--sequencers", 1) as c:
+        (trader,) = c.funded(trader="5 ETH 1 FEE")
+        order = trader("sell", 1, "ETH/USDC", "--price", 2000)["id"]
+        trader("cancel", order)
+        if not CONTROL:
+            c.blocks(70)
+        shown = trader.restored("phone").attempt("orders", order)
+        check("2000" in shown.out, "another device's ended order has no terms")
+        print(shown.out)
+        return "the order has its terms"
+
+
+main(scenario)

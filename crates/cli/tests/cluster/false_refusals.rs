@@ -1,5 +1,6 @@
 //! A gateway that says no to an action which it has passed on.
 
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use tokio::runtime::Runtime;
@@ -46,6 +47,35 @@ fn a_payment_that_a_gateway_refuses_and_passes_on_is_never_called_refused() {
     }
     assert!(alice.holds().ends_with("FEE, 68 USDC, 2 ETH"));
     assert_eq!(alice.json("balance")["unfinished"], serde_json::json!([]));
+}
+
+#[test]
+fn a_folder_that_loses_a_race_to_pay_gets_the_receipt_of_its_twin() {
+    static HAS_SENT: AtomicBool = AtomicBool::new(false);
+    let (cluster, runtime) = (Cluster::up("--block-time 1s"), Runtime::new().unwrap());
+    let (laptop, phrase) = cluster.trader("laptop", "100 USDC 1 FEE");
+    let (shop, _) = cluster.trader("shop", "1 FEE");
+    await_deposits(&[&laptop, &shop]);
+    // The phone must know its note without the gateway.
+    laptop.json("withdraw 1 USDC --wait");
+    let (phone, _) = cluster.restore("phone", &phrase);
+    // To the phone, the laptop's payment comes just before its own.
+    let late = Lies {
+        outcome: |_| HAS_SENT.store(true, SeqCst),
+        lookups: |spends| {
+            if !HAS_SENT.load(SeqCst) {
+                spends.fill(Default::default());
+            }
+        },
+        ..TRUTH
+    };
+    let late = runtime.block_on(serve_lies(&cluster, late));
+    shop.json("invoice 25 USDC --out invoice");
+    let first = laptop.json("pay invoice");
+    let second = phone.json(&format!("pay invoice --gateway {late}"));
+    assert_eq!((&second["receipt"], &second["repeated"]), (&first["receipt"], &true.into()));
+    assert!(HAS_SENT.load(SeqCst));
+    assert_eq!(phone.holds(), "0.9856 FEE, 74 USDC");
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! Completing a swap whose other half someone else has signed, as an offer or as an invoice.
 
+use std::mem::discriminant;
+
 use veil_api::gateway::Spend;
 use veil_protocol::{Breach, Height, Nullifier, PostedLeg, Receipt, Refusal, Slot};
 
@@ -17,6 +19,10 @@ pub(super) trait OtherHalf: Sync {
     const EXPIRED: Error;
     const UNSOUND: Error;
     const OWN: Error;
+
+    fn is_gone(error: &Error) -> bool {
+        discriminant(error) == discriminant(&Self::GONE)
+    }
 
     fn terms(&self) -> HalfTerms;
 
@@ -53,6 +59,17 @@ impl HalfTerms {
 impl Wallet {
     /// Takes `half`, and returns with the receipt. Taking it again gives the same receipt.
     pub(super) async fn take<H: OtherHalf>(&mut self, half: &H) -> Result<Receipt, Error> {
+        match self.try_to_take(half).await {
+            // Another folder of this phrase may have taken it since this one caught up.
+            Err(refusal) if H::is_gone(&refusal) || matches!(refusal, Error::SpentElsewhere) => {
+                self.sync_to_act().await?;
+                self.taken_before::<H>(&half.terms()).await.ok().flatten().ok_or(refusal)
+            }
+            taken => taken,
+        }
+    }
+
+    async fn try_to_take<H: OtherHalf>(&mut self, half: &H) -> Result<Receipt, Error> {
         let mut view = self.sync_to_act().await?;
         self.end_doubts(&mut view).await?;
         if self.intent().payments.is_empty() {
@@ -62,7 +79,6 @@ impl Wallet {
                 return Err(H::OWN);
             }
             if let Some(receipt) = self.taken_before::<H>(&terms).await? {
-                self.running.iter_mut().for_each(|running| running.repeated = true);
                 return Ok(receipt);
             }
             if terms.has_expired(&view) {
@@ -82,9 +98,10 @@ impl Wallet {
         Ok(self.intent().payments[0].0.clone())
     }
 
-    /// The receipt, if this wallet has taken the half. An error if anything else has spent its note.
+    /// The receipt, if this wallet has taken the half, which makes the running command a repeat. An
+    /// error if anything else has spent its note.
     async fn taken_before<H: OtherHalf>(
-        &self,
+        &mut self,
         terms: &HalfTerms,
     ) -> Result<Option<Receipt>, Error> {
         let spend = ask(self.connection.gateway()?.lookup(&[terms.nullifier])).await?.pop();
@@ -109,7 +126,11 @@ impl Wallet {
         let is_own = events
             .iter()
             .any(|event| event.id == taker.nullifier() && event.activity == terms.activity);
-        if is_own && !was_another { Ok(Some((*receipt).clone())) } else { Err(H::GONE) }
+        if !is_own || was_another {
+            return Err(H::GONE);
+        }
+        self.running.iter_mut().for_each(|running| running.repeated = true);
+        Ok(Some((*receipt).clone()))
     }
 }
 

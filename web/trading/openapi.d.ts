@@ -933,6 +933,8 @@ export interface components {
             balances: components["schemas"]["Funds"][];
         };
         MarketsReport: {
+            /** @description The exchanges that are so crowded that their prices here may be seconds old. */
+            delayed_exchanges: string[];
             /** @description `null` if the exchange did not answer. */
             markets?: components["schemas"]["PricesRow"][] | null;
             tokens: components["schemas"]["TokenRow"][];

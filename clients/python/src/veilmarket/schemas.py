@@ -427,6 +427,7 @@ class Invoiced(TypedDict):
 
 
 class MarketsReport(TypedDict):
+    delayed_exchanges: list[str]
     markets: NotRequired[list[PricesRow] | None]
     tokens: list[TokenRow]
 

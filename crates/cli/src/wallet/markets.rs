@@ -26,6 +26,8 @@ pub struct MarketsReport {
     tokens: Vec<TokenRow>,
     /// `null` if the exchange did not answer.
     markets: Option<Vec<PricesRow>>,
+    /// The exchanges that are so crowded that their prices here may be seconds old.
+    delayed_exchanges: Vec<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -94,7 +96,8 @@ pub async fn list(session: &Session) -> anyhow::Result<()> {
     let markets = trader.markets(session.target.named_exchange()?).await;
     trader.release();
     let markets = markets.inspect_err(|error| notice!("the markets are unknown: {error}"));
-    let report = MarketsReport::new(&trader.rollup(), markets.ok());
+    // A new stream starts with the present prices.
+    let report = MarketsReport::new(&trader.rollup(), markets.ok(), &[]);
     let symbols: Vec<_> = report.tokens.iter().map(|token| token.symbol.as_str()).collect();
     let mut lines = Vec::from_iter(report.markets.iter().flatten().map(ToString::to_string));
     if report.markets.as_ref().is_some_and(Vec::is_empty) {
@@ -110,7 +113,11 @@ pub async fn list(session: &Session) -> anyhow::Result<()> {
 }
 
 impl MarketsReport {
-    pub fn new(rollup: &Rollup, markets: Option<Vec<(Market, Prices)>>) -> Self {
+    pub fn new(
+        rollup: &Rollup,
+        markets: Option<Vec<(Market, Prices)>>,
+        delayed: &[ExchangeId],
+    ) -> Self {
         let token = |it: &Token| TokenRow { symbol: it.symbol.clone(), decimals: it.decimals };
         let row = |(market, prices): (Market, Prices)| {
             let usual = rollup.usual_market([market.base, market.quote]);
@@ -126,7 +133,8 @@ impl MarketsReport {
             }
         };
         let markets = markets.map(|markets| markets.into_iter().map(row).collect());
-        Self { tokens: rollup.tokens().iter().map(token).collect(), markets }
+        let delayed_exchanges = delayed.iter().map(ToString::to_string).collect();
+        Self { tokens: rollup.tokens().iter().map(token).collect(), markets, delayed_exchanges }
     }
 }
 

@@ -106,7 +106,7 @@ pub async fn markets(
     Query(asked): Query<AtExchange>,
 ) -> Answer<MarketsReport> {
     let markets = daemon.trader().markets(usual.unless(asked.exchange.as_deref())?).await;
-    Ok(Json(MarketsReport::new(&daemon.trader().rollup(), markets.ok())))
+    Ok(Json(MarketsReport::new(&daemon.trader().rollup(), markets.ok(), &daemon.reach().delayed)))
 }
 
 /// The best prices at which a market can be traded, and its rules.

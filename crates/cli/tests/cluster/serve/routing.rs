@@ -28,6 +28,7 @@ fn orders_go_to_their_markets_home_unless_they_name_an_exchange() {
     assert_eq!(at_other.find("prices", |prices| !prices["ask"].is_null())["ask"], "90");
     assert_eq!(daemon.get("/quotes")["quotes"][0]["exchange"], other);
     assert_eq!(daemon.get("/markets")["markets"][0]["ask"], "100");
+    assert_eq!(daemon.get("/markets")["delayed_exchanges"], json!([]));
     assert_eq!(daemon.get(&format!("/markets?exchange={other}"))["markets"][0]["ask"], "90");
     assert_eq!(daemon.get(&format!("/book?market=ETH/USDC&exchange={other}"))["ask"], "90");
     assert!(sentence(&daemon.get("/balance")["available"]).ends_with("FEE, 7 ETH"));

@@ -29,3 +29,15 @@ Two folders cannot agree on who uses which key, as an unpaid invoice leaves no t
 - The file has a checksum, which offers lack. Only the operator could find damage in a sealed leg, and proving its refusal costs a move.
 - The design merged each payment into an ordinary note. That is not needed, as a payment's note is one.
 - `recover_all` does not watch invoices. It serves load runs of many thousands of phrases, and would derive 64 keys for each.
+
+## Keys that two invoices share
+
+We looked for a cure of both ways in which two invoices get one key, and built none. `tests/repro/invoice_keys_shared.py` shows both.
+
+| Option | Why not |
+|---|---|
+| Give each folder a random series of keys | A restore could not find that series from the phrase |
+| Give each folder a part of the 64 keys | Folders cannot count each other, so two could still draw the same part, and each would have fewer keys |
+| Record each open invoice at the sequencers | Issuing needs no funds, so strangers could fill that table. It would also show the operator every unpaid invoice |
+| Never use an expired invoice's key again | A payee with 64 unpaid invoices could never issue another |
+| Spend an expired invoice's key in a move | Each unpaid invoice would cost a fee, which a new payee lacks. `revoke` lets an owner choose that |

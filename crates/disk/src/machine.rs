@@ -18,6 +18,9 @@ pub struct Memory {
 impl Memory {
     /// `None` where the system does not say.
     pub fn now() -> Option<Self> {
+        if let Some(bytes) = veil_host::simulated_memory_bytes() {
+            return Some(Self { total_bytes: bytes, available_bytes: bytes });
+        }
         let mut system = System::new().ok()?;
         system.refresh_memory();
         let mut memory =

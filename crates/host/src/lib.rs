@@ -20,4 +20,6 @@ pub use tcp::TcpState;
 pub use thread::{Thread, blocking, give_way, thread, threads};
 pub use workers::Workers;
 
-pub use crate::simulated::{Host, install, is_simulated, simulated_disk_bytes};
+pub use crate::simulated::{
+    Host, install, is_simulated, simulated_disk_bytes, simulated_memory_bytes,
+};

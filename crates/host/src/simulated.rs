@@ -21,6 +21,9 @@ pub trait Host: Sync {
 
     /// The size of every disk, all of which counts as free.
     fn disk_bytes(&self) -> u64;
+
+    /// The memory of every machine, all of which counts as available.
+    fn memory_bytes(&self) -> u64;
 }
 
 pub(crate) static HOST: OnceLock<&'static dyn Host> = OnceLock::new();
@@ -33,6 +36,11 @@ pub fn is_simulated() -> bool {
 /// See [`Host::disk_bytes`]. `None` where the disks are real.
 pub fn simulated_disk_bytes() -> Option<u64> {
     HOST.get().map(|host| host.disk_bytes())
+}
+
+/// See [`Host::memory_bytes`]. `None` where the memory is real.
+pub fn simulated_memory_bytes() -> Option<u64> {
+    HOST.get().map(|host| host.memory_bytes())
 }
 
 /// Replaces the operating system for the rest of this process.

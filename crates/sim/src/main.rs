@@ -70,7 +70,8 @@ fn play(schedule: Schedule, keep: Option<PathBuf>) -> Result<bool> {
     let dir = PathBuf::from(".");
     logging::start(&dir.join("nodes.log"))?;
     let (seed, faults) = (schedule.seed, schedule.to_string());
-    let (passed, summary) = match world::simulate(seed, || run::run(schedule, dir)) {
+    let chance = seed ^ u64::from(schedule.options.luck) << 24;
+    let (passed, summary) = match world::simulate(chance, || run::run(schedule, dir)) {
         Some(Ok(outcome)) => (outcome.passed(), outcome.to_string()),
         Some(Err(error)) => (false, format!("ERROR {error:#}")),
         None => (false, "ERROR the simulator panicked".into()),

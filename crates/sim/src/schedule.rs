@@ -131,6 +131,9 @@ pub struct Options {
     /// Trades a second, apart from a burst and the few that come with each fault.
     #[arg(long, default_value_t = 6, value_parser = clap::value_parser!(u32).range(2..))]
     pub rate: u32,
+    /// Keep the schedule and draw all else afresh, as any change to the nodes' code does.
+    #[arg(long, default_value_t = 0, value_name = "N")]
+    pub luck: u8,
     /// Make and check real proofs, which takes about a hundred times as long.
     #[arg(long)]
     pub real_proofs: bool,

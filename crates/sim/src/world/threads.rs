@@ -21,6 +21,8 @@ const DELAYED_ONE_IN: u32 = 8;
 const DELAY_MAX: Duration = Duration::from_millis(2);
 /// The real disk's free space changes from run to run, and builders send theirs to the sequencers.
 const DISK_BYTES: u64 = 100 << 30;
+/// Nodes size their caches and slots by their memory, which must not be that of the real machine.
+const MEMORY_BYTES: u64 = 64 << 30;
 
 pub(super) struct SimulatedHost;
 
@@ -56,6 +58,10 @@ impl Host for SimulatedHost {
 
     fn disk_bytes(&self) -> u64 {
         DISK_BYTES
+    }
+
+    fn memory_bytes(&self) -> u64 {
+        MEMORY_BYTES
     }
 }
 

@@ -206,6 +206,7 @@ These are in the order of their files' names.
 - [The quick fault schedules failed on a machine that was short of CPU](known-54-starved-fault-schedules.md)
 - [A wiped sequencer filled its cache's disk while it caught up](known-60-cache-disk-fills.md)
 - [Six of 10,000 simulator seeds failed](known-61-simulator-seeds.md)
+- [Resends that nobody waited for kept new trades off a slow link](abandoned_resends_fill_link.md)
 - [A gateway could take the time out of an offer](lapsed_offer.md)
 - [A taker pays a move for an offer that only the clock has ended](lapsed_offer_costs_taker.md)
 - [A restored wallet called late actions final](late_after_restore.md)

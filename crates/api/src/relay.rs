@@ -101,6 +101,8 @@ struct Task {
     to_send: BTreeSet<u64>,
     /// Those answered "unknown". They go again at the next sweep, so that resends cannot spin.
     resting: Vec<u64>,
+    /// Those that the gateway may still have in line, though nobody waits for them any more.
+    abandoned: Vec<u64>,
 }
 
 enum Traffic {
@@ -119,6 +121,7 @@ impl Task {
             unanswered: BTreeMap::new(),
             to_send: BTreeSet::new(),
             resting: Vec::new(),
+            abandoned: Vec::new(),
         }
     }
 
@@ -130,7 +133,7 @@ impl Task {
         let mut arrived = Vec::new();
         let mut open = true;
         while open || !self.unanswered.is_empty() {
-            let may_send = !self.to_send.is_empty();
+            let may_send = !self.to_send.is_empty() || !self.abandoned.is_empty();
             tokio::select! {
                 count = entries.recv_many(&mut arrived, MESSAGE_ITEMS_MAX), if open => {
                     open = count > 0;
@@ -162,6 +165,7 @@ impl Task {
         self.link = link;
         self.last_progress = Instant::now();
         self.resting.clear();
+        self.abandoned.clear();
         self.to_send = self.unanswered.keys().copied().collect();
     }
 
@@ -175,7 +179,8 @@ impl Task {
                 actions.push(proto::SubmittedAction { id, action: entry.action.clone(), resend });
             }
         }
-        proto::SubmitRequest { actions }
+        let count = self.abandoned.len().min(MESSAGE_ITEMS_MAX);
+        proto::SubmitRequest { actions, abandoned: self.abandoned.drain(..count).collect() }
     }
 
     fn deliver(&mut self, reply: proto::SubmitReply) {
@@ -203,7 +208,9 @@ impl Task {
             if entry.resend { entry.reply.is_closed() } else { in_outage }
         };
         for (id, entry) in self.unanswered.extract_if(.., is_over) {
-            self.to_send.remove(&id);
+            if !self.to_send.remove(&id) {
+                self.abandoned.push(id);
+            }
             let _ = entry.reply.send(Outcome::turned_away(Unavailable::Unreachable, entry.resend));
         }
     }

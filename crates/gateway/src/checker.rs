@@ -140,6 +140,7 @@ mod tests {
     };
 
     use super::*;
+    use crate::reply::Stream;
 
     /// Two orders at `price`, neither of which gives anything.
     fn empty_fill(rules: &Rules, price: Price) -> Submission {
@@ -184,7 +185,7 @@ mod tests {
     /// The rules under which a resent `action` goes to the leader, and why it is to be declined.
     fn forwarded(charter: Charter, action: Submission) -> Option<(RulesVersion, Refusal)> {
         let terms = LeaderTerms { charter: charter.into(), height: 9, doubt: None };
-        let (stream, _) = tokio::sync::mpsc::unbounded_channel();
+        let (stream, _) = Stream::open();
         let reply_to = ReplyTo::new(0, Instant::now(), stream);
         let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
         let parcel =
@@ -211,7 +212,7 @@ mod tests {
         let rules = Rules { fee: Fee::ZERO, ..charter.rules_at(9) };
         let is_refused = |doubt| {
             let terms = LeaderTerms { charter: charter.clone(), height: 9, doubt };
-            let (stream, mut answers) = tokio::sync::mpsc::unbounded_channel();
+            let (stream, mut answers) = Stream::open();
             let action = empty_fill(&rules, Price { give: 0, get: 0 });
             let reply_to = ReplyTo::new(0, Instant::now(), stream);
             let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
@@ -235,7 +236,7 @@ mod tests {
             let fee_changes = vec![(rise, Fee::new(8).unwrap()), (rise + 2, Fee::ZERO)];
             let charter = Charter { fee_changes, ..Charter::at_genesis(&genesis) };
             let terms = LeaderTerms { charter: charter.into(), height: 9, doubt: None };
-            let (stream, _) = tokio::sync::mpsc::unbounded_channel();
+            let (stream, _) = Stream::open();
             let (action, reply_to) =
                 (Action::Swap { legs, first }, ReplyTo::new(0, Instant::now(), stream));
             let arrivals = vec![Arrival { action, resend: true, reply_to, client: 0 }];
@@ -254,7 +255,7 @@ mod tests {
         let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
         let declined = |arrived| {
             let action = empty_fill(&genesis.rules(), Price { give: 0, get: 0 });
-            let reply_to = ReplyTo::new(0, arrived, tokio::sync::mpsc::unbounded_channel().0);
+            let reply_to = ReplyTo::new(0, arrived, Stream::open().0);
             let parcel = checker
                 .check(vec![Arrival { action, resend: true, reply_to, client: 0 }])
                 .remove(0);

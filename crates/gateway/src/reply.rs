@@ -1,8 +1,11 @@
 //! The way back from any part of the gateway to a client's stream.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Instant;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use veil_api::gateway::Outcome;
 use veil_api::gateway::proto::{ActionAnswer, action_answer};
@@ -11,22 +14,52 @@ use veil_protocol::{Refusal, Unavailable};
 /// An answer, and when its action arrived.
 pub type Reply = (ActionAnswer, Instant);
 
+/// What the actions of one client's stream share.
+pub struct Stream {
+    /// The stream's task always empties it.
+    answers: mpsc::UnboundedSender<Reply>,
+    abandoned: Mutex<BTreeSet<u64>>,
+}
+
+impl Stream {
+    pub fn open() -> (Arc<Self>, mpsc::UnboundedReceiver<Reply>) {
+        let (answers, answered) = mpsc::unbounded_channel();
+        (Arc::new(Self { answers, abandoned: Mutex::default() }), answered)
+    }
+
+    /// Notes that the client no longer waits for `ids`. Some have had their answers already, so all
+    /// are forgotten once they far outnumber its `unanswered` actions.
+    pub fn abandon(&self, ids: Vec<u64>, unanswered: usize) {
+        let mut abandoned = self.abandoned.lock();
+        if abandoned.len() > 2 * unanswered {
+            abandoned.clear();
+        }
+        abandoned.extend(ids);
+    }
+
+    /// Frees the ids of `replies`, which the client may use again.
+    pub fn answered(&self, replies: &[Reply]) {
+        let mut abandoned = self.abandoned.lock();
+        replies.iter().for_each(|(answer, _)| _ = abandoned.remove(&answer.id));
+    }
+}
+
 /// Where the answer to one action goes. If it is dropped unused, as in a crash, that is "unknown".
 pub struct ReplyTo {
     pub arrived: Instant,
     answer: ActionAnswer,
-    /// The stream's task always empties it.
-    stream: mpsc::UnboundedSender<Reply>,
+    stream: Arc<Stream>,
 }
 
 impl ReplyTo {
-    pub fn new(id: u64, arrived: Instant, stream: mpsc::UnboundedSender<Reply>) -> Self {
+    pub fn new(id: u64, arrived: Instant, stream: Arc<Stream>) -> Self {
         Self { arrived, answer: ActionAnswer { id, outcome: None }, stream }
     }
 
-    /// False once the client's stream has ended. The client then resends what it has no answer for.
+    /// False once the client has abandoned the action, or its stream has ended. After an end, the
+    /// client resends what it has no answer for.
     pub fn is_awaited(&self) -> bool {
-        !self.stream.is_closed()
+        !self.stream.answers.is_closed() && !self.stream.abandoned.lock().contains(&self.answer.id)
     }
 
     pub fn refuse(self, refusal: Refusal) {
@@ -55,6 +88,38 @@ impl ReplyTo {
 
 impl Drop for ReplyTo {
     fn drop(&mut self) {
-        let _ = self.stream.send((std::mem::take(&mut self.answer), self.arrived));
+        let _ = self.stream.answers.send((std::mem::take(&mut self.answer), self.arrived));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn is_awaited(id: u64, stream: &Arc<Stream>) -> bool {
+        ReplyTo::new(id, Instant::now(), stream.clone()).is_awaited()
+    }
+
+    #[test]
+    fn an_action_is_abandoned_only_on_its_own_stream_and_until_it_is_answered_unknown() {
+        let ((stream, mut answers), (other, _open)) = (Stream::open(), Stream::open());
+        stream.abandon(vec![1], 2);
+        assert!(!is_awaited(1, &stream) && is_awaited(0, &stream) && is_awaited(1, &other));
+        let reply = answers.try_recv().unwrap();
+        assert_eq!(reply.0, Outcome::Unknown.to_answer(1));
+        stream.answered(&[reply]);
+        assert!(is_awaited(1, &stream));
+    }
+
+    #[test]
+    fn ids_that_crossed_their_answers_neither_displace_the_head_of_the_line_nor_pile_up() {
+        let (stream, _open) = Stream::open();
+        stream.abandon((0..110).collect(), 100);
+        stream.abandon(vec![110], 100);
+        assert!(!is_awaited(0, &stream));
+        for id in 111..1000 {
+            stream.abandon(vec![id], 100);
+            assert!(stream.abandoned.lock().len() <= 201);
+        }
     }
 }

@@ -15,7 +15,7 @@ use veil_rpc::{Client, Unsent};
 
 use crate::checker::Arrival;
 use crate::forwarder::Arrivals;
-use crate::reply::{Reply, ReplyTo};
+use crate::reply::{ReplyTo, Stream};
 use crate::tally::Tally;
 
 /// The most memory that one answer takes.
@@ -35,7 +35,7 @@ impl Session {
         mut requests: Streaming<SubmitRequest>,
         replies: &mpsc::Sender<Result<SubmitReply, Status>>,
     ) -> Result<(), Status> {
-        let (to_self, mut answered) = mpsc::unbounded_channel();
+        let (stream, mut answered) = Stream::open();
         let (mut open, mut unanswered, mut answers) = (true, 0, Vec::new());
         let (mut outbox, mut pulses) = (VecDeque::new(), interval(PULSE));
         pulses.set_missed_tick_behavior(MissedTickBehavior::Delay);
@@ -52,6 +52,7 @@ impl Session {
                 }
                 count = answered.recv_many(&mut answers, MESSAGE_ITEMS_MAX) => {
                     unanswered -= count;
+                    stream.answered(&answers);
                     self.unsent.add(count * ANSWER_BYTES)?;
                     self.tally.count(&answers, Instant::now());
                     outbox.extend(answers.drain(..).map(|(answer, _)| answer));
@@ -60,12 +61,16 @@ impl Session {
                     let _ = replies.try_send(Ok(SubmitReply::default()));
                 }
                 request = requests.message(), if open => match request? {
-                    Some(SubmitRequest { actions }) => {
+                    Some(SubmitRequest { actions, abandoned }) => {
+                        if actions.len().max(abandoned.len()) > MESSAGE_ITEMS_MAX {
+                            return Err(too_many());
+                        }
+                        stream.abandon(abandoned, unanswered);
                         if unanswered == 0 {
                             pulses.reset();
                         }
                         unanswered += actions.len();
-                        self.take(actions, &to_self).await?;
+                        self.take(actions, &stream).await;
                     }
                     None => open = false,
                 },
@@ -74,20 +79,12 @@ impl Session {
         Ok(())
     }
 
-    async fn take(
-        &self,
-        actions: Vec<SubmittedAction>,
-        to_self: &mpsc::UnboundedSender<Reply>,
-    ) -> Result<(), Status> {
-        if actions.len() > MESSAGE_ITEMS_MAX {
-            let advice = format!("send at most {MESSAGE_ITEMS_MAX} actions in one message");
-            return Err(Status::invalid_argument(advice));
-        }
+    async fn take(&self, actions: Vec<SubmittedAction>, stream: &Arc<Stream>) {
         let (arrived, client) = (Instant::now(), Arc::as_ptr(&self.client).addr());
         let within_rate = self.client.take(actions.len(), arrived);
         let mut arrivals = Vec::with_capacity(within_rate);
         for (index, SubmittedAction { id, action, resend }) in actions.into_iter().enumerate() {
-            let reply_to = ReplyTo::new(id, arrived, to_self.clone());
+            let reply_to = ReplyTo::new(id, arrived, stream.clone());
             match (index < within_rate).then(|| Submission::decode(&action)) {
                 Some(Ok(action)) => arrivals.push(Arrival { action, resend, reply_to, client }),
                 Some(Err(error)) => reply_to.refuse(error.into()),
@@ -96,6 +93,9 @@ impl Session {
         }
         // The forwarder outlives every stream. Without it these would be answered "unknown".
         let _ = self.forwarder.send(arrivals).await;
-        Ok(())
     }
+}
+
+fn too_many() -> Status {
+    Status::invalid_argument(format!("send at most {MESSAGE_ITEMS_MAX} actions in one message"))
 }

@@ -20,7 +20,8 @@ async fn send_raw(
         action: action.into(),
         resend,
     };
-    let request = SubmitRequest { actions: actions.into_iter().zip(0..).map(number).collect() };
+    let actions = actions.into_iter().zip(0..).map(number).collect();
+    let request = SubmitRequest { actions, abandoned: Vec::new() };
     let mut gateway = RawClient::new(veil_rpc::channel(&cluster.gateway_url(0), None).unwrap());
     let mut replies = gateway.submit(futures::stream::iter([request])).await?.into_inner();
     let mut answers = Vec::new();

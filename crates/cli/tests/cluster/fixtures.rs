@@ -17,7 +17,7 @@ const THEIR_HOST: &str = "127.77.77.1";
 const THEIR_DIR: &str = "/tmp/veil-fixtures";
 
 /// A copy of a release's fixtures, on a loopback address of its own so that its ports are free.
-fn unpack(release: &str) -> Cluster {
+pub fn unpack(release: &str) -> Cluster {
     let cluster = Cluster::empty();
     let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
     copy(&Path::new(FIXTURES).join(release), &cluster.path(""), &host);
@@ -49,6 +49,7 @@ fn each_releases_export_audits_as_it_did() {
         ("beddc04", 11),
         ("beddc04-upgraded", 11),
         ("0.4.0", 11),
+        ("0.5.0", 15),
     ] {
         let files = unpack(release);
         let audit = files.json("audit --file ledger.export");
@@ -214,7 +215,7 @@ fn an_upgraded_chains_odd_calls_challenges_and_transfer_in_flight_replay_as_they
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 
-fn await_carols_exit(cluster: &Cluster) {
+pub fn await_carols_exit(cluster: &Cluster) {
     let carol = Trader { cluster, name: "carol" };
     eventually("the exit to be paid", || carol.holds().is_empty().then_some(()));
     assert_eq!(tokens(&carol.json("balance")), "2 BTC");

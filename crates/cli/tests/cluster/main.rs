@@ -18,6 +18,7 @@ mod false_receipts;
 mod false_refusals;
 mod first_trade;
 mod fixtures;
+mod fixtures_with_orders;
 mod governing;
 mod harness;
 mod history;

@@ -2,12 +2,13 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::ensure;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_market::Side;
+use veil_protocol::RulesVersion;
 use veil_rpc::{Role, keyfile};
 use veil_wallet::trader::{OrderRequest, ReplaceRequest, Status};
 use veil_wallet::{Command, Connection, Error, Phrase, Request, Rollup, Vault, Wallet};
@@ -32,6 +33,8 @@ const QUOTING: &str = "quoting";
 /// With longer blocks, `up` returns once the maker's deposit is in one. A deposit that comes later
 /// cannot be traded before the maker's, so a newcomer waits only once.
 const SHORT_BLOCK_TIME: Duration = Duration::from_secs(4);
+/// How long `up` waits beyond ten blocks, since a halt or a market's rule can refuse a quote for ever.
+const PATIENCE: Duration = Duration::from_secs(120);
 
 impl ClusterDir {
     /// It is no node, but has a folder, a process and a log like one.
@@ -62,8 +65,14 @@ impl ClusterDir {
         let arguments =
             ["cluster".as_ref(), "maker".as_ref(), "--dir".as_ref(), self.path().as_os_str()];
         self.launch(veil, &maker, &arguments, detach).await?;
-        let is_quick = rollup.genesis().block_time() <= SHORT_BLOCK_TIME;
-        loop {
+        let ledger = LedgerClient::new(&self.urls(Role::Ledger), None)?;
+        if ledger.status().await?.charter.version() < RulesVersion::Fifth {
+            notice!("warning: the maker cannot quote until you run `veil operator upgrade`");
+            return Ok(());
+        }
+        let (started, block_time) = (Instant::now(), rollup.genesis().block_time());
+        let is_quick = block_time <= SHORT_BLOCK_TIME;
+        while started.elapsed() < 10 * block_time + PATIENCE {
             let progress = fs::read_to_string(self.maker_progress())?;
             if progress == QUOTING || (progress == DEPOSITED && !is_quick) {
                 return Ok(());
@@ -71,6 +80,9 @@ impl ClusterDir {
             ensure!(self.pid(&maker).is_some(), self.stopped(&maker));
             tokio::time::sleep(POLL).await;
         }
+        let folder = self.node_dir(&maker);
+        notice!("warning: the maker is not quoting yet; its log is in {}", folder.display());
+        Ok(())
     }
 
     /// Quotes until the process is stopped. Its orders stay on the book.

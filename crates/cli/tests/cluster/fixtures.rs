@@ -198,6 +198,17 @@ fn the_fifth_releases_cluster_and_wallets_carry_on_where_they_stopped() {
     trade_on_the_fourth_release(unpack("0.4.0"));
 }
 
+#[test]
+fn an_old_cluster_comes_up_without_its_makers_quotes_which_follow_the_upgrade() {
+    let cluster = unpack("0.4.0");
+    let up = cluster.run("cluster up --dir cluster --maker --detach", "");
+    let is_told = stderr(&up).contains("cannot quote until you run `veil operator upgrade`");
+    assert!(up.status.success() && is_told, "{}", stderr(&up));
+    cluster.json("operator upgrade");
+    let alice = Trader { cluster: &cluster, name: "alice" };
+    eventually("the ask", || (alice.json("prices ETH/USDC")["ask"] == "2010").then_some(()));
+}
+
 /// Its one ledger replica has all of this in its log, and stops if it replays that into other blocks.
 #[test]
 fn an_upgraded_chains_odd_calls_challenges_and_transfer_in_flight_replay_as_they_did() {

@@ -1,5 +1,62 @@
 # What checked each promise
 
+## Release 0.5.0
+
+A model that had not written the code listed the promises of the brief, the design and the manual at 4a406da0. It used only the program, the Python client and a browser.
+It recorded each command and call with its answer, and judged that record. CI's own tests are not counted here.
+
+Its main check gives each of seven groups of traders a token of its own, so that plain arithmetic on their answers predicts every balance. Meanwhile it kills and pauses leaders, gateways, provers, daemons and commands, and undoes blocks.
+Afterwards it compares each wallet with that prediction, with its own history, and with four new folders: one from the phrase and one from the view key, each with and without the operator.
+One such run had 7,089 actions, 28 faults of nodes and 62 of daemons. Another had 5,909 actions while the cluster was resized. These scripts are not in the repository. It also ran [`tests/promises`](independent-check.md) once, with seed 7.
+
+| Promise | How it was checked | Result at 4a406da0 |
+|---|---|---|
+| A receipt settles, within 50 blocks | Every row of 32 wallets' histories in those two runs, and the audit's count of late batches | Held there. Two other runs were late, as [told below](#runs-that-were-starved) |
+| Nothing is minted or spent twice, and the roots form one proven chain | `veil audit`, the predicted balances, and the three replicas' exports in `tests/promises` | Held |
+| A phrase rebuilds its funds from the ledger alone, and a view key shows the same | The balances and rows of over 50 wallets | Held |
+| A command takes effect once | Kills and pauses, with and without request ids. Two folders of one phrase, copied or restored, raced 170 orders, offers and withdrawals under one id | Held, but see find 5 |
+| A fill-or-kill order trades all or nothing, and nothing fills after a cancel | 1,546 such orders raced 773 cancels and as many replacements. One order met 256 others | Held |
+| A stop waits for its price, and then fires | 133 stops through faults, and directed cases with halts, failovers and quotes | Held against plain orders. **Broken against quotes:** find 1 |
+| A dead bot's quotes end | Each of seven switches four times, in `tests/promises` | **Broken once:** find 2 |
+| An invoice is paid once, and its payee sees that | 157 invoices, with rival payers, copied folders, revokes and expiries. Also 64 and 128 open at once, and a payee's forced exit | The funds were right. One answer was wrong: find 3 |
+| A limited token keeps to its band and volume | 36 tokens with two bots each, through crashes, and 20 directed tries to exceed the limits | Held |
+| A mandate keeps to its limit and size, and leaves the book with its bot | 41 mandates and 552 fills | Held |
+| Cancels work in an overload | 50 cancels during a burst of 2,500 trades a second and 93,000 other orders, with the exchange's leader killed | Held. The slowest took 0.2 s. The machine was too busy to judge throughput |
+| The Python client repeats safely, and its streams miss nothing | 1,057 rounds through CCXT, three streams through six crashes, and the example bot | Held |
+| The page acts once, and says when it is stale | Double clicks, reloads, mistyped amounts, a paused and a killed daemon, and paused sequencers, in Chromium | Held |
+| Nothing private is readable at rest | A search of the nodes' disks and logs, wallets' folders, a backup and an export for planted amounts and phrases | Held |
+| Groups grow and shrink while they trade | Sequencers and ledger went from three to five and back, with leaders and commands killed. Three keys were replaced, and every node restarted | Held |
+| A backup keeps all that was acknowledged | Eight killed backups, then a restore from the keys alone. Another went to new addresses with a later export. Each of its four files was also damaged and cut short | Held |
+| A cluster and wallets of 0.4.0 upgrade by the changelog | Open orders, quotes, an offer, market rules and killed commands were carried across | The data held. A step hung: find 4 |
+
+### What it found
+
+| Find | What happened |
+|---|---|
+| 1 | When a daemon signed a quote anew, other traders' stops fired on the next price in the book. A maker raised its bid from 2,000 to 2,001, and a stop at 1,900 sold at 1,500. Renewing, growing or refilling the quote did the same, with no fault. So did a failover after which the maker's daemon was 2 s late. |
+| 2 | A call of `/cancel-after` that waited through an outage longer than its timer got status 200, although no timer was left running. The bot's next quote then outlived the bot. |
+| 3 | When two folders of one phrase paid an invoice at once, one was refused in 5 of 25 races. Once it was told that someone else had paid. |
+| 4 | `veil cluster up` did not return in 300 s on a cluster of 0.4.0 that had a maker. It waited for the maker, which waited for the upgrade's next step. |
+| 5 | In 3 of about 55 tries, the rerun of a killed `mandate` was `done`, but its order was `cancelled`. |
+
+No build with the fixes that followed 4a406da0 has been checked this way.
+
+### Runs that were starved
+
+The cluster had four cores, which it shared with compilers. Provers yield to all other work, so in the first two runs they hardly ran. One of these was the run of `tests/promises`, which therefore failed.
+Both clusters began to refuse trades, and settled every receipt that was looked up, but over a thousand were late in each. [The limits](../docs/limits.md#receipts) allow that when provers lose over half their speed.
+Later runs gave the provers ordinary priority, and no batch that they audited was late.
+
+### What was not checked
+
+- It did not check speed, cost, 200 million nullifiers or the calibrated cost of a proof. Blocks took 1 to 6 s, and proofs had no added cost.
+- It did not cut power or links, fill or damage a node's disk, move a clock, or use several machines. No outage lasted three minutes.
+- It tried no dishonest node, forged proof or backup, freeze or challenge. The auditor is the project's own.
+- It checked privacy only by the search for planted values.
+- It did not try S3, systemd, installing, a rolling upgrade between two releases, or an upgrade from before 0.4.0.
+
+## Earlier releases
+
 A model listed the promises from the manual at beddc04, and numbered them by topic. This table says which of them a model that had not written the code then tried on real
 processes, at 6b8ffdc or 8d084e2. Loads were at most a few hundred trades a second on one machine. CI's own tests are not counted here. Each find has its file in [bugs](bugs).
 

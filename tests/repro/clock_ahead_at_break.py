@@ -3,6 +3,7 @@
 from datetime import datetime
 
 from faulty import *
+from patient import steadily
 
 
 def scenario():
@@ -12,10 +13,12 @@ def scenario():
         clock.set(0 if CONTROL else 2 * 3600)
         stop(c, sequencer)
         start(c, sequencer, clock.env)
-        sell = ("sell", 1, "ETH/USDC", "--price", 2000, "--request-id", "sale")
+        sell = ("sell", 1, "ETH/USDC", "--price", 2000)
+        # It has no request id, or each try would repeat a refusal that has since passed.
         until(lambda: alice.attempt(*sell).code == 0, "an order after the restart")
-        bob("buy", 1, "ETH/USDC", "--price", 2000)
-        dated = datetime.fromisoformat(bob("history")["history"][-1]["time"])
+        steadily(bob, "buy", 1, "ETH/USDC", "--price", 2000)
+        (fill,) = until(lambda: bob.history("trade"), "fill")
+        dated = datetime.fromisoformat(fill["time"])
         ahead = dated.timestamp() - time.time()
         check(abs(ahead) < 600, f"a fill is dated {ahead:.0f} s ahead")
         return "the fill has the true time"

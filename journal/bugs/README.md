@@ -25,6 +25,7 @@ The 62 bugs that were known at commit beddc04 have files named `known-N`, except
 
 These are in the order of their files' names.
 
+- [Resends that nobody waited for kept new trades off a slow link](abandoned_resends_fill_link.md)
 - [An interrupted `cluster add` could not be run again](add_cannot_be_rerun.md)
 - [Preparing the move of every member began the chain again](all_moves_prepared.md)
 - [A flipped bit in the ledger's archive was copied until no sound replica was left](archive_damage_copied.md)
@@ -32,6 +33,7 @@ These are in the order of their files' names.
 - [The 97th rotation of the authority stopped the cluster for good](authority_rotated_too_often.md)
 - [A deposit was shown as available before an order could use it](available_before_taken_in.md)
 - [Restored sequencers gave receipts under a batch number that a builder held](backup_behind_builder.md)
+- [A backup could be forged, confirmed guesses, and copied damage](backup_forged_or_damaged.md)
 - [A backup of the sequencers lifted a later halt for a time](backup_lifts_halt.md)
 - [One restored sequencer undid a rebuild](backup_undoes_rebuild.md)
 - [`balance` cancelled the order that another folder had placed under the same request id](balance_cancels_standbys_order.md)
@@ -152,6 +154,7 @@ These are in the order of their files' names.
 - [One flipped bit made immediate orders' request ids trade again](immediates_cut_after_bit_flip.md)
 - [An interrupted offer that another folder had finished was made a second time](interrupted_offer_taken_twice.md)
 - [`--json` printed nothing for a mistyped account, and left out what stayed behind](json_gaps.md)
+- [A flipped bit in a key file's version kept a sequencer down](key_file_version_flipped.md)
 - [A missing key file was made anew, and one that an editor had saved was refused](key_files_as_found.md)
 - [A command that was killed as it printed stayed unfinished for ever](killed_as_it_prints.md)
 - [A killed hard cancel reran as refused, though it took effect](killed_hard_cancel_refused.md)
@@ -206,7 +209,6 @@ These are in the order of their files' names.
 - [The quick fault schedules failed on a machine that was short of CPU](known-54-starved-fault-schedules.md)
 - [A wiped sequencer filled its cache's disk while it caught up](known-60-cache-disk-fills.md)
 - [Six of 10,000 simulator seeds failed](known-61-simulator-seeds.md)
-- [Resends that nobody waited for kept new trades off a slow link](abandoned_resends_fill_link.md)
 - [A gateway could take the time out of an offer](lapsed_offer.md)
 - [A taker pays a move for an offer that only the clock has ended](lapsed_offer_costs_taker.md)
 - [A restored wallet called late actions final](late_after_restore.md)
@@ -253,6 +255,7 @@ These are in the order of their files' names.
 - [A replaced data key went on reading an exchange's disk](old_data_key_reads_on.md)
 - [On an idle chain, a replaced data key went on reading the sequencers' disks](old_data_key_reads_sequencer.md)
 - [A sequencer on a given-up disk fed a builder, and a later receipt was broken](old_disk_feeds_builder.md)
+- [After an upgrade from 0.3.0, `/fills` lacked the earlier fills](old_fills_unnumbered.md)
 - [Replaced receipt keys could take the whole bond](old_keys_drain.md)
 - [Another folder placed an order again under a request id from before the upgrade](old_request_id_placed_again.md)
 - [Before an upgrade, sequencers ignored proof of a lost receipt](old_rules_ignore_lost_receipt.md)
@@ -280,6 +283,7 @@ These are in the order of their files' names.
 - [With no builder, the web page said that no receipt was overdue](page_with_no_builder.md)
 - [Two folders that ran one request at once made two orders, or refused one that stood](paused_folder_orders_twice.md)
 - [A paused gateway got a refused action a receipt after a rebuild](paused_gateway_revives_refused.md)
+- [A new payee that had traded once could not withdraw](payee_cannot_withdraw.md)
 - [`orders --place-again` brought back an order that another device had cancelled](place_again_revives_cancelled.md)
 - [A copied folder repeated an offer that had no FEE for a move](poor_offer_made_again.md)
 - [One broken link, from the posting builder to the ledger's leader, stopped settlement](poster_cut_from_leader.md)
@@ -390,11 +394,13 @@ These are in the order of their files' names.
 - [An order that a standby had placed and ended on another exchange was placed again](standbys_ended_order_placed_again.md)
 - [One small call in each block stopped settlement](starved_pieces.md)
 - [A wallet that had lost its state file paid a request again](state_file_lost.md)
+- [`cluster status` blamed a missing key when a trader ran it](status_blames_missing_key.md)
 - [The status said that trades were taken while the only gateway lacked its key](status_misses_keyless_gateway.md)
 - [A sequencer's status left out its builder, and gave zeros for unknown counts](status_omits_inside_builder.md)
 - [The public status dated the first trade of each batch](status_shows_trade_time.md)
 - [A stock TLS client was locked out by the second rotation of the authority](stock_client_after_rotations.md)
 - [A builder could spoil a batch for the next one in line](stolen_builder_spoils_batch.md)
+- [A stolen mandate could pin its quote's price](stolen_mandate_pins_price.md)
 - [A stolen prover with valid proofs could make receipts late](stolen_prover_holds_jobs.md)
 - [The simulator did not name a lost receipt if the cluster then stopped](stopped_run_is_not_judged.md)
 - [A stranger made a request id pay twice after a reorg](stranger_resends_dropped_payment.md)
@@ -411,6 +417,7 @@ These are in the order of their files' names.
 - [After `trust_disk`, one old disk undid all that was confirmed since](trust_disk_old_disk_returns.md)
 - [One flipped bit turned revocation off](trust_file_unchecked.md)
 - [A hung disk could hold every network thread](trust_read_in_poll.md)
+- [A folder was told that someone else had paid, when its own phrase had](twin_payment_called_anothers.md)
 - [Two devices' equal transfers became one](twin_transfers.md)
 - [Two members on backups, beside one that had hung, revived a cancelled order](two_backups_and_lagging_member.md)
 - [Two daemons both called quotes on the same funds done](two_exchanges_one_phrase.md)
@@ -427,6 +434,7 @@ These are in the order of their files' names.
 - [An exchange closed a connection that had about 4,500 unread cancels](unread_cancels_close_stream.md)
 - [A quote moved before its call was saved, so the repeat sold again](unsaved_move_sells_twice.md)
 - [A folder cannot name an order that it never saw open](unseen_order_unnamed.md)
+- [`cluster up` hung on an old cluster with a maker](up_waits_for_maker.md)
 - [Sequencers that an earlier release had rebuilt did not start after the upgrade](upgrade_after_rebuild.md)
 - [Unreleased changes kept the data of beddc04 from opening](upgrade_from_beddc04.md)
 - [After an upgrade, history listed deposits after what spent them](upgraded_history_order.md)

@@ -78,7 +78,7 @@ impl Orders {
         // A later start must end a quote, and refund a charge, even if its order was still on its way.
         let version = (order.has_opened
             || order.is_given_up()
-            || order.wanted.is_quote
+            || order.has_random_id()
             || order.work.charge.is_some())
         .then(|| order.version());
         if std::mem::replace(&mut order.work.listing.saved, version) != version {

@@ -131,8 +131,8 @@ impl Desk {
         let may_have_traded = order.work.signings > 0 && is_other_era && self.search.is_under_way();
         let has_waited_enough = order.work.is_absent || (is_late && !order.has_opened);
         if has_waited_enough && !may_have_traded {
-            // A quote's id is random, so no other folder could use it.
-            let is_to_bar = order.work.is_absent && !order.has_opened && !order.wanted.is_quote;
+            // No other folder could use a random id.
+            let is_to_bar = order.work.is_absent && !order.has_opened && !order.has_random_id();
             let refusal = order.work.failure.take_if(|failure| is_to_bar && failure.is_refusal());
             let Some(refusal) = refusal else { return Life::Over };
             order.refuse(refusal);

@@ -232,6 +232,11 @@ impl Order {
         self.wanted.is_quote && self.work.quote.is_none()
     }
 
+    /// A quote's id is random, unless a request id placed it for a mandate.
+    pub fn has_random_id(&self) -> bool {
+        self.wanted.is_quote && self.request_id.is_none()
+    }
+
     /// Whether it is a quote that any start of this `folder` has signed.
     pub fn is_quote_of(&self, folder: u64) -> bool {
         self.wanted.is_quote && self.wanted.request_tag == quote_tag(folder, self.id)

@@ -241,8 +241,8 @@ impl Order {
     /// Has the log bar its id, so that the refusal binds other folders. A row that has opened first stays.
     pub fn refuse(&mut self, reason: Failure) {
         self.refusal = Some(reason);
-        // A quote's id is random, so any row under it is this start's.
-        self.is_cancelled |= self.wanted.is_quote;
+        // Any row under a random id is this start's.
+        self.is_cancelled |= self.has_random_id();
     }
 
     /// Makes up for the checked fills that overtook a quote's `Set`, so that its amount is open.

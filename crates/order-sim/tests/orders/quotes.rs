@@ -1,8 +1,8 @@
 //! Quotes.
 
-use veil_desk::{Failure, Quote, Status, Wish};
-use veil_market::OffBook;
+use veil_desk::{Failure, Limit, Outcome, Placement, Quote, Status, Wish};
 use veil_market::Side::{Buy, Sell};
+use veil_market::{Kind, OffBook};
 use veil_order_sim::wishes::*;
 
 use crate::scene::*;
@@ -163,4 +163,23 @@ fn a_setting_trades_only_once_no_loss_of_power_can_take_its_request_id() {
         assert_eq!(done(&parts(world.wait(setting))[0]).status, Status::Open);
     }
     world.settle();
+}
+
+#[test]
+fn a_mandate_that_is_repeated_after_a_crash_is_open_if_it_is_done() {
+    for steps in 0..120 {
+        let (mut world, alice, _) = scene();
+        let ask = limit(Sell, 3, 2000);
+        let Limit::Price(price) = ask.limit else { unreachable!() };
+        let wish =
+            Wish::Place(Placement { limit: Limit::Delegated(price), kind: Kind::PostOnly, ..ask });
+        world.call(alice, "mandate", wish.clone());
+        (0..steps).for_each(|_| world.step());
+        world.crash(alice);
+        world.start(alice);
+        let is_done = matches!(world.ask(alice, "mandate", wish).outcome, Outcome::Done(_));
+        world.run(ms(500));
+        assert_eq!(world.open_orders(alice).len(), usize::from(is_done), "after {steps} steps");
+        world.check();
+    }
 }

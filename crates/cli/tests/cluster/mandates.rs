@@ -73,7 +73,8 @@ fn a_machine_with_no_wallet_quotes_within_what_the_owner_signed_until_she_cancel
     // A new leader knows no price until it is told again.
     set(&ask, "95", "9");
     cluster.json("cluster stop exchange-0");
-    await_line("the exchange does not answer");
+    // The ask was answered last, so its line can come a second after the bid's.
+    await_line(r#""filled":"1","reason":"the exchange does not answer"#);
     cluster.json("cluster start exchange-0");
     await_line(r#""price":"95","amount":"2""#);
     eventually("the exchange", || bob.run("book ETH/USDC").status.success().then_some(()));

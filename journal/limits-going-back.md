@@ -36,4 +36,4 @@ One could record each growth of the sequencers on the ledger. That would move th
 
 Trading must not wait for a spare builder in the first past, so it does not in the second. A loss can be noticed only by a node that is running and has seen the lost blocks.
 
-That covers only a part of what is missed today. A gateway or an exchange that has run throughout has the evidence too, and does not use it. That is [an open bug](bugs/gateway_misses_lost_blocks.md).
+Gateways and exchanges have that evidence too, and [now use it](bugs/gateway_misses_lost_blocks.md).

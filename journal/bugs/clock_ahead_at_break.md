@@ -17,4 +17,19 @@ both the leader and the ledger are. A leader whose clock is ahead also stops run
 | The other sequencers' clocks | A group of one has none |
 | Letting the time go back at a break | Terms, sweeps, timers and every desk's view of the log are ordered by it |
 
-**What remains.** If the leader's clock and most of the ledger's are ahead together, nothing can tell, and the log's time follows them.
+## When most clocks are ahead
+
+If the leader's clock and most of the ledger's are ahead together, the log's time follows them. That has two parts, and only the first is a limit.
+
+**No design prevents the step.** In one past, every machine is off for a year. In another, they are off for a second, and their clocks gain a year. The nodes see the same in both. Fills must get the clocks' date in the first, so they do in the second.
+Asking more clocks only raises the number that must be wrong.
+
+**That it lasts could be fixed.** One number is both the table's clock, which must never go back, and the date of each order and fill.
+
+| Design | Price |
+|---|---|
+| Each entry also says how far the clock is ahead of the date | This is the one to build. It changes the entry, the signed moment, the time that a fill posts, the outcomes of ended orders and the wallet's records, all in the order path |
+| The clock returns faster than at 1% | Cancel timers and deadlines would run long by as much, which risks money to mend a display |
+| A wallet shows no time later than its own clock | A wallet whose clock is behind would misdate sound fills, and one that was away would still be wrong |
+
+None was built, so it stays among the known issues.

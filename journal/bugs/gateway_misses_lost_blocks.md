@@ -1,12 +1,24 @@
-# A gateway that has seen lost final blocks lets trading go on
+# A gateway that had seen lost final blocks let trading go on
 
-Open. A model reasoned it, and another showed it on real processes.
+A model reasoned it, and another showed it on real processes.
 
-**Cause.** Only sequencers and builders remember the latest final block. If they all go back with the ledger, the gateways and exchanges may be the only nodes that have seen what was lost, and they do not compare.
+**Cause.** Only sequencers and builders remembered the latest final block. If they all went back with the ledger, the gateways and exchanges could be the only nodes that had seen what was lost, and they did not compare.
 
-| Considered | Why it was not built |
+**Fix.** Both now run the builder's `FinalBlockWatch`. While the ledger lacks its block, a gateway takes no action and answers no question about notes, though it still passes cancels on. An exchange's member withdraws its claim to lead.
+The status and `veil cluster rebuild` name them. A gateway keeps the block in its `data`, so the operator gives it up in the same way as on a builder, and `veil cluster restore` does that by itself.
+
+It cannot shut a sound cluster. Only an answer counts as a loss, and silence does not. A ledger replica says that it lacks a block only after a read barrier, so one that lags never says so. The objection ends when the block is back.
+
+**Test.** `tests/repro/gateway_misses_lost_blocks.py`.
+
+**Cost.** A gateway writes one small file for each block, and no answer waits for that.
+
+| Not chosen | Why |
 |---|---|
 | A gateway tells the sequencers, as a builder does | The ledger's blocks are not signed, so the claim cannot be checked. One stolen gateway could then stop all trading, and today it can stop only its own |
-| Each gateway and exchange runs a `FinalBlockWatch`, and refuses its own clients | This is the fix to build. Neither has a data directory, and emptying that is how an operator gives lost blocks up. So it needs a way to do that too, in `veil cluster restore` and `rebuild`, and the exchange needs a state in which it stops matching |
+| A gateway remembers the block only in memory | The steps of a restore begin by stopping every node, so it would forget just when it matters |
+| An exchange keeps a file too | It promises to write nothing to its disk, and tests hold it to that |
+| A gateway serves only once the ledger has confirmed its block | One that cannot reach the ledger works today, and would be shut |
 
+**What remains.** A gateway that has not seen the blocks or has not yet heard the ledger still takes trades, and so does an exchange that has restarted since. The status warns of the loss while any node objects.
 If no running node has seen the blocks, [nothing can notice](../limits-going-back.md#a-ledger-that-loses-final-blocks).

@@ -22,7 +22,7 @@ after the rebuild. The sequencers see the same bytes in both, and refusing in bo
 | Refuse every action on earlier notes whose orders could have been signed before the rebuild | An order may expire as late as its owner likes, so that is every order |
 | Take such an action only with a mark in its salt that names the rebuild | It ends every resting order and offer, and freezes the notes of each client that does not know the mark |
 
-A copy that [waited in a paused gateway](paused_gateway_revives_refused.md) was the way in which that could happen with honest parties, and is now marked as a resend.
+A copy that [waited in a paused gateway](paused_gateway_revives_refused.md) was the way in which that could happen with honest parties, and is now refused however long it was held up.
 
 So this is one case of [losing most disks](known-4-most-disks-lost.md): a refusal is kept by the same majority as a receipt. `a_refusal_outlasts_a_rebuild_even_for_a_copy_that_is_not_marked_as_a_resend` is expected to fail.
 
@@ -36,3 +36,6 @@ So this is one case of [losing most disks](known-4-most-disks-lost.md): a refusa
 | Refuse an action on earlier notes if it expires within ten minutes of the fence | It is a few lines, and covers all that the wallet sends, as that is signed for ten minutes. But `veil load` signs for five, and any client may. All of such a client's new actions would be refused for the other five minutes after each fence. An action that is signed for longer would still be taken |
 
 The second trades a rare wrong answer for a certain outage. The first is right, but should wait until a loss of the log can be told from a long power cut.
+
+A third design would put the signer's ledger height inside each sealed leg, and treat an action whose legs are all older than the fence as a resend. It needs no change to the circuit, and only the owner or a gateway could alter that height.
+It changes the sealed format and every client, protects no client that leaves it out, and refuses new actions of a signer whose view of the ledger is stale. It was not built either.

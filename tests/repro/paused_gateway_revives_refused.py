@@ -1,4 +1,4 @@
-"""A first copy that lay in a paused gateway must not be taken after a rebuild, when its resend was refused before.
+"""A first copy that lay in a paused gateway must not be taken after a rebuild, when its resend was refused before. Nor may one that reaches the old stream long after the gateway has woken, as when its machine was suspended with its clock stopped.
 
 With `control` the sequencers keep their data.
 """
@@ -17,11 +17,15 @@ def scenario():
             outgoing.put(client.field(1, client.field(1, number) + client.field(2, action)))
 
         def answer_to(number):
-            return next(answer for other, answer in map(client.outcome, answers) if other == number)
+            try:
+                return next(it for other, it in map(client.outcome, answers) if other == number)
+            except client.grpc.RpcError:
+                return "unknown"
 
         # The stream must be open before the pause.
         send(0, b"malformed")
-        answer_to(0)
+        if answer_to(0) == "unknown":
+            raise Broken("the stream did not open")
         (c.scratch / "public" / "keys" / "gateway-1").symlink_to(c.dir / "gateway-1" / "keys")
         raw.gateway = client.Node(c.scratch / "public", c.nodes("gateway")[1])
         until(lambda: c.status()["batches"]["final"], "a final batch")
@@ -29,14 +33,15 @@ def scenario():
         until(lambda: not c.status()["accepting"], "refusal")
 
         c.signal(signal.SIGSTOP, "gateway-0")
-        action = raw.withdrawal()
+        action, delayed = raw.withdrawal(), raw.withdrawal()
         # Behind these, the action is read only when the gateway has seen that its leader is gone.
         for number in range(2, 200):
             send(number, bytes(200))
         send(1, action)
-        refusal = raw.send(action, resend=True)
-        if refusal in ("receipt", "unknown"):
-            raise Broken(f"the resend got {refusal}")
+        for copy in action, delayed:
+            refusal = raw.send(copy, resend=True)
+            if refusal in ("receipt", "unknown"):
+                raise Broken(f"the resend got {refusal}")
         c.start("prover-0")
         c.kill("sequencer-0")
         if not CONTROL:
@@ -48,6 +53,12 @@ def scenario():
         c.signal(signal.SIGCONT, "gateway-0")
         late = answer_to(1)
         check(late != "receipt", f"an action that was refused ({refusal}) got a receipt")
+        # By now the gateway's clock gives it no reason to doubt what it reads.
+        time.sleep(3)
+        c.ready("gateway-0")
+        send(200, delayed)
+        check(answer_to(200) != "receipt", "a refused action got a receipt long after the pause")
+        check(raw.look_up() != "spent", "a refused action has spent its note")
         return f"the copy that waited got {late}"
 
 

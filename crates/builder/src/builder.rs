@@ -116,7 +116,7 @@ impl Builder {
             (leaves::channel(), watch::channel(false));
         let dir = setup.trees.dir.with_file_name("final-batches");
         let (final_block, watching) =
-            FinalBlockWatch::new(dir.join("final-block"), ledger.clone(), statuses.clone());
+            FinalBlockWatch::new(Some(dir.join("final-block")), ledger.clone(), statuses.clone());
         tokio::spawn(stop.clone().run_until_cancelled_owned(watching));
         let (final_batches, follower) = FinalBatches::new(dir, &first_key, reserve_bytes);
         let following = follower.run(ledger.clone(), statuses.clone(), has_trees.clone());

@@ -25,12 +25,13 @@ mod reach;
 mod shared;
 mod traders;
 
+use std::convert::Infallible;
 use std::sync::Arc;
 
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use veil_monitor::Monitor;
-use veil_node::{Custody, serve_beside};
+use veil_node::{Custody, FinalBlockWatch, serve_beside};
 
 pub use crate::config::{Config, Error};
 use crate::shared::Shared;
@@ -52,6 +53,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
 
     let (news, from_log) = mpsc::channel(INBOX_MAX);
     let (chunks, from_traders) = mpsc::channel(INBOX_MAX);
+    let (final_block, comparing) = custody.final_block(None);
     let routes = custody.add_routes(Service::new(shared.clone(), config.limits, chunks).routes());
 
     // The term ends before the traders' streams do, or their closing would end their guards.
@@ -69,8 +71,20 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             ended = following => ended?.transpose().map(drop),
             Err(panicked) = matching => Err(panicked.into()),
             Err(error) = fellows::compare(&config, &shared) => Err(error),
+            never = comparing => match never {},
+            never = heed(&final_block, &shared) => match never {},
         }
     };
     let stop = CancellationToken::new();
     serve_beside(port, &config.identity, routes, &stop, working, async { leave.cancel() }).await
+}
+
+/// Sequencers that have gone back with the ledger cannot tell, and would go on taking matches.
+async fn heed(final_block: &FinalBlockWatch, shared: &Shared) -> Infallible {
+    loop {
+        for is_lost in [true, false] {
+            final_block.until_lost_is(is_lost).await;
+            shared.fitness.send_modify(|fitness| fitness.misses_blocks = is_lost);
+        }
+    }
 }

@@ -7,6 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
 use veil_market::ExchangeId;
+use veil_node::LOST_FINAL_BLOCKS;
 use veil_protocol::ChainId;
 
 use crate::audience::Audience;
@@ -39,6 +40,15 @@ pub struct Fitness {
     pub not_claiming: Option<String>,
     /// Another member could lead, and is better reached by callers or nearer to the sequencers.
     pub gives_way: bool,
+    /// The ledger lacks a final block that this member has seen.
+    pub misses_blocks: bool,
+}
+
+impl Fitness {
+    /// Whether it must make no claim, though the sequencers would take one.
+    pub fn stands_aside(&self) -> bool {
+        self.gives_way || self.misses_blocks
+    }
 }
 
 #[derive(Default)]
@@ -53,8 +63,12 @@ pub struct Counts {
 impl Shared {
     pub fn new(chain: ChainId, exchange: ExchangeId) -> Self {
         let starting = || Some("none has answered yet".into());
-        let fitness =
-            Fitness { not_following: starting(), not_claiming: starting(), gives_way: false };
+        let fitness = Fitness {
+            not_following: starting(),
+            not_claiming: starting(),
+            gives_way: false,
+            misses_blocks: false,
+        };
         Self {
             chain,
             exchange,
@@ -80,12 +94,15 @@ impl Shared {
         self.distance
             .lock()
             .median()
-            .filter(|_| fitness.not_claiming.is_none() && !fitness.gives_way)
+            .filter(|_| fitness.not_claiming.is_none() && !fitness.stands_aside())
     }
 
     /// What it needs before it could lead.
     pub fn waiting_for(&self) -> Option<String> {
         let fitness = self.fitness.borrow();
+        if fitness.misses_blocks {
+            return Some(LOST_FINAL_BLOCKS.into());
+        }
         let cause = fitness.not_following.as_ref().or(fitness.not_claiming.as_ref());
         cause.filter(|_| !self.is_leading()).map(|cause| format!("the sequencers ({cause})"))
     }

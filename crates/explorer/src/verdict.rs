@@ -4,6 +4,7 @@ use serde::Serialize;
 use veil_api::ledger::LedgerStatus;
 use veil_api::orders::TableStatus;
 use veil_api::sequencer::SequencerStatus;
+use veil_node::LOST_FINAL_BLOCKS;
 use veil_protocol::{Refusal, RulesVersion, Unavailable};
 use veil_rpc::Role;
 
@@ -58,17 +59,20 @@ impl Verdict {
         let gateways = nodes.iter().filter(|(node, _)| node.role == Role::Gateway);
         let gateways = Vec::from_iter(gateways.map(|(_, health)| health));
         let refusal = leader.and_then(|leader| leader.refusing.as_ref());
-        let remedy = refusal.and_then(|refusal| lasting_cause(refusal, ledger));
+        let is_ready = |gateway: &&Health| gateway.up && gateway.waiting_for.is_none();
+        let mut loss = unheeded_loss(nodes).filter(|_| refusal.is_none());
+        let remedy = match refusal {
+            Some(refusal) => lasting_cause(refusal, ledger),
+            None => loss.take_if(|_| leader.is_some() && !gateways.iter().any(is_ready)),
+        };
         let refusing = match (leader, refusal) {
             (None, _) => Some("no sequencer leads".into()),
             (_, Some(refusal)) => remedy.clone().or(Some(refusal.to_string())),
+            _ if remedy.is_some() => remedy.clone(),
             // Only a gateway's own page can have a list with no gateway.
             _ if gateways.is_empty() => None,
             _ if gateways.iter().all(|gateway| !gateway.up) => Some("no gateway is up".into()),
-            _ => {
-                let is_ready = |gateway: &&Health| gateway.up && gateway.waiting_for.is_none();
-                (!gateways.iter().any(is_ready)).then(|| "no gateway is ready".into())
-            }
+            _ => (!gateways.iter().any(is_ready)).then(|| "no gateway is ready".into()),
         };
         let is_first_member =
             |node: &&Listed| node.role == Role::Exchange && node.group.as_ref() == Some(&node.name);
@@ -80,6 +84,7 @@ impl Verdict {
         let suspended_orders = table.map(|table| table.suspended);
         let mut warnings = Vec::from_iter(lacks(RulesVersion::Fourth).then(|| NO_FENCES.into()));
         warnings.extend(suspended_orders.filter(|count| *count > 0).map(suspension));
+        warnings.extend(loss);
         Self {
             trading: Some(refusing.is_none() && exchanges.iter().all(|exchange| exchange.trading)),
             accepting: refusing.is_none(),
@@ -120,6 +125,18 @@ impl ExchangeStatus {
             down,
         }
     }
+}
+
+/// The sequencers take no gateway's or exchange's word for a loss, so each stops only its own clients.
+fn unheeded_loss(nodes: &[(Listed, Health)]) -> Option<String> {
+    let objectors = nodes.iter().filter(|(node, health)| {
+        matches!(node.role, Role::Gateway | Role::Exchange)
+            && health.waiting_for.as_deref() == Some(LOST_FINAL_BLOCKS)
+    });
+    let names = Vec::from_iter(objectors.map(|(node, _)| node.name.as_str())).join(" and ");
+    (!names.is_empty()).then(|| {
+        format!("the base ledger has lost final blocks that {names} saw; see docs/site-restore.md")
+    })
 }
 
 fn suspension(count: u64) -> String {

@@ -24,6 +24,8 @@ pub struct Arrival {
     pub resend: bool,
     pub reply_to: ReplyTo,
     pub client: usize,
+    /// The log's fence when the client opened its stream.
+    pub fence: Height,
 }
 
 impl FromClient for Arrival {
@@ -52,7 +54,10 @@ struct Passed {
 }
 
 impl Checker {
-    pub fn new(key: UnsealingKey, LeaderTerms { charter, height, doubt }: &LeaderTerms) -> Self {
+    pub fn new(
+        key: UnsealingKey,
+        LeaderTerms { charter, height, doubt, .. }: &LeaderTerms,
+    ) -> Self {
         let rules = charter.rules_at(*height);
         let other_rules = charter.all_rules().into_iter().filter(|it| *it != rules).collect();
         let fee_changes =
@@ -126,8 +131,9 @@ fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parce
         contents.actions.push(encode(borsh::to_vec(action.action())));
         let decline = decline.or_else(|| overdue(&arrival));
         let decline = decline.map_or(Bytes::new(), |refusal| refusal.encode().into());
-        let request = Request { index, resend: arrival.resend, until: action.until(), decline };
-        requests.push(Some((request, arrival.reply_to)));
+        let Arrival { resend, fence, reply_to, .. } = arrival;
+        let request = Request { index, resend, until: action.until(), decline, fence };
+        requests.push(Some((request, reply_to)));
     }
     Parcel { contents, requests, since: Instant::now() }
 }
@@ -184,12 +190,13 @@ mod tests {
 
     /// The rules under which a resent `action` goes to the leader, and why it is to be declined.
     fn forwarded(charter: Charter, action: Submission) -> Option<(RulesVersion, Refusal)> {
-        let terms = LeaderTerms { charter: charter.into(), height: 9, doubt: None };
+        let terms = LeaderTerms { charter: charter.into(), height: 9, doubt: None, fence: 0 };
         let (stream, _) = Stream::open();
         let reply_to = ReplyTo::new(0, Instant::now(), stream);
         let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
-        let parcel =
-            checker.check(vec![Arrival { action, resend: true, reply_to, client: 0 }]).pop()?;
+        let parcel = checker
+            .check(vec![Arrival { action, resend: true, reply_to, client: 0, fence: 0 }])
+            .pop()?;
         let rules: Rules = borsh::from_slice(&parcel.contents.rules).unwrap();
         let (request, _) = parcel.requests[0].as_ref().unwrap();
         Some((rules.version, Refusal::decode(&request.decline).unwrap()))
@@ -211,12 +218,12 @@ mod tests {
         let charter = std::sync::Arc::new(Charter::at_genesis(&veil_testkit::chain::genesis()));
         let rules = Rules { fee: Fee::ZERO, ..charter.rules_at(9) };
         let is_refused = |doubt| {
-            let terms = LeaderTerms { charter: charter.clone(), height: 9, doubt };
+            let terms = LeaderTerms { charter: charter.clone(), height: 9, doubt, fence: 0 };
             let (stream, mut answers) = Stream::open();
             let action = empty_fill(&rules, Price { give: 0, get: 0 });
             let reply_to = ReplyTo::new(0, Instant::now(), stream);
             let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
-            checker.check(vec![Arrival { action, resend: true, reply_to, client: 0 }]);
+            checker.check(vec![Arrival { action, resend: true, reply_to, client: 0, fence: 0 }]);
             answers.try_recv().unwrap().0 != veil_api::gateway::Outcome::Unknown.to_answer(0)
         };
         assert_eq!([None, Some(Unavailable::BehindLedger)].map(is_refused), [true, false]);
@@ -235,11 +242,11 @@ mod tests {
             let legs = [taker, key.public().seal_offer(&maker, made_at).unwrap().into()];
             let fee_changes = vec![(rise, Fee::new(8).unwrap()), (rise + 2, Fee::ZERO)];
             let charter = Charter { fee_changes, ..Charter::at_genesis(&genesis) };
-            let terms = LeaderTerms { charter: charter.into(), height: 9, doubt: None };
+            let terms = LeaderTerms { charter: charter.into(), height: 9, doubt: None, fence: 0 };
             let (stream, _) = Stream::open();
             let (action, reply_to) =
                 (Action::Swap { legs, first }, ReplyTo::new(0, Instant::now(), stream));
-            let arrivals = vec![Arrival { action, resend: true, reply_to, client: 0 }];
+            let arrivals = vec![Arrival { action, resend: true, reply_to, client: 0, fence: 0 }];
             let parcel = Checker::new(key.clone(), &terms).check(arrivals).remove(0);
             Refusal::decode(&parcel.requests[0].as_ref().unwrap().0.decline).ok()
         };
@@ -250,14 +257,18 @@ mod tests {
     #[test]
     fn a_resend_that_has_waited_as_long_as_a_first_copy_may_is_to_be_refused_for_overload() {
         let genesis = Genesis { fee: Fee::ZERO, ..veil_testkit::chain::genesis() };
-        let terms =
-            LeaderTerms { charter: Charter::at_genesis(&genesis).into(), height: 9, doubt: None };
+        let terms = LeaderTerms {
+            charter: Charter::at_genesis(&genesis).into(),
+            height: 9,
+            doubt: None,
+            fence: 0,
+        };
         let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
         let declined = |arrived| {
             let action = empty_fill(&genesis.rules(), Price { give: 0, get: 0 });
             let reply_to = ReplyTo::new(0, arrived, Stream::open().0);
             let parcel = checker
-                .check(vec![Arrival { action, resend: true, reply_to, client: 0 }])
+                .check(vec![Arrival { action, resend: true, reply_to, client: 0, fence: 0 }])
                 .remove(0);
             Refusal::decode(&parcel.requests[0].as_ref().unwrap().0.decline).ok()
         };

@@ -6,12 +6,15 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 use veil_rpc::{ClientLimits, Identity, NodeUrl};
 
-/// Everything that a gateway needs. It has no data directory.
+/// Everything that a gateway needs.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Where traders connect.
     pub listen: SocketAddr,
+    /// Where it notes the ledger's latest final block. Releases up to 0.4.0 named none.
+    #[serde(default = "default_data_dir")]
+    pub data_dir: PathBuf,
     /// The chain's genesis file.
     pub genesis: PathBuf,
     /// The key file that opens sealed legs.
@@ -34,4 +37,8 @@ pub struct Config {
     /// See `peers`.
     #[serde(default, skip_serializing)]
     pub removed: Vec<String>,
+}
+
+fn default_data_dir() -> PathBuf {
+    "data".into()
 }

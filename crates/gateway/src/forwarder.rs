@@ -17,7 +17,8 @@ use veil_api::sequencer::proto::Answers;
 use veil_api::sequencer::{LeaderTerms, SequencerClient};
 use veil_host::Workers;
 use veil_monitor::Stage;
-use veil_protocol::{Encoded, Refusal, Unavailable, UnsealingKey};
+use veil_node::{FinalBlockWatch, LOST_FINAL_BLOCKS};
+use veil_protocol::{Encoded, Height, Refusal, Unavailable, UnsealingKey};
 
 use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
@@ -60,12 +61,21 @@ pub struct Forwarder {
     link: Option<Link>,
     link_changed_at: Instant,
     pauses: Pauses,
-    /// Set while no leader has been reachable for longer than an election takes, or a key is missing.
+    final_block: FinalBlockWatch,
+    /// Set while no leader has been reachable for longer than an election takes, a key is missing, or
+    /// the ledger has lost final blocks.
     outage: watch::Sender<Outage>,
+    /// The fence that a leader last named.
+    fence: watch::Sender<Option<Height>>,
 }
 
 impl Forwarder {
-    pub fn new(key: watch::Receiver<UnsealingKey>, outage: watch::Sender<Outage>) -> Self {
+    pub fn new(
+        key: watch::Receiver<UnsealingKey>,
+        final_block: FinalBlockWatch,
+        outage: watch::Sender<Outage>,
+        fence: watch::Sender<Option<Height>>,
+    ) -> Self {
         let now = Instant::now();
         Self {
             key,
@@ -80,7 +90,9 @@ impl Forwarder {
             link: None,
             link_changed_at: now,
             pauses: Pauses::new(now),
+            final_block,
             outage,
+            fence,
         }
     }
 
@@ -139,6 +151,9 @@ impl Forwarder {
     /// An action takes its credit before it is checked, so none is checked only to be refused.
     fn start_checks(&mut self, credit: usize, now: Instant) {
         let (Some(link), Some(checker)) = (&self.link, &self.checker) else { return };
+        if self.final_block.is_lost() {
+            return;
+        }
         let cores = self.workers.cores();
         // More jobs than cores, because a finished one waits for those before it.
         while self.checking.len() < cores + cores.div_ceil(2) && !self.outstanding.has_unsent() {
@@ -178,6 +193,7 @@ impl Forwarder {
         if !terms.is_empty() {
             let terms = LeaderTerms::decode(&terms).inspect_err(|error| tracing::error!("{error}"));
             self.terms = terms.ok();
+            self.fence.send_replace(self.terms.as_ref().map(|terms| terms.fence));
             self.renew_checker();
         }
         let now = Instant::now();
@@ -212,10 +228,15 @@ impl Forwarder {
             None => now - self.link_changed_at,
         };
         let is_cut_off = self.link.is_none() || silent_for > OUTAGE * 3 / 4;
-        let cause = if is_cut_off { Unavailable::NoQuorum } else { Unavailable::Overloaded };
+        let loss = self.final_block.is_lost().then_some(LOST_FINAL_BLOCKS);
+        let cause = match loss {
+            Some(_) => Unavailable::LedgerRolledBack,
+            None if is_cut_off => Unavailable::NoQuorum,
+            None => Unavailable::Overloaded,
+        };
         let lacks_key = self.terms.is_some() && self.checker.is_none();
         let lacks_link = self.link.is_none() && silent_for > OUTAGE;
-        let outage = lacks_key.then_some(LACKS_KEY).or(lacks_link.then_some(CUT_OFF));
+        let outage = loss.or(lacks_key.then_some(LACKS_KEY)).or(lacks_link.then_some(CUT_OFF));
         if outage.is_some() {
             // It ends the streams, and what was left in line would come back as resends.
             let line = self.waiting_line.admit(self.waiting_line.len());

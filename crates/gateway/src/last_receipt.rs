@@ -30,8 +30,8 @@ pub struct LastReceipt {
 }
 
 impl LastReceipt {
-    /// Its file is beside `key`, since a gateway has no data directory. One that cannot be read costs
-    /// only its evidence, so the gateway starts without it.
+    /// Its file is beside `key`. One that cannot be read costs only its evidence, so the gateway
+    /// starts without it.
     pub fn load(key: &Path) -> Self {
         let path = Path::new(".").join(key).with_file_name(LAST_RECEIPT);
         let read =

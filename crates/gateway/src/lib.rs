@@ -70,8 +70,13 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (cut_off, outage) = watch::channel(None);
     let last_receipt = LastReceipt::load(&config.unsealing_key);
     let saving = last_receipt.keep_saved(custody.ledger_tips());
-    let forwarding =
-        Forwarder::new(unsealing_key, cut_off).run(sequencer.clone(), last_receipt, arrivals);
+    let (final_block, comparing) = custody.final_block(Some(config.data_dir.join("final-block")));
+    let (fences, fence) = watch::channel(None);
+    let forwarding = Forwarder::new(unsealing_key, final_block, cut_off, fences).run(
+        sequencer.clone(),
+        last_receipt,
+        arrivals,
+    );
     let forwarding = AbortOnDropHandle::new(tokio::spawn(forwarding));
     let service = Service {
         clients: Clients::new(config.limits),
@@ -84,6 +89,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         },
         forwarder,
         outage,
+        fence,
     };
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
@@ -96,6 +102,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         served = serving => Ok(served?),
         never = readiness => match never {},
         never = saving => match never {},
+        never = comparing => match never {},
         Err(crash) = forwarding => std::panic::resume_unwind(crash.into_panic()),
     }
 }

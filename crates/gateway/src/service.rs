@@ -15,7 +15,8 @@ use veil_api::gateway::proto::{
     SubmitRequest,
 };
 use veil_api::sequencer::SequencerClient;
-use veil_protocol::Note;
+use veil_node::LOST_FINAL_BLOCKS;
+use veil_protocol::{Height, Note};
 use veil_rpc::{Clients, Unsent};
 
 use crate::forwarder::{Arrivals, Outage};
@@ -40,6 +41,8 @@ pub struct Service {
     pub orders: OrderRequests,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub outage: watch::Receiver<Outage>,
+    /// `None` until a leader has named one.
+    pub fence: watch::Receiver<Option<Height>>,
     pub shutdown: CancellationToken,
 }
 
@@ -50,6 +53,42 @@ impl Service {
 
     fn charge<T>(&self, request: &Request<T>, items: usize) -> Result<(), Status> {
         self.clients.of(request)?.charge(items.max(1), Instant::now())
+    }
+
+    /// The sequencers, for a question about notes. Those that have gone back with the ledger would call
+    /// spent notes live.
+    fn history(&self) -> Result<&SequencerClient, Status> {
+        match *self.outage.borrow() {
+            Some(LOST_FINAL_BLOCKS) => Err(Status::unavailable(LOST_FINAL_BLOCKS)),
+            _ => Ok(&self.sequencer),
+        }
+    }
+
+    /// The fence for a new stream, or `None` if the gateway takes none.
+    async fn present_fence(&self) -> Option<Height> {
+        let (mut outage, mut fence) = (self.outage.clone(), self.fence.clone());
+        tokio::select! {
+            biased;
+            () = self.shutdown.cancelled() => None,
+            _ = outage.wait_for(Option::is_some) => None,
+            known = fence.wait_for(Option::is_some) => *known.ok()?,
+        }
+    }
+
+    /// Returns when a stream must end. A gateway that is cut off sends its clients on, since another may
+    /// still reach the leader. After a new fence, only a new stream can spend the earlier notes.
+    fn parting(&self, opened_under: Height) -> impl Future<Output = ()> + use<> {
+        let (mut outage, mut fence) = (self.outage.clone(), self.fence.clone());
+        let shutdown = self.shutdown.clone();
+        async move {
+            tokio::select! {
+                biased;
+                () = shutdown.cancelled() => {}
+                _ = outage.wait_for(Option::is_some) => {}
+                _ = fence.wait_for(|fence| *fence != Some(opened_under)) => {}
+            }
+            tokio::time::sleep(PARTING_TIME).await;
+        }
     }
 
     async fn turn_to_prove(
@@ -73,16 +112,14 @@ impl Gateway for Service {
     ) -> Result<Response<Self::SubmitStream>, Status> {
         let client = self.clients.of(&request)?;
         let stream = client.open_stream()?;
-        let outage = self.outage.clone();
-        if outage.borrow().is_some() || self.shutdown.is_cancelled() {
-            return Err(out_of_service());
-        }
-        let parting = parting(outage, self.shutdown.clone());
+        let fence = self.present_fence().await.ok_or_else(out_of_service)?;
+        let parting = self.parting(fence);
         let session = Session {
             unsent: Unsent::of(&request)?,
             forwarder: self.forwarder.clone(),
             tally: self.tally.clone(),
             client,
+            fence,
         };
         let (replies, reply_stream) = mpsc::channel(1);
         tokio::spawn(async move {
@@ -104,7 +141,7 @@ impl Gateway for Service {
     ) -> Result<Response<LookupReply>, Status> {
         let nullifiers = request.get_ref().parse()?;
         self.charge(&request, nullifiers.len())?;
-        Ok(Response::new(self.sequencer.lookup(&nullifiers).await?.into_iter().collect()))
+        Ok(Response::new(self.history()?.lookup(&nullifiers).await?.into_iter().collect()))
     }
 
     async fn are_live(
@@ -116,7 +153,7 @@ impl Gateway for Service {
         let names = |note: &Note| (note.commitment(), note.head.nullifier());
         let commit = move || Vec::from_iter(notes.iter().map(names));
         let notes = veil_host::blocking(commit).await.map_err(|_| out_of_service())?;
-        Ok(Response::new(AreLiveReply { live: self.sequencer.are_live(&notes).await? }))
+        Ok(Response::new(AreLiveReply { live: self.history()?.are_live(&notes).await? }))
     }
 
     async fn find_spends(
@@ -125,7 +162,9 @@ impl Gateway for Service {
     ) -> Result<Response<GuideReply>, Status> {
         let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
         let _turn = self.turn_to_prove(&request, nullifiers.len()).await?;
-        Ok(Response::new(GuideReply::new(&self.sequencer.find_spends(&nullifiers, batches).await?)))
+        Ok(Response::new(GuideReply::new(
+            &self.history()?.find_spends(&nullifiers, batches).await?,
+        )))
     }
 
     async fn open_leaves(
@@ -134,7 +173,9 @@ impl Gateway for Service {
     ) -> Result<Response<GuideReply>, Status> {
         let (nullifiers, batches) = (request.get_ref().parse()?, request.get_ref().batches);
         let _turn = self.turn_to_prove(&request, nullifiers.len()).await?;
-        Ok(Response::new(GuideReply::new(&self.sequencer.open_leaves(&nullifiers, batches).await?)))
+        Ok(Response::new(GuideReply::new(
+            &self.history()?.open_leaves(&nullifiers, batches).await?,
+        )))
     }
 
     async fn status(
@@ -161,12 +202,6 @@ impl Gateway for Service {
         let client = self.clients.of(&request)?;
         Ok(Response::new(self.orders.listing(&client).await?))
     }
-}
-
-/// A gateway that is cut off sends its clients on, since another may still reach the leader.
-async fn parting(mut outage: watch::Receiver<Outage>, shutdown: CancellationToken) {
-    shutdown.run_until_cancelled(outage.wait_for(Option::is_some)).await;
-    tokio::time::sleep(PARTING_TIME).await;
 }
 
 fn out_of_service() -> Status {

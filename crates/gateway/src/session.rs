@@ -10,7 +10,7 @@ use tonic::{Status, Streaming};
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateway::proto::{SubmitReply, SubmitRequest, SubmittedAction};
 use veil_api::limits::PULSE;
-use veil_protocol::{Encoded, Submission, Unavailable};
+use veil_protocol::{Encoded, Height, Submission, Unavailable};
 use veil_rpc::{Client, Unsent};
 
 use crate::checker::Arrival;
@@ -26,6 +26,8 @@ pub struct Session {
     pub forwarder: mpsc::Sender<Arrivals>,
     pub tally: Arc<Tally>,
     pub unsent: Unsent,
+    /// The log's fence when the stream was opened.
+    pub fence: Height,
 }
 
 impl Session {
@@ -86,7 +88,9 @@ impl Session {
         for (index, SubmittedAction { id, action, resend }) in actions.into_iter().enumerate() {
             let reply_to = ReplyTo::new(id, arrived, stream.clone());
             match (index < within_rate).then(|| Submission::decode(&action)) {
-                Some(Ok(action)) => arrivals.push(Arrival { action, resend, reply_to, client }),
+                Some(Ok(action)) => {
+                    arrivals.push(Arrival { action, resend, reply_to, client, fence: self.fence })
+                }
                 Some(Err(error)) => reply_to.refuse(error.into()),
                 None => reply_to.turn_away(Unavailable::RateLimited, resend),
             }

@@ -23,6 +23,7 @@ use veil_protocol::UnsealingKey;
 use veil_rpc::keyfile::{self, Secret};
 use veil_rpc::{Credentials, Error, Identity, NodeUrl, Role, require_role};
 
+use crate::final_block::FinalBlockWatch;
 use crate::follower::{LedgerTip, follow};
 use crate::signing_keys::SigningKeys;
 
@@ -58,6 +59,14 @@ impl Custody {
     /// The ledger's latest status, once it has answered.
     pub fn ledger_tips(&self) -> watch::Receiver<Option<LedgerTip>> {
         self.tips.clone()
+    }
+
+    /// See [`FinalBlockWatch::new`].
+    pub fn final_block(
+        &self,
+        path: Option<PathBuf>,
+    ) -> (FinalBlockWatch, impl Future<Output = Infallible> + use<>) {
+        FinalBlockWatch::new(path, self.ledger.clone(), self.ledger_tips())
     }
 
     pub fn signing_keys(&mut self, kind: KeyKind, path: &Path) -> Result<SigningKeys, Error> {

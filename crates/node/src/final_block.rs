@@ -1,5 +1,5 @@
 //! Remembers the latest final block that a node has seen, so that it never works on a ledger that has
-//! lost it. Only the operator gives such a block up, by emptying the node's data directory.
+//! lost it. Only the operator gives such a block up, by starting the node on an empty data directory.
 
 use std::convert::Infallible;
 use std::io;
@@ -14,7 +14,7 @@ use crate::LedgerTip;
 
 /// What a node waits for while the ledger lacks the block.
 pub const LOST_FINAL_BLOCKS: &str = "the base ledger has lost final blocks that this node has seen; \
-    bring them back with `veil ledger import`, or give them up as docs/operations.md says";
+    bring them back with `veil ledger import`, or give them up as docs/site-restore.md says";
 const UNCHECKED: &str = "the ledger has not answered";
 
 /// A block's height and hash.
@@ -25,9 +25,10 @@ type Seen = (Height, [u8; 32]);
 pub struct FinalBlockWatch(watch::Receiver<Option<&'static str>>);
 
 impl FinalBlockWatch {
-    /// The watch, and the task that keeps it and the file at `path` up to date.
+    /// The watch, and the task that keeps it and the file at `path` up to date. With no `path`, a
+    /// restart forgets the block.
     pub fn new(
-        path: PathBuf,
+        path: Option<PathBuf>,
         ledger: LedgerClient,
         tips: watch::Receiver<Option<LedgerTip>>,
     ) -> (Self, impl Future<Output = Infallible>) {
@@ -39,16 +40,29 @@ impl FinalBlockWatch {
     pub fn need(&self) -> Option<&'static str> {
         *self.0.borrow()
     }
+
+    /// Whether the ledger has said that it lacks the block. Its silence does not count.
+    pub fn is_lost(&self) -> bool {
+        self.need() == Some(LOST_FINAL_BLOCKS)
+    }
+
+    /// Returns once [`Self::is_lost`] gives this answer.
+    pub async fn until_lost_is(&self, is_lost: bool) {
+        let matches = |need: &Option<&str>| (*need == Some(LOST_FINAL_BLOCKS)) == is_lost;
+        if self.0.clone().wait_for(matches).await.is_err() {
+            std::future::pending().await
+        }
+    }
 }
 
 async fn follow(
-    path: PathBuf,
+    path: Option<PathBuf>,
     ledger: LedgerClient,
     mut tips: watch::Receiver<Option<LedgerTip>>,
     need: watch::Sender<Option<&'static str>>,
 ) -> Infallible {
     let stored = path.clone();
-    let mut seen = veil_host::blocking(move || read(&stored)).await.ok().flatten();
+    let mut seen = veil_host::blocking(move || read(&stored?)).await.ok().flatten();
     loop {
         let status = tips.borrow_and_update().as_ref().map(|tip| tip.status.clone());
         if let Some(status) = status
@@ -58,8 +72,9 @@ async fn follow(
             let last = (status.finalized.height, status.finalized.hash().0);
             if has_block && last.0 > seen.map_or(0, |(height, _)| height) {
                 seen = Some(last);
-                let path = path.clone();
-                if let Ok(Err(error)) = veil_host::blocking(move || write(&path, last)).await {
+                if let Some(path) = path.clone()
+                    && let Ok(Err(error)) = veil_host::blocking(move || write(&path, last)).await
+                {
                     tracing::warn!(%error, "cannot note the ledger's latest final block");
                 }
             }

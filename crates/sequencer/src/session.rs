@@ -222,14 +222,14 @@ fn receipts(node: &Node, placed: Vec<(u64, Placement, ActionRef)>) -> Vec<Action
 }
 
 fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Request, BadParcel> {
-    let proto::Request { index, resend, until, ref decline } = *request;
+    let proto::Request { index, resend, until, ref decline, fence } = *request;
     let decline = (!decline.is_empty()).then(|| Refusal::decode(decline)).transpose();
     match decline {
         // Other refusals hold free text, which must not get into the log.
         Ok(decline @ (None | Some(Refusal::Invalid(_) | Refusal::Unavailable { .. })))
             if (index as usize) < parcel.actions.len() =>
         {
-            Ok(Request { id, action: parcel.action(index as usize), resend, until, decline })
+            Ok(Request { id, action: parcel.action(index as usize), resend, until, decline, fence })
         }
         _ => Err(BadParcel::Malformed),
     }

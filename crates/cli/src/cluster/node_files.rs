@@ -114,6 +114,7 @@ impl NodeFiles<'_> {
             }),
             Role::Gateway => NodeConfig::Gateway(veil_gateway::Config {
                 listen: self.listen()?,
+                data_dir: DATA.into(),
                 genesis,
                 unsealing_key: self.hand_over(UNSEALING_KEY)?,
                 sequencers,

@@ -31,9 +31,9 @@ If you have the sequencers' latest data anywhere, start them on that instead.";
 const WAYS_PAST_LOST_BLOCKS: &str = "\
 Start the ledger on its latest data, or load an export that has those blocks with `veil ledger import`.
 If you have done that, and only an earlier attempt at restoring made those blocks, empty the data directory
-of each node that is named here, and run this again.
+of each node that is named here, restart it, and run this again.
 If the blocks are nowhere, you can give them up, with every trade, deposit and withdrawal in them: stop the
-sequencers, builders and gateways, empty their data directories, start them, and run this again.";
+sequencers, builders, gateways and exchanges, empty their data directories, start them, and run this again.";
 
 /// Once it is confirmed, a local cluster's stopped nodes are started first, with the program `veil`.
 /// Returns `None` if no rebuild was needed.
@@ -61,7 +61,9 @@ pub async fn rebuild(
         SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
 
     let mut progress = Progress(Instant::now());
-    if !is_needed(cluster, &sequencers, &mut progress).await? {
+    let is_needed = is_needed(cluster, &sequencers, &mut progress).await?;
+    ensure_no_node_objects(cluster).await?;
+    if !is_needed {
         return Ok(None);
     }
     let (batches, actions) = (last.rollup.batches, last.rollup.actions);
@@ -148,6 +150,15 @@ async fn ensure_no_builder_objects(cluster: &ClusterDir) -> anyhow::Result<()> {
         (status.waiting_for == LOST_FINAL_BLOCKS).then_some(node.name.as_str())
     });
     let objectors = Vec::from_iter(join_all(asked).await.into_iter().flatten());
+    ensure!(objectors.is_empty(), lost_blocks(&objectors.join(" and ")));
+    Ok(())
+}
+
+/// This asks the gateways and exchanges too. It is not for a loop, as each that is dead costs a wait.
+async fn ensure_no_node_objects(cluster: &ClusterDir) -> anyhow::Result<()> {
+    let nodes = Status::of(cluster).await?.nodes.into_iter();
+    let objectors = nodes.filter(|node| node.waiting_for.as_deref() == Some(LOST_FINAL_BLOCKS));
+    let objectors = Vec::from_iter(objectors.map(|node| node.name));
     ensure!(objectors.is_empty(), lost_blocks(&objectors.join(" and ")));
     Ok(())
 }

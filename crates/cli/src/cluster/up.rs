@@ -8,6 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use veil_api::gateway::GatewayClient;
 use veil_market::OperatorCommand;
+use veil_node::LOST_FINAL_BLOCKS;
 use veil_rpc::{Role, free_ports};
 
 use super::create::{ChainOptions, Placement, create, unchanged};
@@ -177,7 +178,8 @@ pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result
         {
             return Ok(status);
         }
-        if !status.verdict.needs_operator {
+        let mut needs = status.nodes.iter().filter_map(|node| node.waiting_for.as_deref());
+        if !status.verdict.needs_operator && !needs.any(|need| need == LOST_FINAL_BLOCKS) {
             last_hopeful = Instant::now();
         }
         let cause = holdup(&status);

@@ -284,7 +284,8 @@ fn one_builder_that_saw_later_final_blocks_keeps_a_cluster_that_went_back_from_t
         (u64::from(height) >= funded_at).then_some(())
     });
     cluster.json("cluster down");
-    for name in ["ledger-0", "ledger-1", "ledger-2", "sequencer-0", "builder-1"] {
+    let replicas = ["ledger-0", "ledger-1", "ledger-2", "sequencer-0"];
+    for name in replicas.into_iter().chain(["builder-1", "gateway-0", "gateway-1"]) {
         let data = cluster.path(&format!("cluster/{name}/data"));
         fs::remove_dir_all(&data).unwrap();
         copy_dir(&cluster.path(&format!("copy/{name}/data")), &data);

@@ -35,12 +35,13 @@ type Claimed = (MemberId, LeadStream);
 impl Claimer<'_> {
     pub async fn run(self) -> Infallible {
         let mut fitness = self.shared.fitness.subscribe();
-        let could_lead = |fitness: &Fitness| fitness.not_following.is_none() && !fitness.gives_way;
+        let could_lead =
+            |fitness: &Fitness| fitness.not_following.is_none() && !fitness.stands_aside();
         loop {
             let _ = fitness.wait_for(could_lead).await;
             let failure = tokio::select! {
                 ended = self.stand() => ended.err(),
-                _ = fitness.wait_for(|fitness| fitness.gives_way) => None,
+                _ = fitness.wait_for(Fitness::stands_aside) => None,
             };
             self.note(failure);
             let _ = self.news.send(News::Lost).await;

@@ -9,7 +9,7 @@ use veil_api::limits::{
 };
 use veil_api::sequencer::LeaderTerms;
 use veil_monitor::Stage;
-use veil_protocol::{Rules, Unavailable};
+use veil_protocol::{Height, Rules, Unavailable};
 
 use super::admission::Admission;
 use super::chores::Chores;
@@ -36,7 +36,7 @@ struct Stream {
     told_at: Instant,
     told_parked: usize,
     /// The charter's revision, the rules and the doubt about them, as the gateway knows them.
-    terms: Option<(u64, Rules, Option<Unavailable>)>,
+    terms: Option<(u64, Rules, Option<Unavailable>, Height)>,
 }
 
 impl Leader {
@@ -200,15 +200,20 @@ impl Leader {
             (tip.status.charter.revision > state.charter.revision)
                 .then_some(Unavailable::BehindLedger)
         });
-        let terms = Some((state.charter.revision, *ordering.rules(), doubt));
+        let fence = state.lineage.fence;
+        let terms = Some((state.charter.revision, *ordering.rules(), doubt, fence));
         for (&id, stream) in &mut self.streams {
             let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
             let parked = self.triage.parked_of(id);
             let has_news = !stream.decisions.is_empty() || parked > stream.told_parked;
             if has_news || has_new_terms || now >= stream.told_at + PULSE {
                 (stream.told_parked, stream.told_at) = (parked, now);
-                let terms =
-                    || LeaderTerms { charter: state.charter.clone(), height: state.height, doubt };
+                let terms = || LeaderTerms {
+                    charter: state.charter.clone(),
+                    height: state.height,
+                    doubt,
+                    fence,
+                };
                 let reply = Reply {
                     decisions: std::mem::take(&mut stream.decisions),
                     standing: StreamStanding { parked, wants_broadcast },

@@ -138,6 +138,8 @@ pub struct Request {
     pub until: Option<u64>,
     /// Its refusal, unless it has a receipt already.
     pub decline: Option<Refusal>,
+    /// The log's fence when the client opened its stream. It was sent no earlier.
+    pub fence: Height,
 }
 
 pub enum Output {

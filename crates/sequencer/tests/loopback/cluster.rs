@@ -98,8 +98,9 @@ impl Cluster {
         let authority = TestAuthority::new(dir.path());
         let ledger = TestLedger::start(dir.path(), &authority, &genesis, 1);
         let sequencer_configs = sequencer_configs(dir.path(), &authority, ledger.urls());
-        let gateway = |_| veil_gateway::Config {
+        let gateway = |number| veil_gateway::Config {
             listen: free_address(),
+            data_dir: dir.path().join(format!("gateway-{number}")),
             genesis: dir.path().join("genesis"),
             unsealing_key: dir.path().join("key"),
             sequencers: sequencer_configs[0].replication.members.clone(),

@@ -252,6 +252,7 @@ impl Plan<'_> {
             }
             Role::Gateway => Config::Gateway(veil_gateway::Config {
                 listen,
+                data_dir,
                 genesis,
                 unsealing_key: self.key(),
                 ledgers: self.urls(Role::Ledger),

@@ -23,7 +23,9 @@ use crate::node::{CONFIG, NodeConfig, RESTORING, ROSTER_COPY};
 
 /// Data that is there may be newer than the backup, so only the operator gives it up.
 pub fn ensure_empty(cluster: &ClusterDir) -> anyhow::Result<()> {
-    for node in cluster.nodes().iter().filter(|node| !mark_of(cluster, node).exists()) {
+    // A gateway has only a block's hash, from which nothing can be brought back.
+    let keepers = cluster.nodes().iter().filter(|node| node.role != Role::Gateway);
+    for node in keepers.filter(|node| !mark_of(cluster, node).exists()) {
         if let Some(found) = data_of(cluster, node)?.first().and_then(|path| path.parent()) {
             bail!(
                 "nothing was restored, as {} still has data, which may be newer than the backup; \

@@ -156,12 +156,14 @@ impl World {
     }
 
     fn submit(&mut self, stream: StreamId, first_id: u64, actions: &[ActionRef], resend: bool) {
+        let fence = self.core.ordering.state().lineage.fence;
         let request = |(action, id): (&ActionRef, _)| Request {
             id,
             action: action.clone(),
             resend,
             until: None,
             decline: None,
+            fence,
         };
         let requests = actions.iter().zip(first_id..).map(request).collect();
         self.step(Input::Requests { stream, requests });
@@ -432,6 +434,25 @@ fn after_a_rebuild_a_resend_on_an_earlier_note_is_refused_and_others_are_taken()
             resend
         );
     }
+}
+
+#[test]
+fn a_first_copy_from_a_stream_of_another_fence_can_spend_only_notes_from_after_the_rebuild() {
+    let (mut world, chain) = World::new(2);
+    world.core.ordering.pretend_rebuilt();
+    let send_on_old_stream = |world: &mut World, id: usize| {
+        let (action, id) = (chain[id].clone(), id as u64);
+        let request = Request { id, action, resend: false, until: None, decline: None, fence: 7 };
+        world.step(Input::Requests { stream: 0, requests: vec![request] });
+        world.commit();
+    };
+    send_on_old_stream(&mut world, 0);
+    assert!(matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore)));
+    assert_eq!(world.placed(), 0);
+    world.send(0, 2, &chain[..1]);
+    world.commit();
+    send_on_old_stream(&mut world, 1);
+    assert_eq!(world.placed(), 2);
 }
 
 /// A known limit, see journal/bugs/refusal_after_rebuild.md.

@@ -16,7 +16,7 @@ use foldhash::HashMap;
 use veil_api::limits::{HELD_ACTIONS_MAX, LOGGED_REFUSALS_MAX, PARKING_TIME};
 use veil_index::HashIndex;
 use veil_monitor::Stage;
-use veil_protocol::{Commitment, Refusal, Unavailable};
+use veil_protocol::{Commitment, Height, Refusal, Unavailable};
 
 use self::parking::{Parking, Place};
 use self::rations::Rations;
@@ -45,6 +45,7 @@ struct Unsorted {
     resend: bool,
     until: Option<u64>,
     decline: Option<Refusal>,
+    fence: Height,
     place: Option<Place>,
     parked_at: Option<Instant>,
 }
@@ -103,10 +104,18 @@ impl Triage {
     }
 
     pub fn arrive(&mut self, stream: StreamId, request: Request) {
-        let Request { id, action, resend, until, decline } = request;
+        let Request { id, action, resend, until, decline, fence } = request;
         let ticket = Ticket { stream, id, action };
         let (place, parked_at) = (None, None);
-        self.to_sort.push_back(Unsorted { ticket, resend, until, decline, place, parked_at });
+        self.to_sort.push_back(Unsorted {
+            ticket,
+            resend,
+            until,
+            decline,
+            fence,
+            place,
+            parked_at,
+        });
     }
 
     /// The actions that are admitted and not yet applied.
@@ -196,7 +205,9 @@ impl Triage {
         let (action, is_expected) =
             (&request.ticket.action, |it: &_| self.expected.get(it).is_some());
         let missing = ordering.missing_input(action, is_expected)?;
-        if request.resend && ordering.may_predate_rebuild(action)? {
+        // A first copy from before the fence may have been held up while a resend of it was refused.
+        let may_be_old = request.resend || request.fence != ordering.state().lineage.fence;
+        if may_be_old && ordering.may_predate_rebuild(action)? {
             request.decline.get_or_insert(Refusal::RefusedBefore);
         }
         let refusal = request.decline.take().or_else(|| ordering.hold_on(action));

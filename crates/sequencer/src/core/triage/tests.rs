@@ -37,8 +37,14 @@ impl Leader {
     }
 
     fn arrive(&mut self, id: usize, action: &ActionRef, resend: bool, until: Option<u64>) {
-        let request =
-            Request { id: id as u64, action: action.clone(), resend, until, decline: None };
+        let request = Request {
+            id: id as u64,
+            action: action.clone(),
+            resend,
+            until,
+            decline: None,
+            fence: 0,
+        };
         self.triage.arrive(STREAM, request);
     }
 

@@ -19,7 +19,7 @@ A model found it on real processes, in 0.4.0.
 | The log is mostly outdated orders | Never put off the checkpoint of such a log | 9.5 MB |
 
 A print of each checkpoint's sizes then showed that none was put off near the crash, and that 99% of the log was the calls' outcomes, at 8 KB each. The desk counted eight quotes of an outcome as one change, so it
-offered a checkpoint only every 1.6 MB. A start reads two such files. It may also file both, and by inference the rest of its reading was the tree's pages for that.
+offered a checkpoint only every 1.6 MB. A start reads two such files, and may file both. By `strace`, it also reads some 700 pages of the tree, or 5 MB, probably to look up its 256 quotes.
 
 Each quote now counts as one change, so a file ends soon after 512 KiB. A busy archive also no longer puts off a checkpoint of large values, as only small ones gain from being filed together.
-So the bound does not depend on the machine's speed. The script is unchanged.
+So the bound does not depend on the machine's speed. The script is unchanged, and five runs on a busy machine read 6.4 to 7.1 MB, where it allowed 9.8 or more.

@@ -97,6 +97,11 @@ impl ThroughExchange {
             return Err(self.broken(OTHER_FILL));
         };
         let receipt = takers.receipt.ok_or_else(|| self.broken(OTHER_FILL))?;
+        let fee = self.pit.rollup.fee_of(&receipt).units().unsigned_abs();
+        // This comes first, as the maker would never hear of a fill that met another's quote.
+        if (takers.gave, takers.got, takers.fee) != (sale.paid, sale.sold, fee) {
+            return Err(self.broken(OTHER_FILL));
+        }
         let promise = receipt.promise.clone();
         let makers = self.brokerage.until(sale.maker, move |session| {
             let is_promised = |receipt: &Receipt| receipt.promise == promise;
@@ -104,9 +109,7 @@ impl ThroughExchange {
             Some(session.fills.swap_remove(session.fills.iter().position(is_same)?))
         });
         let makers = timeout(PATIENCE, makers).await.map_err(|_| self.broken(ONE_SIDED))?;
-        let fee = self.pit.rollup.fee_of(&receipt).units().unsigned_abs();
-        let is_exact = (makers.gave, makers.got, makers.fee) == (sale.sold, sale.paid, 0)
-            && (takers.gave, takers.got, takers.fee) == (sale.paid, sale.sold, fee);
+        let is_exact = (makers.gave, makers.got, makers.fee) == (sale.sold, sale.paid, 0);
         if is_exact { Ok(receipt) } else { Err(self.broken(OTHER_FILL)) }
     }
 }

@@ -7,7 +7,7 @@ use veil_market::{
     Ask, Cause, ChainTerms, Decline, Directory, Era, ExchangeId, Image, Moment, OrderId, Pair,
     REQUEST_IDS_MAX, Request, RowId, Rules, Term, Time,
 };
-use veil_protocol::{Fee, NoteHead, Nullifier};
+use veil_protocol::{Fee, NoteHead, Nullifier, PublicKey};
 
 use crate::ends::Ends;
 use crate::room::Room;
@@ -129,6 +129,11 @@ impl Table {
             return self.leads.keys().copied().collect();
         }
         slots.into_iter().map(|slot| self.rows[slot].ticket().exchange).collect()
+    }
+
+    /// How many rows a list would show now.
+    pub fn page_length(&self, trader: &PublicKey, from: OrderId) -> usize {
+        self.rows.of_trader(trader, from).take(REQUEST_IDS_MAX).count()
     }
 
     /// The time from which an entry with no inputs would end a row or fire a timer. One is also due

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use veil_api::limits::worth_sending;
 use veil_api::orders::FromLog;
-use veil_market::{Credit, Era, MATCH_FILLS_MAX, OperatorCommand, Time};
+use veil_market::{Ask, Credit, Era, MATCH_FILLS_MAX, OperatorCommand, Time};
 use veil_orders::{Applied, Input, VerifiedParcel, VerifiedRequest};
 use veil_protocol::{Refusal, Unavailable};
 
@@ -31,6 +31,8 @@ const CREDIT_INTERVAL: Duration = Duration::from_millis(70);
 const BEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// An entry takes no more inputs once it has this weight, which is at most 256 KB.
 const ENTRY_WEIGHT: usize = 512;
+/// A list weighs as many as its rows, and at least this, as more may open before it is applied.
+const LIST_WEIGHT_MIN: usize = 4;
 
 /// All of it is dropped when the epoch ends.
 pub struct TableLeader {
@@ -207,13 +209,17 @@ impl TableLeader {
     fn take_request(
         &mut self,
         request: VerifiedRequest,
-        origin: Origin,
+        mut origin: Origin,
         ordering: &OrderingState,
         now: Instant,
         outputs: &mut Vec<Output>,
     ) {
         let signed = request.signed().clone();
-        let reached = ordering.orders().table().exchanges_reached_by(&signed.request);
+        let table = ordering.orders().table();
+        if let Ask::List { from } = signed.request.ask {
+            origin.weight = table.page_length(&signed.request.trader, from).max(LIST_WEIGHT_MIN);
+        }
+        let reached = table.exchanges_reached_by(&signed.request);
         let leaders =
             Vec::from_iter(reached.into_iter().filter_map(|id| self.members.leader_of(id)));
         let input = (Input::Request(request), origin);

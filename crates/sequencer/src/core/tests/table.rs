@@ -103,12 +103,17 @@ impl Floor {
 
     /// The seller asks through a gateway.
     fn ask(&mut self, ask: Ask) {
+        self.begin_asking(ask);
+        self.world.commit();
+    }
+
+    fn begin_asking(&mut self, ask: Ask) {
+        let weight = ask.weight();
         let seller = &mut self.dealers.seller;
         let signed = seller.request(ask, self.world.moment());
         let chain = self.world.core.ordering().rules().chain;
         let request = VerifiedRequest::new(seller.for_gateway(signed), &chain).unwrap();
-        self.world.call(50, Call::Request { request, weight: 1 });
-        self.world.commit();
+        self.world.call(50, Call::Request { request, weight });
     }
 
     fn pass(&mut self, time: Duration) {
@@ -162,6 +167,16 @@ fn a_cancel_from_a_gateway_is_logged_behind_the_fills_that_were_made_before_it_w
     assert_eq!(floor.world.fills(), [Ok(())]);
     assert_eq!(floor.world.causes(), [Cause::Cancelled; 2], "each copy is answered");
     assert_eq!(floor.world.verdicts.last(), Some(&(50, None)));
+}
+
+#[test]
+fn short_lists_share_entries() {
+    let mut floor = Floor::new();
+    (0..100).for_each(|_| floor.begin_asking(Ask::List { from: veil_market::OrderId(0) }));
+    assert!(floor.world.table_log.len() < 30, "{}", floor.world.table_log.len());
+    floor.world.verdicts.clear();
+    floor.world.commit();
+    assert_eq!(floor.world.verdicts, [(50, None); 100]);
 }
 
 #[test]

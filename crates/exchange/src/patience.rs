@@ -8,7 +8,7 @@ const WAIT_MAX: Duration = Duration::from_secs(1);
 const PROMPT: Duration = Duration::from_millis(20);
 const STANDING: Duration = Duration::from_secs(2);
 /// From then on a longer queue would serve nobody more.
-const OVERLOADED_WAIT_MAX: Duration = Duration::from_millis(50);
+const OVERLOADED_WAIT_MAX: Duration = Duration::from_millis(40);
 /// Nor would a queue of more orders than this. Four times the capacity fills it within a tenth of a second.
 const BACKLOG_MAX: usize = 8192;
 /// An overload is over once nothing has been turned away for this long. Its queue clears far more often.

@@ -31,8 +31,9 @@ struct Outcome {
     is_refused: bool,
 }
 
-/// Offers half of the capacity, and four times the capacity in the burst.
-fn run(exchanges: usize, round_trip: u32) -> Vec<Outcome> {
+/// Offers half of the capacity, and four times the capacity in the burst. Even with no queue, an order
+/// takes `work` steps more than the round trip.
+fn run(exchanges: usize, round_trip: u32, work: u32) -> Vec<Outcome> {
     let start = Instant::now();
     let pattern = parcel_of_one_order();
     let mut leaders = Vec::from_iter((0..exchanges).map(|_| Leader::default()));
@@ -69,7 +70,7 @@ fn run(exchanges: usize, round_trip: u32) -> Vec<Outcome> {
             }
         }
         let checked = queued.drain(..queued.len().min(CAPACITY));
-        committing.extend(checked.map(|exchange| (step + round_trip, exchange)));
+        committing.extend(checked.map(|exchange| (step + round_trip + work, exchange)));
     }
     outcomes
 }
@@ -77,7 +78,7 @@ fn run(exchanges: usize, round_trip: u32) -> Vec<Outcome> {
 #[test]
 fn four_times_the_capacity_keeps_the_log_busy_and_answers_quick_and_leaves_no_trace() {
     for (exchanges, round_trip) in [(1, 5), (4, 5), (1, 80), (4, 80)] {
-        let outcomes = run(exchanges, round_trip);
+        let outcomes = run(exchanges, round_trip, 0);
         let carried = outcomes.iter().filter(|order| !order.is_refused);
         let carried = carried.filter(|order| BURST.contains(&order.answered)).count();
         assert!(carried >= CAPACITY * BURST.len() * 95 / 100, "{carried} were carried");
@@ -92,4 +93,12 @@ fn four_times_the_capacity_keeps_the_log_busy_and_answers_quick_and_leaves_no_tr
             }
         }
     }
+}
+
+#[test]
+fn no_order_is_held_back_from_a_log_that_keeps_up_but_takes_time_over_its_checks() {
+    let (round_trip, work) = (5, 25);
+    let outcomes = run(1, round_trip, work);
+    let steady = outcomes.iter().filter(|order| (1_000..BURST.start).contains(&order.came));
+    assert_eq!(steady.map(|order| order.answered - order.came).max(), Some(round_trip + work));
 }

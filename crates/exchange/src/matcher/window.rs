@@ -9,8 +9,9 @@ use std::time::{Duration, Instant};
 
 /// Each exchange keeps this many more in the sequencers' queue, so busy ones come to equal shares.
 const ORDERS_MIN: usize = 64;
-/// How long orders may queue at the sequencers. A wallet repeats a cancel after 100 ms.
-const QUEUE_TIME: Duration = Duration::from_millis(15);
+/// How long orders may take at the sequencers, beyond a round trip. A busy leader that keeps up needs
+/// half of this to check and sign them. A wallet repeats a cancel after 100 ms.
+const QUEUE_TIME: Duration = Duration::from_millis(30);
 
 #[derive(Default)]
 pub struct Window {

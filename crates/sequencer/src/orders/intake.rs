@@ -16,8 +16,9 @@ use crate::core::{Call, CallId, Input};
 use crate::node::Node;
 use crate::rounds::ROUND_GAP;
 
-/// A round is split into jobs of about this weight, which take a worker a few milliseconds each.
-pub const JOB_WEIGHT: usize = 192;
+/// A round is split into jobs of about this weight, which take a worker a millisecond or two each.
+/// Larger ones would leave cores idle while orders wait, and smaller ones would leave vector lanes empty.
+const JOB_WEIGHT: usize = 48;
 
 /// Each sender has a bound of its own on what it has here.
 pub type Intake = mpsc::UnboundedSender<Arrival>;

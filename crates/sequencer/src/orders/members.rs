@@ -13,7 +13,7 @@ use veil_api::orders::{Packed, ToLog};
 use veil_market::{Command, ExchangeId, Moment, PARCEL_WEIGHT_MAX};
 use veil_orders::BoundedParcel;
 
-use super::intake::{Arrival, Content, Intake, JOB_WEIGHT};
+use super::intake::{Arrival, Content, Intake};
 use crate::core::{CREDIT_MAX, Call, CallId, Input};
 use crate::node::Node;
 use crate::subscription::{Interest, Subscription};
@@ -26,6 +26,8 @@ const BYTES_PER_WEIGHT: usize = 512;
 const WINDOW: usize = 8 * CREDIT_MAX;
 const _: () =
     assert!(WINDOW >= PARCEL_WEIGHT_MAX && WINDOW * BYTES_PER_WEIGHT >= MESSAGE_BYTES_MAX);
+/// How much of a member's may wait for its check. It is a few milliseconds of work.
+const UNCHECKED_WEIGHT_PER_CORE: usize = 192;
 /// A member needs two. The rest are for streams that it has left, and whose end has not been noticed.
 const STREAMS_MAX: usize = 8;
 /// A member is dropped if it takes no message for this long, or does not send its claim.
@@ -159,14 +161,17 @@ impl MemberStream {
         }
         let mut heard_at = Instant::now();
         // One exchange may not keep the others' parcels from the workers.
-        let turns = Arc::new(Semaphore::new(self.node.workers.cores() * JOB_WEIGHT));
+        let turns = Arc::new(Semaphore::new(self.node.workers.cores() * UNCHECKED_WEIGHT_PER_CORE));
         while let Some(message) = inbound.message().await? {
             if heard_at.elapsed() >= PULSE_INTERVAL {
                 heard_at = Instant::now();
                 to_core(Call::Pulse).await;
             }
             let Some((parcel, weight)) = self.admit(message, window).await? else { continue };
-            let turn = turns.clone().acquire_many_owned(weight.min(JOB_WEIGHT) as u32).await;
+            let turn = turns
+                .clone()
+                .acquire_many_owned(weight.min(UNCHECKED_WEIGHT_PER_CORE) as u32)
+                .await;
             let permits = (turn.expect("nothing closes the turns"), self.counted.clone());
             let content = Content::Unchecked { parcel, weight, permits: Box::new(permits) };
             let _ = self.intake.send(Arrival { call, epoch, content });

@@ -17,6 +17,8 @@ use crate::subscription::{Interest, Post, Subscriber};
 
 /// The entries that are written out side by side.
 const AT_ONCE: usize = 64;
+/// The posts that may wait among those. Each request brings two, and they must not keep entries back.
+const BEGUN_MAX: usize = 4096;
 /// Waking a worker costs as much as writing this many events.
 const WRITTEN_IN_PLACE_MAX: usize = 8;
 
@@ -51,7 +53,7 @@ impl Publisher {
     pub async fn run(mut self, mut posted: mpsc::UnboundedReceiver<Post>) -> Infallible {
         let (mut posts, mut begun) = (Vec::new(), VecDeque::new());
         loop {
-            let room = AT_ONCE - begun.len();
+            let room = room_after(&begun);
             tokio::select! {
                 biased;
                 edition = first_edition(&mut begun) => {
@@ -221,6 +223,12 @@ impl Publisher {
     }
 }
 
+/// How many more posts can be begun, even if all are entries.
+fn room_after(begun: &VecDeque<Begun>) -> usize {
+    let writing = begun.iter().filter(|it| matches!(it, Begun::Writing(_))).count();
+    (AT_ONCE - writing).min(BEGUN_MAX - begun.len())
+}
+
 async fn first_edition(begun: &mut VecDeque<Begun>) -> Edition {
     match begun.front_mut() {
         Some(Begun::Writing(edition)) => edition.await,
@@ -251,5 +259,20 @@ fn answers(leaf: &Leaf, request: &Request) -> bool {
             market.is_none() || pair == *market
         }
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn calls_that_come_and_go_keep_no_entry_from_the_workers() {
+        let entry = || Begun::Writing(std::future::pending().boxed());
+        let close = |call| Begun::Other(Post::Bulletin(Bulletin::Close(call)), Arc::default());
+        let mut begun = VecDeque::from_iter([entry()].into_iter().chain((0..1000).map(close)));
+        assert_eq!(room_after(&begun), AT_ONCE - 1);
+        begun.extend((1..AT_ONCE).map(|_| entry()));
+        assert_eq!(room_after(&begun), 0);
     }
 }

@@ -9,6 +9,7 @@ use veil_market::{
 };
 use veil_protocol::PublicKey;
 
+use crate::absences::Absence;
 use crate::heard::Heard;
 use crate::order::Order;
 use crate::queue::{Listing, Queue, Rank};
@@ -35,6 +36,7 @@ pub enum Alarm {
     Trader(PublicKey),
     /// A pause at the start of a term is over.
     Markets,
+    Absence(RowId),
 }
 
 pub struct Book {
@@ -55,6 +57,7 @@ pub struct Book {
     pub(crate) queues: HashMap<Pair, Queue>,
     /// The orders that a change of leader concerns: quotes, guarded orders and those that must end.
     pub(crate) tended: HashSet<RowId>,
+    pub(crate) absences: HashMap<RowId, Absence>,
     pub(crate) heard: Heard,
     pub(crate) parked: BTreeSet<(Rank, RowId)>,
     pub(crate) alarms: BTreeSet<(Time, Alarm)>,
@@ -88,6 +91,7 @@ impl Book {
             traders: HashMap::default(),
             queues: HashMap::default(),
             tended: HashSet::default(),
+            absences: HashMap::default(),
             heard: Heard::default(),
             parked: BTreeSet::new(),
             alarms: BTreeSet::new(),

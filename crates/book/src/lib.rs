@@ -29,6 +29,7 @@
 //! 5. An order whose cancel this member has heard is never matched again, whatever its role was then.
 //! 6. Shown prices come from confirmed orders alone, and are never crossed.
 
+mod absences;
 mod book;
 mod following;
 mod heard;

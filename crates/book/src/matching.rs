@@ -183,7 +183,8 @@ impl Book {
         let reached = |side: usize| {
             let stop = queue?.stops[side].first()?;
             let best = self.best(pair, 1 - side, Order::is_confirmed)?;
-            (best.wants >= stop.wants).then_some(stop.id)
+            let mut prices = [&best].into_iter().chain(queue?.absent[1 - side].first());
+            prices.all(|price| price.wants >= stop.wants).then_some(stop.id)
         };
         let Some(id) = reached(0).or_else(|| reached(1)) else { return false };
         self.send(Command::Trigger(id), Pending::Trigger(id));

@@ -37,6 +37,8 @@ pub struct Queue {
     pub waiting: BTreeMap<u64, RowId>,
     /// The orders that give the lesser asset, and those that give the greater.
     pub listed: [BTreeSet<Listing>; 2],
+    /// The prices that have just left, and still count for stops.
+    pub absent: [BTreeSet<Listing>; 2],
     pub stops: [BTreeSet<Listing>; 2],
     /// The prices that were last given out.
     pub shown: Prices,
@@ -64,12 +66,23 @@ impl Listing {
     }
 }
 
+impl Stage {
+    /// Its listing, if that counts for the market's prices.
+    pub fn shown(self) -> Option<Listing> {
+        match self {
+            Self::Listed(listing) if listing.is_confirmed => Some(listing),
+            _ => None,
+        }
+    }
+}
+
 impl Queue {
     pub fn new(rules: Rules) -> Self {
         Self {
             rules,
             waiting: BTreeMap::new(),
             listed: Default::default(),
+            absent: Default::default(),
             stops: Default::default(),
             shown: Prices::default(),
             is_unshown: false,
@@ -109,6 +122,7 @@ impl Queue {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.waiting.is_empty() && self.listed.iter().chain(&self.stops).all(BTreeSet::is_empty)
+        let mut sides = self.listed.iter().chain(&self.absent).chain(&self.stops);
+        self.waiting.is_empty() && sides.all(BTreeSet::is_empty)
     }
 }

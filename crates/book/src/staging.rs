@@ -25,6 +25,7 @@ impl Book {
             match alarm {
                 Alarm::Order(id) => self.change(id, |order| order.alarm = Time::NEVER),
                 Alarm::Trader(key) => self.review_trader(key),
+                Alarm::Absence(id) => self.end_absence(id),
                 Alarm::Markets => self.unmatched.extend(self.queues.keys()),
             }
         }
@@ -205,6 +206,7 @@ impl Book {
             self.queues.insert(pair, Queue::new(rules));
         }
         self.queues.get_mut(&pair).expect("it was just made").shift(id, side, from, stage);
+        self.track_absence(id, from, stage);
         self.touch(pair);
     }
 

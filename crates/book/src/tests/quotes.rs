@@ -1,9 +1,9 @@
 use std::time::Duration;
 
 use veil_market::Side::{Buy, Sell};
-use veil_market::{Decline, OffBook, OrderId, Set, Ticket, ToExchange};
+use veil_market::{Ask, Decline, OffBook, OrderId, Set, Ticket, ToExchange};
 
-use super::scene::{Scene, trader};
+use super::scene::{Scene, rate, trader};
 
 /// Quote 1 may sell 20 for 5 or more, and stands with 4 at 10.
 fn quoted() -> Scene {
@@ -107,4 +107,50 @@ fn a_quote_that_moves_onto_an_unconfirmed_order_gives_way_if_that_opens() {
     scene.settle();
     assert_eq!((scene.cause(2), scene.prices()), (None, [Some(8), None]));
     assert_eq!(scene.stated(1), Some((2, Err(OffBook::WouldTake))));
+}
+
+/// Behind the quote rests an ask of 50, and a stop buys once the best ask is 20.
+fn quoted_before_a_stop() -> Scene {
+    let mut scene = quoted();
+    scene.place(scene.maker(2, Sell, 5, 50));
+    scene.place(Ticket { stop: Some(rate(20)), ..scene.taker(3, Buy, 1, 99) });
+    scene
+}
+
+fn has_stop_fired(scene: &mut Scene) -> bool {
+    scene.settle();
+    scene.log.trades.iter().any(|trade| trade.1 == 3)
+}
+
+#[test]
+fn a_quote_that_is_signed_anew_fires_a_stop_only_by_its_new_price() {
+    for (is_withdrawn_first, price) in [(false, 9), (true, 9), (false, 30), (true, 30)] {
+        let mut scene = quoted_before_a_stop();
+        if is_withdrawn_first {
+            scene.set(1, 2, 5, 0);
+        }
+        let (trader, replaces) = (trader(1), Some(OrderId(1)));
+        scene.place(Ticket { trader, replaces, ..scene.quote(4, Sell, 20, 4) });
+        scene.wait(500);
+        assert!(!has_stop_fired(&mut scene));
+        scene.send(trader, ToExchange::Set(scene.setting(4, 1, price, 4)));
+        assert_eq!(has_stop_fired(&mut scene), price >= 20);
+        scene.wait(5000);
+        assert_eq!(has_stop_fired(&mut scene), price >= 20);
+    }
+}
+
+#[test]
+fn a_quote_that_is_used_up_fires_a_stop_at_once_and_a_cancelled_one_after_a_second() {
+    let mut scene = quoted_before_a_stop();
+    scene.place(scene.taker(4, Buy, 4, 10));
+    assert!(has_stop_fired(&mut scene));
+
+    let mut scene = quoted_before_a_stop();
+    scene.ask(1, Ask::Cancel(vec![OrderId(1)]));
+    scene.settle();
+    scene.wait(900);
+    assert!(!has_stop_fired(&mut scene));
+    scene.wait(200);
+    assert!(has_stop_fired(&mut scene));
 }

@@ -50,6 +50,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [daemon-speed](daemon-speed.md) | How does one daemon make thousands of orders a second? | Its desk's thread only decides, and reads come from memory | Measured | |
 | [moves-for-orders](moves-for-orders.md) | Why does a trade need moves? | Desks reuse and split notes ahead | Measured | |
 | [leader-intake](leader-intake.md) | How does the sequencers' leader spend less on each order? | It checks and logs in rounds of 2 ms, and shares read barriers | Measured | |
+| [leader-waits](leader-waits.md) | Why do orders wait for a leader that has idle cores? | Lists share entries, a round is checked on several cores, and the window is wider | Measured | |
 | [load-at-scale](load-at-scale.md) | How does the load reach 400,000 traders? | Cheaper desks, and runs in shares | Measured | |
 
 ## The ledger's rules

@@ -47,7 +47,7 @@ Once it was 250 ms long, desks repeated and read every order, which kept it long
 
 ## The fix
 
-1. An exchange has a *window*: 64 orders, and what the log judges in a round trip and 15 ms. The rest wait at the exchange, where cancels overtake them.
+1. An exchange has a *window*: 64 orders, and what the log judges in a round trip and 15 ms, [later 30](../leader-waits.md). The rest wait at the exchange, where cancels overtake them.
 2. It gathers commands into larger parcels as the log falls behind. A cancel goes at once.
 3. The leader's workers have at most 64 reads and bars at a time, and as many cancels.
 4. A desk waits a second before it repeats or reads an order.

@@ -8,3 +8,5 @@ Each request through a gateway brings two posts, for its start and its end. A wo
 Desks repeat a request that is slow, which kept its queue long.
 
 **The fix.** Only entries that are with the workers count towards the 64. The test `calls_that_come_and_go_keep_no_entry_from_the_workers` checks that count, and not the whole overload.
+
+The exchanges' windows did not keep that queue short. An exchange takes a listing's time for the log's round trip, and a listing waits in the publisher too. So a queue there still widens the windows.

@@ -28,6 +28,8 @@ With it and the lists' new weight, one run on six overloaded cores had 2,925 ent
 It passed the tests of sequencers, gateways and exchanges. But simulator seed 1467 broke `CapacityIsUsed` on one build with it, and seed 1124 broke `NoQueueStands` on a later one.
 The simulator makes none of these calls, so the patch's two idle tasks probably only changed those seeds' luck. That was not traced.
 
+One run on separate machines had the patch, the three changes and [the publisher's fix](bugs/requests_hold_up_the_publisher.md). It carried 24,000 trades a second for 50 s with none refused, at a p99 of 96 to 275 ms and 5.0 of the leader's cores.
+
 ## Other options
 
 | Option | Verdict |

@@ -23,6 +23,7 @@ use crate::ordering::OrderingState;
 use crate::saved_rules::{RulesFile, SavedRules};
 
 const TICK: Duration = Duration::from_millis(20);
+const RULES_RETRY: Duration = Duration::from_secs(1);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
 const BREAK_SURVEYS: usize = 3;
 const CLOCK_PATIENCE: Duration = Duration::from_millis(250);
@@ -192,18 +193,25 @@ pub async fn save_rules(
         let orders = ordering.orders();
         SavedRules { set_at: orders.record.rules_set_at, markets: orders.table().markets() }
     };
+    let mut saved_at = *saved.borrow();
     loop {
         tokio::time::sleep(TICK).await;
-        let saved_at = *saved.borrow();
         let set_at = core.summary.borrow().as_ref().map(|summary| summary.table.rules_set_at);
         if set_at > Some(saved_at)
             && let Some(rules) = core.read(copy).await.filter(|rules| rules.set_at > saved_at)
         {
             let (file, set_at) = (file.clone(), rules.set_at);
-            if let Ok(Err(error)) = veil_host::blocking(move || file.write(rules)).await {
-                tracing::warn!("cannot keep a copy of the markets' rules: {error}");
+            let written = veil_host::blocking(move || file.write(rules)).await;
+            // The log has the rules, so a failed copy holds up nobody.
+            let is_first_try = saved.send_replace(set_at) < set_at;
+            if let Ok(Err(error)) = written {
+                if is_first_try {
+                    tracing::warn!("cannot keep a copy of the markets' rules: {error}");
+                }
+                tokio::time::sleep(RULES_RETRY).await;
+            } else {
+                saved_at = set_at;
             }
-            saved.send_replace(set_at);
         }
     }
 }

@@ -115,6 +115,7 @@ These are in the order of their files' names.
 - [One client could saturate a cluster](flood_refuses_other_clients.md)
 - [Two folders placed one request's order twice, or one said `refused` and the other placed it](folders_disagree_on_order.md)
 - [Followers called a note unspent after the leader had named the loss of its receipt](follower_answers_after_displaced_receipt.md)
+- [Reading a forgotten order blamed a request id](forgotten_order_reused_id.md)
 - [`balance` paid a finished transfer again](forgotten_transfer.md)
 - [`withdraw` without `--to` paid the first account](fresh_payee_ignored.md)
 - [A daemon that was frozen dated most missed fills at its waking](frozen_daemon_misdates_fills.md)
@@ -343,6 +344,7 @@ These are in the order of their files' names.
 - [A ledger replica can guess a withdrawal's block](replica_guesses_withdrawal.md)
 - [A setting within `limit` was done with less than `amount` open](reprice_of_matched_quote.md)
 - [The rerun of a killed `cancel --all` listed no orders](rerun_of_cancel_lists_nothing.md)
+- [A rerun was refused as cancelled, although nobody had cancelled it](rerun_refused_as_cancelled.md)
 - [A rerun of a paid withdrawal said `failed`](rerun_says_failed.md)
 - [With no builder up, a resend of a settled action stayed unknown](resend_needs_builder.md)
 - [With the only builder's disk full, a resend of a settled action stayed unknown](resend_needs_builders_disk.md)
@@ -366,6 +368,7 @@ These are in the order of their files' names.
 - [A rival spend was answered with the other's receipt](rival_receipt.md)
 - [A rolled-back exchange revived cancelled orders if it could not read the gateways' mark](rollback_with_gateway_away.md)
 - [An exchange that went back to a snapshot revived cancelled orders](rolled_back_exchange_revives_order.md)
+- [A failed copy of the markets' rules was never tried again](rules_copy_not_retried.md)
 - [A market's rules kept wrong decimals if they were set just after `list-token`](rules_keep_wrong_decimals.md)
 - [`balance` called a running `fund` interrupted](running_called_interrupted.md)
 - [An upgrade would have hidden one note in 16 million](salts_from_before_ladders.md)

@@ -14,6 +14,7 @@ def scenario():
             c.blocks(70)
         shown = trader.restored("phone").attempt("orders", order)
         check("2000" in shown.out, "another device's ended order has no terms")
+        check(not shown.code or "order_ended" in shown.out, "it does not say that it has ended")
         print(shown.out)
         return "the order has its terms"
 

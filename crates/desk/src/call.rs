@@ -8,7 +8,7 @@ use veil_market::{
     Cause, Decline, ExchangeId, Flaw, Kind, LimitOrder, Market, OffBook, OrderId, Pair, Rate,
     RequestFault, Side, TICKET_LIFETIME, Time,
 };
-use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, Slot};
+use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, Refusal, Slot};
 
 use crate::names::Tag;
 use crate::permit::Forbidden;
@@ -25,6 +25,8 @@ pub const FILLS_MAX: u16 = 2048;
 
 const PATIENCE: Duration = Duration::from_secs(10);
 const IMMEDIATE_PATIENCE: Duration = Duration::from_secs(2);
+/// What a passing failure asks for, unless it names a time.
+const RETRY_MS: u32 = 1000;
 
 /// The host's number for a call, which comes back with its outcome.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -228,6 +230,9 @@ pub enum Failure {
     Earlier(String),
     #[error(transparent)]
     Forbidden(#[from] Forbidden),
+    /// An earlier run gave the order up for a cause that passes, and left no record of which.
+    #[error("an earlier run of this request could not place the order; try again as a new request")]
+    Abandoned,
 }
 
 /// An order as its owner sees it, over all the rows that the desk has signed for it.
@@ -377,6 +382,28 @@ impl Wish {
 }
 
 impl Failure {
+    /// How long to wait, if its cause passes.
+    pub fn retry_after_ms(&self) -> Option<u32> {
+        match self {
+            Self::Declined(
+                Decline::Overloaded { retry_after_ms }
+                | Decline::Unavailable(Refusal::Unavailable { retry_after_ms, .. })
+                | Decline::Move(Refusal::Unavailable { retry_after_ms, .. }),
+            ) => Some(*retry_after_ms),
+            Self::Overloaded
+            | Self::Deadline
+            | Self::Abandoned
+            | Self::Rejected(RequestFault::NoRoom)
+            | Self::Declined(
+                Decline::Late
+                | Decline::Full
+                | Decline::OtherEra
+                | Decline::TurnedAway(Cause::Unavailable),
+            ) => Some(RETRY_MS),
+            _ => None,
+        }
+    }
+
     /// Whether someone has said no, as opposed to a fault that passes.
     pub fn is_refusal(&self) -> bool {
         !matches!(
@@ -396,6 +423,16 @@ impl Failure {
                         | Decline::Move(_)
                 )
         )
+    }
+}
+
+impl Summary {
+    /// Whether it needed a second row with the fees to take, and was left without one.
+    pub fn was_left_before_taking(&self) -> bool {
+        self.terms.is_some_and(|(_, terms)| terms.kind == Kind::GoodTillTime)
+            && self.status == Status::Ended(Some(Cause::WouldTake))
+            && self.traded.fills == 0
+            && !self.has_stood
     }
 }
 

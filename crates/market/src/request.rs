@@ -36,6 +36,8 @@ pub enum Ask {
     List { from: OrderId },
     /// Reads these orders, and ends none. An id that is not known yet can then never open.
     Bar(Vec<OrderId>),
+    /// The same for orders that were given up for a cause that passes. Their ids end as `Unavailable`.
+    Abandon(Vec<OrderId>),
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -82,7 +84,7 @@ impl Ask {
     /// The orders that it names.
     pub fn ids(&self) -> &[OrderId] {
         match self {
-            Self::Cancel(ids) | Self::Read(ids) | Self::Bar(ids) => ids,
+            Self::Cancel(ids) | Self::Read(ids) | Self::Bar(ids) | Self::Abandon(ids) => ids,
             Self::Sweep(_) | Self::Timer { .. } | Self::List { .. } => &[],
         }
     }

@@ -123,7 +123,9 @@ impl Table {
                 let own = self.rows.of_trader(trader, OrderId(0));
                 own.map(|(_, slot)| slot).take(REQUEST_IDS_MAX + 1).collect()
             }
-            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) => Vec::new(),
+            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) | Ask::Abandon(_) => {
+                Vec::new()
+            }
         };
         if slots.len() > REQUEST_IDS_MAX {
             return self.leads.keys().copied().collect();

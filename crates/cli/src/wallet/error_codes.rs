@@ -137,6 +137,7 @@ impl ErrorCode {
             Desk(failure) => Self::of_failure(failure),
             NotPlaced(cause) => Self::of_cause(*cause),
             NoSuchOrder => Self::OrderNotFound,
+            Forgotten(_) => Self::OrderEnded,
             AmbiguousOrder | StrangeExchange => Self::InvalidRequest,
             CannotLookUp | NoListing => Self::OperatorUnavailable,
             OrderUnknown(_) | Unconfirmed | HostSilent => Self::Timeout,
@@ -150,7 +151,7 @@ impl ErrorCode {
     fn of_failure(failure: &Failure) -> Self {
         match failure {
             Failure::OtherTerms => Self::RequestIdReused,
-            Failure::Earlier(_) => Self::RefusedEarlier,
+            Failure::Earlier(_) | Failure::Abandoned => Self::RefusedEarlier,
             Failure::Forbidden(_) => Self::Forbidden,
             Failure::NoFunds => Self::InsufficientFunds,
             Failure::NoFees | Failure::NotSpent => Self::InsufficientFee,

@@ -1,6 +1,6 @@
 //! Keeps the indexes true of each order: the note that it claims, and the funds that it commits.
 
-use veil_market::{Decline, OrderId};
+use veil_market::OrderId;
 use veil_protocol::{Asset, PublicKey, Slot};
 
 use super::state::Desk;
@@ -26,7 +26,7 @@ impl Desk {
         );
         order.is_cancelled |= is_earlier_quote;
         if order.row.is_none() && !order.work.is_own && !order.is_given_up() {
-            order.refuse(Decline::Cancelled.into());
+            order.abandon();
         }
         self.put_back(Box::new(order));
         self.orders.stir(id);

@@ -196,7 +196,11 @@ impl Desk {
             (0, None) => Route::Gateway,
             _ => Route::Everyone(exchange),
         };
-        let question = if order.is_cancelled { Question::Cancel } else { Question::Bar };
+        let question = match order.refusal.as_ref().and_then(Failure::retry_after_ms) {
+            _ if order.is_cancelled => Question::Cancel,
+            Some(_) => Question::Abandon,
+            None => Question::Bar,
+        };
         let ids = self.asks.entry((question, route)).or_default();
         ids.push(order.log_id());
         if order.row.is_some() && order.work.attempt.is_some() {

@@ -112,7 +112,7 @@ impl Desk {
                 let is_remembered = ended.dated.is_some() && ended.row.is_none();
                 let is_news = match is_remembered {
                     true => order.see_remembered_end(&ended, position),
-                    false => order.see_bar(ended.id, position, may_be_behind),
+                    false => order.see_bar(&ended, position, may_be_behind),
                 };
                 is_news.then_some(order.id)
             }),

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use veil_market::{Ask, Cause, Market, OrderId, Pair, Time};
+use veil_market::{Ask, Cause, Decline, Market, OrderId, Pair, Time};
 
 use super::state::{Desk, Pending, Shape, Stopped};
 use crate::call::{Call, CallId, Effect, Failure, Origin, Outcome, Status};
@@ -17,7 +17,7 @@ use crate::record::{Fact, Past, Subject};
 impl Desk {
     pub(super) fn cancel(&mut self, id: OrderId, call: CallId, part: usize) {
         if self.orders.get(id).is_none() {
-            let order = match self.journal.past(id) {
+            let mut order = match self.journal.past(id) {
                 None => Order::undescribed(self.trader.public(), id),
                 Some(past) if past.may_go_on => self.next_generation_of(&past),
                 Some(mut past) => {
@@ -33,6 +33,7 @@ impl Desk {
                     return self.answer_part(call, part, Outcome::Done(ended));
                 }
             };
+            order.refuse(Decline::Cancelled.into());
             self.admit(order);
         }
         let order = self.orders.stir(id).expect("it is open or was just added");

@@ -13,8 +13,10 @@ impl Desk {
     /// Answers the calls that wait for it to rest, or to stand as stated.
     pub(super) fn answer_if_placed(&mut self, order: &mut Order) {
         let is_quiet = order.work.attempt.is_none() && !order.is_cancelled;
-        let has_entered = order.rests(self.now)
+        let stands = order.rests(self.now)
             || ((order.awaits_stop() || order.is_foreign_quote()) && order.open_row().is_some());
+        // A row that an earlier start saved as it opened may have been turned away just after that.
+        let has_entered = stands && (order.has_stood || order.work.era.is_some());
         order.has_stood |= has_entered;
         let is_stated = order.work.quote.as_ref().is_some_and(|quote| quote.is_settled);
         let is_due = |caller: &mut Caller| match caller.awaits {
@@ -100,6 +102,9 @@ impl Desk {
                     self.journal.put(Subject::Call(order.id), first);
                 }
             }
+        }
+        if let Some(pending) = self.calls.pending.get_mut(&caller.call) {
+            pending.is_repeat |= matches!(outcome, Outcome::Refused(Failure::Abandoned));
         }
         self.answer_part(caller.call, caller.part, outcome);
     }

@@ -88,6 +88,7 @@ impl Desk {
                 let ask = match question {
                     Question::Cancel => Ask::Cancel(ids),
                     Question::Bar => Ask::Bar(ids),
+                    Question::Abandon => Ask::Abandon(ids),
                     Question::Read => Ask::Read(ids),
                 };
                 due.push((self.sign_request(ask), route));

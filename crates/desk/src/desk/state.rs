@@ -177,6 +177,7 @@ pub(super) struct Errand {
 pub(super) enum Question {
     Cancel,
     Bar,
+    Abandon,
     Read,
 }
 

@@ -143,17 +143,24 @@ impl Order {
         true
     }
 
-    /// No ticket of its own can open under `id`. Returns whether that ends it.
+    /// No ticket of its own can open under the id that has `ended`. Returns whether that ends it.
     ///
     /// The log also bars an id whose row it has forgotten or lost. So a desk that `may_be_behind`
     /// searches for fills before it says that there were none.
-    pub fn see_bar(&mut self, id: OrderId, position: Position, may_be_behind: bool) -> bool {
+    pub fn see_bar(&mut self, ended: &Ended, position: Position, may_be_behind: bool) -> bool {
+        let id = ended.id;
         if id == self.next_log_id() {
             self.rule_out_next_row();
             return false;
         }
         if !self.is_news(id, position) {
             return false;
+        }
+        if ended.cause == Cause::Unavailable && !self.is_cancelled {
+            self.refusal.get_or_insert(Failure::Abandoned);
+        } else {
+            // Its owner may have cancelled it while no start was placing it.
+            self.refusal.take_if(|refusal| *refusal == Failure::Abandoned);
         }
         self.seen = position;
         self.set_end(End {
@@ -243,6 +250,14 @@ impl Order {
         self.refusal = Some(reason);
         // Any row under a random id is this start's.
         self.is_cancelled |= self.has_random_id();
+    }
+
+    /// Gives up a row that an earlier start was placing.
+    pub fn abandon(&mut self) {
+        self.refuse(Failure::Abandoned);
+        // Only a lack of fees leaves an order between two rows.
+        let cause = if self.traded.fills == 0 { Cause::WouldTake } else { Cause::OutOfFees };
+        self.work.earlier_cause = (self.generation > 0).then_some(cause);
     }
 
     /// Makes up for the checked fills that overtook a quote's `Set`, so that its amount is open.

@@ -54,6 +54,8 @@ impl World {
                 parcels: Vec::new(),
                 backup: None,
                 are_gateways_up: true,
+                refuses_trades: false,
+                hides_spends: false,
                 lookup_max: usize::MAX,
                 fruitful_lookups: 0,
             },

@@ -7,7 +7,7 @@ use veil_desk::Input as DeskInput;
 use veil_market::{Era, GatewayRequest, OperatorCommand, Parcel};
 use veil_orders::testing::Committed;
 use veil_orders::{Input, Sender, VerifiedParcel, VerifiedRequest};
-use veil_protocol::{Action, Nullifier, PostedAction, Receipt};
+use veil_protocol::{Action, Nullifier, PostedAction, Receipt, Unavailable};
 
 use super::state::{Device, HOP, Happening, World};
 use crate::chain::BLOCK_TIME;
@@ -97,9 +97,13 @@ impl World {
 
     pub(super) fn take_parcel(&mut self, parcel: Parcel) {
         let sender = (parcel.exchange, parcel.term);
-        if let Ok(verified) =
+        if let Ok(mut verified) =
             VerifiedParcel::new(parcel, self.log.memory.rules(), &self.log.memory.move_key)
         {
+            if self.log.refuses_trades {
+                verified =
+                    verified.refusing_trades(Unavailable::ProvingBacklog.retry_after(BLOCK_TIME));
+            }
             self.log.parcels.push(sender);
             self.propose(Input::Parcel(verified));
         }
@@ -174,6 +178,16 @@ impl World {
         self.send_to_desk(device, input);
     }
 
+    /// Has the sequencers refuse every order and fill, as when the provers are behind.
+    pub fn refuse_trades(&mut self, refuses: bool) {
+        self.log.refuses_trades = refuses;
+    }
+
+    /// Has the gateways lie that no note is spent.
+    pub fn hide_spends(&mut self) {
+        self.log.hides_spends = true;
+    }
+
     /// Leaves each look-up of more nullifiers unanswered.
     pub fn limit_lookups(&mut self, most: usize) {
         self.log.lookup_max = most;
@@ -187,7 +201,10 @@ impl World {
     pub(super) fn look_up(&mut self, device: Device, number: u64, nullifiers: &[Nullifier]) {
         if self.log.is_up && self.log.are_gateways_up && nullifiers.len() <= self.log.lookup_max {
             let spends = Vec::from_iter(
-                nullifiers.iter().filter_map(|nullifier| self.log.memory.spender(nullifier)),
+                nullifiers
+                    .iter()
+                    .filter_map(|nullifier| self.log.memory.spender(nullifier))
+                    .filter(|_| !self.log.hides_spends),
             );
             self.log.fruitful_lookups += usize::from(!spends.is_empty());
             self.send_to_desk(device, DeskInput::LookedUp(number, spends));

@@ -69,6 +69,9 @@ pub(super) struct Sequencers {
     pub parcels: Vec<(ExchangeId, veil_market::Term)>,
     pub backup: Option<Backup>,
     pub are_gateways_up: bool,
+    pub refuses_trades: bool,
+    /// The gateways answer every look-up as if nothing had been spent.
+    pub hides_spends: bool,
     /// A look-up of more nullifiers gets no answer, as on a slow link.
     pub lookup_max: usize,
     /// The look-ups that have found a spend.

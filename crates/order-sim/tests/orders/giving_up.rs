@@ -1,8 +1,9 @@
 //! A folder that gives a call up ends nothing that its owner has not cancelled.
 
-use veil_desk::{Input, Outcome, Wish};
+use veil_desk::{Failure, Input, Outcome, Wish};
 use veil_market::Side::{Buy, Sell};
-use veil_market::{OperatorCommand, Rules};
+use veil_market::{Decline, OperatorCommand, Rules};
+use veil_order_sim::show_outcome;
 use veil_order_sim::wishes::*;
 
 use crate::scene::*;
@@ -71,4 +72,82 @@ fn a_guard_that_a_halt_refuses_ends_no_order_even_when_its_program_dies_later() 
     world.run(ms(9000));
     assert_eq!(world.open_orders(alice).len(), 3);
     world.settle();
+}
+
+#[test]
+fn a_refusal_that_passes_stays_one_whenever_its_program_is_killed() {
+    let mut unsaved = 0;
+    for steps in 0..60 {
+        let (mut world, alice, _) = scene();
+        world.refuse_trades(true);
+        let ask = Wish::Place(limit(Sell, 1, 2000));
+        world.call(alice, "ask", ask.clone());
+        (0..steps).for_each(|_| world.step());
+        let synced = world.copy_folder(alice);
+        world.crash(synced);
+        world.crash(alice);
+        world.run(ms(100));
+        world.start(synced);
+        let reason = refusal(&world.ask(synced, "ask", ask).outcome);
+        assert!(reason.retry_after_ms().is_some(), "after {steps} steps: {reason}");
+        unsaved += usize::from(reason == Failure::Abandoned);
+    }
+    assert!(unsaved > 0, "no kill lost the reason");
+}
+
+#[test]
+fn a_folder_with_no_record_tells_a_refusal_that_passes_from_a_cancel() {
+    for pause in [0, 70_000] {
+        let (mut world, alice, _) = scene();
+        let copy = world.copy_folder(alice);
+        let ask = Wish::Place(limit(Sell, 1, 2000));
+        world.refuse_trades(true);
+        refusal(&world.ask(alice, "refused", ask.clone()).outcome);
+        world.refuse_trades(false);
+        let order = world.order_id(alice, "cancelled");
+        done(&world.ask(alice, "cancel", Wish::Cancel { order, is_hard: false }).outcome);
+        world.run(ms(pause));
+
+        let again = world.ask(copy, "refused", ask.clone());
+        assert_eq!((refusal(&again.outcome), again.is_repeat), (Failure::Abandoned, true));
+        assert_eq!(refusal(&world.ask(copy, "cancelled", ask).outcome), Decline::Cancelled.into());
+        place(&mut world, copy, "new", limit(Sell, 1, 2000));
+    }
+}
+
+/// This bug is open: see `journal/bugs/rerun_refused_as_cancelled.md`.
+#[test]
+#[should_panic(expected = "nobody has cancelled it")]
+fn a_folder_with_no_record_tells_a_lasting_refusal_from_a_cancel() {
+    let (mut world, alice, _) = scene();
+    let copy = world.copy_folder(alice);
+    let ask = Wish::Place(limit(Sell, 1000, 2000));
+    assert_eq!(refusal(&world.ask(alice, "ask", ask.clone()).outcome), Failure::NoFunds);
+    let reason = refusal(&world.ask(copy, "ask", ask).outcome);
+    assert_ne!(reason, Decline::Cancelled.into(), "nobody has cancelled it");
+}
+
+/// The bid meets an ask that it was not shown, so it needs a second row that pays fees.
+#[test]
+fn an_order_whose_program_is_killed_between_two_rows_does_not_count_as_cancelled() {
+    let mut left = 0;
+    for steps in 0..100 {
+        let (mut world, alice, bob) = scene();
+        let bid = Wish::Place(limit(Buy, 1, 2000));
+        world.call(bob, "ask", Wish::Place(limit(Sell, 1, 2000)));
+        world.run(ms(1));
+        world.call(alice, "bid", bid.clone());
+        (0..steps).for_each(|_| world.step());
+        world.crash(alice);
+        world.run(ms(100));
+        world.start(alice);
+        let again = world.ask(alice, "bid", bid);
+        let order = done(&again.outcome);
+        let was_left = again.is_repeat && order.was_left_before_taking();
+        let shown = show_outcome(&again.outcome);
+        assert!(order.status == FILLED || was_left, "after {steps} steps: {shown}");
+        assert_eq!(world.trades(), usize::from(!was_left));
+        left += usize::from(was_left);
+    }
+    assert!(left > 0, "no kill fell between the rows");
 }

@@ -88,9 +88,14 @@ impl<R: Rollup> Entry<'_, R> {
     }
 
     /// Rule M24: ends an id that the log does not know.
-    pub(super) fn bar(&mut self, row: RowId, name: (PublicKey, OrderId), sender: Sender) {
-        let (cause, at) = (Cause::Cancelled, self.now());
-        let end = End { id: row, cause, at, row: None, was_suspended: false, sender };
+    pub(super) fn bar(
+        &mut self,
+        row: RowId,
+        name: (PublicKey, OrderId),
+        cause: Cause,
+        sender: Sender,
+    ) {
+        let end = End { id: row, cause, at: self.now(), row: None, was_suspended: false, sender };
         self.table.room.update(sender, |usage| usage.marks += 1);
         self.rollup.remember(row, end.outcome());
         self.record(end, name, Audience::Only(sender));

@@ -26,9 +26,12 @@ impl<R: Rollup> Entry<'_, R> {
                 named.try_for_each(|(id, row)| self.cancel(row, (trader, *id), sender))?;
                 Some(Reply::Done)
             }
-            Ask::Bar(_) => {
-                named
-                    .try_for_each(|(id, row)| self.bar_unless_known(row, (trader, *id), sender))?;
+            Ask::Bar(_) | Ask::Abandon(_) => {
+                let is_passing = matches!(request.ask, Ask::Abandon(_));
+                let cause = if is_passing { Cause::Unavailable } else { Cause::Cancelled };
+                named.try_for_each(|(id, row)| {
+                    self.bar_unless_known(row, (trader, *id), cause, sender)
+                })?;
                 Some(Reply::Done)
             }
             Ask::Read(_) => {
@@ -86,7 +89,7 @@ impl<R: Rollup> Entry<'_, R> {
         sender: Sender,
     ) -> io::Result<()> {
         let Some(slot) = self.table.rows.find(row) else {
-            return self.bar_unless_known(row, name, sender);
+            return self.bar_unless_known(row, name, Cause::Cancelled, sender);
         };
         self.end_early(slot, Cause::Cancelled, Some(sender));
         Ok(())
@@ -97,12 +100,13 @@ impl<R: Rollup> Entry<'_, R> {
         &mut self,
         row: &RowId,
         name: (PublicKey, OrderId),
+        cause: Cause,
         sender: Sender,
     ) -> io::Result<()> {
         let (trader, id) = name;
         if !self.show_if_known(row, name, sender)? {
             match self.has_room_for_mark(&trader, sender) {
-                true => self.bar(*row, name, sender),
+                true => self.bar(*row, name, cause, sender),
                 false => self.answer(sender, Answer::Undecided { trader, id }),
             }
         }

@@ -229,6 +229,8 @@ impl Fuzz {
             }
             5..=6 => Ask::Read(vec![id, OrderId(id.0 + 1)]),
             7 => Ask::List { from: id },
+            8 => Ask::Bar(vec![id, OrderId(id.0 + self.rng.random_range(0..9))]),
+            9 => Ask::Abandon(vec![id, OrderId(id.0 + self.rng.random_range(0..9))]),
             _ => Ask::Cancel(vec![id, OrderId(id.0 + self.rng.random_range(0..9))]),
         };
         self.scene.signed(who, ask)

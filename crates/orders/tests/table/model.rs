@@ -28,6 +28,7 @@ pub struct Model {
     swept_by: Vec<Request>,
     timers: HashMap<(PublicKey, u64), (Request, Option<Time>)>,
     halted: HashSet<Pair>,
+    abandoned: HashSet<RowId>,
 }
 
 #[derive(Clone)]
@@ -111,7 +112,10 @@ impl Judge<'_> {
                     if row.ticket().is_quote { ended.ended + TICKET_LIFETIME } else { Time::NEVER };
                 self.model.outcomes.insert(id, (ended.cause, until));
             } else if ended.dated.is_none() && self.knows(&id) != Some(true) {
-                self.model.outcomes.insert(id, (Cause::Cancelled, Time::NEVER));
+                let is_abandoned =
+                    ended.cause == Cause::Unavailable && self.model.abandoned.contains(&id);
+                assert!(ended.cause == Cause::Cancelled || is_abandoned);
+                self.model.outcomes.insert(id, (ended.cause, Time::NEVER));
             } else {
                 assert_eq!(self.model.outcomes[&id].0, ended.cause, "an outcome changed");
             }
@@ -193,6 +197,9 @@ impl Judge<'_> {
         match &request.ask {
             Ask::Cancel(ids) => {
                 self.doom(|row| row.ticket().trader == trader && ids.contains(&row.ticket().id))
+            }
+            Ask::Abandon(ids) => {
+                self.model.abandoned.extend(ids.iter().map(|id| RowId::of(&trader, *id)))
             }
             Ask::Sweep(_) if self.model.swept_by.contains(request) => {}
             Ask::Sweep(market) if self.allows(is_fresh, !is_rejected) => {

@@ -58,6 +58,19 @@ fn m24_a_bar_ends_no_row_and_keeps_an_unknown_id_from_opening() {
 }
 
 #[test]
+fn m24_an_abandoned_id_stays_unavailable_and_a_cancelled_one_stays_cancelled() {
+    let mut scene = Scene::new();
+    let open = scene.open_maker(|_| {});
+    scene.ask(ANN, Ask::Cancel(vec![OrderId(98)]));
+    let ids = vec![open.id(), OrderId(98), OrderId(99)];
+    let before = scene.ask(ANN, Ask::Read(ids.clone()));
+    let abandoned = scene.ask(ANN, Ask::Abandon(ids.clone()));
+    assert_eq!(abandoned[..2], before[..2]);
+    assert_eq!(abandoned[2], Seen::Ended(OrderId(99), Cause::Unavailable));
+    assert_eq!(scene.ask(ANN, Ask::Bar(ids)), abandoned);
+}
+
+#[test]
 fn m25_a_sweep_covers_its_trader_and_market_at_every_exchange_and_a_replay_does_nothing() {
     let mut scene = Scene::new();
     let here = scene.open_maker(|_| {});

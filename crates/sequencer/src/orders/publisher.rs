@@ -250,7 +250,7 @@ fn answers(leaf: &Leaf, request: &Request) -> bool {
         }
     };
     match (&request.ask, &leaf.answer) {
-        (Ask::Cancel(ids) | Ask::Read(ids) | Ask::Bar(ids), _) => {
+        (Ask::Cancel(ids) | Ask::Read(ids) | Ask::Bar(ids) | Ask::Abandon(ids), _) => {
             leaf.is_for_gateway && ids.contains(&id)
         }
         (Ask::List { from }, Answer::Open(_)) => id >= *from,

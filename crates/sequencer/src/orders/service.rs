@@ -164,7 +164,9 @@ impl Orders for Service {
             Ask::Cancel(_) | Ask::Sweep(_) | Ask::Timer { .. } => {
                 (&self.changes, &self.urgent_checks)
             }
-            Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) => (&self.reads, &self.other_checks),
+            Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) | Ask::Abandon(_) => {
+                (&self.reads, &self.other_checks)
+            }
         };
         let room = take_room(room, weight)?;
 

@@ -2,11 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_desk::Failure;
-use veil_market::{Cause, Decline, ExchangeId, OrderId, RequestFault};
-use veil_protocol::Refusal;
-
-/// What a passing failure asks for, unless it names a time.
-const RETRY_MS: u32 = 1000;
+use veil_market::{Cause, Decline, ExchangeId, OrderId};
 
 /// No message holds an amount.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -49,6 +45,10 @@ pub enum TradeError {
         "another folder has placed order {0} under this request id, and this one cannot tell what that replaced"
     )]
     UsedElsewhere(OrderId),
+    #[error(
+        "order {0} has ended, and the sequencers no longer have its terms; ask the folder that placed it"
+    )]
+    Forgotten(OrderId),
 }
 
 impl TradeError {
@@ -56,26 +56,16 @@ impl TradeError {
     pub fn is_refusal(&self) -> bool {
         match self {
             Self::Desk(failure) => failure.is_refusal(),
-            Self::NotPlaced(_) | Self::NoSuchOrder => true,
+            Self::NotPlaced(_) | Self::NoSuchOrder | Self::Forgotten(_) => true,
             _ => false,
         }
     }
 
     /// How long to wait, if its cause passes.
     pub fn retry_after_ms(&self) -> Option<u32> {
-        let Self::Desk(failure) = self else { return None };
-        match failure {
-            Failure::Declined(
-                Decline::Overloaded { retry_after_ms }
-                | Decline::Unavailable(Refusal::Unavailable { retry_after_ms, .. })
-                | Decline::Move(Refusal::Unavailable { retry_after_ms, .. }),
-            ) => Some(*retry_after_ms),
-            Failure::Overloaded
-            | Failure::Deadline
-            | Failure::Rejected(RequestFault::NoRoom)
-            | Failure::Declined(Decline::Late | Decline::Full | Decline::OtherEra) => {
-                Some(RETRY_MS)
-            }
+        match self {
+            Self::Desk(failure) => failure.retry_after_ms(),
+            Self::NotPlaced(cause) => Failure::from(Decline::TurnedAway(*cause)).retry_after_ms(),
             _ => None,
         }
     }

@@ -138,6 +138,10 @@ impl Trader {
     pub async fn order_placed_as(&self, request_id: &RequestId) -> Result<Option<Order>, Error> {
         match self.order(&self.order_id(request_id.as_str())?.into()).await {
             Err(Error::Trade(TradeError::NoSuchOrder)) => Ok(None),
+            // A bot must not take this for a request that it can make again under a new id.
+            Err(Error::Trade(TradeError::Forgotten(id))) => {
+                Err(TradeError::PlacedElsewhere(id).into())
+            }
             found => found.map(Some),
         }
     }
@@ -197,6 +201,9 @@ impl Trader {
             Ending::Unknown => Err(TradeError::OrderUnknown(self.order_id(request_id)?))?,
             other => Err(error_of(other))?,
         };
+        if called.is_repeat && summary.was_left_before_taking() {
+            return Err(TradeError::Desk(Failure::Abandoned).into());
+        }
         if let Some(cause) = turned_away(&summary) {
             return Err(TradeError::NotPlaced(cause).into());
         }

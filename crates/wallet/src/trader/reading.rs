@@ -42,11 +42,12 @@ impl Trader {
     pub async fn order(&self, name: &OrderName) -> Result<Order, Error> {
         let is_caught_up = ask!(self, Question::CatchUp(name.whole()) => Yes)?;
         let summary = self.summary(self.order_named(name).await?).await?;
-        match summary
-            .filter(|summary| summary.terms.is_some() || (summary.has_opened && is_caught_up))
-        {
-            Some(summary) => self.with_fills(&summary).await,
-            None => Err(not_found(is_caught_up)),
+        match summary {
+            Some(summary) if summary.terms.is_some() => self.with_fills(&summary).await,
+            Some(summary) if summary.has_opened && is_caught_up => {
+                Err(TradeError::Forgotten(summary.id).into())
+            }
+            _ => Err(not_found(is_caught_up)),
         }
     }
 
@@ -66,9 +67,9 @@ impl Trader {
         name: &OrderName,
         id: Option<&RequestId>,
     ) -> Result<(OrderId, Market), Error> {
-        use TradeError::{CannotLookUp, NoSuchOrder, PlacedElsewhere};
+        use TradeError::{CannotLookUp, Forgotten, NoSuchOrder};
         let error = match self.identify(name).await {
-            Err(Error::Trade(PlacedElsewhere(_))) => TradeError::Desk(Failure::NothingToReplace),
+            Err(Error::Trade(Forgotten(_))) => TradeError::Desk(Failure::NothingToReplace),
             Err(Error::Trade(error @ (NoSuchOrder | CannotLookUp))) => error,
             identified => return identified,
         };
@@ -77,7 +78,7 @@ impl Trader {
         match (self.order(&new.into()).await, name.whole()) {
             (Ok(order), Some(old)) => Ok((old, order.terms.market)),
             (Err(Error::Trade(NoSuchOrder)), _) => Err(error.into()),
-            (Ok(_) | Err(Error::Trade(PlacedElsewhere(_))), _) => {
+            (Ok(_) | Err(Error::Trade(Forgotten(_))), _) => {
                 Err(TradeError::UsedElsewhere(new).into())
             }
             (Err(_), _) => Err(TradeError::OrderUnknown(new).into()),

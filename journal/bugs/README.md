@@ -412,6 +412,7 @@ These are in the order of their files' names.
 - [A thread of a node could die alone](thread_dies_alone.md)
 - [An order on its way outlived `/cancel-after`](timer_misses_order_on_its_way.md)
 - [`/cancel-after` left the orders on a second exchange](timer_skips_second_exchange.md)
+- [`/cancel-after` was done for a timer that had already fired](timer_spent_on_arrival.md)
 - [An exchange's leader kept the lead though only traders could not reach it](traders_cannot_reach_leader.md)
 - [A trim ended a quote for good in a halt or after a new tick](trim_ends_quote.md)
 - [Each trim gave a quote its whole `fills` again](trim_exceeds_fills.md)

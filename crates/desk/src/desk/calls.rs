@@ -134,6 +134,7 @@ impl Desk {
             Wish::Timer { after_ms } if self.moment_to_decide().is_some() => {
                 let due = after_ms
                     .map(|after| self.clock.at(call.arrived) + Duration::from_millis(after));
+                self.calls.timer_span = Duration::from_millis(after_ms.unwrap_or(0));
                 self.set_timer(due, call.id);
                 true
             }

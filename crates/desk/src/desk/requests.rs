@@ -15,6 +15,8 @@ use crate::pace::Pace;
 
 /// A request that has no reply after this long goes to everyone.
 const FIRST_GAP: Duration = Duration::from_millis(100);
+/// A reply that comes this soon was not held up, so a timer that it outlasts is simply short.
+const PROMPT_REPLY: Duration = Duration::from_millis(500);
 
 impl Desk {
     /// Repeats `ask` until the log replies.
@@ -62,12 +64,26 @@ impl Desk {
                 errand.callers.iter().for_each(|call| self.note_swept(*call, at, orders));
                 Outcome::Done(Effect::Nothing)
             }
+            // Its caller would go on to place orders that no timer covers.
+            Reply::Done if self.has_outwaited_timer(&errand) => {
+                let deadline = Some(self.clock.at(self.now) + self.calls.timer_span);
+                return self.run_errand(Ask::Timer { name: self.folder, deadline }, errand.callers);
+            }
             Reply::Done => Outcome::Done(Effect::Nothing),
             Reply::Rejected(fault) => Outcome::Failed(fault.into()),
         };
         for call in errand.callers {
             self.answer_part(call, 0, outcome.clone());
         }
+    }
+
+    /// Whether `errand` has set a timer that ran out while its call was held up.
+    fn has_outwaited_timer(&self, errand: &Errand) -> bool {
+        let Ask::Timer { deadline: Some(deadline), .. } = errand.signed.request.ask else {
+            return false;
+        };
+        deadline + PROMPT_REPLY.saturating_sub(self.calls.timer_span) <= self.clock.at(self.now)
+            && errand.callers.iter().any(|call| self.calls.pending.contains_key(call))
     }
 
     pub(super) fn send_requests(&mut self) {

@@ -96,6 +96,8 @@ pub(super) struct Calls {
     pub stops: BTreeMap<(Stopped, Option<Pair>), Duration>,
     /// When the log took the owner's latest sweep.
     pub swept: Time,
+    /// The silence that the latest call for a timer allows.
+    pub timer_span: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

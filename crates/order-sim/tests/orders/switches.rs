@@ -64,6 +64,24 @@ fn the_timer_sweeps_unless_it_is_set_again() {
 }
 
 #[test]
+fn a_timer_that_runs_out_while_its_call_waits_fires_and_then_covers_the_next_order() {
+    let (mut world, alice, _) = scene();
+    let earlier = place(&mut world, alice, "earlier", limit(Sell, 1, 2000));
+    world.set_sequencers_up(false);
+    let timer = world.call(alice, "timer", Wish::Timer { after_ms: Some(4000) });
+    world.run(ms(6000));
+    world.set_sequencers_up(true);
+    assert!(matches!(world.wait(timer).outcome, Outcome::Done(_)));
+    world.run(ms(100));
+    let later = place(&mut world, alice, "later", limit(Sell, 1, 2000));
+    assert_eq!(later.status, Status::Open);
+    assert!(!world.open_orders(alice).contains_key(&earlier.id));
+    world.crash(alice);
+    world.run(ms(4100));
+    assert!(world.open_orders(alice).is_empty());
+}
+
+#[test]
 fn guarded_orders_outlast_a_failover_and_end_with_their_program() {
     let (mut world, alice, _) = scene();
     let lasting = place(&mut world, alice, "lasting", limit(Sell, 1, 2000));

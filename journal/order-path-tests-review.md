@@ -47,3 +47,25 @@ Three upgrade scripts that only `.ci/long` runs had not been adapted, and waited
 - `tests/promises` gains a power cut, and its loads last 30 s longer to cover it. No existing fault test has a new seed. The simulator's only change is to start under the fifth rules.
 
 A few tests gained a wait or a retry, and keep their checks. Two wait for a quote to return after its exchange restarts, one waits for a timer to fire, and `refill_undoes_cancel` retries a refused setting. The timer's race was inferred from one failure, and was not reproduced. Five scripts also reserve more of the machine in CI, which leaves their own limits as they were.
+
+## The bugs that led to the new path
+
+Fifteen bugs were known in the old path. Each has a script in `tests/repro`, or a test in `order-sim`'s `bugs.rs`. Making this list showed that the failed copy of the rules had moved to the sequencers unfixed.
+
+| Bug | Test |
+|---|---|
+| A market order traded late, at a far worse price | `late_market_order.py` |
+| A hard cancel of a filled order ended another | `hard_cancel_of_filled_ends_other.py` |
+| Two daemons quoted the same funds | `two_exchanges_one_phrase.py` |
+| Small orders locked a wallet | `grid_locks_wallet.py` |
+| A cancel of all listed only some orders | `cancel_all_omits_filled_orders.py` |
+| Closed feeds used up the markets | `closed_feeds_use_up_markets.py` |
+| A market order missed the best ask | `market_order_misses_best_ask.py` |
+| Quotes held many times their size | `quotes_on_all_of_the_funds_are_taken_since_spare_room_is_taken_back` |
+| New rules ended a quote early | `quote_ends_on_new_rules.py` |
+| A killed hard cancel reran as refused | `killed_hard_cancel_refused.py` |
+| A crashed daemon's quotes stood long into its restart | `old_calls_delay_crash_cancel.py` |
+| Thousands of quotes took minutes to set or cancel | `hard_cancel_takes_a_minute.py` |
+| Replacing the gateways stopped the exchange | `exchange_loses_gateways.py` |
+| A failed save of the rules was not tried again | `rules_copy_not_retried.py` |
+| Unread cancels closed a connection | `unread_cancels_close_stream.py` |

@@ -27,3 +27,7 @@ time of the taking to within 2.5 s, which no maker can know.
 **Fixed since: the taker tells the maker.** "What would not do" was wrong on one point. The taker lacks a mask that the maker's phrase can undo only until the offer brings one. It now brings a key that follows from the maker's leg, and the taker
 masks 14 bits of its moment with that. They take the place of 14 of the 24 bits that said which offer it took, and still do that job, as the key differs between offers. Two offers with the very same order are told apart by the other ten.
 A taker can lie, but only within the life of the batch. `tests/repro/taken_offer_dated_early.py` now asks for the time of the taking, also in a restored folder.
+
+**Tried and dropped: the desk asks the log.** A first fill's salt names its order, and the log remembers when that first filled. With [this patch](forgotten_fill_misdated.patch), a desk that finds the first fill of an unknown order reads that id through a gateway.
+`forgotten_fill_misdated.py` then passed. But `a_view_key_shows_the_same_balances_and_history_and_spends_nothing` failed in both of two runs, as a watching folder's history no longer matched a restored one's.
+A view key cannot sign such a read. That agreement matters more than an exact time, so the bug stays open.

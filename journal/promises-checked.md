@@ -7,7 +7,7 @@ It recorded each command and call with its answer, and judged that record. CI's 
 
 Its main check gives each of seven groups of traders a token of its own, so that plain arithmetic on their answers predicts every balance. Meanwhile it kills and pauses leaders, gateways, provers, daemons and commands, and undoes blocks.
 Afterwards it compares each wallet with that prediction, with its own history, and with four new folders: one from the phrase and one from the view key, each with and without the operator.
-One such run had 7,089 actions, 28 faults of nodes and 62 of daemons. Another had 5,909 actions while the cluster was resized. These scripts are not in the repository. It also ran [`tests/promises`](independent-check.md) once, with seed 7.
+One such run had 7,089 actions, 28 faults of nodes and 62 of daemons. Another had 5,909 actions while the cluster was resized. These scripts are not in the repository. It also ran [`tests/promises`](independent-check.md) with seed 7.
 
 | Promise | How it was checked | Result at 4a406da0 |
 |---|---|---|
@@ -39,7 +39,15 @@ One such run had 7,089 actions, 28 faults of nodes and 62 of daemons. Another ha
 | 4 | `veil cluster up` did not return in 300 s on a cluster of 0.4.0 that had a maker. It waited for the maker, which waited for the upgrade's next step. |
 | 5 | In 3 of about 55 tries, the rerun of a killed `mandate` was `done`, but its order was `cancelled`. |
 
-No build with the fixes that followed 4a406da0 has been checked this way.
+### Checked again at 84013e33
+
+- The main check held, with 3,018 actions, 14 faults of nodes and 35 of daemons. So did both restores, the search for planted values, the upgrade's data, the page and the Python client. Resizing and the overload were not played again.
+- Find 3 was fixed. Finds 1, 2, 4 and 5 happened again.
+- Other changes held too. A new payee traded and withdrew, a bot took its mandate's price back from a second holder, quotes that were sent to a starting daemon stayed, and a signed backup could be read after the data key was replaced.
+- `tests/promises` kept 20 of its 22 checks, with the machine's load average between 131 and 235. Outside the faults, 3.5% of trades were refused because proofs were waiting. The order that was to sweep the book was refused too, so the book's order was not checked.
+  The judge then crashed on that missing sweep, and the record was judged without its test of spoiled records.
+
+The fixes for finds 1, 2, 4 and 5 came after 84013e33, and so did changes to the leader's rounds and to what a gateway refuses after a rebuild. **No build with those has been checked this way.**
 
 ### Runs that were starved
 

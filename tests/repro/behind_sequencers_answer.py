@@ -41,7 +41,7 @@ def scenario():
 
         c.stop(
             *sequencers
-        )  # docs/operations.md: "Stop that group, and start it on its latest data."
+        )  # docs/disk-backups.md: "Stop that group, and start it on its latest data."
         for name in sequencers:
             c.restore(name, "latest")
         c.start(*sequencers)

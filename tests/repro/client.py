@@ -1,4 +1,4 @@
-"""A small client from docs/wire.md. Needs grpcio, tests/vectors/requirements.txt, a C compiler, and VEIL_SOURCE set to the checkout."""
+"""A small client from docs/spec/wire.md. Needs grpcio, tests/vectors/requirements.txt, a C compiler, and VEIL_SOURCE set to the checkout."""
 
 import ctypes
 import os

@@ -1,4 +1,4 @@
-"""A replica is moved while its old machine is away, which then wakes. It must stop, as architecture.md says. In the control it wakes before its certificate is revoked."""
+"""A replica is moved while its old machine is away, which then wakes. It must stop, as docs/internals/replication.md says. In the control it wakes before its certificate is revoked."""
 
 from fleet import *
 

@@ -1,4 +1,4 @@
-"""What two folders that run one request id for an order cannot agree on. Each part of the finding is among the README's known issues."""
+"""What two folders that run one request id for an order cannot agree on. Each part of the finding is in docs/known-issues.md."""
 
 from books import *
 from patient import *

@@ -1,4 +1,4 @@
-"""An order never trades, and a rebuild then loses its id. A copy of its folder must not place it again. The finding is among the README's known issues. The control has no rebuild."""
+"""An order never trades, and a rebuild then loses its id. A copy of its folder must not place it again. The finding is in docs/known-issues.md. The control has no rebuild."""
 
 from fleet import *
 from patient import steadily

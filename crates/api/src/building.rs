@@ -64,7 +64,8 @@ pub struct Endorsed {
     pub batch: Bytes,
     /// The receipt key's signature on its outline.
     pub endorsement: Signature,
-    /// The same key's on all of its bytes, most of which the outline does not cover.
+    /// The same key's signature on all of the batch's bytes, most of which the outline does not
+    /// cover.
     pub seal: Signature,
 }
 

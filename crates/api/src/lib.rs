@@ -1,6 +1,7 @@
 //! The gRPC services and their typed clients.
 //!
-//! Each service is one file in `proto/veil/v1` and one module here.
+//! Each service is one file in `proto/veil/v1` and one module here. Traders call `gateway`,
+//! `trading` and `ledger`, whose messages `docs/spec/wire.md` specifies.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

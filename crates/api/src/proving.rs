@@ -33,7 +33,7 @@ pub struct JobId {
     pub first: u64,
     /// The number after its last batch.
     pub end: u64,
-    /// Of its last batch's statement.
+    /// The digest of its last batch's statement.
     pub digest: [u8; 32],
 }
 

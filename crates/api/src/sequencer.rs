@@ -140,7 +140,7 @@ pub enum RebuildStep {
     NotNeeded,
     /// They have not, but the order was not confirmed.
     Needed,
-    /// For this. Ask again.
+    /// It is waiting for what the text names. Ask again later.
     Waiting(String),
     /// No sequencer answers as the leader until it is done.
     Begun,

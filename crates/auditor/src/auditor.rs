@@ -16,7 +16,7 @@ use crate::{BadLink, Error, LateBatch, Report};
 
 /// How far the first stage may run ahead: some 120 full batches, or three blocks of any size.
 const AHEAD_BYTES: u32 = 48 << 20;
-/// The same for small blocks.
+/// The most blocks by which it may run ahead, however small they are.
 pub(crate) const AHEAD_BLOCKS: usize = 64;
 /// A killed audit repeats about this much of its work.
 const SAVE_INTERVAL: Duration = Duration::from_secs(10);

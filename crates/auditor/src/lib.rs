@@ -1,4 +1,4 @@
-//! Replays the base ledger and checks every link, with no key.
+//! Replays the base ledger and checks every block and batch. It needs no key.
 //!
 //! Blocks go through the ledger's own rules, which verify every proof. The auditor also keeps the
 //! whole nullifier set, which the ledger does not, so a double spend would be found even if the

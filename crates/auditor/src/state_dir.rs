@@ -64,7 +64,7 @@ impl StateDir {
         contents.as_deref().map(Bookmark::decode).transpose().map_err(|cause| self.unusable(cause))
     }
 
-    /// The nullifiers that it speaks of must be on disk already.
+    /// The nullifiers that the bookmark covers must be on disk already.
     pub(crate) fn write(&self, bookmark: &Bookmark) -> Result<(), Error> {
         checked::write(&self.path.join(BOOKMARK_FILE), &bookmark.encode()).map_err(Error::State)
     }

@@ -196,7 +196,7 @@ impl Builder {
         self.own_need().or(is_cut_off.then_some("no sequencer answers"))
     }
 
-    /// The same, but for a sequencer.
+    /// What it must wait for, other than a sequencer.
     pub fn own_need(&self) -> Option<&'static str> {
         self.service.need()
     }

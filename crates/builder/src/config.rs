@@ -47,8 +47,8 @@ pub struct Cache {
 }
 
 impl Cache {
-    /// Of the set in `data_dir`. Nodes on one machine may be given the same cache directory, so each
-    /// takes a folder of its `own_name` there.
+    /// The location of the set in `data_dir`. Nodes on one machine may be given the same cache
+    /// directory, so each takes a folder of its `own_name` there.
     pub fn location(&self, data_dir: &Path, own_name: &str) -> Location {
         let default = Location::new(data_dir.join("nullifiers"));
         Location {

@@ -20,10 +20,10 @@ use veil_store::{Error, Location, Refill};
 
 use crate::recovery::{Leaves, held_and_final};
 
-/// Of each tree, in one reply of about 1 MB.
+/// The leaves of each tree that come in one reply of about 1 MB.
 pub const LEAVES_PER_CALL: u64 = 1 << 14;
 const CALLS_AT_ONCE: usize = 8;
-/// The ledger gives fewer than these as quickly as a builder is found.
+/// With fewer nullifiers than this, fetching from the ledger is as quick as finding a builder.
 const NULLIFIERS_MIN: u64 = 500;
 const SEARCH_PATIENCE: Duration = Duration::from_secs(1);
 /// A builder that is slower than this is no better than the ledger.
@@ -31,7 +31,8 @@ const CALL_PATIENCE: Duration = Duration::from_secs(3);
 
 /// Copies the leaves of the final batches, if another builder has them. It blocks its thread on the disk.
 ///
-/// A wrong copy costs all that the files hold, so those with half of the final leaves are left as they are.
+/// If the copy is wrong, everything in the files must be fetched again. So files that already have
+/// half of the final leaves are left as they are.
 pub async fn copy_leaves(
     location: &Location,
     genesis: &Arc<Genesis>,

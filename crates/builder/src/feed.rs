@@ -57,7 +57,7 @@ struct Lane {
     failed: Vec<Source>,
     /// A count of batches that the sequencers had stored, and when.
     goal: (u64, Instant),
-    /// With a source that sends nothing of a batch that some sequencer has.
+    /// How long to wait for a source that sends nothing of a batch that some sequencer has.
     patience: Patience,
 }
 

@@ -7,9 +7,10 @@
 //!                           └──────── recovery ◄──────┘
 //! ```
 //!
-//! A builder has no vote, and nothing that it holds is precious. Its disk has only the trees and the
-//! final batches, which are public and can be made again from the ledger. Witnesses are kept in memory until they are proven.
-//! It runs as a node of its own, or inside a sequencer.
+//! A builder has no vote, and holds nothing that cannot be made again. Its disk has only the trees
+//! and the final batches, which are public and can be made again from the ledger. Witnesses are
+//! kept in memory until they are proven. It runs as a node of its own, or inside a sequencer.
+//! `docs/internals/settlement.md` explains its part in settlement.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

@@ -12,9 +12,9 @@ use veil_api::building::LEASE;
 use veil_api::building::proto::ReportReply;
 
 pub struct Mandate {
-    /// When it asked for the latest word, if that told it to post.
+    /// When it last asked the sequencers, if their answer told it to post.
     told_at: Option<Instant>,
-    /// How long that lasts while no sequencer can give another.
+    /// How long that answer holds while no sequencer can give a new one.
     unattended_for: Duration,
     leaders_answers: usize,
     /// The batches that were stored when the log had learned of this builder.

@@ -10,7 +10,7 @@ const MARGIN: u32 = 4;
 
 pub struct Patience {
     time: Duration,
-    /// Between two pieces of the batch that is arriving.
+    /// The longest wait between two pieces of the batch that is arriving.
     longest_gap: Duration,
 }
 

@@ -34,7 +34,8 @@ pub async fn recover(
 ) -> io::Result<Trees> {
     loop {
         let trees = match refill(location, genesis, ledger).await {
-            // No checksum bears a key file's version out, and a builder's files can all be made again.
+            // A key file's version has no checksum, so it may be damaged. A builder can make all of
+            // its files again.
             Err(
                 error @ (Error::DamagedKeyFile { .. }
                 | Error::UnknownKeyFileVersion { .. }

@@ -91,8 +91,9 @@ impl Sequencers {
         self.rebuilt_at.load(Acquire)
     }
 
-    /// For a builder that holds no batch. Ends when the sequencers are next rebuilt from the ledger, as
-    /// the batches that it has by then are void. Until the next call, they do not count on it.
+    /// Call this while the builder holds no batch. The future ends when the sequencers are next
+    /// rebuilt from the ledger, which voids the batches that the builder has by then. They do not
+    /// count on the builder again until the next call.
     pub fn until_rebuilt(&self) -> impl Future<Output = ()> + use<> {
         let latest = |heard: &[Option<ReportReply>]| {
             heard.iter().flatten().map(|reply| reply.rebuilt_at).max().unwrap_or(0)

@@ -133,7 +133,8 @@ impl Stages {
         built: mpsc::Sender<Witness>,
     ) -> io::Result<()> {
         loop {
-            // One between any two batches, so that neither wallets nor batches can starve the other.
+            // One request is served between any two batches, so that neither wallets nor batches
+            // can starve the other.
             if let Ok(request) = self.leaf_requests.try_recv() {
                 pool.install(|| request.answer(&trees))?;
             }

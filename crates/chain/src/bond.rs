@@ -12,7 +12,8 @@ const PENALTIES_IN_BOND: u64 = 1000;
 const PENALTIES_FOR_A_KEY: u64 = PENALTIES_IN_BOND / 4;
 /// Rule D10. A replaced key is liable for an exit delay and this long, a day of 12-second blocks.
 const BLOCKS_TO_CHALLENGE: Height = 7200;
-/// Rule D10. Stands for all replaced keys together. It is of small order, so it is nobody's key.
+/// Rule D10. This key stands for all replaced keys together. It is of small order, so it is
+/// nobody's key.
 const REPLACED_KEYS: PublicKey = PublicKey([0; 32]);
 
 fn penalty(ledger: &LedgerParams) -> u64 {

@@ -19,7 +19,7 @@ pub struct Lookahead {
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Wait {
-    /// Until this batch is the next.
+    /// The piece waits until this batch is the next to settle.
     Turn(u64),
     Data(u64),
 }

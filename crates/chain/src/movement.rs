@@ -78,7 +78,7 @@ impl Movement {
 }
 
 impl Cause {
-    /// Of the payments that `call` makes.
+    /// The cause of the payments that `call` makes.
     pub(crate) fn of_payments(call: &Call) -> Self {
         match call {
             Call::Data(_) | Call::Group(_) | Call::Piece(_) => Self::Payout,

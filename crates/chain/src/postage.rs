@@ -10,7 +10,8 @@ use crate::{Account, Limits, Refusal, Transaction, gas};
 
 /// The most that a batch of inbox entries takes to post, with a proof that it shares with no other.
 pub const LONE_BATCH_BYTES: u64 = 144 << 10;
-/// The same before the third rules, whose proofs answer more queries.
+/// That size under earlier rules. It is smaller, because proofs answer more queries from the third
+/// rules on.
 const EARLIER_LONE_BATCH_BYTES: u64 = 96 << 10;
 
 /// What the open block's entries have paid.
@@ -44,7 +45,7 @@ impl Postage {
         Self { batch_cost: lone_batch_cost(version, limits), entries: 0, advances: Vec::new() }
     }
 
-    /// Takes from `account` the most that `entries` more can come to.
+    /// Charges `account` in advance the most postage that this many more `entries` can cost.
     pub fn advance(
         &mut self,
         (payer, movement): (AccountId, usize),

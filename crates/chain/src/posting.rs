@@ -46,8 +46,8 @@ impl Candidate {
 }
 
 impl Rollup {
-    /// Rules P2 to P5 and P8, short of signatures and proof. Returns the batches that the piece in `call`
-    /// would settle. After an error, discard `self`.
+    /// Rules P2 to P5 and P8, except for the signatures and the proof. Returns the batches that the
+    /// piece in `call` would settle. After an error, discard `self`.
     pub fn receive(
         &mut self,
         call: &Call,

@@ -54,7 +54,7 @@ impl ChainState {
         &self.header
     }
 
-    /// Those of the first batches.
+    /// The rules of the chain's first batches.
     pub fn rules(&self) -> &Rules {
         &self.charter().genesis_rules
     }

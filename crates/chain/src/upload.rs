@@ -95,7 +95,7 @@ impl Upload {
         self.total_bytes
     }
 
-    /// Those of its pieces, in the order that they were included.
+    /// The places of its pieces, in the order that they were included.
     pub fn places(&self) -> &[Place] {
         &self.places
     }

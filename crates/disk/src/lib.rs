@@ -1,4 +1,5 @@
-//! Files that are durable, encrypted or kept out of the page cache, and what the machine has room for.
+//! File operations that the nodes and the wallet share: durable writes, checksums, encryption, and
+//! bulk files that stay out of the page cache. It also measures free disk and memory.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

@@ -1,4 +1,4 @@
-//! How one node is, for the page and for `veil cluster status`.
+//! The health of one node, for the page and for `veil cluster status`.
 
 use std::time::Duration;
 
@@ -77,7 +77,7 @@ async fn replica(url: &NodeUrl, identity: &Identity) -> Health {
     Health { leader, lacks: status.lacks, voters: status.voters, ..Health::needing(waiting_for) }
 }
 
-/// Beyond its log, as for the builder inside it.
+/// What a sequencer waits for besides its log, such as the builder inside it.
 async fn sequencer_need(url: &NodeUrl, identity: &Identity) -> Option<String> {
     match SequencerClient::new(std::slice::from_ref(url), identity).ok()?.status().await {
         Ok(status) => status.waiting_for,
@@ -92,7 +92,7 @@ async fn member(url: &NodeUrl, identity: &Identity) -> Health {
     }
 }
 
-/// The one that posts counts as the leader.
+/// The builder that posts counts as the leader.
 async fn builder(url: &NodeUrl, identity: &Identity) -> Health {
     let Some(status) = veil_api::building::status_of(url, identity).await else {
         return Health::needing(Some(SILENT.into()));
@@ -116,7 +116,7 @@ async fn gateway_need(url: &NodeUrl) -> Option<String> {
     }
 }
 
-/// Such a node has only its HTTP port open.
+/// A node that is waiting for disk space has only its HTTP port open.
 async fn waits_for_room(monitor: &str) -> bool {
     let mut reply = String::new();
     let ask = async {

@@ -1,8 +1,8 @@
 //! The web page that shows a cluster at work, and the two JSON calls behind it.
 //!
-//! It asks the other nodes only while someone is looking, and shows only what the ledger publishes
-//! anyway, counts, and the state of nodes. `veil cluster status` shares its list of nodes, its questions
-//! to each, and its [`Verdict`].
+//! It queries the other nodes only while someone has the page open. It shows only totals, the state
+//! of nodes, and what the ledger publishes anyway. `veil cluster status` uses the same list of
+//! nodes, the same queries and the same [`Verdict`].
 
 mod files;
 mod health;

@@ -19,7 +19,7 @@ use crate::health::Health;
 use crate::listing::{LISTING_FILE, Listed, Listing};
 
 const PATIENCE: Duration = Duration::from_millis(1500);
-/// Shorter, so that a builder that hangs is not taken for its sequencer.
+/// This wait is shorter, so that a hung builder does not make its sequencer look hung.
 const BUILDER_PATIENCE: Duration = Duration::from_millis(1300);
 const DISK_PATIENCE: Duration = Duration::from_millis(200);
 
@@ -27,16 +27,16 @@ pub struct Nodes {
     identity: Identity,
     orders: OrdersClient,
     path: PathBuf,
-    /// As the file last had it.
+    /// The list of nodes, as it was last read from the file.
     listing: Listing,
     has_file: bool,
     /// Whether the log already says that the file cannot be read.
     has_warned: bool,
     /// The names of each group's members, and where they are now.
     groups: Vec<(Vec<String>, Directory)>,
-    /// The last that the sequencers showed.
+    /// The last directory of exchanges that the sequencers returned.
     exchanges: veil_market::Directory,
-    /// The last that the ledger showed.
+    /// The last charter that the ledger returned.
     charter: Option<Arc<Charter>>,
 }
 
@@ -53,7 +53,7 @@ pub struct Survey {
     pub nodes: Vec<(Listed, Health)>,
     /// The names of retired nodes.
     pub removed: Vec<String>,
-    /// Otherwise it has only the replicas that the gateway calls.
+    /// Whether it covers every node. If not, it has only the replicas that the gateway calls.
     pub is_whole: bool,
     /// From the leader, or else from any replica. The overview is a builder's, if one answers.
     pub sequencer: Option<(SequencerStatus, Option<Overview>)>,

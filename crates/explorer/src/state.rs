@@ -22,7 +22,7 @@ pub struct Answers {
 pub struct Refused {
     pub kind: &'static str,
     pub count: u64,
-    /// Since the last.
+    /// The time since the last such refusal.
     pub seconds_ago: u64,
 }
 

@@ -172,7 +172,7 @@ fn lasting_cause(refusal: &Refusal, ledger: Option<&LedgerStatus>) -> Option<Str
         Unavailable::NoRoom => "the leader's log says which, so free some",
         Unavailable::LedgerFull => "free space on the disks of its replicas",
         Unavailable::BehindLedger => "bring back the latest data, or run `veil cluster rebuild`",
-        Unavailable::LedgerRolledBack => "bring back the latest data, as in docs/operations.md",
+        Unavailable::LedgerRolledBack => "bring back the latest data, or see docs/site-restore.md",
         _ => return None,
     };
     Some(format!("{cause}; {remedy}"))

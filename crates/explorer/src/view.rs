@@ -1,4 +1,4 @@
-//! What the page knows of the cluster, read at most once a second.
+//! What the page knows of the cluster, read at most twice a second.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -43,7 +43,7 @@ impl Explorer {
     }
 }
 
-/// The latest that settled late. Each summary names the last one before it.
+/// The latest batches that settled late. Each summary names the last one before it.
 pub(crate) async fn late_batches(survey: &Survey) -> Option<Vec<u64>> {
     let LedgerNews { replica, status, .. } = survey.ledger.as_ref()?;
     let (mut late, mut before) = (Vec::new(), status.finalized.rollup.batches);

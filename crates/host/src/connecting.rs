@@ -49,7 +49,7 @@ async fn listen_everywhere(port: u16) -> io::Result<TcpListener> {
 
 pub(crate) fn prepare(stream: TcpStream) -> io::Result<Box<dyn Socket>> {
     stream.set_nodelay(true)?;
-    // Only advice: some sandboxes do not have the option.
+    // A failure is ignored, because some sandboxes do not have the option.
     #[cfg(target_os = "linux")]
     let _ = socket2::SockRef::from(&stream).set_tcp_notsent_lowat(UNSENT_BYTES_MAX);
     Ok(Box::new(stream))

@@ -2,7 +2,8 @@
 
 use std::cell::Cell;
 
-/// For a thread that only passes messages on, and would otherwise wait for a core longer than it runs.
+/// Call this on a thread that only passes messages on, and would otherwise wait for a core longer
+/// than it runs.
 ///
 /// From Linux 6.12, asking for short turns lets it take a core when it wakes. Its share of the cores
 /// stays the same, and new threads do not inherit this. Elsewhere it does nothing.

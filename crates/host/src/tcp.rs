@@ -38,7 +38,7 @@ impl TcpState {
         }
     }
 
-    /// Only Linux tells.
+    /// Only Linux reports the state of a connection.
     #[cfg(not(target_os = "linux"))]
     pub fn of(_: RawFd) -> Self {
         Self::default()

@@ -1,4 +1,5 @@
-//! A number for each of millions of hashes, with look-ups that can wait for memory side by side.
+//! An in-memory map from millions of hashes to numbers. A caller can prefetch many keys at once, so
+//! that their cache misses overlap.
 
 use std::hash::{BuildHasher, Hash};
 use std::hint::black_box;
@@ -55,7 +56,7 @@ pub struct HashIndex<K> {
 }
 
 struct Shard<K> {
-    /// A power of two of them, of which at most five eighths are taken.
+    /// Their number is a power of two, and at most five eighths of them are taken.
     slots: Box<[Slot<K>]>,
     taken: usize,
 }
@@ -97,7 +98,7 @@ impl<K: Key> HashIndex<K> {
         black_box(slots.as_flattened().iter().fold(0, |all, slot| all ^ slot.value));
     }
 
-    /// Returns the value that it replaces. None may be `u64::MAX`.
+    /// Returns the value that it replaces. A value must not be `u64::MAX`.
     pub fn insert(&mut self, key: K, value: u64) -> Option<u64> {
         let (shard, hash) = locate(&self.hasher, &key);
         let shard = &mut self.shards[shard];

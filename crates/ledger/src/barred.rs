@@ -26,7 +26,7 @@ impl Barred {
         }
     }
 
-    /// Forgets those whose nonce `taker` has in a final block.
+    /// Forgets the refused transactions whose nonce `taker` has used in a final block.
     pub fn close_nonce(&mut self, taker: &Transaction) {
         if taker.piece().is_some() {
             return;

@@ -9,7 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::SentPage;
 use veil_chain::Transaction;
 
-/// Over 80,000 transfers. Beyond that, the oldest are forgotten.
+/// This holds over 80,000 transfers. Beyond that, the oldest are forgotten.
 const BYTES_MAX: u64 = 16 << 20;
 
 /// Oldest first. Each is kept until its nonce is final.

@@ -25,7 +25,8 @@ pub struct Reads {
     replica: Replica<Output>,
     pub shared: Shared,
     pub state_reads: Turns,
-    /// Apart from the others, so that recovery scans cannot hold up the settler.
+    /// Reads of the archive have their own queue, so that recovery scans cannot hold up the
+    /// settler.
     archive_reads: Turns,
     scans: Arc<Scans>,
     flaws: mpsc::Sender<Flaw>,

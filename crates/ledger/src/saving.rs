@@ -1,4 +1,5 @@
-//! Keeps a restart short, as it checks all the log since the last snapshot again.
+//! Takes snapshots often. A restart checks the whole log since the last one, so this keeps it
+//! short.
 
 use std::convert::Infallible;
 

@@ -191,7 +191,8 @@ impl ledger_server::Ledger for Service {
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::ProgressReply> {
         self.meter.charge(&request, cost_of(&request.get_ref().transactions))?;
-        // First, so that what is malformed is told so whether or not a leader can be reached.
+        // Decoding comes first, so that a malformed request gets that error even if there is no
+        // leader.
         let transactions = decode_list(&request.get_ref().transactions)?;
         if let Some(leader) = self.peers.leader_for(&request) {
             let write = request.into_inner();

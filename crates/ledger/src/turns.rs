@@ -7,11 +7,13 @@ use std::time::Duration;
 use tokio::sync::Semaphore;
 use tonic::Status;
 
-/// Others wait their turn, holding only their small requests.
+/// The most reads at once. Others wait their turn, holding only their small requests.
 const READS_MAX: usize = 16;
-/// If none of that many ends in this time, a disk hangs, and the callers should ask another replica.
+/// If all turns are taken and no read ends in this time, a disk is hanging, and the callers should
+/// ask another replica.
 const HUNG_AFTER: Duration = Duration::from_secs(3);
-/// The same for one read. If the disk was only asleep, the next try finds it awake.
+/// A single read is given up after this long. If the disk was only asleep, the next try finds it
+/// awake.
 const READ_TIME_MAX: Duration = Duration::from_secs(10);
 
 pub struct Turns {

@@ -66,7 +66,7 @@ pub enum Event {
 pub struct ChainTerms {
     /// The flat fee of the open batch.
     pub fee: Fee,
-    /// Those of each token, by its number.
+    /// The decimals of each token, by its number.
     pub decimals: Vec<u8>,
 }
 

@@ -30,7 +30,7 @@ impl Open {
         self.signed.order.last_step.saturating_sub(self.signed.order.first_step())
     }
 
-    /// The same with its move in the clear. `None` if it has no sealed move.
+    /// A copy with its move decrypted. `None` if it has no sealed move.
     pub fn unseal(&self, key: &MoveKey) -> Result<Option<Self>, Decline> {
         let Some(FundingMove::Sealed(sealed)) = &self.funding_move else { return Ok(None) };
         let action = key.0.unseal_action(sealed).map_err(|breach| Decline::Move(breach.into()))?;

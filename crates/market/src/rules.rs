@@ -16,7 +16,7 @@ const USUAL_LEAST_PLACES: u8 = 6;
 pub struct Rules {
     /// The way round in which the other fields are meant.
     pub market: Market,
-    /// Those of its base token and of its quote token.
+    /// The decimals of its base token and of its quote token.
     pub decimals: [u8; 2],
     /// An order that can rest stands at a multiple of this. `None` is the default.
     pub tick: Option<Rate>,
@@ -52,7 +52,7 @@ pub enum Misfit {
 }
 
 impl Rules {
-    /// Those of a market for which the operator has set none.
+    /// The rules of a market for which the operator has set none.
     pub fn usual(market: Market, decimals: [u8; 2]) -> Self {
         Self { market, decimals, tick: None, lot: NonZeroU64::MIN, least: None, halted: false }
     }

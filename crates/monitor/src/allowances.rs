@@ -13,10 +13,11 @@ use veil_rpc::Clients;
 use crate::Config;
 use crate::places::{Place, Places};
 
-/// For all strangers together. It is well under the usual limit of 1,024 open files, which the node's real work needs.
+/// The most connections from all unknown addresses together. It is well under the usual limit of
+/// 1,024 open files, which the node's real work needs.
 const CONNECTIONS_MAX: usize = 256;
 const CONNECTIONS_PER_CLIENT: usize = 64;
-/// For the proxies and the scrapers, as one address may be both.
+/// The proxies and the scrapers share this limit, because one address may be both.
 const KNOWN_CONNECTIONS_MAX: usize = 384;
 /// The proxies' requests that may wait for an answer at once. The other connections are left for checks.
 const PROXIED_REQUESTS_MAX: usize = KNOWN_CONNECTIONS_MAX - CONNECTIONS_PER_CLIENT;

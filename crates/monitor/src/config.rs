@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 #[serde(deny_unknown_fields)]
 pub struct Config {
     pub listen: SocketAddr,
-    /// For each IPv4 address or IPv6 /64 network.
+    /// The limit for each IPv4 address or IPv6 /64 network.
     #[serde(default = "default_rate")]
     pub requests_per_second: NonZeroU32,
     /// The addresses that may read `/metrics`.
@@ -37,7 +37,7 @@ pub(crate) fn default_rate() -> NonZeroU32 {
 }
 
 impl Config {
-    /// With the default limit, and metrics for this machine alone.
+    /// Uses the default limit, and serves metrics only to this machine.
     pub fn new(listen: SocketAddr) -> Self {
         Self {
             listen,

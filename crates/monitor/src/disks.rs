@@ -13,7 +13,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Disks {
     pub dirs: Mutex<Vec<PathBuf>>,
-    /// On the fullest of them.
+    /// The free space on the fullest disk.
     pub free_bytes: Mutex<Option<u64>>,
     /// Held by the one thread that is asking.
     asking: Arc<tokio::sync::Mutex<()>>,

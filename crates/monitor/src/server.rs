@@ -26,7 +26,7 @@ use crate::places::Place;
 
 const HEAD_BYTES_MAX: usize = 16 << 10;
 const BODY_BYTES_MAX: usize = 4 << 10;
-/// For a request's head to arrive, and again for its body and its answer.
+/// The time allowed for a request's head to arrive, and again for its body and its answer.
 const PATIENCE: Duration = Duration::from_secs(10);
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 const NOT_A_SCRAPER: &str =

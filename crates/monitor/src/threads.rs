@@ -7,7 +7,7 @@ use prometheus_client::collector::Collector;
 use prometheus_client::encoding::DescriptorEncoder;
 use prometheus_client::metrics::MetricType;
 
-/// Gauges, because a thread that ends takes its time with it.
+/// These are gauges and not counters, because a thread that ends takes its time with it.
 const METRICS: [(&str, &str); 2] = [
     ("threads_running_seconds", "Time on a core, of the live threads of each name"),
     ("threads_queued_seconds", "Time that they were ready, and waited for a core"),

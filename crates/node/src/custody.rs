@@ -27,7 +27,7 @@ use crate::final_block::FinalBlockWatch;
 use crate::follower::{LedgerTip, follow};
 use crate::signing_keys::SigningKeys;
 
-/// Reads a node's key files. What it returns for each follows every later change.
+/// Reads a node's key files. The keys that it returns are updated whenever a new one is delivered.
 pub struct Custody {
     identity: Identity,
     ledger: LedgerClient,

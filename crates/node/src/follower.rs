@@ -34,7 +34,7 @@ pub(crate) async fn follow(
     identity: Identity,
     tips: watch::Sender<Option<LedgerTip>>,
 ) -> Infallible {
-    // Side by side, so that a disk that hangs does not make the ledger look stalled.
+    // These run side by side, so that a disk that hangs does not make the ledger look stalled.
     tokio::select! {
         biased;
         never = keep_trust(identity, tips.subscribe()) => never,
@@ -67,7 +67,7 @@ async fn keep_tip(ledger: LedgerClient, tips: &watch::Sender<Option<LedgerTip>>)
     }
 }
 
-/// At every tip, so that a file that is damaged or lost is mended.
+/// Stores the revoked certificates at every tip, so that a damaged or lost file is repaired.
 async fn keep_trust(
     identity: Identity,
     mut tips: watch::Receiver<Option<LedgerTip>>,

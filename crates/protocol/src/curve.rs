@@ -98,7 +98,7 @@ impl Point {
         Self { x: Septic::new(|i| cells[i]), y: Septic::new(|i| cells[7 + i]) }
     }
 
-    /// Those of `x`, and then those of `y`.
+    /// The coefficients of `x`, and then those of `y`.
     pub(crate) fn cells(&self) -> Elements<14> {
         Elements(from_fn(|i| if i < 7 { self.x.cells[i] } else { self.y.cells[i - 7] }))
     }

@@ -15,7 +15,7 @@ const BLOCK_TIME_MIN: Duration = Duration::from_millis(10);
 /// An entry takes 6 blocks to be final, sealed and posted, and a reorg adds 3. Its batch must also be
 /// proven, which takes seconds however short the blocks are.
 const EXIT_DELAY_MIN: (Height, Duration) = (20, Duration::from_secs(20));
-/// The same for a chain that began before the fourth rules.
+/// The least exit delay of a chain that began before the fourth rules.
 const EARLIER_EXIT_DELAY_MIN: (Height, Duration) = (10, Duration::ZERO);
 /// One whole token must fit in a slot.
 const DECIMALS_MAX: u8 = 19;

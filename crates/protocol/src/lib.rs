@@ -1,6 +1,7 @@
 //! Notes, orders, actions, trees and encodings: everything in `docs/spec/protocol.md` but the proofs.
 //!
-//! The crate is synchronous and touches no disk, clock or network. Comments name the numbered rules.
+//! The crate is synchronous and touches no disk, clock or network. Comments cite the
+//! specification's rules by number, and `docs/glossary.md` defines the words.
 
 mod action;
 mod address;

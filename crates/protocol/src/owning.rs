@@ -11,7 +11,7 @@ use crate::{
 /// A note, plain or of a line, with all that its owner needs to spend it and to follow it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct HeldNote {
-    /// For a note of a line, those of the plain note that the line began on.
+    /// For a note of a line, the keys of the plain note that the line began on.
     pub keys: NoteKeys,
     pub note: Note,
     /// For a note of a line, the pad of the order whose fill made it.

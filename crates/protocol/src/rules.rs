@@ -13,9 +13,9 @@ hex_display!(ChainId);
 /// A version of the rules. Each keeps all that the one before it added.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
 pub enum RulesVersion {
-    /// Those of 0.1.0 and 0.2.0.
+    /// The rules of releases 0.1.0 and 0.2.0.
     First,
-    /// Those of 0.3.0, which brought the governor and groups of batches.
+    /// The rules of release 0.3.0, which brought the governor and groups of batches.
     Second,
     /// Notes may also have Schnorr keys, whose signatures the proof checks.
     Third,

@@ -13,9 +13,9 @@ use veil_api::proving::{JobId, proto};
 use crate::builder::Builder;
 use crate::worker::Worker;
 
-/// Between check-ins with a leader that has a slot to fill.
+/// The time between check-ins with the leading builder, while a slot is free.
 const EAGER_INTERVAL: Duration = Duration::from_millis(100);
-/// Otherwise they only renew leases, and should leave a slow link to the work.
+/// At other times check-ins only renew leases, and should leave a slow link to the work.
 const IDLE_INTERVAL: Duration = Duration::from_millis(400);
 
 /// Never returns.

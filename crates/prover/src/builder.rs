@@ -29,7 +29,7 @@ pub struct Builder {
     bulk: ProvingClient<Channel>,
     /// Its answer to the last check-in, once there has been one.
     heard: Mutex<Option<Heard>>,
-    /// That of its last answer.
+    /// The stamp of its last answer.
     stamp: Mutex<Option<u64>>,
     /// The bytes a second of the last download from it, if there has been one.
     speed: Mutex<Option<f64>>,
@@ -128,7 +128,7 @@ pub(crate) fn in_turn(mut builders: Vec<Arc<Builder>>) -> Vec<Arc<Builder>> {
     draw_order(&speeds).into_iter().map(|index| builders[index].clone()).collect()
 }
 
-/// A race in which each runner's time is exponential, at a rate that is its speed.
+/// Shuffles by weight: each builder draws an exponential time, at a rate that is its speed.
 fn draw_order(speeds: &[Option<f64>]) -> Vec<usize> {
     let best = speeds.iter().flatten().copied().fold(1.0, f64::max);
     let time = |speed: &Option<f64>| {

@@ -15,7 +15,8 @@ use crate::attend;
 use crate::builder::{Builder, within};
 use crate::worker::Worker;
 
-/// Between questions to a sequencer, while some builder answers and while none does.
+/// The time between questions to a sequencer while some builder answers. The next constant applies
+/// while none does.
 const ASKING_INTERVAL: Duration = Duration::from_secs(1);
 const SEARCHING_INTERVAL: Duration = Duration::from_millis(100);
 

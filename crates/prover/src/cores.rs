@@ -7,7 +7,7 @@ use veil_api::proving::LEASE;
 const WINDOW: Duration = Duration::from_secs(1);
 /// A proof that takes this much longer than was assumed is still well within its deadline.
 const JOBS_PER_CORE: f64 = 1.5;
-/// So that a group need not wait for a batch.
+/// A prover may always run two jobs, so that a group need not wait for a batch.
 const JOBS_MIN: usize = 2;
 /// Jobs that get this much of a core each are not held back.
 const FULL_SHARE: f64 = 0.9;
@@ -18,7 +18,7 @@ const SLOWNESS_MAX: f64 = 100.0;
 pub(crate) struct Cores {
     jobs_max: usize,
     jobs: usize,
-    /// What fewer jobs cannot make up for.
+    /// How many times slower its jobs are, even once it runs fewer of them.
     slowness: f64,
     /// The window's start, and the process's CPU time by then.
     start: (Instant, Duration),

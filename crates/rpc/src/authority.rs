@@ -38,7 +38,8 @@ impl Authority {
         let earlier = seeds[1..].iter().map(|seed| Self::from_seed(seed));
         let earlier = earlier.collect::<Result<Vec<_>, _>>()?;
         let direct = earlier.iter().map(|it| it.endorse(&authority));
-        // OpenSSL and BoringSSL try only the first of those, so they need a way on from there.
+        // OpenSSL and BoringSSL try only the first of those certificates, so the chain must
+        // continue from it.
         let stepwise = earlier.windows(2).map(|pair| pair[1].endorse(&pair[0]));
         authority.endorsements = direct.chain(stepwise).collect::<Result<_, _>>()?;
         authority.predecessors = earlier;

@@ -56,7 +56,8 @@ pub(crate) fn counted_channel(
 ) -> Result<Channel, Error> {
     let url = route.url();
     let own = identity.map(TlsFiles::of).transpose()?;
-    // Only to fail early. Each connection reads the files again, as they may have been renewed.
+    // This only reports bad files early. Each connection reads the files again, as they may have
+    // been renewed.
     if !route.is_vacant() {
         tls::connector(url.authority(), own.as_ref().map(|files| files.latest().chain_and_key()))?;
     }

@@ -93,7 +93,7 @@ impl<C: Clone> Failover<C> {
         self.positions_from(0).collect()
     }
 
-    /// Goes once round.
+    /// The position of each node once, starting at `first`.
     fn positions_from(&self, first: usize) -> impl Iterator<Item = usize> {
         let routes = self.directory.routes();
         (first..routes.len()).chain(0..first).filter(|position| !routes[*position].is_vacant())

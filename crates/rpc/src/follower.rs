@@ -28,9 +28,9 @@ pub(crate) struct Follower {
     /// A client with no certificate may trust one member less than another. So it leaves an address
     /// only once that has failed to answer, and takes in a ledger replica only on a majority's word.
     is_wary: bool,
-    /// Of the routes that are not vacant.
+    /// The URLs of the routes that are not vacant.
     pub urls: watch::Sender<Vec<NodeUrl>>,
-    /// Of the members that it has taken in, the latest first.
+    /// The URLs of the members that it has added, the latest first.
     pub taken_in: watch::Sender<Vec<NodeUrl>>,
 }
 

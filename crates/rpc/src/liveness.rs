@@ -39,7 +39,7 @@ impl Patience {
     pub const PUBLIC: Self = Self { silent_ticks: 60, heeds_taking: true };
 }
 
-/// More than pings and pulses come to in a tick.
+/// Pings and pulses alone take fewer bytes than this in a tick.
 pub(crate) const BULK_BYTES: u64 = 1 << 10;
 
 pub(crate) fn has_moved() -> io::Error {

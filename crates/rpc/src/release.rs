@@ -27,7 +27,7 @@ pub struct Release {
 }
 
 impl Release {
-    /// This process's.
+    /// The release of this process.
     pub fn own() -> Self {
         Self {
             release: NAME.into(),

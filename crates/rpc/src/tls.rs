@@ -37,7 +37,7 @@ fn plausible(since_1970: Duration) -> UnixTime {
 #[expect(deprecated, reason = "it has no post-quantum key exchange, and nor have the notes")]
 fn provider() -> Arc<CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
-    // A client offers a share of the first. One of P-384 takes each end over a millisecond.
+    // A client sends a key share for the first group. P-384 would cost each end over a millisecond.
     let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
     CryptoProvider { kx_groups, ..default_provider() }.into()
 }

@@ -31,7 +31,7 @@ pub type Fingerprint = [u8; 32];
 /// certificate, so that it holds from the moment that the node starts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Trust {
-    /// Of the charter that it was taken from.
+    /// The revision of the charter that it was taken from.
     pub revision: u64,
     /// If it is set, no other authority's certificates count, but for those that are kept.
     pub authority: Option<[u8; 32]>,
@@ -39,7 +39,7 @@ pub struct Trust {
     pub revoked: Vec<Fingerprint>,
 }
 
-/// What a node's file holds. Only a sound one's revision can keep the ledger's word out.
+/// What a node's file holds. Only an undamaged file can override an older revision from the ledger.
 enum Stored {
     Sound(Trust),
     Unchecked(Trust),

@@ -13,8 +13,9 @@ pub const POSTING_PATIENCE_BLOCKS: u32 = 5;
 /// Fee tokens must cover this many more batches than are sealed, so that refusals start in time.
 const SPARE_BATCHES: u64 = 32;
 
-/// Decides on new actions. Once a backlog has shut it, it stays shut until there is room for a
-/// stretch of them: actions come in chains, and one refusal dooms all that is in flight behind it.
+/// Decides whether to admit new actions. Once a backlog has closed it, it reopens only when there
+/// is room for many. Actions spend each other's proceeds, so one refusal also makes all the actions
+/// behind it fail.
 #[derive(Debug, Clone, Default)]
 pub struct Gate {
     shut_at: Option<Instant>,
@@ -120,7 +121,7 @@ fn check_health(outlook: &Outlook, unbuilt: usize) -> Result<Posting, Refusal> {
             Unavailable::PostingBacklog
         }
         Some(posting) if posting.redoing > outlook.working_time() => Unavailable::PostingBacklog,
-        // Estimates can be wrong. The oldest receipt's age cannot.
+        // The estimates above can be wrong, so the oldest receipt's real age is checked too.
         Some(posting) if posting.oldest_age > outlook.budget() => Unavailable::ProvingBacklog,
         Some(posting) => return Ok(posting),
     };

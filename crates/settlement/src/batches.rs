@@ -9,7 +9,7 @@ use veil_protocol::Height;
 use crate::posting_cost::PostingCost;
 use crate::speed::Work;
 
-/// What settlement goes by of a built batch.
+/// What settlement needs to know about a built batch.
 #[derive(Debug, Clone, Copy)]
 pub struct Built {
     pub id: JobId,
@@ -17,7 +17,7 @@ pub struct Built {
     pub actions: usize,
     pub cost: PostingCost,
     pub work: Work,
-    /// What it takes of its group's proof.
+    /// The rows that it takes in its group's proof.
     pub rows: usize,
 }
 
@@ -34,5 +34,5 @@ impl Unsettled {
     }
 }
 
-/// By number.
+/// The unsettled batches, by number.
 pub type Batches = BTreeMap<u64, Unsettled>;

@@ -5,7 +5,8 @@ use std::time::{Duration, Instant};
 
 use crate::speed::{Pace, Work};
 
-/// For a full batch. It counts as one more sample, so that a few small batches do not set the pace.
+/// The assumed time to build a full batch. It counts as one more sample, so that a few small
+/// batches do not set the pace.
 const ASSUMED: Duration = Duration::from_millis(400);
 /// Several seconds of a busy builder, so that one slow batch does not shut admission.
 const SAMPLES: usize = 64;
@@ -13,13 +14,13 @@ const SAMPLES: usize = 64;
 pub struct Building {
     /// The number after the last batch that is built.
     pub built: u64,
-    /// The same for those that it could be building.
+    /// The number after the last batch that the builder could be working on.
     started: u64,
     /// Since when the next batch has been first in line.
     busy_since: Option<Instant>,
     samples: VecDeque<(Instant, Work, Duration)>,
-    /// A receipt's. No sample counts for longer, or as longer, since a stall could otherwise shut
-    /// admission so that nothing else is timed.
+    /// A receipt's deadline. A sample expires after this long, and is capped at it. Otherwise one
+    /// stall could keep admission closed, and no new batch would ever be timed.
     deadline: Duration,
 }
 
@@ -28,7 +29,7 @@ impl Building {
         Self { built: 0, started: 0, busy_since: None, samples: VecDeque::new(), deadline }
     }
 
-    /// The trees are those after `batches`.
+    /// Starts again from trees that hold the first `batches`.
     pub fn resume(&mut self, batches: u64) {
         (self.built, self.started, self.busy_since) = (batches, batches, None);
     }
@@ -46,7 +47,8 @@ impl Building {
         self.busy_since = (self.started > self.built).then_some(now);
     }
 
-    /// The mean, with the batch in hand, so that a builder that hangs looks ever slower.
+    /// The mean pace. It includes the batch that is being built, so that a builder that hangs looks
+    /// ever slower.
     pub fn pace(&self, now: Instant) -> Pace {
         let start = (Work::FULL, ASSUMED + self.in_hand(now));
         let recent = self.samples.iter().filter(|(at, ..)| now - *at <= self.deadline);

@@ -45,7 +45,7 @@ pub(crate) fn check_batch(
         tracing::debug!(batch = job.first, "verified a proof");
     }
     let voucher = operator.map(|operator| voucher::issue(operator, job, proof)).unwrap_or_default();
-    // A copy, or the proof would keep its request's whole buffer until it is final.
+    // The proof is copied, or it would keep its request's whole buffer until it is final.
     Ok(Checked::Batch { proof: Bytes::copy_from_slice(proof), voucher })
 }
 

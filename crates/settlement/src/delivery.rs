@@ -4,10 +4,11 @@ use std::time::{Duration, Instant};
 
 use veil_protocol::{DEADLINE_BLOCKS, Height};
 
-/// A round holds a block and a half at most. Blocks are counted, so that a ledger that is down is no
-/// builder's fault.
+/// The most blocks that one round of posts may take. A round sends at most a block and a half of
+/// data. The limit is in blocks, so that a builder is not blamed while the ledger is down.
 const ROUND_BLOCKS_MAX: Height = 3;
-/// With quick blocks, that would be less than it takes to leave a replica that hangs.
+/// A round always gets this long. With quick blocks, the limit above would not leave time to move
+/// away from a replica that hangs.
 const ROUND_TIME_MIN: Duration = Duration::from_secs(15);
 
 #[derive(Default)]
@@ -22,12 +23,13 @@ impl Delivery {
         self.trying_since.get_or_insert((now, height));
     }
 
-    /// For a round that got through, or a builder that no longer tries.
+    /// Call this when a round has got through, or when the builder stops posting.
     pub fn end_round(&mut self) {
         self.trying_since = None;
     }
 
-    /// It stays so for a deadline, as a builder that has given way cannot tell when it would do better.
+    /// A builder counts as stuck for a whole deadline. Once it has stopped posting, it cannot tell
+    /// when its posts would get through again.
     pub fn is_stuck(&mut self, now: Instant, height: Height) -> bool {
         let is_long = |(time, began): (Instant, Height)| {
             height > began + ROUND_BLOCKS_MAX && now - time >= ROUND_TIME_MIN

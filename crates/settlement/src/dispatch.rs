@@ -16,7 +16,7 @@ use crate::speed::{Pace, Work};
 const REAL_PROVING: Duration = Duration::from_secs(15);
 /// Assumed for a full group until groups have been timed.
 const AGGREGATING: Duration = Duration::from_secs(5);
-/// An idle prover waits for another's job for this many times what the provers say a full batch costs.
+/// An idle prover takes over another's job after this many times the reported cost of a full batch.
 const PATIENCE_BATCHES: u32 = 3;
 
 pub struct Report {
@@ -101,7 +101,8 @@ impl Dispatcher {
         if self.provers.may_aggregate(now, worker) {
             granted = self.groups.grant(now, worker, first, count);
         } else if count > 0 {
-            // Whoever beat it may have done so only to have the groups to itself.
+            // The prover that overtook this one may have done so only to get all the groups for
+            // itself.
             granted.extend(self.groups.grant_if_kept(now, worker, first));
         }
         granted.extend(self.batches.grant(now, worker, first, count - granted.len()));
@@ -149,8 +150,8 @@ impl Dispatcher {
             chosen.map(|(_, slots)| slots).sum::<usize>()
         };
         let (shown, claimed) = (slots_where(true), slots_where(false));
-        // Slots are only a claim until a proof comes. Counting no more than this keeps the loss
-        // within the deadline's slack if every such claim is false.
+        // A prover's slots are only its own claim until it returns a proof. With this cap, receipts
+        // are still on time if every such claim is false.
         let trusted_slots = match any_delivers {
             true => shown + claimed.min(shown / 2),
             false => self.plausible_slots(now, &working),

@@ -14,13 +14,14 @@ use crate::jobs::Jobs;
 use crate::outlook::OPEN_BLOCKS_MAX;
 use crate::speed::{Pace, Work};
 
-/// Even the largest heads of this many fit the ledger's limit for a group's proof.
+/// The most batches in a group. Even with the largest heads, this many fit the ledger's limit for a
+/// group's proof.
 const BATCHES_MAX: usize = 24;
 /// With very short blocks, groups are kept small enough to aggregate in this many.
 const AGGREGATING_BLOCKS_MAX: u32 = 3;
 /// A batch that is still in no block at this age has met an outage or a backlog.
 const BEHIND_BLOCKS: u32 = OPEN_BLOCKS_MAX + 2;
-/// For a finished group to be checked and sent to the ledger.
+/// The time allowed for a finished group to be checked and sent to the ledger.
 const POSTING_MARGIN: Duration = Duration::from_secs(1);
 
 #[derive(Debug, Clone, Copy)]

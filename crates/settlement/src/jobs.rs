@@ -8,7 +8,7 @@ use veil_api::proving::{JobId, LEASE};
 use crate::provers::{Prover, WorkerId};
 use crate::speed::{Pace, Timings, Work};
 
-/// Certificates on one job at once, not counting those that are stuck.
+/// The most certificates that may work on one job at once, not counting those that are stuck.
 const HOLDERS_MAX: usize = 3;
 
 #[derive(Debug, Clone, Copy)]
@@ -18,12 +18,12 @@ pub struct Lease {
 }
 
 impl Lease {
-    /// Slow enough to be worth a second worker, on a job that `needs` this long.
+    /// Whether the worker is slow enough that a second should start, if the job `needs` this long.
     fn is_overdue(&self, now: Instant, needs: Duration) -> bool {
         now - self.since > needs * 3 / 2 + Duration::from_secs(1)
     }
 
-    /// So slow that its slot no longer counts as capacity.
+    /// Whether the worker is so slow that its slot no longer counts as capacity.
     fn is_stuck(&self, now: Instant, needs: Duration) -> bool {
         now - self.since > needs * 3 + LEASE
     }
@@ -50,7 +50,8 @@ impl Job {
         self.watched_since.get_or_insert(now);
     }
 
-    /// Whether it is older than `patience`, as is each hold on it, and none is by `worker`'s certificate.
+    /// Whether other certificates have kept the job from `worker`. The job and each lease on it
+    /// must be older than `patience`, and no lease may belong to the worker's own certificate.
     fn is_kept_from(&self, now: Instant, worker: WorkerId, patience: Duration) -> bool {
         let mut holders = self.leases.iter().map(|lease| lease.worker.certificate);
         self.open_since.is_some_and(|at| now - at > patience)
@@ -67,9 +68,10 @@ pub struct Jobs {
     timings: Timings,
     /// The latest start of a lease that has ended in a proof, and was timed.
     newest_finished_lease: Option<Instant>,
-    /// As of the last [`Self::estimate`].
+    /// The pace as of the last [`Self::estimate`].
     pace: Pace,
-    /// How long one certificate may keep a job from an idle one. Its holder can bend the pace.
+    /// How long one certificate may keep a job from an idle one. This does not follow the measured
+    /// pace, which a dishonest prover can slow down.
     patience: Duration,
     deadline: Duration,
 }
@@ -207,7 +209,8 @@ impl Jobs {
         let took = took.max(now - since.unwrap_or(now));
         let watched_since = job.watched_since.zip(prover).map(|(at, it)| at.max(it.known_since));
         let watched = now - watched_since.unwrap_or(now);
-        // A hang says nothing of the pace, and could shut admission so that nothing else is timed.
+        // A job whose prover hung is not timed. It could close admission, and then no new job would
+        // correct the pace.
         if job.is_telling && !prover.is_some_and(|prover| prover.hung_within(now, took)) {
             // Time that this builder did not see pass may be a hang too, or a lie.
             let is_seen = took <= watched + LEASE;

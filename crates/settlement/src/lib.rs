@@ -3,8 +3,9 @@
 //! Every builder runs a [`Pipeline`]. All of them hear from the provers and keep verified proofs of
 //! batches; the one that leads also grants leases, forms groups and posts. Nothing here is stored:
 //! after a restart the batches are built again, the provers hand their proofs over again, and the
-//! ledger says what is next. The sequencers admit by a [`Gate`], from that builder's [`Outlook`].
-//! `docs/architecture.md` has the rules, and `docs/spec/limits.md` their values.
+//! ledger says what is next. The leading builder sends its [`Outlook`] to the sequencers, whose
+//! [`Gate`] uses it to admit actions. `docs/internals/settlement.md` explains the rules, and
+//! `docs/spec/limits.md` has their values.
 //!
 //! The decisions are made in modules with no clock or I/O. `pipeline`, `service` and `poster` feed them.
 

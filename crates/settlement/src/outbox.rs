@@ -12,7 +12,7 @@ const ROUND_POSTS_MAX: usize = 16;
 /// One encoding for the ledger, which goes in one piece or more.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Post {
-    /// Of the batch with this number.
+    /// The data of the batch with this number.
     Data(u64),
     /// The proof that this job made.
     Group(JobId),
@@ -58,7 +58,8 @@ struct Sent {
 pub struct Outbox(BTreeMap<Post, Sent>);
 
 impl Outbox {
-    /// Records the ledger's `answers` to the pieces of `post`. Even a refusal stands for this block.
+    /// Records the ledger's `answers` to the pieces of `post`. Even a refused post is not sent
+    /// again before the next block.
     pub fn sent(&mut self, post: Post, ids: Vec<Hash>, answers: &[Progress]) {
         self.0.insert(post, Sent { ids, standing: Standing::of(answers) });
     }

@@ -13,7 +13,8 @@ use crate::speed::{Pace, Work};
 pub const BUDGET_BLOCKS: u32 = DEADLINE_BLOCKS * 44 / 100;
 /// Up to two blocks for the batch to seal and then wait for a block, and three on top.
 const FIXED_BLOCKS: u32 = 5;
-/// Of a builder's memory, for a full batch until it is proven, and from then until it is final.
+/// The memory that a full batch takes in a builder until it is proven. The next constant is for the
+/// time from then until it is final.
 const UNPROVEN_BYTES: f64 = 6.5e6;
 const PROVEN_BYTES: f64 = 2e6;
 /// No batch stays open for longer than this many block times.
@@ -53,9 +54,9 @@ pub struct Posting {
     pub funded_batches: u64,
     /// The time that the ledger needs to take in the built batches.
     pub backlog: Duration,
-    /// The same for one full batch.
+    /// The time that the ledger needs to take in one full batch.
     pub per_batch: Duration,
-    /// The same for a proof that its batch shares with no other.
+    /// The time that it needs for the proof of a group with only one batch.
     pub lone_proof: Duration,
     /// What reorganizations are expected to add to a post.
     pub redoing: Duration,
@@ -66,7 +67,8 @@ pub struct Posting {
 }
 
 impl Outlook {
-    /// With a healthy ledger, nothing to prove, and `slots` that take half a block for a full batch.
+    /// An outlook with a healthy ledger, nothing to prove, and `slots` that take half a block for a
+    /// full batch.
     pub fn at_rest(block_time: Duration, slots: usize) -> Self {
         let pace = Pace::of(Work::FULL, block_time / 2);
         Self {
@@ -83,13 +85,13 @@ impl Outlook {
         }
     }
 
-    /// For a builder whose disks have room for this many more `actions`.
+    /// Limits the outlook to a builder whose disks have room for this many more `actions`.
     pub fn within(self, actions: usize) -> Self {
         Self { disk_room: actions.try_into().unwrap_or(u32::MAX), ..self }
     }
 
-    /// For a builder that has this many `bytes` for unsettled batches. It can take a new one no faster
-    /// than earlier ones leave.
+    /// Limits the outlook to a builder that has this many `bytes` for unsettled batches. Such a
+    /// builder can take a new batch no faster than earlier ones leave.
     pub fn within_memory(self, bytes: u64) -> Self {
         let held = self.pool.pace.time_for(Work::FULL).mul_f64(UNPROVEN_BYTES / bytes as f64)
             + (self.aggregating + self.block_time * FIXED_BLOCKS)
@@ -137,14 +139,15 @@ impl Outlook {
         self.working_time().saturating_sub(self.own_group())
     }
 
-    /// Of building a batch, proving it and posting its data, with nothing in its way.
+    /// The pace of building a batch, proving it and posting its data, if it waits in no queue.
     pub(crate) fn own_pace(&self) -> Pace {
         self.build_pace
             + self.pool.pace
             + Pace::of(Work::FULL, self.posting.unwrap_or_default().per_batch)
     }
 
-    /// To make and post the proof of the next action's group, which may hold no other batch.
+    /// The time to make and post the proof of the next action's group, which may hold no other
+    /// batch.
     fn own_group(&self) -> Duration {
         let Posting { lone_proof, redoing, .. } = self.posting.unwrap_or_default();
         self.aggregating + lone_proof + redoing
@@ -155,8 +158,9 @@ impl Outlook {
         self.working_time() + self.block_time * FIXED_BLOCKS
     }
 
-    /// The most from a batch's sealing to its posting. An inbox entry waits behind all that has been
-    /// admitted, and freezes the rollup if it is late. So half of the exit delay is slack too.
+    /// The most time allowed from a batch's sealing to its posting. An inbox entry waits behind all
+    /// that has been admitted, and freezes the rollup if it is late. So half of the exit delay is
+    /// slack too.
     pub(crate) fn working_time(&self) -> Duration {
         let half_blocks = self.exit_delay.saturating_sub(FIXED_BLOCKS);
         self.block_time * half_blocks.min(2 * (BUDGET_BLOCKS - FIXED_BLOCKS)) / 2

@@ -91,7 +91,8 @@ impl Pipeline {
                 ),
                 rows: (self.shared.setup.verifier.rows)(statement),
             };
-            // A copy, as the allocator would not take back what the buffer has to spare.
+            // The bytes are copied, because the allocator would not take back the buffer's spare
+            // capacity.
             (built, Bytes::copy_from_slice(&witness.encode()))
         });
         let State { tracker, pending_proofs } = &mut *self.shared.state.lock();
@@ -106,7 +107,7 @@ impl Pipeline {
         self.shared.state.lock().pending_proofs.bytes() as u64
     }
 
-    /// What admitting and sealing go by.
+    /// The estimates by which the sequencers admit actions and seal batches.
     pub fn outlook(&self) -> Outlook {
         self.shared.state.lock().tracker.outlook(Instant::now())
     }

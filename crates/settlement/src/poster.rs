@@ -16,7 +16,8 @@ use crate::outbox::{Outbox, Post};
 use crate::shared::{Setup, Shared};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// One at a time, a full block would need each post replicated and synced within 55 ms.
+/// Posts are sent in parallel. If they went one at a time, each would have to be replicated and
+/// synced within 55 ms to fill a block.
 const POSTS_AT_ONCE: usize = 8;
 /// The ledger drops unsettled data when the operator's key changes, though its pieces still count as
 /// included. So a group that has waited this long is sent afresh with its data, which costs no gas.

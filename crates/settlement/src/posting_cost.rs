@@ -3,22 +3,22 @@
 use veil_chain::{LONE_BATCH_BYTES, Limits, gas};
 use veil_protocol::RulesVersion;
 
-/// Of a swap whose signatures are both in the proof.
+/// The posted size of a swap whose signatures are both in the proof.
 pub const ACTION_BYTES: u64 = 162;
 /// What each leg adds whose signature the ledger checks itself.
 const LONG_LEG_BYTES: u64 = 72;
 /// A batch's head, and its share of the rest of a full group's proof.
 const SHARE_BYTES: u64 = 25_000;
-/// The same under the third rules, whose proofs are stronger and whose groups hold half as many.
+/// That share under the third rules, whose proofs are stronger and whose groups hold half as many.
 const THIRD_SHARE_BYTES: u64 = 52_000;
 
 #[derive(Debug, Clone, Copy)]
 pub struct PostingCost {
-    /// With its share of a full group's proof.
+    /// The batch's size with its share of a full group's proof.
     pub bytes: u64,
-    /// Without any proof.
+    /// Its size without any proof.
     data_bytes: u64,
-    /// At most, however small its group and the ledger's posts are.
+    /// The most that it can cost, however small its group and the ledger's posts are.
     pub fee_tokens: u128,
 }
 

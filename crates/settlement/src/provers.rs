@@ -18,8 +18,8 @@ const MEMORY: Duration = Duration::from_secs(3600);
 /// How long a prover gets no jobs after a wrong proof, and no groups after holding one up.
 const BAR: Duration = Duration::from_secs(120);
 
-/// One run of a prover. Whoever has a certificate can name as many runs as they like, so no rule that
-/// guards against a prover may go by the run alone.
+/// One process of a prover, which is called a run. Whoever has a certificate can invent any number
+/// of runs, so a rule that guards against a dishonest prover must look at the certificate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct WorkerId {
     /// The start of its fingerprint.
@@ -35,7 +35,7 @@ impl WorkerId {
 
 #[cfg(test)]
 impl From<u64> for WorkerId {
-    /// With a certificate of its own.
+    /// Makes a worker that shares its certificate with no other.
     fn from(certificate: u64) -> Self {
         Self { certificate, run: 0 }
     }
@@ -146,7 +146,7 @@ impl Provers {
         prover.state(now) == ProverState::Up
     }
 
-    /// For a wrong proof.
+    /// Bars `worker` from jobs, because it has returned a wrong proof.
     pub fn bar(&mut self, now: Instant, worker: WorkerId) {
         self.update(worker, |prover| prover.bar(now));
         if Self::certificate_barred_at(&self.wrong, now, worker.certificate).is_none() {
@@ -163,8 +163,9 @@ impl Provers {
                 && Self::certificate_barred_at(&self.wrong, now, worker.certificate).is_some())
     }
 
-    /// One bad run may be one bad machine among copies of a folder. A second bars all that have
-    /// not shown that they deliver, so that a new name is no way out.
+    /// A single run with a wrong proof may be one bad machine among several that share a
+    /// certificate. After a second, all of the certificate's runs that have not delivered a good
+    /// proof are barred, so that a new name does not escape the bar.
     fn certificate_barred_at(
         wrong: &BTreeMap<WorkerId, Instant>,
         now: Instant,
@@ -221,7 +222,7 @@ impl Provers {
         }
     }
 
-    /// For a batch's first proof, when a full one takes a `round`.
+    /// Records the first proof of a batch. `round` is the time that a full batch takes to prove.
     pub fn note_proof(&mut self, now: Instant, certificate: u64, work: Work, round: Duration) {
         let last = self.outputs.get(&certificate);
         let (round_began, in_round) = match last {
@@ -232,7 +233,7 @@ impl Provers {
         self.outputs.insert(certificate, Output { round_began, in_round, in_best_round });
     }
 
-    /// By certificate.
+    /// The slots that each certificate claims.
     fn claimed_slots(&self, now: Instant) -> BTreeMap<u64, usize> {
         let mut claimed = BTreeMap::<_, usize>::new();
         for (worker, prover) in self.up(now) {
@@ -241,7 +242,8 @@ impl Provers {
         claimed
     }
 
-    /// Every later batch waits for a group, so one that has held a group up gets none while others can.
+    /// Every later batch waits for a group, so a prover that has held up a group gets no more while
+    /// other provers can take them.
     pub fn may_aggregate(&self, now: Instant, worker: WorkerId) -> bool {
         self.get(worker).is_some_and(|prover| !prover.holds_up_groups(now))
             || self.up(now).all(|(_, other)| other.holds_up_groups(now) || !other.delivers)

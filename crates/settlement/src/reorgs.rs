@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use veil_protocol::Height;
 
 const WINDOW_BLOCKS: Height = 16;
-/// The deadline's slack covers this many.
+/// The slack in the deadline covers this many setbacks, so they do not affect admission.
 const FREE_SETBACKS: u32 = 6;
 /// An undone post loses the block that it was in, and the next, which is made before it can come again.
 const BLOCKS_PER_SETBACK: u32 = 2;

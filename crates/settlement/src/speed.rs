@@ -21,17 +21,17 @@ impl Work {
     pub const FULL: Self = Self::of(BATCH_ACTIONS_MAX, 0);
     pub const FULL_GROUP: Self = Self::of_group(GROUP_ROWS_MAX);
 
-    /// Of proving a batch, in actions. Even the smallest proof costs about as much as 50.
+    /// The work of proving a batch, in actions. Even the smallest proof costs about as much as 50.
     pub const fn of(actions: usize, inbox_entries: usize) -> Self {
         Self((50 + actions + inbox_entries / 8) as u32)
     }
 
-    /// Of aggregating one group.
+    /// The work of aggregating one group.
     pub const fn of_group(rows: usize) -> Self {
         Self::of_rows(rows.next_power_of_two())
     }
 
-    /// Of aggregating, in groups with no padding.
+    /// The work of aggregating `rows`, in groups with no padding.
     pub const fn of_rows(rows: usize) -> Self {
         Self(rows.div_ceil(128) as u32)
     }
@@ -81,7 +81,8 @@ impl std::ops::Add for Pace {
     }
 }
 
-/// Recent timings. Old ones lapse, or one bad spell could keep admission shut with nothing to time.
+/// Recent timings. Old ones expire. Otherwise one slow period could keep admission closed, and no
+/// new job would correct the pace.
 pub struct Timings {
     samples: VecDeque<(Instant, Work, Pace)>,
     lifetime: Duration,

@@ -17,12 +17,12 @@ pub struct Stamps {
 }
 
 impl Stamps {
-    /// For a run that began at `since`.
+    /// Makes the stamps of a run that began at `since`.
     pub fn new(since: Instant) -> Self {
         Self { since, first: rand::random() }
     }
 
-    /// For a reply that is made `now`.
+    /// The stamp for a reply that is made `now`.
     pub fn at(&self, now: Instant) -> u64 {
         self.first.wrapping_add((now - self.since).as_millis() as u64)
     }

@@ -3,9 +3,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-/// The quickest of these counts, as a ledger that changes its leader also makes one slow.
+/// The quickest of this many rounds counts, because a change of the ledger's leader also slows a
+/// round.
 const SAMPLES: usize = 3;
-/// Less says more about the round trip than about the bandwidth.
+/// A smaller transfer says more about the round trip than about the bandwidth.
 const TELLING_BYTES: u64 = 32 << 10;
 /// What a call may take on any link.
 const CALL_TIME: Duration = Duration::from_millis(25);
@@ -27,7 +28,8 @@ impl Uplink {
         }
     }
 
-    /// Posts alone would show a slow link only after a burst was admitted, and a mended one never.
+    /// Whether to measure the link with a probe. Posts alone would show a slow link only after a
+    /// burst had been admitted, and would never show that it had recovered.
     pub fn wants_probe(&self, now: Instant) -> bool {
         self.samples.len() < SAMPLES || self.sampled_at.is_none_or(|at| now - at >= PROBE_INTERVAL)
     }

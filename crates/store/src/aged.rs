@@ -61,7 +61,7 @@ pub fn note_tree(
     Ok(tree)
 }
 
-/// Those of the subtree that begins at `start`.
+/// The leaves of the subtree that begins at `start`.
 fn leaves(aged: &Aged, start: u64) -> Vec<Commitment> {
     let mut bytes = vec![[0; 32]; SUBTREE_LEAVES.min(aged.count - start) as usize];
     stream("veil/aged-leaves", aged, start * 32).fill(bytes.as_flattened_mut());

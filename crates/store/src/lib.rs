@@ -2,8 +2,8 @@
 //!
 //! A sequencer has a [`SpentSet`], which only says which nullifiers are spent. An auditor has a
 //! [`NullifierSet`], which is that with its Merkle tree. A builder has [`Trees`], which add the
-//! [`NoteTree`], and turn inbox entries and actions into provable batches. [`Ids`] is for the
-//! outcomes of ended orders.
+//! [`NoteTree`], and turn inbox entries and actions into provable batches. [`Ids`] stores the
+//! outcomes of ended orders. `docs/spec/storage.md` describes the files.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 

@@ -3,8 +3,7 @@
 //! [`Purse`] is the core: it signs actions and keeps track of notes, in memory and with no I/O.
 //! [`Scanner`] rebuilds notes from the ledger. [`Wallet`] joins the two with an encrypted directory
 //! and the network, for one command at a time. [`trader::Trader`] has its orders, and [`Daemon`]
-//! keeps both running.
-//! `docs/wallet.md` shows how to use each.
+//! keeps both running. `docs/rust.md` says when to use each.
 
 mod amount;
 mod best_price;

@@ -35,7 +35,7 @@ impl LedgerClient {
         self.commit_anonymously(Call::Compensate(claim)).await
     }
 
-    /// The same for a leg that spent a note of a line.
+    /// Claims the compensation for a leg that spent a note of a line.
     pub async fn compensate_line(
         &self,
         claim: LineCompensationClaim,

@@ -9,7 +9,8 @@ use parking_lot::Mutex;
 use tonic::Request;
 use tonic::metadata::MetadataValue;
 
-/// With it, a node asks a follower to pass its write on to the leader, as is done for any wallet.
+/// With this header, a node asks a follower to pass its write on to the leader, as is done for any
+/// wallet.
 pub const PASS_ON_HEADER: &str = "veil-pass-on";
 /// Then the leader is tried again, which takes seconds if its link is still silent.
 const LASTS: Duration = Duration::from_secs(60);

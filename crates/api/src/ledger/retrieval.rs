@@ -37,7 +37,7 @@ pub struct Filter {
     /// The length of the encoded [`ScanBatch`].
     bytes: u32,
     pub inbox_cursor: u64,
-    /// Of each deposit's account, each exit's nullifier and each leg's key.
+    /// The fingerprints of each deposit's account, each exit's nullifier and each leg's key.
     pub fingerprints: Vec<Fingerprint>,
     /// The batch's [`scan_digest`], which a reply has beside the filter.
     #[borsh(skip)]

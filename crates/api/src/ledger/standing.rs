@@ -31,7 +31,7 @@ pub struct ReceiptStanding {
 impl LedgerClient {
     /// Reads the ledger and sends nothing, though the ledger learns which batch is of interest.
     pub async fn standing(&self, promise: &Promise) -> Result<ReceiptStanding, LedgerError> {
-        // In this order, a batch that becomes final in between is still found.
+        // The headers are read first, so that a batch that becomes final in between is still found.
         let headers = self.latest_headers().await?;
         let position = promise.legs.first().map_or(0, |leg| leg.position);
         let last = headers.last().map(|head| &head.rollup);
@@ -77,7 +77,8 @@ fn settled(promise: &Promise, kept: Vec<Promise>, block: Height) -> ReceiptStand
 
 /// `headers` ends at the head, and reaches back past the last final block.
 fn unsettled(promise: &Promise, headers: &[Header]) -> ReceiptStanding {
-    // As the ledger does, it goes by positions. A batch of the same number may be another.
+    // Like the ledger, this goes by the notes' positions. A different batch may have the same
+    // number.
     let includes = |header: &Header| match promise.legs.first() {
         Some(leg) => header.rollup.notes.leaves() > leg.position,
         None => header.rollup.batches > promise.batch,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout_at};
 use tonic::{Code, Status};
 
-/// With fewer, one liar could be half of them.
+/// With fewer replicas, one liar could be half of them.
 pub(super) const VOTERS_MIN: usize = 3;
 /// One more replica is asked after this much silence.
 const HEDGE_DELAY: Duration = Duration::from_millis(300);
@@ -132,7 +132,7 @@ impl<T> Ballots<T> {
         self.0.iter().flatten().flatten()
     }
 
-    /// Those that have said the same as `voter`. To refuse the request is an answer too.
+    /// The replicas that gave the same answer as `voter`. A refusal counts as an answer.
     fn allies_of(&self, voter: usize, agree: impl Fn(&T, &T) -> bool) -> Vec<usize> {
         let is_ally = |other: &usize| match (&self.0[voter], &self.0[*other]) {
             (Some(Ok(own)), Some(Ok(other))) => agree(own, other),

@@ -43,7 +43,7 @@ pub struct Guest {
     /// What is heard for it has this number, which must not be that of one of the link's own keys.
     pub number: usize,
     pub key: Arc<SigningKey>,
-    /// With one, `key` is its delegate's.
+    /// If there is a mandate, `key` is the key of its delegate.
     pub mandate: Option<Arc<Mandate>>,
 }
 
@@ -90,7 +90,7 @@ impl Link {
         let _ = self.queue.try_send(vec![Queued { trader, guest: None, message }]);
     }
 
-    /// The same for the `messages` of guests. No other message comes between them.
+    /// Sends `messages` on behalf of guests. No other message comes between them.
     pub fn send_as(&self, messages: Vec<(Guest, ToExchange)>) {
         let queued = |(guest, message): (Guest, _)| Queued {
             trader: guest.number,

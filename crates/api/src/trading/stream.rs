@@ -19,7 +19,8 @@ use super::wire::{Challenge, MESSAGE_BYTES_MAX, MESSAGE_ITEMS_MAX, Rejection};
 pub struct Member {
     pub url: NodeUrl,
     pub exchange: ExchangeId,
-    /// Those of all of the exchange's members. The node at `url` must have a certificate for one.
+    /// The names of all of the exchange's members. The node at `url` must have a certificate for
+    /// one.
     pub names: Vec<String>,
 }
 

@@ -29,7 +29,7 @@ pub struct Files {
 struct Header {
     head: BatchHead,
     items: Frontier,
-    /// Of all groups but a last one that is not full.
+    /// The roots of all groups, except a last one that is not full.
     group_roots: Vec<Digest>,
     /// For each group, the bytes and the nullifiers of the groups up to its end.
     group_ends: Vec<(u32, u64)>,

@@ -24,9 +24,10 @@ use super::wanted::Wanted;
 
 /// The leaves of the tree of batches. They outlast the batches' own files.
 const DIGESTS_FILE: &str = "digests";
-/// The one that grows, and one that was fetched again.
+/// A builder always keeps the window that is growing, and one that was fetched again.
 const WINDOWS_MIN: usize = 2;
-/// Between two looks at the disk, after a failure, and after a window that was fetched again.
+/// The pause between two looks at the disk, after a failure, and after a window that was fetched
+/// again.
 const PAUSE: Duration = Duration::from_secs(1);
 
 pub struct Follower {
@@ -98,7 +99,7 @@ impl Follower {
         }
     }
 
-    /// Takes up what is on disk, as far as the ledger bears it out.
+    /// Loads what is on disk, as far as it matches the ledger.
     async fn open(&mut self, ledger: &LedgerClient) -> io::Result<File> {
         let dir = &self.files.dir;
         fs::create_dir_all(dir)?;
@@ -148,7 +149,7 @@ impl Follower {
         Ok(())
     }
 
-    /// For a window that has just been fetched again.
+    /// Saves the items that wallets have asked for, from a window that has just been fetched again.
     pub(super) fn keep_wanted(&self, window: u64) -> io::Result<()> {
         let awaited = self.wanted.lock().awaited_in(window);
         for places in awaited {

@@ -16,7 +16,7 @@ use veil_disk::tiered::{self, Part};
 use veil_disk::{free_disk_bytes, owner};
 use veil_replication::Replica;
 
-/// Between two looks at the archive, beside a multiple of the time that the last took.
+/// The pause between two checks of the archive. A multiple of the last check's duration is added.
 const PAUSE: Duration = Duration::from_secs(1);
 const PAUSE_PER_LOOK: u32 = 20;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
@@ -198,7 +198,8 @@ impl Mover {
                     "{path} is missing, and {why}; check that its disk is mounted, and listed in `cold.dirs`"
                 ))
             };
-            // Twice, lest a mount point with no disk on it fill the disk that it lies on.
+            // Twice the space is required, so that an unmounted directory does not fill the disk
+            // under it.
             let dir = self.blocking(move |mover| Ok(mover.roomiest(2 * bytes_left))).await?;
             let dir = dir.ok_or_else(|| missing("no listed disk has room to fetch all that is"))?;
             let mut bytes = None;

@@ -65,7 +65,7 @@ pub struct StoredBlock {
     first_transaction: u64,
 }
 
-/// A settled batch, short of its bytes.
+/// A settled batch, without its bytes.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct StoredBatch {
     pub settlement: Settlement,
@@ -150,7 +150,7 @@ impl Archive {
         &self.inbox
     }
 
-    /// Of the last final block.
+    /// The height of the last final block.
     pub fn height(&self) -> Height {
         self.blocks.count() as Height
     }

@@ -9,7 +9,7 @@ use veil_protocol::{AccountId, Height};
 
 use crate::archive::Records;
 
-/// Whose each record of a file is.
+/// The owner of each record in a file.
 #[derive(Default)]
 pub(super) struct Owners {
     pub(super) fingerprints: Vec<Fingerprint>,

@@ -87,7 +87,7 @@ impl Index {
         blocks.take_while(|height| *height <= last).take(SEARCHED_BLOCKS_MAX + 1).collect()
     }
 
-    /// The same, of those that have movements.
+    /// Like `blocks_used_by`, but only among the blocks whose movements were recorded.
     fn blocks_recording(&self, sender: &AccountId, after: Height) -> Vec<Height> {
         let (owners, wanted) = (self.movements.read(), Fingerprint::from(sender));
         let recorded = owners.blocks_after(after).filter(|(_, owners)| owners.contains(&wanted));

@@ -24,9 +24,9 @@ const FILE: &str = "ledger";
 const VERSION: u8 = 5;
 /// What the third version adds at the end, as it stands for an earlier one: no movements and no marks.
 const THIRD_PARTS: [u8; 12] = [0; 12];
-/// The same for the fourth: nothing is barred or dropped.
+/// What the fourth version adds: nothing is barred or dropped.
 const FOURTH_PARTS: [u8; 12] = [0; 12];
-/// The same for the fifth: the format level is the first, and no volume is full.
+/// What the fifth version adds: the format level is the first, and no volume is full.
 const FIFTH_PARTS: [u8; 8] = [FIRST_LEVEL as u8, 0, 0, 0, 0, 0, 0, 0];
 
 /// How far back a starting replica reads to learn which transactions were included: a day.

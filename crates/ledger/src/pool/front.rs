@@ -1,4 +1,5 @@
-//! The way past a pool that is full of remedies which will fail (rule K4).
+//! Lets a valid remedy, such as an exit or a challenge, into a pool that is full of invalid ones
+//! (rule K4).
 //!
 //! A refusal is free, so anyone can fill the pool with invalid exits. A remedy that finds it full is
 //! tried against the head, and goes to the front of the queue if it works. It is then sure to take
@@ -33,7 +34,8 @@ impl Front {
         queue: &VecDeque<Signed>,
         verifier: &Verifier,
     ) -> Option<usize> {
-        // Or a flood could put one that fails at the head, and pass those behind it for ever.
+        // Otherwise a flood could put one that fails at the head, and pass those behind it for
+        // ever.
         let overtakes = self.trial.charter().version() < RulesVersion::Fourth;
         while let Some(waiting) = queue.get(self.length) {
             match self.take(waiting, verifier) {

@@ -4,7 +4,8 @@ use veil_chain::{Call, Signed};
 
 /// With those that went to the front, remedies may fill this many times their room.
 pub(super) const OVERFLOW: u64 = 2;
-/// The same under the fourth rules, with those that won a place by lot. Ordinary calls get as much more.
+/// That limit under the fourth rules, which includes the winners of the lottery. Ordinary calls get
+/// the same extra room.
 pub(super) const OVERFLOW_BY_LOT: u64 = 4;
 
 /// Each kind of transaction has its own room, so that a flood of one cannot keep another out.

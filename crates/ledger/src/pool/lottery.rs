@@ -1,4 +1,4 @@
-//! The way into a pool that a flood of calls keeps full (rule K5).
+//! A lottery for the places in a pool that a flood of calls keeps full (rule K5).
 //!
 //! Accounts and gas are free, so no rank tells an owner from a flood, and whoever is quickest would
 //! take every place that a block frees. So the last places go by lot, at odds that halve as they fill.

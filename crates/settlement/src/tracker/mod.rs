@@ -49,7 +49,8 @@ pub struct Tracker {
     pub out_of_order: u64,
     /// A proven batch whose witness is kept, for workers that have yet to show that they deliver.
     trial_batch: Option<u64>,
-    /// Of the last full batch. They depend on the rules, and on the kinds of notes that traders hold.
+    /// The costs of the last full batch. They depend on the rules, and on the kinds of notes that
+    /// traders hold.
     full_cost: PostingCost,
     full_rows: usize,
     exit_delay: Height,
@@ -226,7 +227,8 @@ impl Tracker {
         let rows: usize = ungrouped.map(|(_, batch)| batch.built.rows).sum();
         pool.backlog += pool.group_pace.time_for(Work::of_rows(rows));
 
-        // With the group in hand, so that aggregators that hang look ever slower.
+        // This includes the group that is being aggregated, so that aggregators that hang look ever
+        // slower.
         let own_group =
             Work::of_group((rows + self.full_rows).min(self.rhythm.rows_max(pool.group_pace)));
         let in_hand = self.groups.line(included).find(|group| group.proven_at.is_none());
@@ -280,7 +282,8 @@ impl Tracker {
         self.age_of(now, self.ledger().included + on_their_way as u64)
     }
 
-    /// By ledger height, which survives a restart, and by the clock, which runs while the ledger stalls.
+    /// The age is measured both by the ledger's height, which survives a restart, and by the clock,
+    /// which runs while the ledger stalls.
     fn age_of(&self, now: Instant, first: u64) -> Duration {
         let Some((_, oldest)) = self.batches.range(first..).next() else {
             return self.building.in_hand(now);
@@ -318,7 +321,8 @@ impl Tracker {
         is_done && !self.dispatcher.wants(id) && !(on_trial && self.knows(id))
     }
 
-    /// Of the built batches that are in no block, with their proofs. Those in no group yet count as one.
+    /// The size of the built batches that are in no block, with their proofs. Those that are in no
+    /// group yet count as one group.
     fn bytes_waiting(&self) -> u64 {
         let included = self.ledger().included;
         let groups = self.groups.line(included).map(|group| group.id.batches());

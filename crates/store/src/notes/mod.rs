@@ -43,7 +43,7 @@ struct Part {
 }
 
 impl NoteTree {
-    /// On disk, rounded up.
+    /// The disk space that a leaf takes, rounded up.
     pub(crate) const BYTES_PER_LEAF: u64 = 35;
 
     /// A tree that leaves no file behind, with room for about this many `leaves` after its `base`.

@@ -24,7 +24,7 @@ type Checksum = [u8; 4];
 #[derive(Debug, Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Seal {
     pub count: u64,
-    /// Of the checksums, and then of the keys that are too few for one.
+    /// The hash of the checksums, and then of the last keys, which are too few to have a checksum.
     hash: [u8; 32],
 }
 

@@ -50,7 +50,7 @@ impl KeyFile {
         Self::open(path, aged.count + 1)
     }
 
-    /// As [`Self::create`], with no care for a crash.
+    /// Like [`Self::create`], but not safe against a crash.
     pub fn write_new(place: &Place, source: &impl KeySource, count: u64) -> io::Result<Self> {
         let new = Self { file: place.create(DRAFT)?, seed: None };
         new.file.write(0, &borsh::to_vec(&(MAGIC, VERSION))?)?;

@@ -123,7 +123,7 @@ These are in the order of their files' names.
 - [A leader whose text log blocked was never replaced](frozen_disk_keeps_leader.md)
 - [Sequencers wait for ever for a fence on a frozen rollup](frozen_fence_never_ends.md)
 - [At 4,096 quotes, one new name failed the whole call](full_board_keeps_old_quotes.md)
-- [A gateway that has seen lost final blocks lets trading go on](gateway_misses_lost_blocks.md)
+- [A gateway that had seen lost final blocks let trading go on](gateway_misses_lost_blocks.md)
 - [A gateway's restart during a `replace` lost the order](gateway_outage_loses_replaced_order.md)
 - [A new governor voided the revocations of an unfinished move](governor_replaced_during_move.md)
 - [81 small orders locked a whole wallet](grid_locks_wallet.md)
@@ -237,6 +237,7 @@ These are in the order of their files' names.
 - [In a market with a lot, four small trades ended a large quote](lot_ends_large_quote.md)
 - [The sample maker stopped quoting when its exchange was removed](maker_outlives_exchange.md)
 - [A malformed write was told to try again](malformed_write_called_unavailable.md)
+- [The test of mandates waited for the wrong quote](mandate_test_hears_wrong_quote.md)
 - [Another device's fills lack their order once many orders have traded](many_orders_unnamed.md)
 - [An old ledger log replayed into other blocks](marked_key.md)
 - [A stranger's 64 bytes kept an upgraded ledger or exchange from starting](marked_signature.md)
@@ -343,6 +344,9 @@ These are in the order of their files' names.
 - [The feed never told that `replace` ended a quote](replaced_quote_not_told.md)
 - [A ledger replica can guess a withdrawal's block](replica_guesses_withdrawal.md)
 - [A setting within `limit` was done with less than `amount` open](reprice_of_matched_quote.md)
+- [A flood of requests holds up every exchange's verdicts](requests_hold_up_the_publisher.md)
+- [An ordinary requote fires other traders' stops](requote_fires_stops.md)
+- [The rerun of a killed `mandate` cancelled it, and said that it was done](rerun_cancels_mandate.md)
 - [The rerun of a killed `cancel --all` listed no orders](rerun_of_cancel_lists_nothing.md)
 - [A rerun was refused as cancelled, although nobody had cancelled it](rerun_refused_as_cancelled.md)
 - [A rerun of a paid withdrawal said `failed`](rerun_says_failed.md)

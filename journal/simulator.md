@@ -91,3 +91,17 @@ Seeds 0 to 9,999 then ran on 1c766de, and **six failed**. None lost a receipt or
 | 3486 | Trades are refused with no provers | Seven got receipts. We think that a builder woke from a pause, and took check-ins that had waited in its sockets for new ones |
 
 An earlier build gave 24 of the resends in 5488 no answer within the deadline.
+
+## How much the quick set owes to chance
+
+A change to the nodes gives each seed a new trace, so a seed that passes in most traces still fails some submission. A model played the quick set's schedules again with `--luck`.
+
+| Schedules | Traces that failed |
+|---|---|
+| 1467 | 3 of 18, before [its fix](bugs/abandoned_resends_fill_link.md) |
+| 1124 | 5 of 64, before [its fix](bugs/parked_resends_fill_log.md) |
+| 24 other bursts and named seeds | 1 of 290, which was of seed 1460 and looked like those of 1124 |
+| The 225 others that must pass | 0 of 675 |
+
+The nodes used to read the real machine's memory, and sized caches and slots by it. They are now given a fixed amount. A trace was then the same with other cores, paths, file systems, limits on files and address layouts.
+A build for another processor was not compared.

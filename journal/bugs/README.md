@@ -26,6 +26,7 @@ The 62 bugs that were known at commit beddc04 have files named `known-N`, except
 These are in the order of their files' names.
 
 - [Resends that nobody waited for kept new trades off a slow link](abandoned_resends_fill_link.md)
+- [Resends that fell due together held up receipts in a slow log](parked_resends_fill_log.md)
 - [An interrupted `cluster add` could not be run again](add_cannot_be_rerun.md)
 - [Preparing the move of every member began the chain again](all_moves_prepared.md)
 - [A flipped bit in the ledger's archive was copied until no sound replica was left](archive_damage_copied.md)

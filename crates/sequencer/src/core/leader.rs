@@ -5,7 +5,8 @@ use std::io;
 use std::time::Instant;
 
 use veil_api::limits::{
-    ENTRY_ACTIONS_MAX, HELD_ACTIONS_MAX, OVERLOAD_MEMORY, PULSE, SMALL_ENTRY_ACTIONS, worth_sending,
+    CREDIT_TIME, ENTRY_ACTIONS_MAX, HELD_ACTIONS_MAX, OVERLOAD_MEMORY, PULSE, SMALL_ENTRY_ACTIONS,
+    worth_sending,
 };
 use veil_api::sequencer::LeaderTerms;
 use veil_monitor::Stage;
@@ -108,6 +109,8 @@ impl Leader {
         let unix_seconds = admission.unix_time().as_secs();
         let doubt = admission.doubt(ordering, now);
         self.triage.doubt = doubt.map(|cause| cause.retry_after(admission.block_time()));
+        self.triage.is_log_behind =
+            self.in_log.front().is_some_and(|(proposed_at, _)| now > *proposed_at + CREDIT_TIME);
         let mut limit = 0;
         let mut admit = |in_flight| {
             // Credit keeps far below this, unless gateways are very many or ignore it.

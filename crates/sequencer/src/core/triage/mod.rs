@@ -24,6 +24,10 @@ use super::messages::{Request, StreamId};
 use crate::ordering::{Entry, OrderingState, PREFETCHED_ACTIONS, Verdict};
 use crate::parcel::{ActionId, ActionRef, LegHeader};
 
+/// How many refusals may be in a log that is behind, before parked resends get no more. Those take no
+/// credit and fall due together, so they would hold up every receipt for seconds.
+const REFUSALS_IN_SLOW_LOG: usize = 16;
+
 /// What is kept of a request until it is answered.
 pub struct Ticket {
     pub stream: StreamId,
@@ -69,6 +73,8 @@ pub struct Triage {
     doomed_since: Instant,
     /// While it is set, the log may not be the chain's, so nothing is decided from it.
     pub doubt: Option<Refusal>,
+    /// Whether entries wait long for the log.
+    pub is_log_behind: bool,
     /// For the log, in order. Each must come back through [`Self::logged`].
     pub for_log: VecDeque<(Entry, Logged)>,
     /// Ready to be answered.
@@ -98,6 +104,7 @@ impl Triage {
             doomed: Default::default(),
             doomed_since: now,
             doubt: None,
+            is_log_behind: false,
             for_log: VecDeque::new(),
             decided: Vec::new(),
         }
@@ -266,11 +273,11 @@ impl Triage {
         refusal: Refusal,
     ) -> io::Result<()> {
         request.resend = self.has_copies(&request);
+        let must_give_way = self.is_log_behind && request.place.is_some();
+        let most = if must_give_way { REFUSALS_IN_SLOW_LOG } else { LOGGED_REFUSALS_MAX };
         if !request.resend {
             self.decide(request.ticket, Verdict::Refused(refusal));
-        } else if self.declined < LOGGED_REFUSALS_MAX
-            && self.rations.grant(ordering, &request.ticket.action)?
-        {
+        } else if self.declined < most && self.rations.grant(ordering, &request.ticket.action)? {
             self.declined += 1;
             self.log(request, Some(refusal), true);
         } else {

@@ -297,3 +297,18 @@ fn an_offer_lapses_by_its_signed_time_though_a_gateway_drops_or_extends_the_stat
         assert_eq!(leader.placed(), [1]);
     }
 }
+
+#[test]
+fn parked_resends_that_fall_due_together_do_not_fill_a_log_that_is_behind() {
+    for (is_log_behind, logged) in [(false, 40), (true, REFUSALS_IN_SLOW_LOG)] {
+        let mut leader = Leader::new();
+        leader.triage.is_log_behind = is_log_behind;
+        for (id, heir) in leader.chain(41).iter().enumerate().skip(1) {
+            leader.send(id, heir, true);
+        }
+        leader.wait(PARKING_TIME);
+        assert_eq!(leader.triage.for_log.len(), logged);
+        let unknown = leader.answers().into_iter().filter(|(_, it)| *it == Verdict::Undecided);
+        assert_eq!(unknown.count(), 40 - logged);
+    }
+}

@@ -40,3 +40,7 @@ Its first forms passed without the fixes, because the phone signed on a note tha
 **Weighed and dropped.** Checking the successors of every move during a round is simpler, but a wallet that keeps making moves would never end a round.
 
 **What remains.** A round takes a gateway's word that a note is unspent. It also ends, and asks for another, if the desk cannot believe a receipt that the gateway shows. After a restore, an order that is placed just then could still repeat one that has traded. `no_other_device_opens_a_traded_id_again_even_if_its_gateway_hides_the_fill` plays that, and is expected to fail.
+
+## A third run
+
+All of the same 10,024 seeds passed on one build, at commit 15be04d3.

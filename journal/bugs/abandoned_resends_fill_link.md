@@ -19,6 +19,8 @@ promised of them. An older gateway ignores the field.
 
 The twelve draws include all those that had failed. The gain of [sending resends back together](abandoned_resends_fill_link.patch) is within chance, so it was left out. Refusing a resend after 1 s and not 2 s showed no gain either.
 
+On a later build, 4 of those hundred seeds broke `CapacityIsUsed`, so it is rarer and not gone. Two of them were played with four other draws each, and passed.
+
 **What failed.** The first version kept only as many ids as the stream had unanswered actions, and dropped the oldest. But some ids cross their answers on the wire, and so are never used. Each of those pushed out the id
 at the head of the line, whose answer then pushed out the next. So the whole pile could still cross the link, and 3 of 48 draws failed.
 

@@ -43,4 +43,4 @@ Two of the last six were traced, and have other causes. In both it is the links 
 Refusing a resend by its id alone was weighed and not built. A final refusal needs a tombstone, and a log entry holds the whole action, so that changes a stored format. Nor can a gateway refuse the heir of a refused action by itself, as it cannot know that
 no other action has made the same note.
 
-**Since then.** The last change of the table [has been made](abandoned_resends_fill_link.md). Ten of those hundred seeds still fail, and none of them by `CapacityIsUsed`.
+**Since then.** The last change of the table [has been made](abandoned_resends_fill_link.md). Ten of those hundred seeds still fail, and up to four of them by `CapacityIsUsed`.

@@ -17,9 +17,9 @@ At the higher rate a receipt's p99 was 200 to 500 ms. A model found four causes 
 - A worker's job has about 48 commands.
 - The window allows a round trip and 30 ms. To keep refusals within 100 ms, an overloaded exchange sheds an order after 40 ms, where it had waited 50.
 
-## Shared calls were built, and not taken
+## Shared calls
 
-[This patch](shared-calls.patch) is for the first cause. A gateway gathers reads, lists and bars into calls of up to 32, and short look-ups likewise. The leader checks a call's signatures together.
+These are for the first cause. A gateway gathers reads, lists and bars into calls of up to 32, and short look-ups likewise. The leader checks a call's signatures together.
 A question waits only while an earlier call is under way, and for at most 8 ms. It joins only a call that has not begun, so its answer is as fresh as before.
 The shared look-up asks only which nullifiers are spent, so one client's look-up in the archive cannot delay the others'.
 

@@ -9,6 +9,8 @@ const fn ms(millis: u64) -> Duration {
 
 /// The most actions, nullifiers or commitments in one public request.
 pub const MESSAGE_ITEMS_MAX: usize = 512;
+/// The most look-ups, or reads of orders, that a gateway puts into one call to the sequencers.
+pub const GATHERED_QUESTIONS_MAX: usize = 32;
 /// The most actions that a client sends at once. They cross a link of 0.5 Mbit/s in a second.
 pub const CLIENT_MESSAGE_ACTIONS: usize = 64;
 /// The most actions that one client keeps without an answer.

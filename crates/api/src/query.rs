@@ -14,7 +14,7 @@ use crate::generated::gateway::{AreLiveReply, AreLiveRequest, LookupReply, Looku
 use crate::generated::sequencer::CommitmentsRequest;
 use crate::limits::MESSAGE_ITEMS_MAX;
 
-const PATIENCE: Duration = Duration::from_secs(2);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(2);
 /// So many calls share one round trip when a wallet catches up on an order's fills.
 const LOOKUPS_AT_ONCE: usize = 32;
 
@@ -117,7 +117,7 @@ pub(crate) fn parse_items<T: BorshDeserialize>(
     items.iter().enumerate().map(parse).collect()
 }
 
-fn one_each<T>(answers: Vec<T>, asked: usize) -> Result<Vec<T>, Status> {
+pub(crate) fn one_each<T>(answers: Vec<T>, asked: usize) -> Result<Vec<T>, Status> {
     if answers.len() != asked {
         return Err(Status::internal(format!(
             "got {} answers to {asked} questions",

@@ -15,7 +15,9 @@ use veil_protocol::{
 };
 use veil_rpc::{Failover, Identity, NodeUrl};
 
-use crate::generated::gateway::{GuideRequest, SequencerStatusReply, SequencerStatusRequest};
+use crate::generated::gateway::{
+    GuideRequest, LookupRequest, SequencerStatusReply, SequencerStatusRequest,
+};
 pub use crate::generated::sequencer as proto;
 use crate::guide::Leaves;
 use crate::ledger::ProvenExcerpt;
@@ -197,6 +199,14 @@ impl SequencerClient {
             |mut node, it| async move { node.lookup(it).await },
         )
         .await
+    }
+
+    /// Whether each nullifier is spent. They must fit one message.
+    pub async fn are_spent(&self, nullifiers: &[Nullifier]) -> Result<Vec<bool>, Status> {
+        let request = &LookupRequest { nullifiers: query::encode_items(nullifiers) };
+        let ask = |mut node: Stub| async move { node.are_spent(request.clone()).await };
+        let reply = self.replicas.call_hedged(query::PATIENCE, ask).await?;
+        query::one_each(reply.into_inner().spent, nullifiers.len())
     }
 
     /// The items of the first `batches` that spent any of a few `nullifiers`.

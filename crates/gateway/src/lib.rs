@@ -15,8 +15,10 @@ mod checker;
 mod config;
 mod credit;
 mod forwarder;
+mod gatherer;
 mod last_receipt;
 mod link;
+mod lookups;
 mod node_list;
 mod order_requests;
 mod outstanding;
@@ -47,6 +49,7 @@ pub use crate::config::Config;
 use crate::forwarder::{Forwarder, Outage};
 pub use crate::last_receipt::LAST_RECEIPT;
 use crate::last_receipt::LastReceipt;
+use crate::lookups::Lookups;
 use crate::order_requests::OrderRequests;
 use crate::service::Service;
 use crate::tally::Tally;
@@ -82,11 +85,12 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         clients: Clients::new(config.limits),
         tally: Arc::new(Tally::new()),
         shutdown: shutdown.clone(),
+        lookups: Lookups::start(sequencer.clone()),
         sequencer,
-        orders: OrderRequests {
-            chain: rules.chain,
-            sequencers: OrdersClient::new(&config.sequencers, &config.identity)?,
-        },
+        orders: OrderRequests::start(
+            rules.chain,
+            OrdersClient::new(&config.sequencers, &config.identity)?,
+        ),
         forwarder,
         outage,
         fence,

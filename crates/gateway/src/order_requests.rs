@@ -12,18 +12,30 @@ use veil_market::{Fault, GatewayRequest, REQUEST_IDS_MAX};
 use veil_protocol::ChainId;
 use veil_rpc::Client;
 
-/// What a call costs a client, in actions, beside the orders that it names. It shares its signature
+use crate::gatherer::Gatherer;
+
+/// What a call costs a client, in actions, beside the orders that it names. It may share its signature
 /// check and its message to the leader with no other.
 const CALL_COST: usize = 8;
 
 pub type Answers = BoxStream<'static, Result<Packed, Status>>;
 
 pub struct OrderRequests {
-    pub chain: ChainId,
+    chain: ChainId,
     pub sequencers: OrdersClient,
+    questions: Gatherer<GatewayRequest, Vec<Packed>>,
 }
 
 impl OrderRequests {
+    pub fn start(chain: ChainId, sequencers: OrdersClient) -> Self {
+        let shared = sequencers.clone();
+        let questions = Gatherer::start(move |asked| {
+            let sequencers = shared.clone();
+            async move { sequencers.read_log(&asked).await }
+        });
+        Self { chain, sequencers, questions }
+    }
+
     /// Only a request that its trader signed reaches the sequencers.
     pub async fn pass_on(&self, client: &Client, request: &Packed) -> Result<Answers, Status> {
         client.charge(CALL_COST, Instant::now())?;
@@ -40,6 +52,14 @@ impl OrderRequests {
         let asked = checked
             .map_err(|_| Status::unavailable("this gateway is stopping"))?
             .ok_or_else(|| Status::unauthenticated(Fault::Forged.to_string()))?;
+        if asked.signed.request.ask.is_question() {
+            let pages = in_time(self.questions.ask(asked)).await?;
+            let keep_turn = move |page| {
+                let _ = &turn;
+                Ok(page)
+            };
+            return Ok(futures::stream::iter(pages).map(keep_turn).boxed());
+        }
         let pages = in_time(self.sequencers.ask_log(&asked)).await?;
         let pages = futures::stream::try_unfold((pages, turn), async |(mut pages, turn)| {
             let page = in_time(async { pages.next().await.transpose() }).await?;

@@ -20,6 +20,7 @@ use veil_protocol::{Height, Note};
 use veil_rpc::{Clients, Unsent};
 
 use crate::forwarder::{Arrivals, Outage};
+use crate::lookups::Lookups;
 use crate::order_requests::{Answers, OrderRequests};
 use crate::session::Session;
 use crate::tally::Tally;
@@ -38,6 +39,7 @@ pub struct Service {
     pub clients: Clients,
     pub tally: Arc<Tally>,
     pub sequencer: SequencerClient,
+    pub lookups: Lookups,
     pub orders: OrderRequests,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub outage: watch::Receiver<Outage>,
@@ -141,7 +143,8 @@ impl Gateway for Service {
     ) -> Result<Response<LookupReply>, Status> {
         let nullifiers = request.get_ref().parse()?;
         self.charge(&request, nullifiers.len())?;
-        Ok(Response::new(self.history()?.lookup(&nullifiers).await?.into_iter().collect()))
+        self.history()?;
+        Ok(Response::new(self.lookups.look_up(&nullifiers).await?.into_iter().collect()))
     }
 
     async fn are_live(

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_protocol::{ChainId, PublicKey, Signature, SigningKey};
+use veil_protocol::{ChainId, PublicKey, Signature, SignatureBatch, SigningKey};
 
 use crate::{Era, OrderId, Pair, Time};
 
@@ -73,6 +73,11 @@ impl Ask {
         matches!(self, Self::Cancel(_) | Self::Sweep(_))
     }
 
+    /// Whether it ends no order and sets no timer. Such a request may wait for others.
+    pub fn is_question(&self) -> bool {
+        matches!(self, Self::Read(_) | Self::List { .. } | Self::Bar(_) | Self::Abandon(_))
+    }
+
     /// How many orders the log may have to look at for it.
     pub fn weight(&self) -> usize {
         match self {
@@ -102,14 +107,50 @@ impl GatewayRequest {
     }
 
     pub fn is_signed(&self, chain: &ChainId) -> bool {
-        let request = &self.signed.request;
-        request.trader.has_signed(PASS_DOMAIN, &(chain, request), &self.pass)
-            && self.signed.is_signed(chain)
+        Self::are_signed(std::slice::from_ref(self), chain)
+    }
+
+    /// Whether all are signed, at a fraction of the cost.
+    pub fn are_signed(all: &[Self], chain: &ChainId) -> bool {
+        let mut batch = SignatureBatch::default();
+        for Self { signed, pass } in all {
+            let (trader, content) = (signed.request.trader, (chain, &signed.request));
+            batch.add(trader, PASS_DOMAIN, &content, *pass);
+            batch.add(trader, REQUEST_DOMAIN, &content, signed.signature);
+        }
+        batch.holds()
     }
 }
 
 impl SignedRequest {
     pub fn is_signed(&self, chain: &ChainId) -> bool {
         self.request.trader.has_signed(REQUEST_DOMAIN, &(chain, &self.request), &self.signature)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_wrong_signature_or_pass_fails_all_that_are_checked_with_it() {
+        let chain = ChainId([2; 32]);
+        let good = Vec::from_iter((0..5).map(|nonce: u8| {
+            let key = SigningKey::from_bytes(&[nonce / 2; 32]);
+            let (trader, ask) = (key.public(), Ask::List { from: OrderId(0) });
+            let request = Request { trader, era: Era(1), as_of: Time(1), nonce: nonce.into(), ask };
+            GatewayRequest::new(request.sign(&chain, &key).into(), &chain, &key)
+        }));
+        assert!(GatewayRequest::are_signed(&good, &chain));
+        assert!(!GatewayRequest::are_signed(&good, &ChainId([3; 32])));
+        let spoilers: [fn(&mut GatewayRequest); 2] = [
+            |it| it.pass = it.signed.signature,
+            |it| Arc::make_mut(&mut it.signed).signature = it.pass,
+        ];
+        for (at, spoil) in (0..good.len()).flat_map(|at| spoilers.map(|spoil| (at, spoil))) {
+            let mut all = good.clone();
+            spoil(&mut all[at]);
+            assert!(!GatewayRequest::are_signed(&all, &chain) && !all[at].is_signed(&chain));
+        }
     }
 }

@@ -125,10 +125,18 @@ impl VerifiedParcel {
 
 impl VerifiedRequest {
     pub fn new(request: GatewayRequest, chain: &ChainId) -> Result<Self, Fault> {
-        if request.signed.request.ask.ids().len() > REQUEST_IDS_MAX {
+        Ok(Self::all(vec![request], chain)?.remove(0))
+    }
+
+    /// Checks their signatures together. One bad request fails them all.
+    pub fn all(requests: Vec<GatewayRequest>, chain: &ChainId) -> Result<Vec<Self>, Fault> {
+        if requests.iter().any(|it| it.signed.request.ask.ids().len() > REQUEST_IDS_MAX) {
             return Err(Fault::Oversized);
         }
-        request.is_signed(chain).then_some(Self(request.signed)).ok_or(Fault::Forged)
+        if !GatewayRequest::are_signed(&requests, chain) {
+            return Err(Fault::Forged);
+        }
+        Ok(requests.into_iter().map(|request| Self(request.signed)).collect())
     }
 
     pub fn signed(&self) -> &Arc<SignedRequest> {

@@ -86,7 +86,7 @@ pub use receipt::{CompensationClaim, DEADLINE_BLOCKS, Promise, Receipt, ReceiptL
 pub use refusal::{Breach, Refusal, Unavailable};
 pub use rules::{ChainId, Rules, RulesVersion};
 pub use run::{RunSecrets, Step, UNIFORM_BITS};
-pub use signature::{AccountId, PublicKey, Signature, SigningKey};
+pub use signature::{AccountId, PublicKey, Signature, SignatureBatch, SigningKey};
 pub use standing::{SignedStandingOrder, StandingOrder};
 pub use state::{RollupState, Statement, Violation};
 pub use tree::{Frontier, MultiProof};

@@ -121,6 +121,27 @@ impl PublicKey {
     }
 }
 
+/// Signatures that are checked together. Those of one key cost least.
+#[derive(Default)]
+pub struct SignatureBatch(Vec<(PublicKey, Vec<u8>, Signature)>);
+
+impl SignatureBatch {
+    pub fn add(
+        &mut self,
+        key: PublicKey,
+        domain: &str,
+        value: &impl BorshSerialize,
+        signature: Signature,
+    ) {
+        self.0.push((key, tagged(domain, value), signature));
+    }
+
+    /// Whether [`PublicKey::has_signed`] holds for all of them.
+    pub fn holds(self) -> bool {
+        all_signed(self.0)
+    }
+}
+
 /// Whether each key has signed its message. ZIP 215 makes this agree with checking one at a time,
 /// which costs two or three times as much.
 pub(crate) fn all_signed(items: impl IntoIterator<Item = (PublicKey, Vec<u8>, Signature)>) -> bool {

@@ -18,8 +18,9 @@ use veil_api::gateway::proto::{
 };
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
-    Answers, BatchReply, BatchRequest, CommitmentsRequest, DisputedReceipt, Nothing, OverviewReply,
-    OverviewRequest, Parcel, ParcelCopy, RebuildReply, RebuildRequest, Reports, ReportsRequest,
+    Answers, AreSpentReply, BatchReply, BatchRequest, CommitmentsRequest, DisputedReceipt, Nothing,
+    OverviewReply, OverviewRequest, Parcel, ParcelCopy, RebuildReply, RebuildRequest, Reports,
+    ReportsRequest,
 };
 use veil_api::sequencer::{EPOCH_HEADER, RECEIPT_HEADER};
 use veil_protocol::{Encoded, Nullifier, Receipt};
@@ -62,6 +63,17 @@ impl Service {
             node.peers.confirm_log(leader).await
         };
         self.barriers.join(barrier).await
+    }
+
+    async fn find_spenders(
+        &self,
+        request: &Request<LookupRequest>,
+    ) -> Result<Vec<Option<Spender>>, Status> {
+        self.follow_leader(request).await?;
+        let (node, nullifiers) = (&self.node, request.get_ref().parse()?);
+        let history = node.history.borrow().clone().ok_or_else(Node::loading)?;
+        let probed = node.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
+        self.read(|ordering| spenders(ordering, probed)).await
     }
 
     /// Looks at the ordering state, unless that may not be the chain's.
@@ -186,11 +198,7 @@ impl Sequencer for Service {
         &self,
         request: Request<LookupRequest>,
     ) -> Result<Response<LookupReply>, Status> {
-        self.follow_leader(&request).await?;
-        let (node, nullifiers) = (self.node.clone(), request.get_ref().parse()?);
-        let history = node.history.borrow().clone().ok_or_else(Node::loading)?;
-        let probed = node.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
-        let spenders = self.read(|ordering| spenders(ordering, probed)).await?;
+        let (node, spenders) = (self.node.clone(), self.find_spenders(&request).await?);
         if spenders.iter().all(Option::is_none) {
             return Ok(Response::new(spenders.iter().map(|_| None).collect()));
         }
@@ -207,6 +215,14 @@ impl Sequencer for Service {
         };
         let sign_all = move || found.into_iter().map(|found| found.map(&sign)).collect();
         Ok(Response::new(self.node.workers.run(sign_all).await))
+    }
+
+    async fn are_spent(
+        &self,
+        request: Request<LookupRequest>,
+    ) -> Result<Response<AreSpentReply>, Status> {
+        let spent = self.find_spenders(&request).await?.iter().map(Option::is_some).collect();
+        Ok(Response::new(AreSpentReply { spent }))
     }
 
     async fn are_live(

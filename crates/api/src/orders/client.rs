@@ -103,6 +103,16 @@ impl OrdersClient {
         Ok(Unpacking::new(self.replicas.call_hedged(OUTAGE, ask).await?.into_inner()))
     }
 
+    /// [`Self::ask_log`] for several requests that end no order. It gives each one's pages.
+    pub async fn read_log(&self, requests: &[GatewayRequest]) -> Result<Vec<Vec<Packed>>, Status> {
+        let requests = &Packed::new(&requests);
+        let ask = |mut replica: Stub| async move { replica.read_log(requests.clone()).await };
+        let all: Vec<Vec<Vec<u8>>> =
+            self.replicas.call_hedged(OUTAGE, ask).await?.get_ref().parse()?;
+        let pack = |page: Vec<u8>| Packed { object: page.into() };
+        Ok(all.into_iter().map(|pages| pages.into_iter().map(pack).collect()).collect())
+    }
+
     pub async fn listing(&self) -> Result<SignedListing, Status> {
         let ask = |mut replica: Stub| async move { replica.get_listing(ListingRequest {}).await };
         self.replicas.call_hedged(OUTAGE, ask).await?.get_ref().parse()

@@ -8,10 +8,11 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio_stream::wrappers::ReceiverStream;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
+use veil_api::limits::GATHERED_QUESTIONS_MAX;
 use veil_api::orders::proto::orders_server::{Orders, OrdersServer};
 use veil_api::orders::proto::{FollowRequest, Operated, TableStatusRequest};
 use veil_api::orders::{ListingRequest, Packed};
-use veil_market::{Ask, Command, Fault, GatewayRequest};
+use veil_market::{Ask, Fault, GatewayRequest};
 use veil_orders::VerifiedRequest;
 use veil_rpc::{Role, caller_name, require_role};
 
@@ -28,6 +29,7 @@ const CALL_WEIGHT_MIN: usize = 16;
 /// The most requests of each kind that are with the workers at once, and so ahead of a parcel. A turn
 /// lasts a millisecond or two on a busy machine, so a few would be too few for wallets that start.
 const CHECKS_MAX: usize = 64;
+const _: () = assert!(GATHERED_QUESTIONS_MAX <= CHECKS_MAX);
 const QUEUED_MESSAGES: usize = 4;
 
 type Messages = BoxStream<'static, Result<Packed, Status>>;
@@ -88,6 +90,31 @@ impl Service {
         Ok(logged)
     }
 
+    /// Checks traders' requests, and sends them to the log. They have their room until it is dropped.
+    async fn log_requests(
+        &self,
+        asked: Vec<GatewayRequest>,
+    ) -> Result<(Vec<Logged>, OwnedSemaphorePermit), Status> {
+        self.epoch()?;
+        let asks = || asked.iter().map(|it| &it.signed.request.ask);
+        let (room, checks) = match asks().all(Ask::is_question) {
+            true => (&self.reads, &self.other_checks),
+            false => (&self.changes, &self.urgent_checks),
+        };
+        let room = take_room(room, asks().map(|ask| ask.weight().max(CALL_WEIGHT_MIN)).sum())?;
+
+        let chain = self.node.chain;
+        let turns = checks.acquire_many(asked.len() as u32).await;
+        let verified = self.node.workers.run(move || VerifiedRequest::all(asked, &chain)).await;
+        drop(turns);
+        let requests = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
+        let log = |request: VerifiedRequest| {
+            let weight = request.signed().request.ask.weight();
+            self.log(Interest::Answers(request.signed().clone()), Call::Request { request, weight })
+        };
+        Ok((requests.into_iter().map(log).collect::<Result<_, _>>()?, room))
+    }
+
     async fn member(&self, name: &str) -> Result<MemberStream, Status> {
         self.allowances.admit(self.node.clone(), self.intake.clone(), name).await
     }
@@ -113,6 +140,15 @@ impl Logged {
             letter = self.subscription.receive() => Ok(letter?.message),
             ended = self.node.end_of_epoch(self.epoch) => Err(ended),
         }
+    }
+
+    /// Until there is an answer, a failure lets the caller try another replica.
+    async fn receive_all(mut self) -> Result<Vec<Vec<u8>>, Status> {
+        let mut pages = vec![self.receive().await?.object.into()];
+        while let Ok(page) = self.receive().await {
+            pages.push(page.object.into());
+        }
+        Ok(pages)
     }
 }
 
@@ -157,32 +193,29 @@ impl Orders for Service {
 
     async fn ask_log(&self, request: Request<Packed>) -> Result<Response<Messages>, Status> {
         require_role(&request, &[Role::Gateway])?;
-        self.epoch()?;
         let asked: GatewayRequest = request.get_ref().parse()?;
-        let weight = Command::Request(asked.signed.clone()).weight();
-        let (room, checks) = match asked.signed.request.ask {
-            Ask::Cancel(_) | Ask::Sweep(_) | Ask::Timer { .. } => {
-                (&self.changes, &self.urgent_checks)
-            }
-            Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) | Ask::Abandon(_) => {
-                (&self.reads, &self.other_checks)
-            }
-        };
-        let room = take_room(room, weight)?;
-
-        let chain = self.node.chain;
-        let turn = checks.acquire().await;
-        let verified = self.node.workers.run(move || VerifiedRequest::new(asked, &chain)).await;
-        drop(turn);
-        let request = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
-        let interest = Interest::Answers(request.signed().clone());
-        let mut logged = self.log(interest, Call::Request { request, weight })?;
+        let (mut logged, room) = self.log_requests(vec![asked]).await?;
+        let mut logged = logged.remove(0);
         // Until there is an answer, a failure lets the caller try another replica.
         let first = logged.receive().await?;
         let rest = stream::unfold((logged, room), async |(mut logged, room)| {
             Some((logged.receive().await.ok()?, (logged, room)))
         });
         Ok(Response::new(stream::iter([first]).chain(rest).map(Ok).boxed()))
+    }
+
+    async fn read_log(&self, request: Request<Packed>) -> Result<Response<Packed>, Status> {
+        require_role(&request, &[Role::Gateway])?;
+        let asked: Vec<GatewayRequest> = request.get_ref().parse()?;
+        if asked.len() > GATHERED_QUESTIONS_MAX {
+            return Err(Status::invalid_argument(Fault::Oversized.to_string()));
+        }
+        let (all_logged, _room) = self.log_requests(asked).await?;
+        let mut pages = Vec::with_capacity(all_logged.len());
+        for logged in all_logged {
+            pages.push(logged.receive_all().await?);
+        }
+        Ok(Response::new(Packed::new(&pages)))
     }
 
     async fn get_listing(

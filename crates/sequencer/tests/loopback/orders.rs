@@ -250,6 +250,43 @@ async fn after_a_power_cut_no_order_is_lost_and_none_fills_until_the_operator_re
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn questions_that_come_together_each_get_their_own_answers() {
+    let mut market = Market::open().await;
+    market.fill().await.unwrap();
+    let moment = Leader::claim(&market.exchange).await.moment;
+    let gateway = &market.cluster.client(0);
+    let asking = (0..100).map(|number: usize| {
+        let (trader, open) = match number % 2 {
+            0 => (&mut market.dealers.seller, &market.sell),
+            _ => (&mut market.dealers.buyer, &market.buy),
+        };
+        let signed = trader.request(Ask::List { from: veil_market::OrderId(0) }, moment);
+        let request = trader.for_gateway(signed);
+        let is_spent = Vec::from_iter((0..=number % 5).map(|at| at == number % 7));
+        let unspent = open.signed.order.step(900).nullifier;
+        let spent = market.sell.signed.order.step(0).nullifier;
+        let nullifiers =
+            Vec::from_iter(is_spent.iter().map(|it| if *it { spent } else { unspent }));
+        async move {
+            let spends =
+                eventually("spends", async || gateway.lookup(&nullifiers).await.ok()).await;
+            assert_eq!(Vec::from_iter(spends.iter().map(Option::is_some)), is_spent);
+            let listing = async || gateway.ask_log(&request).await.ok()?.try_concat().await.ok();
+            let answers = eventually("a list", listing).await;
+            let answers = Vec::from_iter(answers.into_iter().map(|signed| signed.answer));
+            let [rows @ .., Answer::Replied { nonce, .. }] = &answers[..] else {
+                panic!("no reply")
+            };
+            let is_own =
+                |it: &_| matches!(it, Answer::Open(row) if row.ticket.trader == open.ticket.trader);
+            assert!(!rows.is_empty() && rows.iter().all(is_own));
+            assert_eq!(*nonce, request.signed.request.nonce);
+        }
+    });
+    futures::future::join_all(Vec::from_iter(asking)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_member_is_served_only_for_its_own_exchange_and_within_the_limits() {
     let market = Market::open().await;
     let stranger = market.cluster.authority.identity(Role::Exchange);

@@ -41,9 +41,26 @@ pub(super) fn roster(
     }
     // An interrupted run has rewritten the first folder if it has rewritten any.
     let (_, first) = known.first().context("the group has no member")?;
+    let listed = known.iter().filter_map(|(node, _)| node.url.as_ref()).map(NodeUrl::address);
+    ensure_seated(&first.roster(), listed)?;
     let addresses = Vec::from_iter(cluster.urls(role).iter().map(|url| url.address().to_owned()));
     let roster = reseat(first.roster(), &addresses);
     roster.with_context(|| format!("cannot add that {role}"))
+}
+
+/// A member that the group knows by another address would be taken for one that is to be removed.
+fn ensure_seated<'a>(
+    roster: &[Member],
+    listed: impl IntoIterator<Item = &'a str>,
+) -> anyhow::Result<()> {
+    for address in listed {
+        ensure!(
+            roster.iter().any(|member| member.address == address),
+            "cluster.toml has a replica at {address}, which is not among the `members` in its \
+             group's {CONFIG} files; make them agree, and run this again"
+        );
+    }
+    Ok(())
 }
 
 fn reseat(mut roster: Vec<Member>, addresses: &[String]) -> anyhow::Result<Vec<Member>> {
@@ -167,6 +184,14 @@ mod tests {
 
     fn after(roster: Vec<Member>, hosts: &str) -> anyhow::Result<Vec<Member>> {
         reseat(roster, &Vec::from_iter(hosts.chars().map(String::from)))
+    }
+
+    #[test]
+    fn a_group_that_knows_a_listed_replica_by_another_address_is_not_resized() {
+        let roster = ["a", "proxy-of-b"].map(Member::at);
+        assert!(ensure_seated(&roster, ["a"]).is_ok());
+        let refusal = ensure_seated(&roster, ["a", "b"]).unwrap_err().to_string();
+        assert!(refusal.contains("a replica at b,"), "{refusal}");
     }
 
     #[test]

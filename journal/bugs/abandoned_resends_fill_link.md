@@ -24,6 +24,6 @@ On a later build, 4 of those hundred seeds broke `CapacityIsUsed`, so it is rare
 **What failed.** The first version kept only as many ids as the stream had unanswered actions, and dropped the oldest. But some ids cross their answers on the wire, and so are never used. Each of those pushed out the id
 at the head of the line, whose answer then pushed out the next. So the whole pile could still cross the link, and 3 of 48 draws failed.
 
-**Tests.** `a_burst_is_at_worst_served_badly_when_connections_break_and_a_disk_is_slow` now fails if five of its hundred seeds waste the link. The tests of `crates/gateway/src/reply.rs` cover the set of ids.
+**Tests.** Seed 1467 is in the quick set. A new check that fewer than five of a hundred seeds waste the link was tried and left out, because sound builds gave from 0 to 4. The tests of `crates/gateway/src/reply.rs` cover the set of ids.
 
 **Cost.** A gateway takes one more lock for each action, which is rarely contended. That was not measured. A wallet waits for the answer to each of its actions, so a pile of wallets' resends is no shorter.

@@ -5,20 +5,13 @@
 
 use std::time::Duration;
 
-use veil_market::{Pair, RowId, Time};
+use veil_market::RowId;
 
 use crate::book::{Alarm, Book};
-use crate::queue::{Listing, Stage};
+use crate::queue::{Absence, Listing, Stage};
 
 /// A desk needs a few round trips to sign an order again. A quote that stays away delays stops this long.
 const ABSENCE_MAX: Duration = Duration::from_secs(1);
-
-pub struct Absence {
-    pair: Pair,
-    side: usize,
-    listing: Listing,
-    until: Time,
-}
 
 impl Book {
     /// Follows each change of an order's stage.

@@ -9,10 +9,9 @@ use veil_market::{
 };
 use veil_protocol::PublicKey;
 
-use crate::absences::Absence;
 use crate::heard::Heard;
 use crate::order::Order;
-use crate::queue::{Listing, Queue, Rank};
+use crate::queue::{Absence, Listing, Queue, Rank};
 use crate::term::{Leadership, Pending};
 use crate::trader::Trader;
 

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veil_market::{Prices, Rate, RowId, Rules};
+use veil_market::{Pair, Prices, Rate, RowId, Rules, Time};
 
 /// Among orders at one price, the lesser rank goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,6 +30,14 @@ pub enum Stage {
     Waiting(u64),
     Listed(Listing),
     Stop(Listing),
+}
+
+/// A listing that has just left the book, and counts for stops `until` then.
+pub struct Absence {
+    pub pair: Pair,
+    pub side: usize,
+    pub listing: Listing,
+    pub until: Time,
 }
 
 pub struct Queue {

@@ -25,7 +25,7 @@ impl Desk {
         pair: Pair,
         arrived: Duration,
     ) -> bool {
-        let Some(link) = self.links.get_mut(&exchange).filter(|link| link.is_rationed) else {
+        let Some(link) = self.links.get_mut(&exchange) else {
             return true;
         };
         let inquiry = link.inquiries.entry(pair).or_default();

@@ -219,7 +219,9 @@ impl Desk {
                 return Some(Err(Failure::Contradictory));
             }
             Limit::Slippage(millionths) => {
-                if !self.has_fresh_prices(exchange, market.pair(), call.arrived) {
+                if self.are_prices_delayed(exchange)
+                    && !self.has_fresh_prices(exchange, market.pair(), call.arrived)
+                {
                     return None;
                 }
                 let shown =

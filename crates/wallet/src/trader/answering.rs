@@ -18,6 +18,9 @@ use super::workload::Workload;
 
 /// Silence and deadlines are noticed within this time.
 const TICK: Duration = Duration::from_millis(100);
+/// A daemon asks for a book's prices, as the latest may still be on their way. An exchange that is not
+/// crowded has pushed them within this time, even if the question waits behind orders.
+const PUSH_DELAY_MAX: Duration = Duration::from_millis(500);
 /// The most events of each kind between two polls.
 const BATCH: usize = 1024;
 
@@ -255,6 +258,8 @@ impl Clerk {
         Ok(match awaited {
             Awaited::Present(Present::Prices(exchange, Some(pair)))
                 if engine.exchanges.prices(exchange).is_some()
+                    && (engine.desk.are_prices_delayed(exchange)
+                        || (self.is_daemon && since.elapsed() < PUSH_DELAY_MAX))
                     && !engine.desk.has_fresh_prices(exchange, pair, engine.time_at(since)) =>
             {
                 engine.poll()?;

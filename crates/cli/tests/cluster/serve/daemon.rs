@@ -146,8 +146,10 @@ impl Daemon {
     pub fn feed(&self, query: &str) -> Feed {
         let (mut feed, (heard, messages)) = (self.unread_feed(query), mpsc::channel());
         let socket = feed.get_ref().try_clone().unwrap();
+        // A signal, such as that of a child's exit, would end a read that has a timeout.
+        socket.set_read_timeout(None).unwrap();
         std::thread::spawn(move || {
-            while let Ok(message) = feed.read() {
+            while let Ok(message) = feed.read().inspect_err(|end| println!("a feed ended: {end}")) {
                 _ = serde_json::from_slice(&message.into_data()).map(|it| heard.send(it));
             }
         });

@@ -452,6 +452,7 @@ These are in the order of their files' names.
 - [Wallets that beddc04 saved did not open](wallet_layout_without_version.md)
 - [Four small wrong answers of wallet commands](wallet_reports_what_it_did.md)
 - [Three small faults of wallet commands](wallet_says_too_much_or_little.md)
+- [The schedule that kills wallets starved its own provers](wallet_schedule_starves_provers.md)
 - [A founder whose whole folder went back led the group that it once was](whole_folder_goes_back.md)
 - [A sequencer that was sized by the manual could not recover](wiped_sequencer_has_no_room.md)
 - [`--without` let a move cost a group its majority](without_stops_healthy_member.md)

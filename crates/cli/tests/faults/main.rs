@@ -14,6 +14,8 @@ use veil_faults::{Options, Promise, RunDir, Scenario, Schedule};
 
 /// A cluster is up to 15 nodes, four of which prove. With fewer than four cores it rightly refuses trades.
 const HEALTHY_CORES: usize = 5;
+/// Wallet commands and the nodes that answer them take over three cores, beside the four provers.
+const CORES_WITH_WALLETS: usize = 8;
 const STARVED_CORES: usize = 2;
 
 /// Fails unless every promise is kept, and then leaves the run's files in place.
@@ -103,7 +105,7 @@ fn a_power_cut_loses_no_order_and_each_waits_for_the_operator() {
 
 #[test]
 fn what_killed_wallet_commands_report_is_what_settles() {
-    let dir = play(300, &[KillWallets, Reorgs]);
+    let dir = play_on(CORES_WITH_WALLETS, &[], 300, &[KillWallets, Reorgs]);
     defects::plant(defects::IN_COMMANDS, &RunDir(dir.path().into()));
 }
 

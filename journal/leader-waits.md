@@ -27,8 +27,22 @@ With it and the lists' new weight, one run on six overloaded cores had 2,925 ent
 
 It passed the tests of sequencers, gateways and exchanges. But simulator seed 1467 broke `CapacityIsUsed` on one build with it, and seed 1124 broke `NoQueueStands` on a later one.
 The simulator makes none of these calls, so the patch's two idle tasks probably only changed those seeds' luck. That was not traced.
+Both seeds had faults of their own, [one](bugs/abandoned_resends_fill_link.md) and [another](bugs/parked_resends_fill_log.md). Once those were fixed, the simulator's tests passed with the shared calls, and they were taken.
 
 One run on separate machines had the patch, the three changes and [the publisher's fix](bugs/requests_hold_up_the_publisher.md). It carried 24,000 trades a second for 50 s with none refused, at a p99 of 96 to 275 ms and 5.0 of the leader's cores.
+
+## What each change gains
+
+These are three alternate runs each of `benches/whole-path.sh`, at 5,000 trades a second from 50,000 traders, on an idle machine of 32 cores. None has the shared calls, which were not timed alone. Nor were the window and the publisher's fix.
+
+| Build | The leader's µs a trade, in seconds 10 to 15 | p99 then, in ms | Refused in the run |
+|---|---|---|---|
+| Before, at 4ab5cb66 | 544, 497, 530 | 372, 255, 122 | 18,574; 4,493; 0 |
+| After, at 6c60659a | 504, 521, 508 | 125, 90, 142 | 0; 0; 6,555 |
+| After, with the lists' old weight | 511, 530, 548 | 151, 116, 90 | None |
+| After, with the old size of a job | 511, 533, 507 | 97, 94, 85 | None |
+
+**So no gain in CPU time is beyond the noise at this rate,** and smaller jobs show no gain at all.
 
 ## Other options
 

@@ -1,6 +1,6 @@
 # Three ways of going back that no rule can notice
 
-A model wrote these arguments. Each gives two pasts that look the same to every node that runs. The cluster must go on in the first, so it also goes on in the second.
+A model wrote these arguments, and another checked them. Each gives two pasts that look the same to every node that runs. The cluster must go on in the first, so it also goes on in the second.
 
 ## A snapshot of a machine's memory
 

@@ -47,7 +47,7 @@ One such run had 7,089 actions, 28 faults of nodes and 62 of daemons. Another ha
 - `tests/promises` kept 20 of its 22 checks, with the machine's load average between 131 and 235. Outside the faults, 3.5% of trades were refused because proofs were waiting. The order that was to sweep the book was refused too, so the book's order was not checked.
   The judge then crashed on that missing sweep, and the record was judged without its test of spoiled records.
 
-The fixes for finds 1, 2, 4 and 5 came after 84013e33, and so did changes to the leader's rounds and to what a gateway refuses after a rebuild. **No build with those has been checked this way.**
+The fixes for finds 1, 2, 4 and 5 came after 84013e33, and so did changes to the leader's rounds and to what a gateway refuses after a rebuild. The checker's scripts for those four finds were played again on 4d540862, and all passed. **The rest of its record was not played on that build.**
 
 ### Runs that were starved
 

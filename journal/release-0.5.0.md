@@ -8,7 +8,7 @@ Each used the build of its hour, so none but the fixtures' tests, which `.ci/run
 | Part | Result |
 |---|---|
 | `upgrades` | All twelve cases passed, once [a fill from 0.3.0 got its number](bugs/old_fills_unnumbered.md). Another model found that [an old cluster with a maker hung](bugs/up_waits_for_maker.md), which is fixed |
-| `rolling` | It was not among these checks |
+| `rolling` | Its tests were run by hand, and not through the script. `releases::` failed once on shared cores, with 197 refusals for a backlog of proofs, and then passed alone. `a_year_in_one_cluster` passed against the made-up next release |
 | `demo` | It passed, with 2,606 trades and none refused or late |
 | `seeds` | Only 300 were played, from 99480000000 on. All passed |
 | `ignored` | The model of restarts passed, and the two long scripts of open bugs failed as expected. The other two are [below](#the-fifth-rules) |

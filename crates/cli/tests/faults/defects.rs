@@ -184,7 +184,7 @@ pub const IN_COMMANDS: &[(Promise, Defect)] = &[
     (CommandsEnd, |record| done(record, "deposit").printed.outcome = Outcome::Unknown),
     (CommandsEnd, |record| record.commands.iter_mut().for_each(|command| command.kills = 0)),
     // It ran twice, or ran although it was refused, or was lost.
-    (AccountsAddUp, |record| done(record, "deposit").printed.outcome = Outcome::Refused),
+    (AccountsAddUp, |record| lasting_deposit(record).printed.outcome = Outcome::Refused),
     (AccountsAddUp, |record| {
         let lost = done(record, "faucet").clone();
         record.commands.push(lost);
@@ -285,6 +285,15 @@ fn around_burst(record: &mut Record, after_ms: u64) -> impl Iterator<Item = &mut
 fn done<'a>(record: &'a mut Record, verb: &str) -> &'a mut Command {
     let mut done = record.commands.iter_mut().filter(|each| each.printed.outcome == Outcome::Done);
     done.find(|command| command.line.starts_with(verb)).unwrap()
+}
+
+/// An exit returns its owner's deposits, so those leave no trace in the accounts.
+fn lasting_deposit(record: &mut Record) -> &mut Command {
+    let exits = record.commands.iter().filter(|each| matches!(each.asked, Asked::Exit));
+    let leavers = Vec::from_iter(exits.map(|exit| exit.owner));
+    let mut done = record.commands.iter_mut().filter(|each| each.printed.outcome == Outcome::Done);
+    done.find(|each| matches!(each.asked, Asked::Deposit(_)) && !leavers.contains(&each.owner))
+        .unwrap()
 }
 
 /// A buyer's.

@@ -26,8 +26,8 @@ The 62 bugs that were known at commit beddc04 have files named `known-N`, except
 These are in the order of their files' names.
 
 - [Resends that nobody waited for kept new trades off a slow link](abandoned_resends_fill_link.md)
-- [Resends that fell due together held up receipts in a slow log](parked_resends_fill_log.md)
 - [An interrupted `cluster add` could not be run again](add_cannot_be_rerun.md)
+- [Adding replicas removed two that were running](add_removes_unlisted_members.md)
 - [Preparing the move of every member began the chain again](all_moves_prepared.md)
 - [A flipped bit in the ledger's archive was copied until no sound replica was left](archive_damage_copied.md)
 - [Replicas that started without their log's disk erased their archives](archive_erased_without_log_disk.md)
@@ -42,6 +42,7 @@ These are in the order of their files' names.
 - [An upgrade straight from beddc04 lost the markets' rules](beddc04_rules_lost.md)
 - [Sequencers that knew they were behind gave false answers](behind_sequencers_answer.md)
 - [Sequencers on an old backup emptied the book](behind_sequencers_end_orders.md)
+- [A daemon's book lacked a quote that had just been confirmed](book_lags_a_quote.md)
 - [A daemon that was paused for under half a second passed the fence](briefly_paused_daemon.md)
 - [A transfer that was broken off made the leader keep all its log](broken_off_transfer_keeps_log.md)
 - [A burst through exchanges stops all fills](burst_stops_fills.md)
@@ -229,8 +230,10 @@ These are in the order of their files' names.
 - [A restored ledger went unnoticed, and receipts were given that could not settle](ledger_backup_forgotten.md)
 - [A ledger leader that alone was short of disk refused every post](ledger_leader_short_of_disk.md)
 - [A daemon that restarted with another exchange's URL forgot its quotes](leftover_on_unnamed_exchange.md)
+- [The load's idle clients did not finish connecting](load_crowd_waits_for_old_leader.md)
 - [A load run with many traders never closed](load_leaves_unguarded_quote.md)
 - [A load through an exchange never traded again after its lease lapsed](load_never_renews_lease.md)
+- [A steered trade filled on other terms](load_steers_to_another_maker.md)
 - [A lone prover that slowed to a fifth made receipts late](lone_prover_slows.md)
 - [A restored long history counted a claim twice](long_history_claim.md)
 - [On a short disk, a look-up that spanned three windows was never answered](lookups_never_answered.md)
@@ -284,10 +287,12 @@ These are in the order of their files' names.
 - [The web page called moved replicas down](page_misses_moves.md)
 - [After a node was removed, the page named the wrong one as down](page_names_wrong_node.md)
 - [With no builder, the web page said that no receipt was overdue](page_with_no_builder.md)
+- [Resends that fell due together held up receipts in a slow log](parked_resends_fill_log.md)
 - [Two folders that ran one request at once made two orders, or refused one that stood](paused_folder_orders_twice.md)
 - [A paused gateway got a refused action a receipt after a rebuild](paused_gateway_revives_refused.md)
 - [A new payee that had traded once could not withdraw](payee_cannot_withdraw.md)
 - [`orders --place-again` brought back an order that another device had cancelled](place_again_revives_cancelled.md)
+- [A planted defect could be no defect](planted_deposit_leaves_no_trace.md)
 - [A copied folder repeated an offer that had no FEE for a move](poor_offer_made_again.md)
 - [One broken link, from the posting builder to the ledger's leader, stopped settlement](poster_cut_from_leader.md)
 - [A builder that got no proofs stayed the poster](poster_gets_no_proofs.md)
@@ -414,6 +419,7 @@ These are in the order of their files' names.
 - [A stranger made a request id pay twice after a reorg](stranger_resends_dropped_payment.md)
 - [A survivor's finished move was called unfinished](survivor_called_unmoved.md)
 - [An order that crossed was signed without fees, and a failing exchange then ended it](taker_signed_without_fees.md)
+- [A test's feed ended by itself](test_feed_ends_on_a_signal.md)
 - [A thread of a node could die alone](thread_dies_alone.md)
 - [An order on its way outlived `/cancel-after`](timer_misses_order_on_its_way.md)
 - [`/cancel-after` left the orders on a second exchange](timer_skips_second_exchange.md)

@@ -12,7 +12,7 @@ One machine cannot carry more than about 7,000 trades a second through exchanges
 
 ## The runs
 
-A model made each once, on machines of 8 cores. The quickest machines in a short trial got the sequencers and exchanges, except in run 3. All but run 6 had a new chain and no top-up of proofs. [Performance](../docs/performance.md#trading-through-exchanges) has more on the later ones.
+A model made each once, on machines of 8 cores. The quickest machines in a short trial got the sequencers and exchanges, except in runs 3 and 7. All but run 6 had a new chain and no top-up of proofs. [Performance](../docs/performance.md#trading-through-exchanges) has more on the later ones.
 
 | Run | Commit | Load | Result |
 |---|---|---|---|
@@ -22,6 +22,7 @@ A model made each once, on machines of 8 cores. The quickest machines in a short
 | 4 | ea945730 | 10,000 from the start, then 24,000 for 50 s | All was carried. No balance was checked |
 | 5 | ea945730 | Independent makers, then a million orders | The rates were met and the waits were not. The clients [did not all connect](bugs/load_crowd_waits_for_old_leader.md) |
 | 6 | 4d540862 | 7,000, then 20,000 for 20 minutes | 17,500 on average |
+| 7 | 4d540862 | As run 3, on machines with AVX-512 | None was refused, and one fill was not as planned. It was ended before the last receipts were final |
 
 Commit ea945730 was 4a406da0 with [the leader's changes and the shared calls](leader-waits.md), before they were rebased. Run 2 also switched the exchanges' window between 15 and 40 ms every 20 s, which showed nothing in its collapse.
 That collapse led to [the publisher's fix](bugs/requests_hold_up_the_publisher.md). The hosts differed from run to run, so runs 2 and 4 do not prove that fix, and question 3 is still open. Run 3 was meant to have newer code, but that had been built only for AVX-512.

@@ -55,9 +55,10 @@ def expected_tests() -> set[str]:
             program = artifact["executable"]
             names = tests_in(program) - tests_in(program, "--ignored")
             tests |= {f"{binary_id(artifact)} {name}" for name in names}
-    upgrades = tomllib.loads(Path("tests/repro/open.toml").read_text())["upgrades"]
+    lists = tomllib.loads(Path("tests/repro/open.toml").read_text())
+    left_to_long = {*lists["upgrades"], *lists["long"]}
     for script in Path("tests/repro").glob("*.py"):
-        if script.stem not in upgrades and re.search(r"(?m)^ *main\(", script.read_text()):
+        if script.stem not in left_to_long and re.search(r"(?m)^ *main\(", script.read_text()):
             tests.add(f"veil::scripts repro::{script.stem}")
     return tests
 

@@ -12,8 +12,10 @@ use serde::{Deserialize, Serialize};
 pub const NAME: &str = env!("CARGO_PKG_VERSION");
 /// The level of a cluster that has never been raised.
 pub const FIRST_LEVEL: u32 = 1;
+/// The level that follows release 0.5.0. `docs/spec/formats.md` lists what starts with it.
+pub const SECOND_LEVEL: u32 = 2;
 /// The highest level whose formats this build knows.
-pub const NEWEST_LEVEL: u32 = 1;
+pub const NEWEST_LEVEL: u32 = SECOND_LEVEL;
 
 static LEVEL: AtomicU32 = AtomicU32::new(FIRST_LEVEL);
 

@@ -26,6 +26,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [proven-security](proven-security.md) | What do 100 proven bits cost? | CPU time that was only top-up, and smaller groups | Measured | |
 | [verifying-speed](verifying-speed.md) | How are 100,000 trades verified in a second? | A replay does not wait for each proof. The aim is missed | Partly | |
 | [fifth-rules](fifth-rules.md) | How does one signature fill many times? | Each fill checks it again in private, and an owner can close the line | Partly | |
+| [sixth-rules](sixth-rules.md) | What keeps a signature from giving more than its owner meant? | It covers the note's commitment, and so its balances | Reasoned | |
 | [fifth-rules-circuit](fifth-rules-circuit.md) | How does the proof hide signatures and standing orders? | Their tables move into the hiding STARK | Partly | [short-masks](short-masks.md) |
 | [short-masks](short-masks.md) | How does that fit the budget? | Masks of 256 coefficients | Measured | |
 

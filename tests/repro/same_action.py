@@ -50,7 +50,10 @@ class Leg:
         self.stands = reader.has_addition()
         if self.stands:
             reader.take(60)  # The first note's id and salt, and the ticket's hash.
-        self.next, self.pad, self.salt = reader.numbers("8I"), reader.numbers("7I"), reader.take(8)
+        self.next = reader.numbers("8I")
+        if reader.has_addition():
+            reader.take(32)  # The pin.
+        self.pad, self.salt = reader.numbers("7I"), reader.take(8)
         reader.take(108)
         self.slots = [tuple(reader.numbers("HQ")) for _ in range(8)]
         self.bytes = reader.data[start : reader.at]

@@ -267,11 +267,11 @@ def third_rules_vectors() -> Json:
     }
 
 
-def fifth_rules_vectors() -> Json:
+def line_vectors(version: int) -> Json:
     governor = b"".join(bytes(SigningKey(bytes([n] * 32)).verify_key) for n in range(3))
-    genesis = GENESIS.encoded(EMPTY_STATE) + b"\x01" + governor + b"\x03"
-    described = {"file": b"\x05" + genesis, "chain": hashed("veil/genesis", genesis)}
-    return standing.vectors(CHAIN, PAYEE, EMPTY_STATE.root()) | {"genesis": described}
+    genesis = GENESIS.encoded(EMPTY_STATE) + b"\x01" + governor + uint(version - 2, 8)
+    described = {"file": uint(version, 8) + genesis, "chain": hashed("veil/genesis", genesis)}
+    return standing.vectors(CHAIN, PAYEE, EMPTY_STATE.root(), version >= 6) | {"genesis": described}
 
 
 def vectors() -> Json:
@@ -299,7 +299,8 @@ def vectors() -> Json:
         "genesis": asdict(GENESIS)
         | {"file": protocol.VERSION + genesis, "chain": hashed("veil/genesis", genesis)},
         "third_rules": third_rules_vectors(),
-        "fifth_rules": fifth_rules_vectors(),
+        "fifth_rules": line_vectors(5),
+        "sixth_rules": line_vectors(6),
     }
 
 

@@ -81,13 +81,20 @@ def plain(note: Note) -> Spendable:
 class Story:
     """One owner's legs, from a deposit along its line and off it again."""
 
-    def __init__(self, owner: Owner, deposit: Note) -> None:
+    def __init__(self, owner: Owner, deposit: Note, pins: bool = False) -> None:
+        self.pins = pins
         self.owner, self.keys, self.note = owner, deposit.keys, plain(deposit)
         trail = elements_from(self.viewed(5 * 8, "veil/trail", self.keys.key))
         self.line = Line(self.keys.key, trail)
 
     def viewed(self, length: int, domain: str, *parts: bytes) -> bytes:
         return stream(length, self.owner.view_key, domain, self.owner.chain, *parts)
+
+    def binding(self, terms: Terms, flags: int) -> tuple[Elements, Elements, bytes]:
+        """Rule L16: what an order's digest starts from, its terms, and its encoded pin."""
+        pin, cells = commitment(self.note.id, self.note.slots), terms.elements(False)
+        cells[8] += (flags + 256 * self.pins) * 2**12
+        return (pin, cells, ADDITION + packed(pin)) if self.pins else (self.note.id, cells, b"")
 
     def stand(
         self,
@@ -103,12 +110,13 @@ class Story:
         salt = variant + masked(tag, self.viewed(7, "veil/order-tag", first.posted_key, variant))
         direction = uint(terms.give_slot, 8) + uint(terms.get_slot, 8) + uint(terms.get_asset, 16)
         run = elements_from(self.viewed(2 * 8, "veil/run", first.posted_key, salt, direction))
+        start, cells, pin = self.binding(terms, 128)
+        if pin:
+            run = elements_from(self.viewed(2 * 8, "veil/pinned-run", packed(run), packed(start)))
         pad = self.owner.pad(first.posted_key, salt)
         following = [*self.line.trail, *run, last_step]
 
-        cells = terms.elements(False)
-        cells[8] += 128 * 2**12
-        digest = compress(first.id + following + amount(number(salt), 0) + ticket + cells + pad)
+        digest = compress(start + following + amount(number(salt), 0) + ticket + cells + pad)
         value = tagged("veil/standing-order", self.owner.chain)
         assert isinstance(self.keys.signer, int)
         signature = schnorr.sign(self.keys.signer, schnorr.message(value, digest))
@@ -123,12 +131,14 @@ class Story:
                 )
             x = self.advance(run, pad, fill.applied(terms, spent.slots))
             leg = spent.head + encoded_terms + ADDITION + packed(first.id) + salt + packed(ticket)
-            leg += packed(following + pad) + posted_salt + signature + balances(spent.slots)
+            leg += packed(following) + pin + packed(pad) + posted_salt
+            leg += signature + balances(spent.slots)
             ciphertext = fill.encrypted(terms, fill_pad(x))
             legs.append(
                 {"clock_ms": clock} | self.filled(spent, leg, fill, posted_salt, ciphertext)
             )
-        order = first.head + encoded_terms + packed(following + pad) + salt + packed(ticket)
+        order = first.head + encoded_terms + packed(following) + pin + packed(pad)
+        order += salt + packed(ticket)
         return {"tag": tag, "digest": packed(digest), "signed": order + signature, "legs": legs}
 
     def advance(self, run: Elements, pad: Elements, slots: list[Slot]) -> Elements:
@@ -146,8 +156,10 @@ class Story:
         spent = self.note
         keys = self.owner.successor_keys(spent.posted_key, salt)
         pad = self.owner.pad(spent.posted_key, salt)
-        digest = compress(spent.id + keys.lock + limbs(ANYONE) + terms.elements(False) + pad)
-        leg = spent.head + terms.encoded(False, ANYONE) + packed(keys.lock + pad) + salt
+        start, cells, pin = self.binding(terms, 0)
+        digest = compress(start + keys.lock + limbs(ANYONE) + cells + pad)
+        leg = spent.head + terms.encoded(False, ANYONE) + packed(keys.lock)
+        leg += pin + packed(pad) + salt
         leg += self.keys.sign_order(self.owner.chain, salt, digest, None) + balances(spent.slots)
         self.note = plain(Note(keys, nullifier(spent.posted_key), fill.applied(terms, spent.slots)))
         return self.filled(spent, leg, fill, salt, fill.encrypted(terms, pad))
@@ -186,12 +198,12 @@ def closing_batch(parent_root: bytes) -> bytes:
     return b"\x04" + header + uint(2**31, 32) + item_list([uint(3, 32)]) + item_list([]) + bytes(64)
 
 
-def vectors(chain: bytes, payee: bytes, parent_root: bytes) -> Json:
+def vectors(chain: bytes, payee: bytes, parent_root: bytes, pins: bool) -> Json:
     """A sell fills twice, a buy replaces it and fills twice, and a plain order leaves the line."""
     entropy, origin = bytes(range(80, 112)), bytes(range(28))
     owner = Owner(entropy, chain, True)
     slots = [(0, 5_000), *[(0, 0)] * 6, (65_535, MOST)]
-    story = Story(owner, Note(owner.deposit_keys(origin), origin, slots))
+    story = Story(owner, Note(owner.deposit_keys(origin), origin, slots), pins)
     deposit, sold, now = story.note.describe(), 0x7EDC_BA98_7654_3210, 1_800_000_000_123
     sell = Terms(7, 65_535, 6, 40, MOST, 1, 1, 2**53 + 1, MOST, 2**25 - 1, 2**26 - 1)
     sales = [(Fill(sold, 2**62 + 5, 24), now), (Fill(sold, 1, -7), now + 1)]

@@ -43,6 +43,8 @@ pub enum Decree {
     /// Starts the fifth rules, and any earlier ones that the chain lacks. They let one signature fill
     /// an order many times.
     FifthRules,
+    /// The same for the sixth rules, which let a signature cover its note's balances.
+    SixthRules,
 }
 
 /// A decree with the signatures of two of the governor's keys. Any account may send it.

@@ -70,6 +70,11 @@ impl Call {
         }
     }
 
+    /// Rule U7: release 0.5.0 cannot decode such a call.
+    pub fn starts_sixth_rules(&self) -> bool {
+        matches!(self, Self::Decree(signed) if signed.decree == crate::Decree::SixthRules)
+    }
+
     /// Rules U4 and U6: no call may name a Schnorr key before the third rules, or a line before the fifth.
     pub fn check_keys_and_lines(&self, charter: &Charter) -> Result<(), Refusal> {
         let knows = |key: &PublicKey| {

@@ -5,7 +5,7 @@ use rand::rngs::StdRng;
 use veil_market::Time;
 use veil_protocol::{
     Action, Balances, Breach, ChainId, Fee, Height, HeldNote, KeyKind, Leg, Note, NoteKeys,
-    Nullifier, Seed,
+    Nullifier, RulesVersion, Seed,
 };
 
 use crate::exact::ExactLeg;
@@ -16,6 +16,7 @@ pub(crate) struct Mover<'a> {
     pub seed: &'a Seed,
     pub dating_seed: Seed,
     pub chain: &'a ChainId,
+    pub version: RulesVersion,
     pub rng: &'a mut StdRng,
     pub flat_fee: Fee,
     pub expiry: Height,
@@ -77,7 +78,7 @@ impl Mover<'_> {
         );
         let (order, keys) = self.seed.order(self.chain, KeyKind::Schnorr, head, terms, salt);
         let successor = Note { head: keys.head(held.nullifier()), balances: after };
-        let signed = held.keys.sign(self.chain, order, None);
+        let signed = held.keys.sign(self.chain, order.pinned(self.version, balances), None);
         Ok((Leg { signed, balances }, HeldNote::plain(keys, successor)))
     }
 }

@@ -14,6 +14,9 @@ use crate::listing::Listed;
 const NO_FENCES: &str = "This chain's rules have no fences, so sequencers that go back to a backup \
                          may not notice it. Run `veil operator upgrade`.";
 
+const NO_PINS: &str = "This chain lacks the sixth rules, so its operator could make a signature \
+                       give more than its owner meant. Run `veil operator upgrade`.";
+
 const NO_ORDERS: &str = "this chain's rules have no standing orders; run `veil operator upgrade`";
 
 #[derive(Serialize)]
@@ -85,6 +88,7 @@ impl Verdict {
         let mut warnings = Vec::from_iter(lacks(RulesVersion::Fourth).then(|| NO_FENCES.into()));
         warnings.extend(suspended_orders.filter(|count| *count > 0).map(suspension));
         warnings.extend(loss);
+        warnings.extend(lacks(RulesVersion::Sixth).then(|| NO_PINS.into()));
         Self {
             trading: Some(refusing.is_none() && exchanges.iter().all(|exchange| exchange.trading)),
             accepting: refusing.is_none(),

@@ -202,6 +202,13 @@ impl ledger_server::Ledger for Service {
                 .await;
         }
         self.room.admit(&transactions)?;
+        if transactions.iter().any(|sent| sent.call().starts_sixth_rules())
+            && self.reads.current_view().await?.format_level < veil_rpc::release::SECOND_LEVEL
+        {
+            return Err(Status::invalid_argument(
+                "the sixth rules need format level 2; run `veil cluster raise-formats` first",
+            ));
+        }
         let command = Command::DrawnSubmit(transactions, rand::random());
         let Output::Submit(progress) = self.propose(command).await? else {
             return Err(mismatched());

@@ -44,14 +44,20 @@ impl Open {
 
     /// [`Self::check`] for each, at a fraction of the cost.
     pub fn check_each(opens: &[&Self], rules: &Rules) -> Vec<Result<(), Decline>> {
-        let orders = Self::check_orders(opens, &rules.chain);
+        let mut orders = Self::check_orders(opens, &rules.chain);
+        // A pin must not reach the log before the sixth rules, as a replica of 0.5.0 cannot read one.
+        for (open, verdict) in opens.iter().zip(&mut orders) {
+            if open.signed.order.pin.is_some() && !rules.version.has_pins() {
+                *verdict = Err(BadTicket::from(Breach::LineTooNew).into());
+            }
+        }
         let moves = Self::check_moves(opens, orders, |moves| Action::check_all(moves, rules));
         moves.into_iter().map(|verdict| verdict.map(drop)).collect()
     }
 
     /// [`Self::check_each`] without the moves, which are not an exchange's to check.
     pub fn check_orders(opens: &[&Self], chain: &ChainId) -> Vec<Result<(), Decline>> {
-        let unsigned = Vec::from_iter(opens.iter().map(|open| open.check_order(chain)));
+        let unsigned = Self::check_unsigned_orders(opens, chain);
         let sound = opens.iter().zip(&unsigned).filter(|(_, verdict)| verdict.is_ok());
         let orders = Vec::from_iter(sound.map(|(open, _)| &open.signed));
         let mut signed = SignedStandingOrder::each_is_signed(&orders, chain).into_iter();
@@ -73,8 +79,26 @@ impl Open {
         opens: &[&Self],
         rules: &Rules,
     ) -> Vec<Result<Option<CheckedAction>, Decline>> {
-        let orders = opens.iter().map(|open| Ok(open.check_order(&rules.chain)?)).collect();
+        let orders = Self::check_unsigned_orders(opens, &rules.chain);
+        let orders = orders.into_iter().map(|verdict| Ok(verdict?)).collect();
         Self::check_moves(opens, orders, |moves| Action::execute_all(moves, rules))
+    }
+
+    /// Nothing checks a pin again at a fill, and a fill under a false one could not be proven (rule L16).
+    fn check_unsigned_orders(opens: &[&Self], chain: &ChainId) -> Vec<Result<(), BadTicket>> {
+        let check = |(open, note): (&&Self, Commitment)| {
+            open.check_order(chain)?;
+            let is_for_note = open.signed.order.pin.is_none_or(|pin| pin == note);
+            is_for_note.then_some(()).ok_or(Breach::Unsigned.into())
+        };
+        opens.iter().zip(Self::first_notes(opens)).map(check).collect()
+    }
+
+    /// The commitment of each one's first note.
+    fn first_notes(opens: &[&Self]) -> Vec<Commitment> {
+        let steps = Step::of_each(opens.iter().map(|open| open.signed.order.head));
+        let notes = steps.iter().zip(opens).map(|(step, open)| (step.id, open.balances));
+        Step::commitments(&Vec::from_iter(notes))
     }
 
     /// Runs `check` once, on the moves of all whose `orders` have passed.
@@ -86,9 +110,7 @@ impl Open {
         let moves = opens.iter().zip(orders).map(|(open, order)| order.and(open.plain_move()));
         let moves = Vec::from_iter(moves);
         let moving = opens.iter().zip(&moves).filter(|(_, action)| matches!(action, Ok(Some(_))));
-        let steps = Step::of_each(moving.clone().map(|(open, _)| open.signed.order.head));
-        let notes = steps.iter().zip(moving).map(|(step, (open, _))| (step.id, open.balances));
-        let notes = Step::commitments(&Vec::from_iter(notes));
+        let notes = Self::first_notes(&Vec::from_iter(moving.map(|(open, _)| *open)));
         let actions = moves.iter().flatten().flatten().copied().cloned().collect();
         let mut checked = check(actions).into_iter().zip(notes);
         let confirm = |(open, action): (&&Self, Result<Option<&Action>, Decline>)| {

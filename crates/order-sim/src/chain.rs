@@ -30,7 +30,7 @@ pub(crate) fn log_and_charter() -> (MemoryLog, Charter) {
             exit_delay: 100,
         },
         governor: None,
-        starts_under: RulesVersion::Fifth,
+        starts_under: RulesVersion::Sixth,
     });
     log.rollup.rules = charter.rules_at(log.rollup.height);
     (log, charter)

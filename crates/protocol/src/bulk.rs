@@ -112,10 +112,7 @@ fn schnorr_verdicts<'a>(
         let orders = || part.iter().map(|(signed, _)| &signed.order);
         // The id of a line's note does not depend on its nullifier, which would cost a hash.
         let ids = ids(orders().map(|order| (order, Nullifier::of_key(&order.head.key))));
-        let signed_id = |(lane, order): (usize, &Order)| {
-            order.continued().map_or_else(|| unpack(&ids, lane), |standing| standing.first_id)
-        };
-        let digests = fold(pack(orders().enumerate().map(signed_id)), orders().map(Order::blocks));
+        let digests = digests(orders(), &ids);
         claims.extend(part.iter().enumerate().map(|(lane, (signed, withdrawal))| {
             let rest = signed.order.rest_of_message(chain, *withdrawal);
             signed.claim([unpack(&digests, lane), rest])
@@ -143,7 +140,10 @@ impl Unhashed {
     fn finish(self, hashes: impl Iterator<Item = LegHashes>) -> Result<CheckedAction, Breach> {
         let Self { action, mut filled, until } = self;
         let legs = action.legs().iter().zip(&mut filled).zip(hashes);
+        // A refused action still takes all of its hashes, or the next would get them.
+        let mut pins = Ok(());
         let inputs = legs.map(|((leg, filled), LegHashes { input, order, successor, pad })| {
+            pins = pins.and(leg.signed.order.check_pin(|| input));
             if let Some(pad) = pad {
                 filled.encrypt_under(&pad);
             }
@@ -154,6 +154,7 @@ impl Unhashed {
             (!leg.terms().from_empty).then_some(input)
         });
         let inputs = inputs.collect();
+        pins?;
         Ok(action.check_keys(&filled, inputs)?.lapsing(until))
     }
 }
@@ -165,7 +166,7 @@ fn hash(legs: &[(&Leg, &FilledLeg)]) -> Vec<LegHashes> {
     let ids = ids(legs.iter().map(|(leg, filled)| (&leg.signed.order, filled.nullifier)));
     let inputs = fold(ids, legs.iter().map(|(leg, _)| leg.balances.blocks()));
     let all_short = legs.iter().all(|(_, filled)| filled.posted.is_short());
-    let digests = (!all_short).then(|| fold(ids, orders().map(Order::blocks)));
+    let digests = (!all_short).then(|| digests(orders(), &ids));
     let mut next_ids = compress_lanes(&pack(orders().map(|order| order.next.0)), &nullifiers);
     let mut pads = [None; Lanes::WIDTH];
     let standing =
@@ -183,6 +184,13 @@ fn hash(legs: &[(&Leg, &FilledLeg)]) -> Vec<LegHashes> {
         pad: pads[lane],
     };
     (0..legs.len()).map(of_lane).collect()
+}
+
+/// The whole digest of each order, given the `ids` of the notes that they spend.
+fn digests<'a>(orders: impl Iterator<Item = &'a Order> + Clone, ids: &[Lanes; 8]) -> [Lanes; 8] {
+    let signed_id =
+        |(lane, order): (usize, &Order)| order.carried_id().unwrap_or_else(|| unpack(ids, lane));
+    fold(pack(orders.clone().enumerate().map(signed_id)), orders.map(Order::blocks))
 }
 
 /// The id of each order's note, given its nullifier.

@@ -16,8 +16,8 @@ pub const UPGRADE_GRACE_BLOCKS: Height = 7200;
 /// A new receipt key signs from this many blocks after its decree, so that clients hear of it first.
 pub const RECEIPT_KEY_NOTICE_BLOCKS: Height = 2;
 
-/// Notes get Schnorr keys this many blocks into the third rules, so that sequencers hear of them first.
-const KEY_KIND_NOTICE_BLOCKS: Height = 2;
+/// Owners sign for new rules from this many blocks into them, so that sequencers hear of them first.
+const SIGNING_NOTICE_BLOCKS: Height = 2;
 
 /// The ledger's record of a chain's terms. Only its governor can change it.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -110,7 +110,12 @@ impl Charter {
 
     /// The kind of key that an owner gives new notes once this height is final.
     pub fn key_kind_at(&self, height: Height) -> KeyKind {
-        self.rules_at(height.saturating_sub(KEY_KIND_NOTICE_BLOCKS)).key_kind()
+        self.rules_at(height.saturating_sub(SIGNING_NOTICE_BLOCKS)).key_kind()
+    }
+
+    /// The rules that an owner signs for once this height is final.
+    pub fn version_to_sign_at(&self, height: Height) -> RulesVersion {
+        self.version_at(height.saturating_sub(SIGNING_NOTICE_BLOCKS))
     }
 
     /// All the rules that batches have had or are announced to have, the newest first. New versions
@@ -120,7 +125,7 @@ impl Charter {
         let mut heights = Vec::from_iter(changes.chain(self.upgrades.iter().copied()).chain([0]));
         heights.sort_unstable_by_key(|height| std::cmp::Reverse(*height));
         let newest = self.rules_at(heights[0]);
-        let later = [RulesVersion::Third, RulesVersion::Fifth].into_iter();
+        let later = [RulesVersion::Third, RulesVersion::Fifth, RulesVersion::Sixth].into_iter();
         let later = later.filter(|version| *version > newest.version);
         let mut rules = Vec::from_iter(heights.into_iter().map(|height| self.rules_at(height)));
         rules.dedup();

@@ -90,7 +90,7 @@ pub(crate) fn keyed_stream(
     hasher.update(&tagged(domain, value)).finalize_xof().into()
 }
 
-/// Announces a field of the fifth rules, where earlier encodings have an element. It is no element,
+/// Announces a field of the fifth or sixth rules, where earlier encodings have an element. It is no element,
 /// so those encodings keep their meaning.
 const ADDITION_MARK: [u8; 4] = [0xff; 4];
 

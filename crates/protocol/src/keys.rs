@@ -190,6 +190,7 @@ impl Seed {
     }
 
     /// A recoverable order that fills once on the note `head`, plain or of a line, and the keys of the successor that it creates.
+    /// [Pin it](Order::pinned) before signing it.
     pub fn order(
         &self,
         chain: &ChainId,
@@ -201,7 +202,7 @@ impl Seed {
         let key = head.posted_key();
         let next = self.successor_keys(chain, kind, &key, &salt);
         let pad = self.pad(chain, &key, &salt);
-        (Order { head, terms, next: next.lock(), pad, salt, standing: None }, next)
+        (Order { head, terms, next: next.lock(), pad, salt, standing: None, pin: None }, next)
     }
 
     /// The stream for `value` in `domain`, under the view key.

@@ -39,7 +39,7 @@ impl Terms {
     /// Checks `fill` against these terms and the note's `balances` (rules L3 to L8, L14 and L15).
     /// Returns the change and the successor's balances.
     pub fn fill(&self, balances: &Balances, fill: Fill) -> Result<(Change, Balances), Breach> {
-        self.fill_under(RulesVersion::Fifth, balances, fill)
+        self.fill_under(RulesVersion::Sixth, balances, fill)
     }
 
     fn fill_under(
@@ -98,7 +98,7 @@ impl Leg {
 
     /// Applies `fill`, and works out what is posted (rules L11 to L13, O4 and O5).
     pub fn fill(&self, fill: Fill) -> Result<FilledLeg, Breach> {
-        self.fill_under(RulesVersion::Fifth, fill)
+        self.fill_under(RulesVersion::Sixth, fill)
     }
 
     pub(crate) fn fill_under(
@@ -107,6 +107,7 @@ impl Leg {
         fill: Fill,
     ) -> Result<FilledLeg, Breach> {
         let (order, mut filled) = (&self.signed.order, self.fill_unhashed(version, fill)?);
+        order.check_pin(|| self.note().commitment())?;
         if !filled.posted.is_short() {
             filled.posted.order = order.digest();
         }
@@ -122,13 +123,14 @@ impl Leg {
     }
 
     /// Leaves the order's digest and the successor's commitment zero, for the caller to work out. A
-    /// standing fill also waits for [`FilledLeg::encrypt_under`].
+    /// standing fill also waits for [`FilledLeg::encrypt_under`]. The caller must check any pin.
     pub(crate) fn fill_unhashed(
         &self,
         version: RulesVersion,
         fill: Fill,
     ) -> Result<FilledLeg, Breach> {
         let order = &self.signed.order;
+        ensure(order.pin.is_none() || version.has_pins(), Breach::LineTooNew)?;
         if order.needs_lines() {
             ensure(version.has_standing_orders(), Breach::LineTooNew)?;
             order.check_line_rules()?;

@@ -1,4 +1,4 @@
-//! What an owner signs (rules L13 and O6).
+//! What an owner signs (rules L13, L16 and O6).
 
 use std::io::{self, Read, Write};
 
@@ -12,9 +12,9 @@ use crate::note_signature::block_of;
 use crate::rules::ensure;
 use crate::schnorr::{Claim, Message};
 use crate::{
-    AccountId, Asset, Breach, ChainId, Digest, Element, Elements, Fee, Height, Lock, NoteHead,
-    NoteSignature, Nullifier, Pad, Run, STEP_LIMIT, SlotIndex, Trail, amount_elements,
-    hidden_debug,
+    AccountId, Asset, Balances, Breach, ChainId, Commitment, Digest, Element, Elements, Fee,
+    Height, Lock, Note, NoteHead, NoteSignature, Nullifier, Pad, RulesVersion, Run, STEP_LIMIT,
+    SlotIndex, Trail, amount_elements, hidden_debug,
 };
 
 const ORDER_DOMAIN: &str = "veil/order";
@@ -57,8 +57,7 @@ pub struct Terms {
     pub counterparty: Option<Nullifier>,
 }
 
-/// Permission to spend one note. It leaves out the note's balances, so that a chain of orders can
-/// be signed before the sizes of their fills are known.
+/// Permission to spend one note.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Order {
     pub head: NoteHead,
@@ -70,6 +69,8 @@ pub struct Order {
     pub salt: Salt,
     /// `None` for an order that fills once.
     pub standing: Option<Standing>,
+    /// The commitment of the note that it was signed on. With none, it holds for any balances.
+    pub pin: Option<Commitment>,
 }
 
 /// Binds a standing order to its ticket, which only the sequencers enforce.
@@ -198,10 +199,11 @@ impl Terms {
     }
 
     /// The 17 elements that stand for the terms, all but the counterparty.
-    pub fn elements(&self, stands: bool) -> impl Iterator<Item = Element> {
+    pub fn elements(&self, stands: bool, is_pinned: bool) -> impl Iterator<Item = Element> {
         let flags = slot_bits(self.give_slot, self.get_slot)
             + 64 * u32::from(self.from_empty)
-            + Standing::FLAG * u32::from(stands);
+            + Standing::FLAG * u32::from(stands)
+            + Order::PIN_FLAG * u32::from(is_pinned);
         [
             amount_elements(self.price.give, self.give_asset.0.into()),
             amount_elements(self.price.get, self.get_asset.0.into()),
@@ -216,6 +218,21 @@ impl Terms {
 }
 
 impl Order {
+    /// What a pin adds to the flags of its terms.
+    pub const PIN_FLAG: u32 = 256;
+
+    /// Makes it void unless its note holds `balances`, if `version` has pins. The operator could
+    /// otherwise settle the note with other balances, and so move the floor and the ceiling.
+    pub fn pinned(self, version: RulesVersion, balances: Balances) -> Self {
+        let pin = version.has_pins().then(|| Note { head: self.head, balances }.commitment());
+        Self { pin, ..self }
+    }
+
+    /// Rule L16, for a leg that spends the note with the commitment `input`.
+    pub(crate) fn check_pin(&self, input: impl FnOnce() -> Commitment) -> Result<(), Breach> {
+        ensure(self.continues() || self.pin.is_none_or(|pin| pin == input()), Breach::Unsigned)
+    }
+
     /// `None` unless it stands.
     pub fn course(&self) -> Option<Course> {
         self.standing.map(|_| Course::of(&self.next))
@@ -226,14 +243,19 @@ impl Order {
         self.continued().is_some()
     }
 
-    pub(crate) fn continued(&self) -> Option<Standing> {
+    fn continued(&self) -> Option<Standing> {
         let (place, course) = (self.head.place()?, self.course()?);
         self.standing.filter(|_| place.run == course.run)
     }
 
-    /// The id that its digest starts from.
+    /// The pin or the id that its digest starts from.
     pub fn signed_id(&self) -> Digest {
-        self.continued().map_or_else(|| self.head.id(), |standing| standing.first_id)
+        self.carried_id().unwrap_or_else(|| self.head.id())
+    }
+
+    /// [`Self::signed_id`], unless that is the id of the note that it spends.
+    pub(crate) fn carried_id(&self) -> Option<Digest> {
+        self.pin.or_else(|| Some(self.continued()?.first_id))
     }
 
     /// The only nullifier that the other leg may have. A standing order names none.
@@ -250,7 +272,7 @@ impl Order {
             }
             None => self.terms.counterparty.map_or(Digest::ZERO, |named| named.block()),
         };
-        let terms = self.terms.elements(self.standing.is_some());
+        let terms = self.terms.elements(self.standing.is_some(), self.pin.is_some());
         let [first, second, third] = three_blocks(terms.chain(self.pad.0.0));
         [self.next.0, counterparty, first, second, third]
     }
@@ -297,12 +319,12 @@ impl Order {
     }
 }
 
-/// What makes an order stand comes before `next`, so other orders keep their encoding.
+/// What makes an order stand comes before `next`, and a pin before the pad, so other orders keep their encoding.
 impl BorshSerialize for Order {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         (self.head, self.terms).serialize(writer)?;
         write_with_addition(self.standing, self.next, writer)?;
-        (self.pad, self.salt).serialize(writer)
+        write_with_addition(self.pin, (self.pad, self.salt), writer)
     }
 }
 
@@ -310,8 +332,8 @@ impl BorshDeserialize for Order {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let (head, terms) = BorshDeserialize::deserialize_reader(reader)?;
         let (standing, next) = read_with_addition(reader)?;
-        let (pad, salt) = BorshDeserialize::deserialize_reader(reader)?;
-        Ok(Self { head, terms, next, pad, salt, standing })
+        let (pin, (pad, salt)) = read_with_addition(reader)?;
+        Ok(Self { head, terms, next, pad, salt, standing, pin })
     }
 }
 

@@ -3,9 +3,9 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{
-    Asset, Balances, ChainId, Change, Elements, KeyKind, Line, Note, NoteHead, NoteKeys, Nullifier,
-    Pad, PostedLeg, PublicKey, Run, RunSecrets, Salt, Seed, SignedStandingOrder, SlotIndex,
-    StandingOrder, Terms, TicketHash, Trail, hidden_debug,
+    Asset, Balances, ChainId, Change, Commitment, Elements, KeyKind, Line, Note, NoteHead,
+    NoteKeys, Nullifier, Pad, PostedLeg, PublicKey, RulesVersion, Run, RunSecrets, Salt, Seed,
+    SignedStandingOrder, SlotIndex, StandingOrder, Terms, TicketHash, Trail, hidden_debug,
 };
 
 /// A note, plain or of a line, with all that its owner needs to spend it and to follow it.
@@ -112,6 +112,7 @@ impl Seed {
     }
 
     /// A recoverable standing order that starts on the note `head`, which has a Schnorr key.
+    /// [Pin it](Self::pinned) before signing it.
     pub fn standing_order(
         &self,
         chain: &ChainId,
@@ -124,7 +125,22 @@ impl Seed {
         let (key, Terms { give_slot, get_slot, get_asset, .. }) = (head.posted_key(), terms);
         let run = self.run(chain, &key, &salt, &Direction { give_slot, get_slot, get_asset });
         let (trail, pad) = (self.trail(chain, &head.key), self.pad(chain, &key, &salt));
-        StandingOrder { head, terms, trail, run, last_step, pad, salt, ticket }
+        StandingOrder { head, terms, trail, run, last_step, pin: None, pad, salt, ticket }
+    }
+
+    /// [`Order::pinned`](crate::Order::pinned) for an order from [`Self::standing_order`].
+    pub fn pinned(
+        &self,
+        chain: &ChainId,
+        order: StandingOrder,
+        version: RulesVersion,
+        balances: Balances,
+    ) -> StandingOrder {
+        if !version.has_pins() {
+            return order;
+        }
+        let pin = Note { head: order.head, balances }.commitment();
+        StandingOrder { pin: Some(pin), run: self.pinned_run(chain, order.run, pin), ..order }
     }
 
     /// The successor that `leg` made of `held`. `None` if the leg spent another note, or was not
@@ -157,8 +173,11 @@ impl Seed {
         let Change { give_slot, get_slot, get_asset, .. } =
             Change::decrypt(KeyKind::Schnorr, &leg.ciphertext, &fill_pad)?;
         let direction = Direction { give_slot, get_slot, get_asset };
-        let run = RunSecrets { run: self.run(chain, &leg.key, &leg.salt, &direction), ..unnamed };
-        follow_run(held, leg, &run, SpentBy::FirstFill(self.order_tag(chain, &leg.key, &leg.salt)))
+        let unpinned = self.run(chain, &leg.key, &leg.salt, &direction);
+        let spent_by = SpentBy::FirstFill(self.order_tag(chain, &leg.key, &leg.salt));
+        let runs = [self.pinned_run(chain, unpinned, held.note.commitment()), unpinned];
+        runs.into_iter()
+            .find_map(|run| follow_run(held, leg, &RunSecrets { run, ..unnamed }, spent_by))
     }
 
     /// [`Self::follow`] for a plain order, which needs only what its note held `before`.
@@ -181,6 +200,11 @@ impl Seed {
 
     fn run(&self, chain: &ChainId, key: &PublicKey, salt: &Salt, direction: &Direction) -> Run {
         Run(Elements::from_stream(&mut self.viewed(chain, "veil/run", &(key, salt, direction))))
+    }
+
+    /// A fill that continues a run shows no pin, so orders with different pins must not share a run.
+    fn pinned_run(&self, chain: &ChainId, unpinned: Run, pin: Commitment) -> Run {
+        Run(Elements::from_stream(&mut self.viewed(chain, "veil/pinned-run", &(unpinned, pin))))
     }
 
     /// Masking twice gives the tag back.

@@ -37,7 +37,9 @@ pub enum Breach {
     SameNoteTwice,
     #[error("a note's key is weak or has a second encoding (rule S1)")]
     WeakKey,
-    #[error("an order is not signed by its note's key for this chain (rules S2 and V7)")]
+    #[error(
+        "an order is not signed by its note's key for this chain and these balances (rules S2, V7 and L16)"
+    )]
     Unsigned,
     #[error("a sealed leg does not open under the operator's key")]
     BadSeal,
@@ -52,7 +54,7 @@ pub enum Breach {
     #[error("a word of a short leg's pad is wider than its ciphertext's (rule L12)")]
     WidePad,
     #[error(
-        "an order stands or spends a note of a line, and the chain's fifth rules are not yet in force (rule O1)"
+        "an order needs the chain's fifth or sixth rules, which are not yet in force (rules O1 and L16)"
     )]
     LineTooNew,
     #[error(

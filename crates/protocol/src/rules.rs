@@ -24,10 +24,13 @@ pub enum RulesVersion {
     Fourth,
     /// One signature may fill an order many times, and the proof hides every signature.
     Fifth,
+    /// A signature may cover its note's balances.
+    Sixth,
 }
 
 impl RulesVersion {
-    pub const ALL: [Self; 5] = [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth];
+    pub const ALL: [Self; 6] =
+        [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth, Self::Sixth];
 
     /// The version that a batch states under these rules. No batch states the fourth, so that its
     /// proof and its place in a log are the same on both sides of that upgrade.
@@ -63,6 +66,11 @@ impl RulesVersion {
     /// Rules O1 to O7, and R4 to R6.
     pub fn has_standing_orders(self) -> bool {
         self >= Self::Fifth
+    }
+
+    /// Rule L16.
+    pub fn has_pins(self) -> bool {
+        self >= Self::Sixth
     }
 }
 

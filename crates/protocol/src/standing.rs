@@ -1,16 +1,19 @@
 //! A standing order as its owner signs it, and the leg of each of its fills (rules O1 to O6).
 
+use std::io::{self, Read, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::encoding::{read_with_addition, write_with_addition};
 use crate::rules::ensure;
 use crate::{
     Balances, Breach, ChainId, Change, Commitment, Course, Digest, HEIGHT_LIMIT, KeyKind, Leg,
-    Line, NoteHead, NoteSignature, Order, Pad, PostedLeg, Run, RunSecrets, Salt, SignedOrder,
-    Standing, Step, Terms, TicketHash, Trail, hidden_debug,
+    Line, NoteHead, NoteSignature, Order, Pad, PostedLeg, RulesVersion, Run, RunSecrets, Salt,
+    SignedOrder, Standing, Step, Terms, TicketHash, Trail, hidden_debug,
 };
 
 /// Permission to fill any number of times within `terms`, starting on one note.
-#[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq, Eq)]
 pub struct StandingOrder {
     /// The note that its first fill spends, which is plain or of a line.
     pub head: NoteHead,
@@ -19,6 +22,8 @@ pub struct StandingOrder {
     pub run: Run,
     /// No fill makes a note of a later step. It is below [`STEP_LIMIT`](crate::STEP_LIMIT).
     pub last_step: u32,
+    /// The commitment of its first note (rule L16).
+    pub pin: Option<Commitment>,
     pub pad: Pad,
     /// What its first fill posts.
     pub salt: Salt,
@@ -35,13 +40,18 @@ hidden_debug!(StandingOrder, SignedStandingOrder);
 
 impl StandingOrder {
     /// Checks all that depends on no balances and no state, but not the signature. Then any fill
-    /// below the last step that keeps to [`Terms::fill`] is valid under the fifth rules.
+    /// below the last step that keeps to [`Terms::fill`] is valid, if the order keeps rule L16.
     pub fn check(&self) -> Result<(), Breach> {
         ensure(self.last_step < crate::STEP_LIMIT, Breach::PastLastStep)?;
         ensure(self.terms.expiry < HEIGHT_LIMIT, Breach::ExpiryOutOfRange)?;
         // The signature does not cover this field, so it must have only one value.
         ensure(self.terms.counterparty.is_none(), Breach::WrongCounterparty)?;
         self.on(self.head, self.salt, Digest::ZERO).check_line_rules()
+    }
+
+    /// The earliest rules under which it can fill.
+    pub fn least_rules(&self) -> RulesVersion {
+        if self.pin.is_some() { RulesVersion::Sixth } else { RulesVersion::Fifth }
     }
 
     /// The step of its first note, which is zero if that is plain.
@@ -98,9 +108,33 @@ impl StandingOrder {
     }
 
     fn on(&self, head: NoteHead, salt: Salt, first_id: Digest) -> Order {
-        let Self { terms, trail, run, last_step, pad, ticket, .. } = *self;
+        let Self { terms, trail, run, last_step, pin, pad, ticket, .. } = *self;
         let standing = Some(Standing { first_id, first_salt: self.salt, ticket });
-        Order { head, terms, next: Course { trail, run, last_step }.next(), pad, salt, standing }
+        Order {
+            head,
+            terms,
+            next: Course { trail, run, last_step }.next(),
+            pad,
+            salt,
+            standing,
+            pin,
+        }
+    }
+}
+
+/// A pin comes before the pad, so other orders keep their encoding.
+impl BorshSerialize for StandingOrder {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        (self.head, self.terms, self.trail, self.run, self.last_step).serialize(writer)?;
+        write_with_addition(self.pin, (self.pad, self.salt, self.ticket), writer)
+    }
+}
+
+impl BorshDeserialize for StandingOrder {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let (head, terms, trail, run, last_step) = BorshDeserialize::deserialize_reader(reader)?;
+        let (pin, (pad, salt, ticket)) = read_with_addition(reader)?;
+        Ok(Self { head, terms, trail, run, last_step, pin, pad, salt, ticket })
     }
 }
 

@@ -306,20 +306,21 @@ fn describe_spendable(note: &Note) -> Value {
 
 /// An owner who signs the vectors' orders again, and follows their posted legs.
 struct LineReplay {
+    version: RulesVersion,
     chain: ChainId,
     seed: Seed,
     held: HeldNote,
 }
 
 impl LineReplay {
-    fn new(vectors: &Value) -> Self {
-        let (chain, fifth) = (decoded(&vectors["chain"]), &vectors["fifth_rules"]);
+    fn new(vectors: &Value, version: RulesVersion, story: &Value) -> Self {
+        let chain = decoded(&vectors["chain"]);
         let (seed, origin) =
-            (Seed::from_entropy(&bytes(&fifth["entropy"])), decoded(&fifth["origin"]));
+            (Seed::from_entropy(&bytes(&story["entropy"])), decoded(&story["origin"]));
         let keys = seed.deposit_keys(&chain, KeyKind::Schnorr, &origin);
-        let note = Note { head: keys.head(origin), ..decoded(&fifth["deposit"]["note"]) };
-        assert_eq!(describe_spendable(&note), fifth["deposit"]);
-        Self { chain, seed, held: HeldNote::plain(keys, note) }
+        let note = Note { head: keys.head(origin), ..decoded(&story["deposit"]["note"]) };
+        assert_eq!(describe_spendable(&note), story["deposit"]);
+        Self { version, chain, seed, held: HeldNote::plain(keys, note) }
     }
 
     fn stand(&mut self, vector: &Value) {
@@ -336,6 +337,7 @@ impl LineReplay {
             given.last_step,
             given.ticket,
         );
+        let order = self.seed.pinned(&chain, order, self.version, self.held.note.balances);
         let signed = self.held.keys.sign_standing(&chain, order);
         assert_eq!(encoded(&signed), vector["signed"]);
         for (vector_leg, step) in list(&vector["legs"]).iter().zip(head.step()..) {
@@ -364,33 +366,49 @@ impl LineReplay {
 
 #[test]
 fn o4_o5_o6_o7_o8_o9_o10_standing_orders_and_their_line_match_the_vectors() {
-    let vectors = vectors();
-    let (mut replay, fifth) = (LineReplay::new(&vectors), &vectors["fifth_rules"]);
-    list(&fifth["orders"]).iter().for_each(|order| replay.stand(order));
+    replay_line(RulesVersion::Fifth, "fifth_rules");
+}
 
-    let given = decoded::<Leg>(&fifth["leaving"]["leg"]).signed.order;
+#[test]
+fn l16_o8_u7_pinned_orders_and_a_genesis_of_the_sixth_rules_match_the_vectors() {
+    replay_line(RulesVersion::Sixth, "sixth_rules");
+    replay_closure(RulesVersion::Sixth, "sixth_rules");
+}
+
+fn replay_line(version: RulesVersion, name: &str) {
+    let vectors = vectors();
+    let story = &vectors[name];
+    let mut replay = LineReplay::new(&vectors, version, story);
+    list(&story["orders"]).iter().for_each(|order| replay.stand(order));
+
+    let given = decoded::<Leg>(&story["leaving"]["leg"]).signed.order;
     let Note { head, balances } = replay.held.note;
     let (order, _) =
         replay.seed.order(&replay.chain, KeyKind::Schnorr, head, given.terms, given.salt);
+    let order = order.pinned(version, balances);
     let leg = Leg { signed: replay.held.keys.sign(&replay.chain, order, None), balances };
-    assert!(replay.fill(&leg, &fifth["leaving"]) == SpentBy::PlainOrder);
+    assert!(replay.fill(&leg, &story["leaving"]) == SpentBy::PlainOrder);
 }
 
 #[test]
 fn r4_r5_r6_u6_a_closure_its_batch_and_a_genesis_of_the_fifth_rules_match_the_vectors() {
+    replay_closure(RulesVersion::Fifth, "fifth_rules");
+}
+
+fn replay_closure(version: RulesVersion, name: &str) {
     let vectors = vectors();
-    let (LineReplay { chain, seed, held }, fifth) =
-        (LineReplay::new(&vectors), &vectors["fifth_rules"]);
-    let (trail, vector) = (seed.trail(&chain, &held.keys.key()), &fifth["closing"]);
+    let story = &vectors[name];
+    let LineReplay { chain, seed, held, .. } = LineReplay::new(&vectors, version, story);
+    let (trail, vector) = (seed.trail(&chain, &held.keys.key()), &story["closing"]);
     let closure = held.keys.close_line(&chain, trail).unwrap();
     let entry = InboxEntry::Closure(closure.line);
     let claim = held.keys.claim_line_compensation(&chain, trail, 3, decoded(&vectors["payee"]));
 
-    let genesis = Genesis::decode(&bytes(&fifth["genesis"]["file"])).unwrap();
+    let genesis = Genesis::decode(&bytes(&story["genesis"]["file"])).unwrap();
     let rules = genesis.rules();
-    assert_eq!(rules.version, RulesVersion::Fifth);
-    assert_eq!(genesis.encode(), bytes(&fifth["genesis"]["file"]));
-    assert_eq!(encoded(&rules.chain), fifth["genesis"]["chain"]);
+    assert_eq!(rules.version, version);
+    assert_eq!(genesis.encode(), bytes(&story["genesis"]["file"]));
+    assert_eq!(encoded(&rules.chain), story["genesis"]["chain"]);
     let batch = Batch::decode(&bytes(&vector["batch"])).unwrap();
     let statement = genesis.state.advance(&rules, vec![entry], batch).unwrap();
     let ([void], [inserted]) = (&statement.void[..], &statement.inserted[..]) else {

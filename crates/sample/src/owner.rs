@@ -122,7 +122,8 @@ impl Owner {
         let salt = Salt(self.rng.random());
         let ticket = TicketHash(Elements(std::array::from_fn(|_| Element::new(self.rng.random()))));
         let order = self.seed.standing_order(&chain, head, terms, salt, STEP_LIMIT - 1, ticket);
-        held.keys.sign_standing(&chain, order)
+        held.keys
+            .sign_standing(&chain, self.seed.pinned(&chain, order, self.rules.version, balances))
     }
 
     /// Moves a little of one asset, and some fee tokens, to a new note.
@@ -177,6 +178,7 @@ impl Owner {
             terms,
             Salt(self.rng.random()),
         );
+        let order = order.pinned(self.rules.version, balances);
         let leg = Leg { signed: held.keys.sign(&self.rules.chain, order, withdrawal), balances };
         (
             leg,

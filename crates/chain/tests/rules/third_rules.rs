@@ -41,7 +41,7 @@ fn u4_the_decree_takes_effect_once_and_only_from_its_own_block() {
     assert_eq!(versions, [RulesVersion::Second, RulesVersion::Third]);
     assert_eq!(
         Vec::from_iter(charter.all_rules().iter().map(|it| it.version)),
-        [versions[1], RulesVersion::Fifth, versions[0]]
+        [versions[1], RulesVersion::Fifth, RulesVersion::Sixth, versions[0]]
     );
     assert_eq!(world.decree_third_rules(), Err(Refusal::OtherRules));
 

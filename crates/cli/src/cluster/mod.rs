@@ -43,6 +43,7 @@ pub use status::{NodeStatus, Status};
 pub use up::Up;
 
 pub(crate) use self::dir::USUAL_DIR;
+pub(crate) use self::raise_formats::reach_format_level;
 use crate::Output;
 use crate::operator::GovernorKeys;
 

@@ -22,9 +22,9 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
     let level = ledger.exchange_format_levels(NEWEST_LEVEL).await?;
     ensure!(level <= NEWEST_LEVEL, "the cluster is at format level {level}, beyond release {NAME}");
     let releases =
-        || join_all(cluster.nodes().iter().map(|node| veil_monitor::release_at(&node.monitor)));
+        join_all(cluster.nodes().iter().map(|node| veil_monitor::release_at(&node.monitor)));
     let is_lower = level < NEWEST_LEVEL;
-    for (node, found) in cluster.nodes().iter().zip(releases().await) {
+    for (node, found) in cluster.nodes().iter().zip(releases.await) {
         let name = &node.name;
         let found = found.with_context(|| {
             format!("{name} does not say which release it runs; start it on {NAME}, or remove it")
@@ -44,6 +44,25 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
         order(&ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?))
             .await?;
     }
+    await_heard(cluster, |_| true).await?;
+    Ok(is_lower)
+}
+
+/// Raises the cluster if it is below `level`, for new rules. Those may be all that a stopped chain
+/// waits for, so nodes that are down are passed over. One of an earlier release stops when it returns.
+pub async fn reach_format_level(cluster: &ClusterDir, level: u32) -> anyhow::Result<()> {
+    let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), Some(&cluster.admin_identity()))?;
+    if ledger.exchange_format_levels(NEWEST_LEVEL).await? >= level {
+        return Ok(());
+    }
+    order(&ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?)).await?;
+    // These refuse what the new rules add until they have heard.
+    await_heard(cluster, |role| matches!(role, Role::Gateway | Role::Exchange)).await
+}
+
+async fn await_heard(cluster: &ClusterDir, counts: impl Fn(Role) -> bool) -> anyhow::Result<()> {
+    let nodes = || cluster.nodes().iter().filter(|node| counts(node.role));
+    let releases = || join_all(nodes().map(|node| veil_monitor::release_at(&node.monitor)));
     let started = Instant::now();
     while releases().await.iter().flatten().any(|found| found.format_level < NEWEST_LEVEL) {
         ensure!(
@@ -53,7 +72,7 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
         );
         tokio::time::sleep(POLL).await;
     }
-    Ok(is_lower)
+    Ok(())
 }
 
 async fn order(ledger: &LedgerClient, admin: &SigningKey) -> Result<(), LedgerError> {

@@ -10,13 +10,14 @@ use anyhow::Context;
 use serde_json::json;
 use veil_api::ledger::LedgerClient;
 use veil_chain::{Call, Decree, FEE_NOTICE_BLOCKS, Refusal};
-use veil_protocol::{Address, Asset, Fee, RulesVersion};
+use veil_protocol::{Address, Asset, Fee, Height, RulesVersion};
+use veil_rpc::release::SECOND_LEVEL;
 use veil_wallet::Rollup;
 
 pub(crate) use self::courier::Courier;
 pub use self::governor::GovernorKeys;
 use self::rotation::Key;
-use crate::cluster::{ClusterDir, OrderTable, terms};
+use crate::cluster::{ClusterDir, OrderTable, reach_format_level, terms};
 use crate::ledger::pay_from_faucet;
 use crate::{Output, Target};
 
@@ -143,6 +144,7 @@ impl Session<'_> {
             "third_rules_since_block": charter.since(RulesVersion::Third),
             "fourth_rules_since_block": charter.since(RulesVersion::Fourth),
             "fifth_rules_since_block": charter.since(RulesVersion::Fifth),
+            "sixth_rules_since_block": charter.since(RulesVersion::Sixth),
         });
         self.output.print(&report, text)
     }
@@ -197,16 +199,33 @@ impl Session<'_> {
                  cluster publish`. The cause: {error:#}"
             );
         }
-        let since = match self.ledger.status().await?.charter.since(RulesVersion::Fifth) {
+        let since = match self.ledger.status().await?.charter.since(RulesVersion::Sixth) {
             Some(since) => since,
-            None => self.governor().await?.enact(Decree::FifthRules).await?,
+            None => self.start_sixth_rules().await?,
         };
         // The nodes' folders need not be at hand for this command.
         if let Ok(cluster) = self.command.cluster() {
             cluster.warn_of_shared_keys().ok();
         }
-        let text = format!("The chain has the fifth rules, from block {since}.");
+        let text = format!("The chain has the sixth rules, from block {since}.");
         self.output.print(&json!({ "from_block": since }), text)
+    }
+
+    /// A node of 0.5.0 cannot read these rules, so the format level must first rule such nodes out.
+    async fn start_sixth_rules(&self) -> anyhow::Result<Height> {
+        let governor = self.governor().await?;
+        let starting = async {
+            if self.command.target.cluster.is_some() {
+                reach_format_level(&self.command.cluster()?, SECOND_LEVEL).await?;
+            }
+            governor.enact(Decree::SixthRules).await
+        };
+        let started = starting.await;
+        // An older chain may not trade at all until it has newer rules, and those need no level.
+        if started.is_err() && governor.charter().await?.version() < RulesVersion::Fifth {
+            governor.enact(Decree::FifthRules).await?;
+        }
+        started.context("the chain has the fifth rules, but may lack the sixth; run this again")
     }
 
     /// A chain of the first rules gets its governor when its cluster comes up, which may be just now.

@@ -72,6 +72,7 @@ fn resume(release: &str) -> Cluster {
         eventually("the upgrade", || success(&cluster.run("operator upgrade --json", "")));
     assert_eq!(cluster.json("operator upgrade"), upgraded);
     assert_eq!(cluster.json("operator status")["fifth_rules_since_block"], upgraded["from_block"]);
+    assert_eq!(cluster.json("operator status")["sixth_rules_since_block"], upgraded["from_block"]);
     cluster.json("cluster up --dir cluster --detach");
     cluster
 }
@@ -196,6 +197,27 @@ fn the_fourth_releases_receipt_orders_and_waiting_exit_outlive_its_rules() {
 #[test]
 fn the_fifth_releases_cluster_and_wallets_carry_on_where_they_stopped() {
     trade_on_the_fourth_release(unpack("0.4.0"));
+}
+
+/// A replica of 0.5.0 could not read the decree in its log, whoever had signed it.
+#[test]
+fn an_old_chain_says_that_it_lacks_the_sixth_rules_and_logs_their_decree_only_at_level_2() {
+    use veil_chain::{Call, Decree, Transaction};
+
+    let cluster = unpack("0.4.0");
+    cluster.json("cluster up --dir cluster --detach");
+    let warns = || cluster.json("cluster status").to_string().contains("lacks the sixth rules");
+    assert!(warns());
+    let refusal = block_on(async {
+        let (ledger, key) = (cluster.ledger(), veil_protocol::SigningKey::from_bytes(&[1; 32]));
+        let charter = ledger.status().await.unwrap().charter;
+        let call = Call::Decree(Decree::SixthRules.sign(&charter, [&key; 2]).into());
+        ledger.submit(&[Transaction::sign(&key, charter.chain(), 0, call)]).await.unwrap_err()
+    });
+    assert!(refusal.to_string().contains("format level 2"), "{refusal}");
+
+    cluster.json("operator upgrade");
+    assert!(!warns());
 }
 
 #[test]

@@ -80,7 +80,7 @@ impl<R: Rollup> Entry<'_, R> {
             Decline::Swept
         } else if ticket.exchange != parcel.exchange {
             Decline::OtherExchange
-        } else if !self.rollup.rules().version.has_standing_orders() {
+        } else if self.rollup.rules().version < opening.signed.order.least_rules() {
             Decline::Bad(Breach::LineTooNew.into())
         } else if table.is_halted(ticket.order.market.pair()) {
             Misfit::Halted.into()

@@ -103,6 +103,25 @@ fn m3_a_ticket_names_the_note_of_its_order() {
 }
 
 #[test]
+fn m3_a_pin_needs_the_sixth_rules_and_must_be_of_the_orders_note() {
+    use veil_protocol::RulesVersion::{Fifth, Sixth};
+    for (version, is_true, breach) in [
+        (Fifth, true, Some(Breach::LineTooNew)),
+        (Sixth, false, Some(Breach::Unsigned)),
+        (Sixth, true, None),
+    ] {
+        let mut scene = Scene::new();
+        scene.log.rollup.rules.version = version;
+        let (mut order, chain) = (scene.maker(|_| {}), scene.log.chain());
+        let pinned = if is_true { order.held.note } else { scene.note(ANN).note };
+        order.open.signed.order.pin = Some(pinned.commitment());
+        order.open.signed = order.held.keys.sign_standing(&chain, order.open.signed.order);
+        let declined = breach.map(|breach| Seen::Declined(BadTicket::from(breach).into()));
+        assert_eq!(scene.send([order.opening()]), [declined.unwrap_or(order.opened())]);
+    }
+}
+
+#[test]
 fn m3_a_move_must_be_signed_and_make_the_orders_note() {
     let mut scene = Scene::new();
     let (held, rules) = (scene.note(ANN), scene.log.rules());

@@ -4,7 +4,7 @@
 //! an owner who signs one out of range only garbles their own limit.
 
 use p3_field::PrimeCharacteristicRing;
-use veil_protocol::{Balances, Fill, Height, Standing, Terms, amount_elements};
+use veil_protocol::{Balances, Fill, Height, Order, Standing, Terms, amount_elements};
 
 use super::numbers::{AtLeast, Word, check_top, shifted, with_extra};
 use super::price::PriceCheck;
@@ -76,16 +76,20 @@ impl<V: Copy> Bound<V> {
 }
 
 impl<V: Copy> Limits<V> {
-    /// The 17 elements of the order's terms. `stands` is `None` where no order can.
+    /// The 17 elements of the order's terms. A flag is `None` where no order can have it.
     pub fn terms<E: Expression<V>>(
         &self,
         trade: &Trade<V>,
         from_empty: V,
         stands: Option<V>,
+        pinned: Option<V>,
     ) -> Vec<E> {
         let mut flags = trade.slot_bits::<E>() + shifted(E::from(from_empty), 6);
         if let Some(stands) = stands {
             flags += E::from(stands) * F::from_u32(Standing::FLAG);
+        }
+        if let Some(pinned) = pinned {
+            flags += E::from(pinned) * F::from_u32(Order::PIN_FLAG);
         }
         let amounts = [
             with_extra(self.price.give.words(), trade.giving.asset.value()),

@@ -51,6 +51,22 @@ impl<T> Columns<T> for T {
     }
 }
 
+/// A cell that only some tables have. They read and write it themselves, after all the others.
+impl<T> Columns<T> for Option<T> {
+    const WIDTH: usize = 0;
+
+    fn read(_: &mut impl Iterator<Item = T>) -> Self {
+        None
+    }
+
+    fn write(self, _: &mut Vec<T>) {}
+
+    #[cfg(test)]
+    fn names(_: String) -> Vec<String> {
+        Vec::new()
+    }
+}
+
 /// Lets arrays of `$item` be columns. One blanket impl would overlap the one for single cells.
 macro_rules! array_of {
     ($item:ty) => {

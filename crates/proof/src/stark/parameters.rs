@@ -17,7 +17,10 @@ impl Strength {
     pub fn of(version: RulesVersion) -> Self {
         match version {
             RulesVersion::First | RulesVersion::Second => Self::Conjectured,
-            RulesVersion::Third | RulesVersion::Fourth | RulesVersion::Fifth => Self::Proven,
+            RulesVersion::Third
+            | RulesVersion::Fourth
+            | RulesVersion::Fifth
+            | RulesVersion::Sixth => Self::Proven,
         }
     }
 }

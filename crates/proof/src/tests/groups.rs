@@ -212,7 +212,9 @@ fn sized(version: RulesVersion, swaps: usize, exits: usize, leaves: u64) -> Stat
 
 #[test]
 fn a_group_of_any_batches_has_100_bits_and_room_for_each() {
-    for version in [RulesVersion::Second, RulesVersion::Third, RulesVersion::Fifth] {
+    for version in
+        [RulesVersion::Second, RulesVersion::Third, RulesVersion::Fifth, RulesVersion::Sixth]
+    {
         let strength = Strength::of(version);
         for leaves in [1, 1 << 20, 200_000_000, LEAVES_MAX] {
             for swaps in [1, 4, 10, 30, 60, 120, 250, 500, 1_000, BATCH_ACTIONS_MAX] {
@@ -236,10 +238,12 @@ fn five_full_batches_at_200_million_nullifiers_share_a_group() {
 }
 
 #[test]
-fn four_full_batches_of_the_fifth_rules_share_a_group_at_any_age() {
+fn four_full_batches_of_the_later_rules_share_a_group_at_any_age() {
     for leaves in [200_000_000, 26_000_000_000, LEAVES_MAX] {
-        let full = sized(RulesVersion::Fifth, BATCH_ACTIONS_MAX, 0, leaves);
-        assert!(4 * group_rows(&full) <= GROUP_ROWS_MAX);
+        let full = |version| sized(version, BATCH_ACTIONS_MAX, 0, leaves);
+        let fitting = |version| GROUP_ROWS_MAX / group_rows(&full(version));
+        assert!(fitting(RulesVersion::Fifth) >= 4);
+        assert_eq!(fitting(RulesVersion::Sixth), fitting(RulesVersion::Fifth));
     }
 }
 
@@ -252,6 +256,19 @@ fn a_group_spans_the_upgrade_to_the_fifth_rules() {
     let first = Mix { first_fills: 1, withdrawals: 1, ..Mix::default() };
     let later = Mix { later_fills: 2, ..Mix::default() };
     witnesses.extend([first, later].map(|mix| sample.batch(mix).unwrap()));
+    assert_group_verifies(&witnesses);
+}
+
+/// The second batch continues an order with no pin, and the last has short masks.
+#[test]
+fn a_group_spans_the_upgrade_to_the_sixth_rules() {
+    let mut sample = sample_under(RulesVersion::Fifth, 6, 100, 8);
+    let first = Mix { first_fills: 1, withdrawals: 1, ..Mix::default() };
+    let mut witnesses = vec![sample.batch(first).unwrap()];
+    sample.upgrade(RulesVersion::Sixth);
+    let later = Mix { later_fills: 2, ..Mix::default() };
+    let both = Mix { deposits: 2_100, later_fills: 2, ..first };
+    witnesses.extend([later, both].map(|mix| sample.batch(mix).unwrap()));
     assert_group_verifies(&witnesses);
 }
 

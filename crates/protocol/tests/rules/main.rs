@@ -6,6 +6,7 @@ mod coverage;
 mod encodings;
 mod fixture;
 mod hostile_histories;
+mod pins;
 mod posted_bits;
 mod short_legs;
 mod standing_orders;

@@ -50,7 +50,7 @@ impl Cluster {
     /// No node is running yet. Each has a folder in `dir`, which is its disk.
     pub fn create(schedule: &Schedule, proofs: Proofs, dir: &Path) -> Result<Self> {
         let mut genesis = veil_sample::genesis(AGED, dir)?;
-        genesis.starts_under = RulesVersion::Fifth;
+        genesis.starts_under = RulesVersion::Sixth;
         genesis.tokens.truncate(TOKENS);
         genesis.ledger.block_time_ms = BLOCK_TIME.as_millis() as u32;
         let authority = Authority::from_seed(&rand::random())?;

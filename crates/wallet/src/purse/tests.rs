@@ -47,6 +47,38 @@ fn a_trader_without_fee_tokens_can_buy_some_and_nothing_else() {
 }
 
 #[test]
+fn every_leg_is_pinned_to_its_note_under_the_sixth_rules() {
+    let mut operator = Operator::new();
+    let mut charter = veil_protocol::Charter::clone(&operator.rollup.charter());
+    charter.begin(veil_protocol::RulesVersion::Sixth, 0);
+    operator.rollup.assume(charter);
+    let rollup = operator.rollup.clone();
+    let assert_pinned = |leg: &veil_protocol::Leg| {
+        assert_eq!(leg.signed.order.pin, Some(leg.note().commitment()));
+    };
+
+    let mut maker = operator.purse(1, 100, &[(1, 50)]);
+    let (_, offer) = maker.offer(&rollup, swap((1, 10), (2, 20)), EXPIRY).unwrap().then;
+    let drafted = maker.draft_offer(&rollup, swap((1, 10), (2, 20)), EXPIRY).unwrap();
+    assert_pinned(&drafted.then.1.leg.sign(rollup.chain()));
+
+    let funds = Slot { asset: Asset(2), amount: 60 };
+    let invoice = crate::Invoice::sign(&seed(1), &rollup, 0, funds, EXPIRY, None).unwrap();
+    let mut purse = operator.purse(2, 1000, &[(2, 50)]);
+    purse.add(operator.deposit(&seed(2), 1000, &[(2, 50)]));
+    let mut actions = purse.pay(&rollup, &invoice, EXPIRY).unwrap().into_actions();
+    assert!(actions.len() > 1, "the payment needs a move");
+    actions.extend(purse.accept(&rollup, &offer, EXPIRY).unwrap().into_actions());
+    actions.extend(purse.withdraw(&rollup, withdrawal(2, 5), EXPIRY).unwrap().into_actions());
+    for envelope in actions.iter().flat_map(|action| action.submission.legs()) {
+        if let Envelope::Open(leg) = envelope {
+            assert_pinned(leg);
+        }
+    }
+    operator.settle(&mut purse, actions);
+}
+
+#[test]
 fn the_operator_cannot_change_any_amount_or_fee() {
     let mut operator = Operator::new();
     let mut maker = operator.purse(1, 100, &[(1, 50)]);

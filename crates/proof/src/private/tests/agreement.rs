@@ -177,6 +177,18 @@ impl Edges {
         }
         scene
     }
+
+    /// Mostly under the sixth rules. A pin is absent, true, or for a note that differs in one slot.
+    fn scene_with_pins(&mut self) -> Scene {
+        let mut scene = self.scene_with_lines();
+        scene.version = if self.rarely() { scene.version } else { RulesVersion::Sixth };
+        for party in [&mut scene.a, &mut scene.b] {
+            let own = Some(party.note().commitment());
+            let other = party.pin_if_holding(self.0.random_range(0..SLOTS), Asset::FEE, 77);
+            party.pin = self.pick(&[None, own, own, own, other]);
+        }
+        scene
+    }
 }
 
 /// Checks the scenes of one seed. Returns how often each verdict came up, and each kind of leg in an
@@ -242,6 +254,15 @@ fn admission_and_the_circuit_agree_on_lines_and_standing_orders() {
         ["LineTooNew", "NoLine", "StandingWithdrawal", "PastLastStep", "WrongTrail", "Unpriced"];
     let admitted = ["leaving a line", "starting a line", "continuing a run", "starting a run"];
     for name in refusals.into_iter().chain(admitted) {
+        assert!(verdicts.get(name) >= Some(&5), "{name} in {verdicts:?}");
+    }
+}
+
+#[test]
+fn l16_admission_and_the_circuit_agree_on_pins() {
+    let verdicts = check_scenes(5, 3 * SCENES_PER_SEED, Edges::scene_with_pins);
+    let admitted = ["leaving a line", "starting a line", "continuing a run", "starting a run"];
+    for name in ["Unsigned", "LineTooNew"].into_iter().chain(admitted) {
         assert!(verdicts.get(name) >= Some(&5), "{name} in {verdicts:?}");
     }
 }

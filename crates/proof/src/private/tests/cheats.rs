@@ -8,7 +8,7 @@ use veil_protocol::{Asset, HEIGHT_LIMIT, InputSource, Price, RulesVersion, Viola
 
 use super::forgeries::*;
 use super::scene::*;
-use super::{hidden_cheats, standing_cheats};
+use super::{hidden_cheats, pin_cheats, standing_cheats};
 use crate::private::circuit::Part;
 use crate::private::leg::LegRow;
 use crate::private::numbers::Word;
@@ -70,15 +70,17 @@ fn every_group_is_all_that_stops_some_cheat() {
     assert_eq!(stated, alone.collect());
 }
 
-/// The same for what the fifth rules add, but for the two tables that they share with the third.
+/// The same for what the fifth and sixth rules add, but for the two tables that they share with the third.
 #[test]
-fn every_group_of_the_fifth_rules_is_all_that_stops_some_cheat() {
-    let forgery = Scene::swap().mixed().hidden().forge();
+fn every_group_of_the_later_rules_is_all_that_stops_some_cheat() {
+    let forgery = Scene::swap().mixed().pinned().forge();
     let circuit = forgery.circuit();
     let (mut tables, traces) = (circuit.tables(), forgery.traces(&circuit).traces);
     tables.retain(|table| !matches!(table, Part::Shared(_)));
     let stated = audit::evaluate(&tables, &traces).groups;
-    let all = [EXPECTED, hidden_cheats::STOPPED_BY, standing_cheats::STOPPED_BY].concat();
+    let all =
+        [EXPECTED, hidden_cheats::STOPPED_BY, standing_cheats::STOPPED_BY, pin_cheats::STOPPED_BY]
+            .concat();
     let alone = all.iter().filter(|groups| groups.len() == 1).map(|groups| groups[0]);
     assert_eq!(&stated - &alone.collect(), Groups::new());
 }

@@ -31,7 +31,7 @@ fn two_proofs_of_one_witness_share_no_run_of_12_bytes() {
 /// who guesses the witness would compute the totals for the proof's own challenges, as here.
 #[test]
 fn a_right_guess_at_the_witness_predicts_no_sum_of_lookup_totals_but_that_of_all() {
-    for version in [RulesVersion::Third, RulesVersion::Fifth] {
+    for version in [RulesVersion::Third, RulesVersion::Fifth, RulesVersion::Sixth] {
         let witness = sample_under(version, 2, 100, 10).batch(Mix::each(1)).unwrap();
         let circuit = Circuit {
             hash_log_heights: vec![8, 8],

@@ -7,6 +7,7 @@ mod forger;
 mod forgeries;
 mod hidden_cheats;
 mod hiding;
+mod pin_cheats;
 mod scene;
 mod search;
 mod standing_cheats;
@@ -42,7 +43,9 @@ fn verify(witness: &Witness, proof: &[u8]) -> Result<(), InvalidProof> {
 fn batches_of_every_kind_are_proven_one_after_another() {
     let mut sample = sample_under(RulesVersion::Second, 1, 5_000, 20);
     let most_deposits = Mix { deposits: BATCH_INBOX_MAX - 2, ..Mix::each(1) };
-    for version in [RulesVersion::Second, RulesVersion::Third, RulesVersion::Fifth] {
+    for version in
+        [RulesVersion::Second, RulesVersion::Third, RulesVersion::Fifth, RulesVersion::Sixth]
+    {
         sample.upgrade(version);
         for mix in [Mix::each(2), Mix::swaps(1), Mix::swaps(127), most_deposits] {
             let witness = sample.batch(mix).unwrap();
@@ -135,6 +138,11 @@ fn full_batch(version: RulesVersion, leaves: u64) -> Statement {
     statement
 }
 
+/// Each version that hides signatures, with each count of `leaves`.
+fn hidden_at(leaves: [u64; 4]) -> Vec<(RulesVersion, u64)> {
+    [RulesVersion::Fifth, RulesVersion::Sixth].map(|it| leaves.map(|leaves| (it, leaves))).concat()
+}
+
 fn full_heights(version: RulesVersion, leaves: u64) -> Vec<usize> {
     let statement = full_batch(version, leaves);
     let circuit = Circuit::new(&statement, Link::new(&statement, Digest::ZERO));
@@ -186,9 +194,9 @@ fn standing_fills_are_proven_with_short_masks_and_their_head_is_answered() {
 
 #[test]
 fn short_masks_serve_only_large_batches_of_hidden_signatures_and_keep_100_proven_bits() {
-    for leaves in [1, 200_000_000, 26_000_000_000, LEAVES_MAX] {
+    for (version, leaves) in hidden_at([1, 200_000_000, 26_000_000_000, LEAVES_MAX]) {
         for swaps in [1_023, 1_024, 1_100, 1_500, BATCH_ACTIONS_MAX] {
-            let mut statement = full_batch(RulesVersion::Fifth, leaves);
+            let mut statement = full_batch(version, leaves);
             statement.batch.actions.truncate(swaps);
             statement.new_notes.truncate(2 * swaps);
             let circuit = Circuit::new(&statement, None).with_short_masks();
@@ -211,8 +219,8 @@ fn short_masks_serve_only_large_batches_of_hidden_signatures_and_keep_100_proven
 fn hidden_signatures_have_100_proven_bits_at_many_mixes_of_heights_under_either_mask() {
     let long = Scene::swap().forge().statement.batch.actions[0];
     let mut seen = HashSet::new();
-    for leaves in [1, 1 << 12, 200_000_000, LEAVES_MAX] {
-        let full = full_batch(RulesVersion::Fifth, leaves);
+    for (version, leaves) in hidden_at([1, 1 << 12, 200_000_000, LEAVES_MAX]) {
+        let full = full_batch(version, leaves);
         let counts = std::iter::successors(Some(1), |swaps| Some(swaps + swaps / 6 + 1));
         for swaps in counts.take_while(|swaps| *swaps < BATCH_ACTIONS_MAX) {
             for (short, deposits) in [(1, 0), (swaps, 0), (1, 2_047), (swaps, BATCH_INBOX_MAX)] {
@@ -223,12 +231,12 @@ fn hidden_signatures_have_100_proven_bits_at_many_mixes_of_heights_under_either_
                 let circuit = || Circuit::new(&statement, None);
                 for circuit in [circuit(), circuit().with_short_masks()] {
                     let heights = Vec::from_iter(circuit.tables().iter().map(Table::log_height));
-                    if seen.insert((heights.clone(), circuit.has_short_masks)) {
+                    if seen.insert((version as u8, heights.clone(), circuit.has_short_masks)) {
                         assert_reaches(Strength::Proven, stark_of(&circuit, &statement).security());
                     }
                 }
             }
         }
     }
-    assert!(seen.len() > 100, "the counts no longer give many sets of heights");
+    assert!(seen.len() > 200, "the counts no longer give many sets of heights");
 }

@@ -5,9 +5,9 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_protocol::schnorr::SecretKey;
 use veil_protocol::{
-    Action, Asset, Balances, Batch, CIPHERTEXT_BITS, ChainId, Course, Deposit, Digest, Elements,
-    Fee, Fill, Frontier, HEIGHT_LIMIT, Height, InboxEntry, InputSource, KeyKind, Leg, LinePlace,
-    Lock, Note, NoteHead, NoteKeys, NoteOrigin, Nullifier, NullifierWitness, Order, Pad,
+    Action, Asset, Balances, Batch, CIPHERTEXT_BITS, ChainId, Commitment, Course, Deposit, Digest,
+    Elements, Fee, Fill, Frontier, HEIGHT_LIMIT, Height, InboxEntry, InputSource, KeyKind, Leg,
+    LinePlace, Lock, Note, NoteHead, NoteKeys, NoteOrigin, Nullifier, NullifierWitness, Order, Pad,
     PostedAction, PostedLeg, Price, RollupState, Rules, RulesVersion, Run, Salt, SignatureSum,
     SignedOrder, SigningKey, SlotIndex, Standing, Terms, TicketHash, Trail, Withdrawal, Witness,
 };
@@ -81,6 +81,7 @@ pub struct Party {
     /// Takes the place of `origin` in a note of a line.
     pub place: Option<LinePlace>,
     pub standing: Option<Standing>,
+    pub pin: Option<Commitment>,
 }
 
 impl Party {
@@ -111,6 +112,7 @@ impl Party {
             home: Home::Tree,
             place: None,
             standing: None,
+            pin: None,
         }
     }
 
@@ -141,6 +143,13 @@ impl Party {
         self.balances = Balances::new(slots).unwrap();
     }
 
+    /// The pin of a note with its id, and `amount` of `asset` in a slot.
+    pub fn pin_if_holding(&self, index: usize, asset: Asset, amount: u64) -> Option<Commitment> {
+        let mut other = self.clone();
+        other.hold(index, asset, amount);
+        Some(other.note().commitment())
+    }
+
     /// Makes its note one that [`RUN`] made at `step`.
     pub fn join_line(&mut self, step: u32) {
         self.place = Some(LinePlace { trail: TRAIL, step, run: RUN });
@@ -162,8 +171,8 @@ impl Party {
     }
 
     fn order(&self) -> Order {
-        let Self { terms, next, pad, salt, standing, .. } = *self;
-        Order { head: self.note().head, terms, next, pad, salt, standing }
+        let Self { terms, next, pad, salt, standing, pin, .. } = *self;
+        Order { head: self.note().head, terms, next, pad, salt, standing, pin }
     }
 
     pub fn leg(&self, withdrawal: Option<&Withdrawal>) -> Leg {
@@ -234,6 +243,14 @@ impl Scene {
     /// The same under the fifth rules.
     pub fn hidden(&self) -> Self {
         self.with(|s| s.version = RulesVersion::Fifth)
+    }
+
+    /// The same under the sixth rules, with both orders pinned to their notes as they are now.
+    pub fn pinned(&self) -> Self {
+        self.with(|s| {
+            s.version = RulesVersion::Sixth;
+            (s.a.pin, s.b.pin) = (Some(s.a.note().commitment()), Some(s.b.note().commitment()));
+        })
     }
 
     /// A copy with `change` made to it.

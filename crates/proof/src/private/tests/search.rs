@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use p3_field::PrimeCharacteristicRing;
-use veil_protocol::{Asset, Price};
+use veil_protocol::{Asset, Price, RulesVersion};
 
 use super::forger::Forgery;
 use super::scene::*;
@@ -136,9 +136,10 @@ fn assert_listed(found: &BTreeSet<String>, listed: &[&str]) {
     assert!(stale.is_empty(), "listed but not free: {stale:?}");
 }
 
-/// Those of a leg's row, and then any of its line.
+/// Those of a leg's row, and then any of its line and its pin.
 fn cell_names() -> Vec<String> {
-    [names::<LegRow<F>>(), <Line<F> as Columns<F>>::names("line".into())].concat()
+    [names::<LegRow<F>>(), <Line<F> as Columns<F>>::names("line".into()), vec!["pinned".into()]]
+        .concat()
 }
 
 /// The cells of the legs in `scenes` that can change with nothing else.
@@ -186,6 +187,18 @@ fn the_fifth_rules_free_only_what_a_leg_that_does_not_stand_never_reads() {
 }
 
 #[test]
+fn the_sixth_rules_free_no_further_cell_with_a_pin_or_without() {
+    let unpinned = |scene: &Scene| scene.with(|s| s.version = RulesVersion::Sixth);
+    for sixth in [Scene::pinned, unpinned] {
+        assert_listed(&free_alone(&standing_scenes().each_ref().map(sixth)), &["source.gap"]);
+        let listed = [FREE, UNREAD_UNLESS_STANDING].concat();
+        assert_listed(&free_alone(&hidden_scenes().each_ref().map(sixth)), &listed);
+    }
+    let pinned = standing_scenes().each_ref().map(Scene::pinned);
+    assert_listed(&free_with_rehashing(&pinned, false), &["source.gap"]);
+}
+
+#[test]
 fn no_cell_of_a_hidden_signer_can_change_and_none_of_its_padding_reaches_another_row() {
     let forgery = Scene::swap().short().hidden().forge();
     let circuit = forgery.circuit();
@@ -227,7 +240,7 @@ fn no_cell_of_the_hash_table_can_change_but_the_place_of_an_idle_row() {
 #[test]
 fn no_cell_of_a_deposit_or_padding_row_reaches_another_row() {
     let scene = Scene::swap().with(|s| s.a.home = Home::Deposit);
-    for forgery in [scene.forge(), scene.short().hidden().forge()] {
+    for forgery in [scene.forge(), scene.short().hidden().forge(), scene.short().pinned().forge()] {
         let circuit = forgery.circuit();
         let mut trace = forgery.traces(&circuit).traces.remove(0);
         let columns =
@@ -273,7 +286,7 @@ fn free_with_rehashing(scenes: &[Scene], resign: bool) -> BTreeSet<String> {
                 let mut changed = cells.clone();
                 changed[column] += step;
                 let mut forgery = honest.clone().edit_line(leg, |row, line| {
-                    *row = Columns::<F>::from_row(&changed);
+                    *row = LegRow { pinned: row.pinned, ..Columns::<F>::from_row(&changed) };
                     *line = Columns::<F>::from_row(&changed[ROW_WIDTH..]);
                 });
                 if resign {

@@ -45,8 +45,12 @@ impl Operator {
 
     /// As if the third rules had always held, which changes only what new notes may have.
     pub fn upgrade(&mut self) {
+        self.upgrade_to(RulesVersion::Third);
+    }
+
+    pub fn upgrade_to(&mut self, version: RulesVersion) {
         let mut charter = Charter::clone(&self.rollup.charter());
-        charter.begin(RulesVersion::Third, 0);
+        charter.begin(version, 0);
         self.rollup.assume(charter);
     }
 

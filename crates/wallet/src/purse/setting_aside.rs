@@ -39,16 +39,27 @@ impl Purse {
         if let Some(note) = fitting.find(|note| !hidden.contains(&note.nullifier())) {
             return Ok(Prepared { moves: Vec::new(), then: note.key() });
         }
+        let split = self.split_off(rollup, need, (blank, mark), expiry);
+        self.or_any_note(rollup, split, need, expiry)
+    }
+
+    /// Signs a split whose new note holds just what `need` takes, and returns it with that note's key.
+    pub(super) fn split_off(
+        &mut self,
+        rollup: &Rollup,
+        need: Need,
+        (blank, mark): (NoteKeys, Option<Mark>),
+        expiry: Height,
+    ) -> Result<Prepared<(Outgoing, PublicKey)>, PurseError> {
         let fee = need.fee + rollup.fee();
         let from_pays = i64::try_from(fee).map_err(|_| Breach::FeeTooHigh)?;
         let with_split = Need { give: need.give, get: None, fee };
-        let split = self.prepare(rollup, with_split, expiry, |purse, from| {
+        self.prepare(rollup, with_split, expiry, |purse, from| {
             let split = Move { from, to: None, send: need.give, from_pays };
             let (action, [_, key]) =
                 purse.move_into(rollup, (&split, &empty_note(blank)), [None, mark], expiry)?;
             Ok((action, key))
-        });
-        self.or_any_note(rollup, split, need, expiry)
+        })
     }
 
     /// The note that a last move makes, unless nothing can pay for that move.

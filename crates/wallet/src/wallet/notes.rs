@@ -62,7 +62,10 @@ impl Wallet {
         plan: impl Fn(&mut Purse) -> Result<T, PurseError>,
     ) -> Result<T, Error> {
         let mut pool = notes.free.clone();
-        let attempt = |pool: &[OwnedNote]| plan(&mut Purse::new(self.seed.clone(), pool.to_vec()));
+        let attempt = |pool: &[OwnedNote]| {
+            let purse = Purse::new(self.seed.clone(), pool.to_vec());
+            plan(&mut purse.knowing_finality(|note| self.settled.holds(note)))
+        };
         let mut shortfall = match attempt(&pool) {
             Err(PurseError::Short(shortfall)) => shortfall,
             other => return Ok(other?),

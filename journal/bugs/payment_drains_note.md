@@ -10,6 +10,7 @@ On a chain with only the fifth, `pay` and `accept` first split off the exact amo
 
 **Tests.** `payment_drains_note.py` and `an_order_keeps_to_its_size_if_the_fill_before_it_settles_with_other_amounts` are the two finds. The tests that start with `l16_` forge each kind of leg, compare native execution with the circuit,
 and reproduce the Python vectors. `an_order_keeps_to_its_size_on_a_chain_that_lacks_the_sixth_rules` is expected to fail.
+The script also passed once with new wallets on nodes of 0.5.0. In another run, an order, an offer and an invoice of 0.5.0 filled after a rolling upgrade to the sixth rules, and the audit passed.
 
 **Cost.** A leg has 36 more private bytes, and the leg table one more column. Wallets of 0.5.0 cannot read a chain with the new rules. The split costs one flat fee.
 

@@ -12,6 +12,8 @@ pub use crate::generated::proving as proto;
 pub const LEASE: Duration = Duration::from_secs(3);
 /// The most jobs that one worker may have at once.
 pub const SLOTS_MAX: usize = 1024;
+/// Assumed for a full batch until proofs have been timed, if the top-up asks for less.
+pub const REAL_PROVING: Duration = Duration::from_secs(15);
 /// The most bytes in a [`proto::Chunk`]. It takes a quarter of a second at 0.5 Mbit/s.
 pub const CHUNK_BYTES: usize = 16 << 10;
 

@@ -66,11 +66,11 @@ where
     start(name, builder.worker_threads(workers).on_thread_unpark(run_promptly), work)
 }
 
-/// Gives the calling [`thread`] the lowest priority, for good.
-pub fn give_way() -> io::Result<()> {
-    match HOST.get() {
-        Some(_) => Ok(()),
-        None => Ok(rustix::process::setpriority_process(None, 19)?),
+/// Gives the calling [`thread`] a third of an ordinary thread's share of a core, so that those which
+/// pass messages on go first. With less, other programs could keep it from a deadline.
+pub fn give_way() {
+    if HOST.get().is_none() {
+        let _ = rustix::process::nice(5);
     }
 }
 

@@ -12,10 +12,8 @@ use std::time::{Duration, Instant};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
-use crate::thread::owning_panics;
+use crate::thread::{give_way, owning_panics};
 
-/// A third of an ordinary thread's share of a core, so that those which pass messages on go first.
-const NICENESS: i32 = 5;
 /// Jobs come in bunches, so a shorter lull than this is no sign of room.
 const LULL: Duration = Duration::from_millis(15);
 
@@ -103,9 +101,7 @@ impl Workers {
 }
 
 async fn work(pool: Weak<Mutex<Pool>>, mut job: Job) -> Option<()> {
-    if !crate::is_simulated() {
-        let _ = rustix::process::nice(NICENESS);
-    }
+    give_way();
     loop {
         job();
         // A simulated host lets the time that the job took pass here.

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use veil_api::proving::LEASE;
+use veil_api::proving::{LEASE, REAL_PROVING};
 
 const WINDOW: Duration = Duration::from_secs(1);
 /// A proof that takes this much longer than was assumed is still well within its deadline.
@@ -18,8 +18,10 @@ const SLOWNESS_MAX: f64 = 100.0;
 pub(crate) struct Cores {
     jobs_max: usize,
     jobs: usize,
-    /// How many times slower its jobs are, even once it runs fewer of them.
-    slowness: f64,
+    /// The part of a core that each job gets, once it runs fewer of them. `None` while none runs.
+    share: Option<f64>,
+    /// The part of a core that the last two probes got, the latest first.
+    probed: [Option<f64>; 2],
     /// The window's start, and the process's CPU time by then.
     start: (Instant, Duration),
     /// The CPU time that the window's jobs could have used, up to `counted_to`.
@@ -33,7 +35,8 @@ impl Cores {
         Self {
             jobs_max: jobs,
             jobs,
-            slowness: 1.0,
+            share: None,
+            probed: [None; 2],
             start: (now, cpu_time),
             wanted: Duration::ZERO,
             counted_to: now,
@@ -48,7 +51,18 @@ impl Cores {
     /// The cost to claim for a proof of this `cpu_time`. So a share of a core counts within seconds, and not
     /// only when the first proofs come in.
     pub fn cost_of(&self, cpu_time: Duration) -> Duration {
-        cpu_time.mul_f64(self.slowness)
+        // One probe may have met a pause, so the better of two counts.
+        let share = self.share.or(self.probed.into_iter().flatten().reduce(f64::max));
+        match share.map(slowness).filter(|slowness| *slowness > 1.0) {
+            Some(slowness) => cpu_time.max(REAL_PROVING).mul_f64(slowness),
+            None => cpu_time,
+        }
+    }
+
+    /// Takes note that a probe got this `share` of a core. Returns whether that is too little.
+    pub fn note_probe(&mut self, share: f64) -> bool {
+        self.probed = [Some(share), self.probed[0]];
+        slowness(share) > 1.0
     }
 
     /// Takes note that `computing` jobs have been running since the last call.
@@ -66,10 +80,14 @@ impl Cores {
             self.jobs = self.jobs_max.min(2 * self.jobs);
         }
         let is_telling = span < LEASE && wanted >= FULL_SHARE;
-        let slowness = wanted.min(self.jobs as f64) / got / SLOWNESS_BORNE;
-        self.slowness = if is_telling { slowness.clamp(1.0, SLOWNESS_MAX) } else { 1.0 };
+        self.share = is_telling.then(|| got / wanted.min(self.jobs as f64));
         (self.start, self.wanted) = ((now, cpu_time), Duration::ZERO);
     }
+}
+
+/// How many times slower than a deadline bears a job is with this `share` of a core.
+fn slowness(share: f64) -> f64 {
+    (1.0 / share / SLOWNESS_BORNE).min(SLOWNESS_MAX)
 }
 
 fn jobs_for(cores: f64) -> usize {
@@ -105,5 +123,16 @@ mod tests {
         };
         let windows = [(1, 1, 8), (1, 1, 4), (1, 1, 1), (1, 2, 1), (1, 0, 0), (60, 1, 1)];
         assert_eq!(windows.map(after), [30, 30, 120, 240, 30, 30]);
+    }
+
+    #[test]
+    fn an_idle_prover_beside_other_work_claims_a_higher_cost_even_with_no_top_up() {
+        let mut cores = Cores::new(1, Instant::now(), Duration::ZERO);
+        let after = |share| {
+            cores.note_probe(share);
+            [30, 0].map(|top_up| cores.cost_of(Duration::from_secs(top_up)).as_secs())
+        };
+        let costs = [0.125, 1.0, 0.125, 0.125].map(after);
+        assert_eq!(costs, [[120, 60], [30, 0], [30, 0], [120, 60]]);
     }
 }

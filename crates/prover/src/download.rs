@@ -23,15 +23,13 @@ pub(crate) async fn run(builders: &Builders, worker: &Arc<Worker>, engine: Engin
         let slot = slot.downloaded(since.elapsed());
         let proof_cost = worker.proof_cost;
         let working = async move {
-            if let Err(error) = veil_host::give_way() {
-                tracing::debug!(%error, "could not lower the proving thread's priority");
-            }
+            veil_host::give_way();
             let outcome = engine.work(job, input, proof_cost, &slot.abandoned);
             // A simulated proof takes its time here.
             tokio::task::yield_now().await;
             slot.finish(outcome);
         };
-        // A thread of its own, since it yields for good to any other work on the machine.
+        // It needs a thread of its own, because a lowered priority cannot be raised again.
         if let Err(error) = veil_host::thread("prover", working) {
             tracing::error!(batch = job.first, %error, "cannot start a thread");
         }

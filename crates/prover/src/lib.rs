@@ -12,6 +12,7 @@ mod cores;
 mod download;
 mod engine;
 mod meter;
+mod probe;
 mod slots;
 mod worker;
 
@@ -19,7 +20,7 @@ use std::num::NonZeroUsize;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::join3;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use veil_api::proving::SLOTS_MAX;
@@ -86,9 +87,10 @@ pub async fn run_with(
             .ok_or_else(|| "no sequencer names a builder that answers".into())
     });
     tracing::info!(worker = worker.id, slots, "ready to prove");
-    shutdown
-        .run_until_cancelled(join(builders.follow(), download::run(&builders, &worker, engine)))
-        .await;
+    // Its first report must already tell of other work.
+    let probing = probe::repeat(&worker, probe::once(&worker).await);
+    let working = download::run(&builders, &worker, engine);
+    shutdown.run_until_cancelled(join3(builders.follow(), working, probing)).await;
     worker.abandon_all();
     Ok(())
 }

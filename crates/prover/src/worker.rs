@@ -130,6 +130,16 @@ impl Worker {
         }
     }
 
+    pub fn needs_probe(&self) -> bool {
+        let jobs = self.jobs.lock();
+        jobs.cores.is_some() && jobs.working.is_empty()
+    }
+
+    /// See [`Cores::note_probe`].
+    pub fn note_probe(&self, share: f64) -> bool {
+        self.jobs.lock().cores.as_mut().is_some_and(|cores| cores.note_probe(share))
+    }
+
     /// The jobs that it can start now.
     pub fn room(&self) -> usize {
         self.room_beside(&self.jobs.lock())

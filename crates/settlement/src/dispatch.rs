@@ -6,14 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use veil_api::proving::{JobId, Task};
+use veil_api::proving::{JobId, REAL_PROVING, Task};
 
 use crate::jobs::Jobs;
 use crate::provers::{Claims, Provers, WorkerId};
 use crate::speed::{Pace, Work};
 
-/// Assumed for a full batch until proofs have been timed, if the top-up asks for less.
-const REAL_PROVING: Duration = Duration::from_secs(15);
 /// Assumed for a full group until groups have been timed.
 const AGGREGATING: Duration = Duration::from_secs(5);
 /// An idle prover takes over another's job after this many times the reported cost of a full batch.
@@ -45,6 +43,8 @@ pub struct Dispatcher {
     pub provers: Provers,
     pub batches: Jobs,
     pub groups: Jobs,
+    /// When a pool in which nobody delivered last gave its first proof.
+    first_proof_at: Option<Instant>,
 }
 
 impl Dispatcher {
@@ -54,6 +54,7 @@ impl Dispatcher {
             provers: Provers::default(),
             batches: Jobs::new(deadline),
             groups: Jobs::new(deadline),
+            first_proof_at: None,
         }
     }
 
@@ -113,6 +114,9 @@ impl Dispatcher {
     /// job's first.
     pub fn finish(&mut self, now: Instant, worker: WorkerId, id: &JobId, took: Duration) -> bool {
         let is_batch = id.task == Task::Prove;
+        if is_batch && !self.any_delivers(now) {
+            self.first_proof_at = Some(now);
+        }
         if let Some(job) = self.batches.get(id) {
             let round = self.batches.pace().time_for(Work::FULL);
             self.provers.note_proof(now, worker.certificate, job.work, round);
@@ -142,7 +146,7 @@ impl Dispatcher {
 
     /// The pool, counting the jobs from batch `first` on.
     pub fn pool(&self, now: Instant, first: u64) -> Pool {
-        let any_delivers = self.provers.up(now).any(|(_, prover)| prover.delivers);
+        let any_delivers = self.any_delivers(now);
         let believed = |worker| !any_delivers || self.provers.delivers(worker);
         let working = self.working_slots(now, first);
         let slots_where = |delivers| {
@@ -153,7 +157,7 @@ impl Dispatcher {
         // A prover's slots are only its own claim until it returns a proof. With this cap, receipts
         // are still on time if every such claim is false.
         let trusted_slots = match any_delivers {
-            true => shown + claimed.min(shown / 2),
+            true => (shown + claimed.min(shown / 2)).max(self.first_round(now, first, working)),
             false => self.plausible_slots(now, &working),
         };
         Pool {
@@ -164,6 +168,25 @@ impl Dispatcher {
             backlog: self.batches.backlog(now, first, believed)
                 + self.groups.backlog(now, first, believed),
         }
+    }
+
+    fn any_delivers(&self, now: Instant) -> bool {
+        self.provers.up(now).any(|(_, prover)| prover.delivers)
+    }
+
+    /// The slots of a new pool that still count after its first proof. That proof says nothing against
+    /// the others, so each counts for as long as the batch that it then held is on schedule.
+    fn first_round(
+        &self,
+        now: Instant,
+        first: u64,
+        mut working: BTreeMap<WorkerId, usize>,
+    ) -> usize {
+        let early = self.batches.on_schedule(now, first);
+        let early = early.filter(|lease| Some(lease.since) <= self.first_proof_at);
+        let early = BTreeSet::from_iter(early.map(|lease| lease.worker));
+        working.retain(|worker, _| early.contains(worker) || self.provers.delivers(*worker));
+        self.plausible_slots(now, &working)
     }
 
     /// A new pool has only claims to go by, so none counts for more than twice the usual one.

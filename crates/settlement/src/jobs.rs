@@ -248,6 +248,14 @@ impl Jobs {
         self.from(first).map(left).sum()
     }
 
+    /// The leases that are not overdue.
+    pub fn on_schedule(&self, now: Instant, first: u64) -> impl Iterator<Item = &Lease> {
+        self.from(first).flat_map(move |job| {
+            let needs = self.pace.time_for(job.work);
+            job.leases.iter().filter(move |lease| !lease.is_overdue(now, needs))
+        })
+    }
+
     /// The worker of each lease that is stuck.
     pub fn stuck(&self, now: Instant, first: u64) -> impl Iterator<Item = WorkerId> {
         self.from(first).flat_map(move |job| {

@@ -155,6 +155,25 @@ fn no_prover_is_given_a_trial_while_settlement_is_behind() {
     }
 }
 
+#[test]
+fn a_new_pool_counts_for_no_less_after_its_first_proof_while_the_others_are_on_schedule() {
+    let start = Instant::now();
+    let mut tracker = idle_tracker(start, 128 << 20);
+    let ids = [(0, 180), (1, 2000), (2, 2000), (3, 2000)]
+        .map(|(number, actions)| build(&mut tracker, start, number, actions));
+    let trusted = Vec::from_iter((0..30).map(|second| {
+        let now = start + Duration::from_secs(second);
+        for (worker, id) in (1..).zip(ids) {
+            tracker.check_in(now, &Report { working: [id].into(), ..idle_report(worker) }, true);
+        }
+        if second == 2 {
+            assert!(tracker.proven(now, 1.into(), &ids[0], now - start));
+        }
+        tracker.outlook(now).pool.trusted_slots
+    }));
+    assert_eq!([1, 2, 23, 24].map(|second| trusted[second]), [4, 4, 4, 1]);
+}
+
 /// As after an outage, with provers that share too few cores.
 #[test]
 fn a_pool_that_turns_out_slow_is_not_given_its_open_jobs_twice() {

@@ -99,6 +99,7 @@ fn a_status_a_block_hash_a_spend_and_a_refusal_match_the_vectors() {
         late_batches: 28,
         short_of_room: false,
         offered_batches: 0,
+        is_freeze_near: false,
         pace: None,
         operator: veil_protocol::PublicKey([0; 32]),
     };

@@ -83,6 +83,12 @@ impl ChainState {
         self.rollup.bond.late_batches
     }
 
+    /// Whether an inbox entry has waited for over half of the delay that freezes the rollup.
+    pub fn is_freeze_near(&self) -> bool {
+        let waited = self.rollup.inbox.waiting_since().map(|since| self.header.height - since);
+        !self.header.frozen && waited > Some(self.rollup.exit_delay / 2)
+    }
+
     /// What challenges have set aside for the owner of the key with this nullifier.
     pub fn compensation(&self, nullifier: &Nullifier) -> u64 {
         self.rollup.disputes.owed(nullifier)

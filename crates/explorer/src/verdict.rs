@@ -19,6 +19,9 @@ const NO_PINS: &str = "This chain lacks the sixth rules, so its operator could m
 
 const NO_ORDERS: &str = "this chain's rules have no standing orders; run `veil operator upgrade`";
 
+const FREEZE_NEAR: &str = "A deposit or an exit has waited for over half of the exit delay. Trades \
+                           are refused until it has settled, and the rollup freezes if it does not.";
+
 #[derive(Serialize)]
 pub struct Verdict {
     /// Whether it is `accepting`, and every exchange is `trading` too. `None` if that cannot be known.
@@ -89,6 +92,7 @@ impl Verdict {
         warnings.extend(suspended_orders.filter(|count| *count > 0).map(suspension));
         warnings.extend(loss);
         warnings.extend(lacks(RulesVersion::Sixth).then(|| NO_PINS.into()));
+        warnings.extend(ledger.filter(|it| it.is_freeze_near).map(|_| FREEZE_NEAR.into()));
         Self {
             trading: Some(refusing.is_none() && exchanges.iter().all(|exchange| exchange.trading)),
             accepting: refusing.is_none(),

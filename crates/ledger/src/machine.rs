@@ -39,6 +39,8 @@ pub enum Command {
     },
     /// [`Self::Submit`], with the leader's draw.
     DrawnSubmit(Vec<Transaction>, Luck),
+    /// The format level that the cluster was created with, if that is not the first.
+    FormatLevel(u32),
 }
 
 impl Encoded for Command {
@@ -57,6 +59,7 @@ pub enum Output {
     Block,
     Admin(Result<ReorgReport, AdminError>),
     Upgrade(Result<(), Refusal>),
+    FormatLevel,
 }
 
 /// The part of the state that can be read while a block is being made.
@@ -152,6 +155,10 @@ impl StateMachine for Machine {
             }
             Command::Admin(order) => Output::Admin(ledger.administer(order)?),
             Command::Upgrade(upgrade) => Output::Upgrade(ledger.upgrade(&upgrade)?),
+            Command::FormatLevel(level) => {
+                ledger.raise_format_level(level);
+                Output::FormatLevel
+            }
         };
         if !matches!(output, Output::Submit(_)) || ledger.offered_batches() != offered {
             self.shared.publish(ledger, self.last_block_at);

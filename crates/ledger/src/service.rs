@@ -421,7 +421,13 @@ impl ledger_server::Ledger for Service {
             return self.peers.forward(leader, tell).await;
         }
         self.releases.hear(told.newest_level, Instant::now());
-        let level = self.reads.current_view().await?.format_level;
+        let logged = self.reads.current_view().await?.format_level;
+        // A new cluster has its level only in its folders. Later nodes and backups need it in the log.
+        let level = logged.max(veil_rpc::release::format_level());
+        if level > logged {
+            self.releases.ensure_all_know(level, Instant::now())?;
+            self.propose(Command::FormatLevel(level)).await?;
+        }
         Ok(Response::new(proto::FormatLevelReply { level }))
     }
 

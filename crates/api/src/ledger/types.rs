@@ -37,6 +37,8 @@ pub struct LedgerStatus {
     pub short_of_room: bool,
     /// One more than the greatest batch of which a piece waits in the pool or is staged, or else zero.
     pub offered_batches: u64,
+    /// As of the final block, an inbox entry has waited for over half of the exit delay.
+    pub is_freeze_near: bool,
     /// The latest mark of its clock, from which the times of coming blocks follow.
     pub pace: Option<ClockMark>,
 }
@@ -58,6 +60,7 @@ impl LedgerStatus {
             late_batches: self.late_batches,
             short_of_room: self.short_of_room,
             offered_batches: self.offered_batches,
+            is_freeze_near: self.is_freeze_near,
             operator: encode(&self.operator).into(),
             pace: encode(&self.pace).into(),
         }
@@ -79,6 +82,7 @@ impl LedgerStatus {
             late_batches: reply.late_batches,
             short_of_room: reply.short_of_room,
             offered_batches: reply.offered_batches,
+            is_freeze_near: reply.is_freeze_near,
             operator: borsh::from_slice(&reply.operator)?,
             pace: borsh::from_slice(&reply.pace)?,
         })

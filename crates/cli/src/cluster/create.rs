@@ -10,12 +10,14 @@ use anyhow::{Context, ensure};
 use veil_protocol::{
     Aged, Encoded, Genesis, LedgerParams, RulesVersion, SigningKey, Token, UnsealingKey,
 };
+use veil_rpc::release::NEWEST_LEVEL;
 use veil_rpc::{Authority, NodeUrl, Role, keyfile};
 
 use super::dir::{ClusterDir, GENESIS, Manifest, Node};
 use super::node_files::{self, DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
 use super::seats;
 use super::terms::Terms;
+use crate::node::format_level;
 
 const OPERATOR_FUNDS: u64 = 10_000_000_000;
 const BLOCK_TIME: Duration = Duration::from_secs(12);
@@ -139,7 +141,9 @@ pub fn create(
     keyfile::generate(&cluster.keys_dir().join(DATA_KEY))?;
     let authority = Authority::from_seed(&*keyfile::generate(&cluster.authority_key_path())?)?;
     authority.issue(Role::Admin, "admin", &cluster.keys_dir().join("admin"))?;
-    add_nodes(&mut cluster, nodes)?;
+    for node in add_nodes(&mut cluster, nodes)? {
+        format_level::save(&cluster.node_dir(&node), NEWEST_LEVEL)?;
+    }
     Ok(cluster)
 }
 

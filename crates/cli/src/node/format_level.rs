@@ -10,7 +10,7 @@ use veil_disk::durable;
 use veil_rpc::release::{NAME, NEWEST_LEVEL, format_level, raise_format_level};
 use veil_rpc::{Identity, NodeUrl};
 
-/// In a node's folder, from the first raise on. With it, an earlier release stops before it opens any data.
+/// In a node's folder, above the first level. With it, an earlier release stops before it opens any data.
 const FILE: &str = "format-level";
 const INTERVAL: Duration = Duration::from_secs(2);
 
@@ -29,6 +29,11 @@ pub fn resume(folder: &Path) -> anyhow::Result<()> {
     Ok(())
 }
 
+/// Notes `level` in a node's `folder`.
+pub fn save(folder: &Path, level: u32) -> std::io::Result<()> {
+    durable::write(&folder.join(FILE), format!("{level}\n").as_bytes())
+}
+
 /// Returns only if the cluster has a level that this build does not know.
 pub async fn follow(folder: PathBuf, identity: Identity, ledgers: Vec<NodeUrl>) -> anyhow::Error {
     // The node itself reports URLs that are of no use.
@@ -43,8 +48,8 @@ pub async fn follow(folder: PathBuf, identity: Identity, ledgers: Vec<NodeUrl>) 
             if let Err(refusal) = ensure_known(level) {
                 return refusal;
             }
-            let (path, text) = (folder.join(FILE), format!("{level}\n"));
-            match veil_host::blocking(move || durable::write(&path, text.as_bytes()))
+            let folder = folder.clone();
+            match veil_host::blocking(move || save(&folder, level))
                 .await
                 .unwrap_or_else(|crash| Err(crash.into()))
             {

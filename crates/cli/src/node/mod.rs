@@ -1,6 +1,6 @@
 //! `veil node`: runs one node of any role.
 
-mod format_level;
+pub mod format_level;
 mod full_disk;
 pub(crate) mod pid_file;
 pub(crate) mod succession;

@@ -47,7 +47,7 @@ impl Ledger {
         let mut report = ReorgReport::default();
         match signed.order {
             AdminOrder::Reorg(reorg) => report = self.reorg(reorg)?,
-            AdminOrder::RaiseFormatLevel(level) => self.format_level = self.format_level.max(level),
+            AdminOrder::RaiseFormatLevel(level) => self.raise_format_level(level),
             AdminOrder::Set(change) => {
                 self.controls.settings = changed(self.controls.settings, change);
                 tracing::info!(settings = ?self.controls.settings, "changed the settings");

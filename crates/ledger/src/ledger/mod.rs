@@ -28,6 +28,7 @@ use veil_chain::{
     OpenBlock, Refusal, Settled, Signed, Transaction, Verifier,
 };
 use veil_protocol::{AccountId, Genesis, Nullifier};
+use veil_rpc::release::SECOND_LEVEL;
 
 use crate::archive::{Archive, StoredBatch, StoredBlock, VOLUME_BYTES};
 use crate::barred::Barred;
@@ -92,6 +93,10 @@ impl Ledger {
         self.format_level
     }
 
+    pub fn raise_format_level(&mut self, level: u32) {
+        self.format_level = self.format_level.max(level);
+    }
+
     pub fn clock(&self) -> &Clock {
         &self.clock
     }
@@ -116,6 +121,7 @@ impl Ledger {
             // Disks are no part of the replicated state, so the service fills this in.
             short_of_room: false,
             offered_batches: self.offered_batches(),
+            is_freeze_near: self.format_level >= SECOND_LEVEL && self.finalized.is_freeze_near(),
             pace: self.clock.latest(),
         }
     }

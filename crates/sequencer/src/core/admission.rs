@@ -121,6 +121,7 @@ impl Admission {
             return Err(cause.retry_after(self.block_time));
         }
         let is_ledger_full = self.ledger().is_some_and(|tip| tip.status.short_of_room);
+        let is_freeze_near = self.ledger().is_some_and(|tip| tip.status.is_freeze_near);
         // The log's height chooses the key, and the ledger's charter may be the later one.
         let height = ordering.state().height;
         let is_covered = self.ledger().is_some_and(|tip| tip.status.charter.covers(height));
@@ -137,6 +138,10 @@ impl Admission {
             Some(Surroundings { outlook: Some(outlook), .. }) => {
                 let unbuilt = ordering.load_after(outlook.built).actions + in_flight;
                 let in_time = self.gate.room(now, outlook, unbuilt)?;
+                // A freeze would break every receipt that has not settled.
+                if is_freeze_near {
+                    return Err(Unavailable::PostingBacklog.retry_after(self.block_time));
+                }
                 let batches = self.unstored_batches_max.saturating_sub(ordering.unstored_batches());
                 match (batches * BATCH_ACTIONS_MAX).saturating_sub(in_flight) {
                     0 => Err(Unavailable::Overloaded.retry_after(self.block_time / 4)),

@@ -159,10 +159,12 @@ impl Leader {
         };
         // And the news of a ledger that has lost blocks would hide that.
         let news = (doubt.is_none() && admission.is_anchored(ordering)).then_some(&*ledger.status);
+        // With no outlook to wait by, a batch is sealed within a block.
+        let leisure = outlook.filter(|_| !ledger.status.is_freeze_near);
         let chores = [
             news.and_then(|status| self.chores.observe(status)),
             news.and_then(|status| self.chores.log_inbox(ordering, status, outlook)),
-            self.chores.seal(ordering, outlook, admission.block_time(), now),
+            self.chores.seal(ordering, leisure, admission.block_time(), now),
             news.and_then(|status| self.chores.renew(ordering, status)),
         ];
         let commands = chores.into_iter().flatten().map(Command::Chore);

@@ -67,6 +67,7 @@ impl World {
             late_batches: 0,
             short_of_room: false,
             offered_batches: 0,
+            is_freeze_near: false,
             pace: None,
             operator: genesis.operator,
         };
@@ -235,6 +236,22 @@ fn an_action_is_answered_only_after_its_commit_and_a_retry_at_once() {
     world.wait(TICK);
     world.send(1, 9, &chain[1..2]);
     assert!(matches!(world.decisions[&9], Decision::Retry(..)));
+}
+
+#[test]
+fn near_a_freeze_the_open_batch_is_sealed_within_a_block_and_nothing_is_admitted() {
+    let (mut world, chain) = World::new(2);
+    let block = world.core.admission.block_time();
+    world.send(0, 0, &chain[..1]);
+    world.commit();
+    world.wait(2 * block);
+    assert!(world.log.is_empty());
+
+    world.status().is_freeze_near = true;
+    world.wait(block);
+    assert!(matches!(world.log.front(), Some(Command::Chore(Chore::Seal { .. }))));
+    world.send(0, 1, &chain[1..]);
+    assert!(matches!(world.decisions[&1], Decision::Refused(Refusal::Unavailable { .. })));
 }
 
 #[test]

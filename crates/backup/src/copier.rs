@@ -24,7 +24,7 @@ pub(crate) struct Copier<'a> {
 }
 
 /// Gives the start of a range of bytes or entries, and where the rest starts.
-trait Reader: AsyncFnMut(Range<u64>) -> Result<(Bytes, u64), Status> {}
+pub(crate) trait Reader: AsyncFnMut(Range<u64>) -> Result<(Bytes, u64), Status> {}
 impl<F: AsyncFnMut(Range<u64>) -> Result<(Bytes, u64), Status>> Reader for F {}
 
 impl Copier<'_> {
@@ -218,7 +218,7 @@ async fn are_alike(
     Ok(true)
 }
 
-async fn read_up_to(
+pub(crate) async fn read_up_to(
     bytes: u64,
     mut rest: Range<u64>,
     read: &mut impl Reader,

@@ -17,8 +17,13 @@ pub enum Error {
     Missing(String),
     #[error("{0} is damaged")]
     Damaged(String),
-    #[error("{0} is damaged, or was made with a data key that this cluster's directory lacks")]
+    #[error(
+        "{0} is damaged, or was made with a data key that this cluster's directory lacks; put back \
+         the latest keys, or use another place"
+    )]
     Unopened(String),
+    #[error("it no longer has the backup that was written there, so its disk may be unmounted")]
+    Vanished,
     #[error(
         "{0} is not signed with this cluster's ledger-admin.key, so it may be forged; use another \
          place, and replace the data key"

@@ -12,12 +12,13 @@ mod manifest;
 mod place;
 mod source;
 mod store;
+mod succession;
 mod writer;
 
 pub use backup::Backup;
 pub use error::Error;
 pub use manifest::{Files, Group, Moment};
 pub use place::Place;
-pub use source::Source;
+pub use source::{Capture, Source};
 pub use store::Keys;
 pub use writer::{Writer, Written};

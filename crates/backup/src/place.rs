@@ -81,8 +81,12 @@ impl Place {
                 }
             }
             Self::Bucket(bucket, prefix) => {
-                match bucket.put_opts(&prefix.clone().join(name), bytes.into(), mode.into()).await {
-                    Err(object_store::Error::AlreadyExists { .. }) => Err(Error::Contested),
+                let (path, bytes) = (prefix.clone().join(name), Bytes::from(bytes));
+                match bucket.put_opts(&path, bytes.clone().into(), mode.into()).await {
+                    // The client repeats a put whose answer was lost, and then meets its own object.
+                    Err(object_store::Error::AlreadyExists { .. }) => {
+                        (self.get(name).await? == bytes).then_some(()).ok_or(Error::Contested)
+                    }
                     written => Ok(written.map(drop)?),
                 }
             }

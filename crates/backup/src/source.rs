@@ -1,9 +1,12 @@
 //! Taking images of both groups that belong to one moment.
 
+use std::sync::Arc;
 use std::time::SystemTime;
 
 use futures::future::join_all;
 use veil_api::ledger::LedgerClient;
+use veil_api::sequencer::SequencerClient;
+use veil_protocol::{Charter, Refusal, Unavailable};
 use veil_replication::{Image, ImageSource, status_of};
 use veil_rpc::{Identity, NodeUrl};
 
@@ -15,8 +18,19 @@ const ATTEMPTS_MAX: u32 = 100;
 /// A running cluster, as its admin reaches it.
 pub struct Source {
     ledger: LedgerClient,
+    sequencers: SequencerClient,
     /// In the order of [`Group`]. The first of each gave the latest image.
     members: [Vec<ImageSource>; 2],
+}
+
+/// The cluster at one moment, which has yet to be copied.
+pub struct Capture {
+    /// As of the final block.
+    pub charter: Arc<Charter>,
+    pub format_level: u32,
+    pub(crate) moment: Moment,
+    /// In the order of [`Group`].
+    pub(crate) groups: [Taken; 2],
 }
 
 pub(crate) struct Taken {
@@ -33,7 +47,11 @@ impl Source {
     ) -> Result<Self, Error> {
         let members =
             tokio::try_join!(followers_first(ledgers, admin), followers_first(sequencers, admin))?;
-        Ok(Self { ledger: LedgerClient::new(ledgers, Some(admin))?, members: members.into() })
+        Ok(Self {
+            ledger: LedgerClient::new(ledgers, Some(admin))?,
+            sequencers: SequencerClient::new(sequencers, admin)?,
+            members: members.into(),
+        })
     }
 
     /// The member that gave the group's latest image, and those whose bytes can vouch for its own.
@@ -49,43 +67,45 @@ impl Source {
 
     /// The sequencers' image comes second, so it has every batch that the ledger's has. No block becomes
     /// final between the two, so the ledger's has every final block that the sequencers have acted on.
-    pub(crate) async fn take(
-        &mut self,
-        earlier: Option<&Manifest>,
-    ) -> Result<(Moment, [Taken; 2]), Error> {
+    pub(crate) async fn take(&mut self, earlier: Option<&Manifest>) -> Result<Capture, Error> {
         for _ in 0..ATTEMPTS_MAX {
             let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
             let last = self.ledger.status().await?.finalized;
             let ledger = self.image(Group::Ledger, earlier).await?;
             let sequencers = self.image(Group::Sequencers, earlier).await?;
-            if self.ledger.status().await?.finalized != last {
+            let status = self.ledger.status().await?;
+            if status.finalized != last {
                 continue;
             }
-            if let Some(earlier) = earlier {
-                self.ensure_ahead_of(earlier, &sequencers.image).await?;
-            }
+            // A backup is no node, so it must not hold the level down.
+            let format_level = self.ledger.exchange_format_levels(u32::MAX).await?;
             let moment = Moment {
                 unix_seconds,
                 final_height: last.height,
                 final_hash: last.hash().0,
                 final_batches: last.rollup.batches,
             };
-            return Ok((moment, [ledger, sequencers]));
+            let (charter, groups) = (status.charter, [ledger, sequencers]);
+            return Ok(Capture { charter, format_level, moment, groups });
         }
         Err(Error::TooSlow)
     }
 
-    /// A cluster that was started on empty or old disks must not replace the backup that could save it.
-    async fn ensure_ahead_of(&self, earlier: &Manifest, sequencers: &Image) -> Result<(), Error> {
-        let Moment { final_height, final_hash, .. } = earlier.moment;
-        let header = self.ledger.header(final_height).await?;
-        if final_height > 0 && header.is_none_or(|header| header.hash().0 != final_hash) {
-            return Err(Error::LedgerWentBack(final_height));
+    pub(crate) async fn has_final_block(&self, moment: &Moment) -> Result<bool, Error> {
+        let header = self.ledger.header(moment.final_height).await?;
+        Ok(moment.final_height == 0 || header.is_some_and(|it| it.hash().0 == moment.final_hash))
+    }
+
+    /// Whether the ledger, a builder or a gateway has shown them that their log has gone back.
+    pub(crate) async fn are_sequencers_behind(&self) -> Result<bool, Error> {
+        let status = self.sequencers.status().await?;
+        if !status.leader {
+            return Err(Error::NoReplica("sequencer", "none leads".into()));
         }
-        match sequencers.is_behind(&earlier.groups[Group::Sequencers as usize].image) {
-            true => Err(Error::SequencersWentBack),
-            false => Ok(()),
-        }
+        Ok(matches!(
+            status.refusing,
+            Some(Refusal::Unavailable { cause: Unavailable::BehindLedger, .. })
+        ))
     }
 
     /// It stays with one member while it can, as each has snapshots of its own.

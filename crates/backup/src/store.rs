@@ -51,16 +51,6 @@ impl Store {
         Ok(Manifest::decode(encoded)?)
     }
 
-    /// Whether one of the first few of these objects is under this key.
-    pub async fn opens_any(&self, objects: &BTreeMap<String, u64>) -> Result<bool, Error> {
-        for name in objects.keys().filter(|name| writer_of(name).is_some()).take(8) {
-            if self.keys.data.open(name.as_bytes(), &self.place.get(name).await?).is_ok() {
-                return Ok(true);
-            }
-        }
-        Ok(false)
-    }
-
     /// Of two writers with one number, only the first succeeds.
     pub async fn add_manifest(&self, manifest: &Manifest) -> Result<(), Error> {
         let name = Manifest::name_for(manifest.number);

@@ -8,13 +8,13 @@ use veil_disk::DataKey;
 use crate::copier::Copier;
 use crate::manifest::{Manifest, Piece, writer_of};
 use crate::store::{PIECES_AT_ONCE, Store, latest_in};
-use crate::{Error, Files, Group, Keys, Moment, Place, Source};
+use crate::{Capture, Error, Files, Group, Keys, Moment, Place, Source, succession};
 
 /// Writes one backup after another. After an error, open a new one.
 pub struct Writer {
     store: Store,
     latest: Option<Manifest>,
-    /// That of the latest manifest, even a damaged one, or else zero.
+    /// That of the latest manifest, or else zero.
     number: u64,
     /// The size of each object in the place, unless it is known to be damaged.
     held: BTreeMap<String, u64>,
@@ -23,6 +23,8 @@ pub struct Writer {
 /// What a backup came to.
 #[derive(Clone, Copy, Debug)]
 pub struct Written {
+    /// Counts the backups in the place, from 1.
+    pub number: u64,
     pub moment: Moment,
     /// What it had to add to the place.
     pub new_bytes: u64,
@@ -32,18 +34,16 @@ pub struct Written {
 }
 
 impl Writer {
-    /// If the manifest is damaged, the next backup is a whole new one.
-    pub async fn open(place: Place, keys: Keys) -> Result<Self, Error> {
+    /// The place must have backup number `known` or a later one. Zero allows an empty place.
+    ///
+    /// A manifest that does not open is an error, as it may be sound and under a later key.
+    pub async fn open(place: Place, keys: Keys, known: u64) -> Result<Self, Error> {
         let held = place.list().await?;
-        let store = Store { place, keys };
-        let Some(number) = latest_in(&held) else {
-            return Ok(Self { store, latest: None, number: 0, held });
-        };
-        let latest = match store.manifest(number).await {
-            // Another cluster's backup does not open either, and must be left alone.
-            Err(Error::Unopened(_)) if store.opens_any(&held).await? => None,
-            read => Some(read?),
-        };
+        let (store, number) = (Store { place, keys }, latest_in(&held).unwrap_or(0));
+        if number < known {
+            return Err(Error::Vanished);
+        }
+        let latest = if number == 0 { None } else { Some(store.manifest(number).await?) };
         Ok(Self { store, latest, number, held })
     }
 
@@ -70,11 +70,23 @@ impl Writer {
         Ok(flaws)
     }
 
-    /// Makes a backup with all that the cluster acknowledged before this call. The earlier one stays
-    /// whole until this one is.
-    pub async fn write(&mut self, source: &mut Source, files: &Files) -> Result<Written, Error> {
+    /// All that the cluster acknowledged before this call, if that continues the place's backup.
+    pub async fn capture(&self, source: &mut Source) -> Result<Capture, Error> {
+        let mut capture = source.take(self.latest.as_ref()).await?;
+        if let Some(earlier) = &self.latest {
+            succession::ensure_follows(&mut capture, earlier, source, &self.store).await?;
+        }
+        Ok(capture)
+    }
+
+    /// Makes a backup of the latest capture. The earlier one stays whole until this one is.
+    pub async fn write(
+        &mut self,
+        source: &Source,
+        Capture { moment, groups: [ledger, sequencers], .. }: Capture,
+        files: &Files,
+    ) -> Result<Written, Error> {
         let earlier = self.latest.as_ref();
-        let (moment, [ledger, sequencers]) = source.take(earlier).await?;
         let number = self.number + 1;
         let copier = Copier {
             store: &self.store,
@@ -97,7 +109,7 @@ impl Writer {
         let total_bytes = manifest.pieces().map(Piece::stored_bytes).sum();
         let has_copied_damage = copier.has_copied_damage.into_inner();
         self.commit(manifest).await?;
-        Ok(Written { moment, new_bytes, total_bytes, has_copied_damage })
+        Ok(Written { number, moment, new_bytes, total_bytes, has_copied_damage })
     }
 
     /// Writers may overlap, as when a timer starts one before the last has ended. One that has been passed
@@ -109,6 +121,11 @@ impl Writer {
         if latest_in(&self.held) != Some(manifest.number) {
             place.delete(&name).await?;
             return Err(Error::Contested);
+        }
+        // The place was changed for another during this backup, as when its disk is unmounted.
+        if self.number > 0 && !self.held.contains_key(&Manifest::name_for(self.number)) {
+            place.delete(&name).await?;
+            return Err(Error::Vanished);
         }
         let needed = BTreeSet::from_iter(manifest.pieces().map(Piece::name).chain([name]));
         if let Some(lost) = needed.iter().find(|name| !self.held.contains_key(*name)) {

@@ -41,6 +41,11 @@ pub fn read_oldest(path: &Path) -> Result<Secret, Error> {
     Ok(read_lines(path)?.pop().expect("a key file has a line").key)
 }
 
+/// Reads the key that was added or chosen last, which may not be in use yet.
+pub fn read_newest(path: &Path) -> Result<Secret, Error> {
+    Ok(read_lines(path)?.swap_remove(0).key)
+}
+
 /// Adds `key` to the file at `path`. With `in_use`, it becomes the key in use, also if it was there
 /// before. No key is ever taken out. Returns as [`read_all`] does.
 ///
@@ -107,6 +112,19 @@ fn spelled(key: &[u8; 32]) -> Zeroizing<String> {
 /// Copies every key at `from` to a new file.
 pub fn copy(from: &Path, to: &Path) -> Result<(), Error> {
     write_private(to, &Zeroizing::new(read_bytes(from)?))
+}
+
+/// Gives the file at `to` every key at `from`. It loses none of its own, and may be the only one left.
+pub fn merge(from: &Path, to: &Path) -> Result<(), Error> {
+    let held = |path| match read_all(path) {
+        Err(Error::Read { cause, .. }) if cause.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        keys => keys,
+    };
+    let (given, own) = (held(from)?, held(to)?);
+    if own.iter().all(|key| given.contains(key)) {
+        return replace_private(to, &Zeroizing::new(read_bytes(from)?));
+    }
+    given.iter().try_for_each(|key| add(to, key, false).map(drop))
 }
 
 /// Writes `key` durably to a new file. An existing key is never overwritten.
@@ -236,6 +254,18 @@ mod tests {
         for text in [hex::encode(*key), hex::encode_upper(*key)] {
             fs::write(&path, text).unwrap();
             assert_eq!(read(&path).unwrap(), key);
+        }
+    }
+
+    #[test]
+    fn a_merge_brings_later_keys_and_takes_none_away() {
+        let dir = tempfile::tempdir().unwrap();
+        let [old, new, node] = ["old", "new", "node"].map(|name| dir.path().join(name));
+        write(&old, &[1; 32]).unwrap();
+        copy(&old, &new).and_then(|()| add(&new, &[2; 32], true)).unwrap();
+        for (from, expected) in [(&old, &[1][..]), (&new, &[2, 1]), (&old, &[2, 1])] {
+            merge(from, &node).unwrap();
+            assert_eq!(Vec::from_iter(read_all(&node).unwrap().iter().map(|key| key[0])), expected);
         }
     }
 

@@ -60,11 +60,24 @@ impl Trust {
     pub fn heed(&self, authorities: impl Iterator<Item = [u8; 32]>) {
         let mut heeded = HEEDED.lock();
         for authority in authorities {
-            if heeded.get(&authority).is_none_or(|known| known.revision < self.revision) {
-                heeded.insert(authority, self.clone());
+            let all = heeded.get(&authority).unwrap_or(self).joined(self);
+            if heeded.insert(authority, all.clone()) != Some(all) {
                 HEEDINGS.fetch_add(1, SeqCst);
             }
         }
+    }
+
+    /// The later of the two, with the revocations of both. A restore takes the charter back, so a
+    /// lower revision may have news, and a higher one may lack what was decided before.
+    fn joined(&self, news: &Self) -> Self {
+        let [later, other] =
+            if news.revision > self.revision { [news, self] } else { [self, news] };
+        let mut all = later.clone();
+        all.revoked.extend(other.revoked.iter().filter(|it| !later.revoked.contains(it)));
+        if all.authority.is_none() {
+            (all.authority, all.kept) = (other.authority, other.kept.clone());
+        }
+        all
     }
 
     /// What this process has [heeded](Self::heed) for URLs that name `authority`.
@@ -94,11 +107,20 @@ impl Identity {
     }
 
     /// Takes effect at once for new connections, and within a second for those that are open.
-    /// An older revision is ignored, so that no stale answer can bring a certificate back.
+    /// No answer brings a revoked certificate back.
     pub fn adopt(&self, trust: &Trust) -> Result<(), Error> {
-        if matches!(self.stored_trust()?, Stored::Sound(held) if held.revision >= trust.revision) {
-            return Ok(());
-        }
+        let Stored::Sound(held) = self.stored_trust()? else { return self.store_trust(trust) };
+        let all = held.joined(trust);
+        if all == held { Ok(()) } else { self.store_trust(&all) }
+    }
+
+    /// For a chain that goes back to a backup, and so will use its revisions again.
+    pub fn forget_revision(&self) -> Result<(), Error> {
+        let Stored::Sound(held) = self.stored_trust()? else { return Ok(()) };
+        self.store_trust(&Trust { revision: 0, ..held })
+    }
+
+    fn store_trust(&self, trust: &Trust) -> Result<(), Error> {
         let mut bytes = borsh::to_vec(&(VERSION, trust)).expect("writing to memory cannot fail");
         bytes.extend(blake3::hash(&bytes).as_bytes());
         keyfile::replace_private(&self.trust_path(), &bytes)

@@ -1,21 +1,21 @@
 //! `veil cluster backup`: copies a running cluster to a folder or a bucket, once or continually.
 
 use std::net::{IpAddr, SocketAddr};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::{Duration, SystemTime};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow, ensure};
 use serde_json::json;
 use tokio::sync::watch;
-use veil_api::custody::KeyKind;
 use veil_api::orders::DIRECTORY_FILE;
-use veil_backup::{Files, Keys, Moment, Place, Source, Writer, Written};
+use veil_backup::{Capture, Files, Keys, Moment, Place, Source, Writer, Written};
 use veil_disk::{DataKey, durable};
 use veil_monitor::Monitor;
 use veil_protocol::SigningKey;
 use veil_rpc::{Role, keyfile};
 
 use super::dir::{ADMIN_KEY, ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED, UPGRADE};
+use super::key_marks;
 use super::node_files::DATA_KEY;
 use crate::node::CONFIG;
 use crate::{Output, describe};
@@ -42,8 +42,6 @@ pub struct Backup {
     check: bool,
 }
 
-/// Ends the name of a file in a backup that stands for the key file of the rest of that name.
-pub(super) const KEY_HASH: &str = ".hash";
 const PAUSE: Duration = Duration::from_secs(2);
 
 /// What lasts from one backup to the next, until one fails.
@@ -55,7 +53,7 @@ struct Session {
 impl Backup {
     pub async fn run(&self, cluster: &ClusterDir, output: Output) -> anyhow::Result<()> {
         let mut session = None;
-        let mut written = self.write(cluster, &mut session, self.check).await?;
+        let mut written = self.write(cluster, &mut session, None).await?;
         if self.follow {
             notice!("{}\nFollowing the cluster", self.summary(&written));
             written = self.follow(cluster, session, written).await?;
@@ -88,7 +86,8 @@ impl Backup {
         let following = async {
             loop {
                 tokio::time::sleep(self.every.unwrap_or(PAUSE)).await;
-                let written = self.write(cluster, &mut session, false).await;
+                let last = *latest.borrow();
+                let written = self.write(cluster, &mut session, Some(last)).await;
                 let failure = written.map(|written| latest.send_replace(written)).err();
                 let failure = failure.as_ref().map(describe);
                 if trouble.send_replace(failure.clone()) != failure {
@@ -107,8 +106,9 @@ impl Backup {
         &self,
         cluster: &ClusterDir,
         kept: &mut Option<Session>,
-        checks_place: bool,
+        last: Option<Written>,
     ) -> anyhow::Result<Written> {
+        let mark = self.mark_of_place(cluster)?;
         let attempt = async {
             // It would replace the backup that the restore may have to be repeated from.
             ensure!(
@@ -124,29 +124,54 @@ impl Backup {
                     None => {
                         let [ledgers, sequencers] =
                             [Role::Ledger, Role::Sequencer].map(|role| cluster.urls(role));
+                        let known = last.map_or(mark.try_exists()?.into(), |last| last.number);
                         Session {
-                            writer: Writer::open(Place::new(&self.to)?, keys).await?,
+                            writer: Writer::open(Place::new(&self.to)?, keys, known).await?,
                             source: Source::new(&ledgers, &sequencers, &cluster.admin_identity())
                                 .await?,
                         }
                     }
                 };
-            if checks_place {
+            if self.check && last.is_none() {
                 for flaw in session.writer.check().await? {
                     notice!("warning: {flaw}, so it is copied again");
                 }
             }
-            let written = session.writer.write(&mut session.source, &files_of(&cluster)?).await?;
+            let capture = session.writer.capture(&mut session.source).await?;
+            // These come second, so that they have the key of every decree in the capture.
+            let files = files_of(&cluster, &capture)?;
+            let written = session.writer.write(&session.source, capture, &files).await?;
             if written.has_copied_damage {
                 notice!(
                     "warning: no replica has a sound copy of some blocks, so this backup has that \
                      damage too; keep any older one"
                 );
             }
+            if last.is_none()
+                && let Err(error) = durable::write(&mark, self.to.as_bytes())
+            {
+                notice!("warning: a later run will not notice if the place is gone: {error}");
+            }
             *kept = Some(session);
             anyhow::Ok(written)
         };
-        attempt.await.with_context(|| format!("cannot back up to {}", self.to))
+        let advise = |error: anyhow::Error| match error.downcast_ref() {
+            Some(veil_backup::Error::Vanished) => {
+                anyhow!("{error}; to begin a new one, delete {} and run this again", mark.display())
+            }
+            _ => error,
+        };
+        attempt.await.map_err(advise).with_context(|| format!("cannot back up to {}", self.to))
+    }
+
+    /// A file that exists once the place has had a backup. A bare mount point looks like a new place.
+    fn mark_of_place(&self, cluster: &ClusterDir) -> anyhow::Result<PathBuf> {
+        let name = match Place::new(&self.to)? {
+            Place::Folder(path) => PathBuf::from_iter(path.components()).display().to_string(),
+            Place::Bucket(..) => self.to.trim_end_matches('/').into(),
+        };
+        let hash: [u8; 32] = veil_protocol::hash_of("veil/backup/place", &name);
+        Ok(cluster.path().join(format!("backup-place-{}", hex::encode(&hash[..8]))))
     }
 
     fn summary(&self, Written { moment, new_bytes, total_bytes, .. }: &Written) -> String {
@@ -177,28 +202,19 @@ fn report_to(
 /// The files at the top of a cluster's directory that a backup has.
 pub(super) const SHARED_FILES: [&str; 4] = [MANIFEST, GENESIS, UPGRADE, DIRECTORY_FILE];
 
-/// What a directory needs beside its keys, which no backup holds, and a hash of each key in use.
-fn files_of(cluster: &ClusterDir) -> anyhow::Result<Files> {
+/// What a directory needs beside its keys, which no backup holds, and a mark of each key.
+fn files_of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<Files> {
     let shared = SHARED_FILES.map(|name| cluster.path().join(name));
     let configs = cluster.nodes().iter().map(|node| cluster.node_dir(node).join(CONFIG));
     let paths = shared.into_iter().chain([cluster.market_rules_path()]).chain(configs);
-    let mut files = Files::new();
-    for path in paths.filter(|path| path.exists()) {
-        let name = path.strip_prefix(cluster.path())?.to_string_lossy().into_owned();
-        files.insert(name, std::fs::read(&path).map_err(durable::at(&path))?);
-    }
-    let keys = [KeyKind::Operator, KeyKind::Receipt, KeyKind::Unsealing]
-        .map(|kind| cluster.key_path(kind));
-    for path in keys.into_iter().chain([cluster.authority_key_path()]).filter(|path| path.exists())
-    {
-        let name = path.strip_prefix(cluster.path())?.display();
-        files.insert(format!("{name}{KEY_HASH}"), hash_of_key(&keyfile::read(&path)?));
+    let mut files = key_marks::of(cluster, capture)?;
+    for path in paths {
+        if path.try_exists().map_err(durable::at(&path))? {
+            let name = path.strip_prefix(cluster.path())?.to_string_lossy().into_owned();
+            files.insert(name, std::fs::read(&path).map_err(durable::at(&path))?);
+        }
     }
     Ok(files)
-}
-
-pub(super) fn hash_of_key(key: &keyfile::Secret) -> Vec<u8> {
-    veil_protocol::hash_of("veil/backup/key", &**key).into()
 }
 
 /// Those of the cluster's directory `dir`.

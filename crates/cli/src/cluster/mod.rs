@@ -7,6 +7,7 @@ mod exchanges;
 mod governor;
 mod host;
 mod hosts;
+mod key_marks;
 mod listing;
 mod maker;
 mod market_rules;

@@ -44,8 +44,13 @@ pub(super) fn write(
 
 /// Removes what an interrupted run wrote for a node that is not listed yet.
 fn clear_unfinished(folder: &Path, keys: &Path) -> anyhow::Result<()> {
+    let data = folder.join(DATA);
+    let is_empty = match std::fs::read_dir(&data) {
+        Err(error) if error.kind() == std::io::ErrorKind::NotFound => true,
+        files => files.map_err(durable::at(&data))?.next().is_none(),
+    };
     ensure!(
-        !std::fs::read_dir(folder.join(DATA)).is_ok_and(|mut files| files.next().is_some()),
+        is_empty,
         "{} holds the data of a node that cluster.toml does not list; restore the list, or move \
          the folder away",
         folder.display()

@@ -3,7 +3,7 @@
 use std::fs::File;
 use std::path::PathBuf;
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use veil_api::custody::KeyKind;
 use veil_disk::durable;
 use veil_protocol::Charter;
@@ -41,17 +41,29 @@ impl ClusterDir {
     }
 
     pub fn node_key_path(&self, node: &Node, kind: KeyKind) -> anyhow::Result<PathBuf> {
-        Ok(self.node_dir(node).join(match (self.config(node)?, kind) {
-            (
-                NodeConfig::Sequencer(veil_sequencer::Config { operator_key: Some(key), .. }),
-                KeyKind::Operator,
-            ) => key,
-            (NodeConfig::Builder(config), KeyKind::Operator) => config.operator_key,
-            (NodeConfig::Sequencer(config), KeyKind::Receipt) => config.receipt_key,
-            (NodeConfig::Sequencer(config), KeyKind::Data) => config.data_key,
-            (NodeConfig::Gateway(config), KeyKind::Unsealing) => config.unsealing_key,
-            _ => bail!("{} holds no such key", node.name),
-        }))
+        let named = key_in(self.config(node)?, kind);
+        Ok(self
+            .node_dir(node)
+            .join(named.with_context(|| format!("{} holds no such key", node.name))?))
+    }
+
+    /// Gives the node's folder all keys of each kind that its configuration names.
+    pub(super) fn refresh_keys(&self, node: &Node) -> anyhow::Result<()> {
+        for kind in [KeyKind::Operator, KeyKind::Receipt, KeyKind::Unsealing, KeyKind::Data] {
+            match key_in(self.config(node)?, kind) {
+                Some(path) if path.is_relative() || self.is_local() => {
+                    keyfile::merge(&self.key_path(kind), &self.node_dir(node).join(path))?;
+                }
+                Some(path) => notice!(
+                    "warning: copy {} to {} on the host of {}",
+                    self.key_path(kind).display(),
+                    path.display(),
+                    node.name
+                ),
+                None => {}
+            }
+        }
+        Ok(())
     }
 
     /// The builders, and the sequencers that run one. These hold the operator's key.
@@ -160,5 +172,16 @@ impl ClusterDir {
             format!("there is no {}; copy the folder of {} back", path.display(), node.name);
         ensure!(path.exists(), advice);
         settings::read(&path)
+    }
+}
+
+fn key_in(config: NodeConfig, kind: KeyKind) -> Option<PathBuf> {
+    match (config, kind) {
+        (NodeConfig::Sequencer(config), KeyKind::Operator) => config.operator_key,
+        (NodeConfig::Builder(config), KeyKind::Operator) => Some(config.operator_key),
+        (NodeConfig::Sequencer(config), KeyKind::Receipt) => Some(config.receipt_key),
+        (NodeConfig::Sequencer(config), KeyKind::Data) => Some(config.data_key),
+        (NodeConfig::Gateway(config), KeyKind::Unsealing) => Some(config.unsealing_key),
+        _ => None,
     }
 }

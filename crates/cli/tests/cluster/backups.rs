@@ -141,8 +141,12 @@ fn a_later_backup_keeps_what_is_sound_and_mends_what_is_not() {
     assert_fails(&cluster, RESTORE, &["is whole"]);
     let manifest =
         entries(&cluster.path("backup")).into_iter().find(|path| !pieces().contains(path));
-    fs::write(manifest.unwrap(), "damaged").unwrap();
-    cluster.json(BACKUP);
+    let (manifest, held) = (manifest.unwrap(), pieces());
+    let sound = fs::read(&manifest).unwrap();
+    fs::write(&manifest, "damaged").unwrap();
+    assert_fails(&cluster, BACKUP, &["manifest-", "is damaged", "another place"]);
+    assert_eq!(pieces(), held);
+    fs::write(&manifest, sound).unwrap();
     assert_fails(&cluster, RESTORE, &["is whole"]);
 
     let following = cluster.spawn(&format!("{BACKUP} --follow --every 0s"));

@@ -35,8 +35,8 @@ impl Image {
         self.snapshot.unwrap_or_default().index + 1..self.last.index + 1
     }
 
-    /// Whether the group has gone back since `earlier`, as when it starts on old or empty disks.
-    pub fn is_behind(&self, earlier: &Self) -> bool {
-        (self.era, self.last) < (earlier.era, earlier.last)
+    /// The group's [era](crate::StateMachine::era).
+    pub fn era(&self) -> u64 {
+        self.era
     }
 }

@@ -56,7 +56,13 @@ pub fn prepare(
         None => replace_lost(cluster, files)?,
     }
     REPLICATED.into_iter().try_for_each(|role| found_anew(cluster, role))?;
-    cluster.upgrade().map(drop)
+    cluster.upgrade()?;
+    cluster.admin_identity().forget_revision()?;
+    for node in cluster.nodes() {
+        cluster.identity(node)?.forget_revision()?;
+        cluster.refresh_keys(node)?;
+    }
+    Ok(())
 }
 
 /// The listed replicas found their group anew, whoever had joined, moved or left before.

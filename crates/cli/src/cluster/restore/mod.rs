@@ -16,11 +16,11 @@ use veil_backup::{Backup, Files, Moment, Place};
 use veil_chain::export;
 use veil_disk::durable;
 use veil_protocol::{Encoded, Height};
-use veil_rpc::keyfile;
 
-use super::backup::{KEY_HASH, SHARED_FILES, backup_keys, hash_of_key, made_at, time_of};
+use super::backup::{SHARED_FILES, backup_keys, made_at, time_of};
 use super::dir::{ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED};
 use super::hosts;
+use super::key_marks::{self, KEY_HASH};
 use super::market_rules::MARKET_RULES;
 use crate::node::CONFIG;
 use crate::{Output, settings};
@@ -82,7 +82,7 @@ impl Restore {
         if !is_written {
             let placements = self.hosts.as_deref().map(hosts::read_new).transpose()?;
             if !self.without_keys {
-                ensure_keys(dir, &files).with_context(unusable)?;
+                key_marks::ensure_held(&cluster, &files).with_context(unusable)?;
             }
             backup.check().await.with_context(unusable)?;
             self.announce(&moment, final_height);
@@ -156,20 +156,6 @@ fn directory(dir: &Path, files: &Files) -> anyhow::Result<ClusterDir> {
         return Ok(ClusterDir { path: std::path::absolute(dir)?, manifest });
     }
     ClusterDir::open(dir)
-}
-
-/// A copy of the keys from before a rotation opens the backup, but could not run the cluster.
-fn ensure_keys(dir: &Path, files: &Files) -> anyhow::Result<()> {
-    for (name, hash) in files {
-        let Some(path) = name.strip_suffix(KEY_HASH).map(|name| dir.join(name)) else { continue };
-        ensure!(
-            path.exists() && keyfile::read_all(&path)?.iter().any(|key| hash_of_key(key) == *hash),
-            "{} lacks the key that was in use; put back a copy from after the last `rotate-key`, or \
-             add --without-keys if there is none",
-            path.display()
-        );
-    }
-    Ok(())
 }
 
 /// Whether a real backup can have a file of this name. A thief of the data key could forge one with others.

@@ -1,0 +1,94 @@
+//! What a backup records of the cluster's keys, so that a restore can tell an old copy of them.
+
+use std::path::Path;
+
+use anyhow::ensure;
+use veil_api::custody::KeyKind;
+use veil_backup::{Capture, Files};
+use veil_disk::durable::at;
+use veil_protocol::{SigningKey, UnsealingKey};
+use veil_rpc::Authority;
+use veil_rpc::keyfile::{self, Secret};
+use veil_rpc::release::SECOND_LEVEL;
+
+use super::dir::ClusterDir;
+
+/// Ends the name of a file in a backup that stands for the key file of the rest of that name.
+pub(super) const KEY_HASH: &str = ".hash";
+
+/// A mark for each key that the chain needs. The charter decides, as the directory may be an old copy.
+pub(super) fn of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<Files> {
+    let (charter, mut marks) = (&capture.charter, Vec::new());
+    let in_force = [
+        (cluster.key_path(KeyKind::Operator), Some(borsh::to_vec(&charter.operator)?)),
+        (cluster.key_path(KeyKind::Receipt), Some(borsh::to_vec(&charter.receipt_key)?)),
+        (cluster.key_path(KeyKind::Unsealing), Some(borsh::to_vec(&charter.sealing_key)?)),
+        (cluster.authority_key_path(), charter.authorities.first().map(Vec::from)),
+    ];
+    for (path, public) in in_force {
+        match public {
+            Some(public) if !holds(&path, &public)? => marks.push((path, public)),
+            // Its decree may be in the backup and not final yet. A file never loses an earlier key.
+            _ if exists(&path)? => {
+                let newest = hash_of(&keyfile::read_newest(&path)?);
+                marks.push((path, newest));
+            }
+            _ => {}
+        }
+    }
+    // Release 0.5.0 would restore only with these files at hand.
+    if let Some(governor) = charter.governor.filter(|_| capture.format_level >= SECOND_LEVEL) {
+        for (path, public) in cluster.governor_key_paths().into_iter().zip(governor.0) {
+            marks.push((path, borsh::to_vec(&public)?));
+        }
+    }
+    let name = |path: &Path| anyhow::Ok(path.strip_prefix(cluster.path())?.display().to_string());
+    marks.into_iter().map(|(path, mark)| Ok((name(&path)? + KEY_HASH, mark))).collect()
+}
+
+/// A copy of the keys from before a rotation opens the backup, but could not run the cluster.
+pub(super) fn ensure_held(cluster: &ClusterDir, files: &Files) -> anyhow::Result<()> {
+    for (name, mark) in files {
+        let Some(name) = name.strip_suffix(KEY_HASH) else { continue };
+        let path = cluster.path().join(name);
+        // The governor's keys belong elsewhere.
+        if cluster.governor_key_paths().contains(&path) && !exists(&path)? {
+            notice!("{name} is not here, so it was not checked.");
+            continue;
+        }
+        ensure!(
+            holds(&path, mark)?,
+            "{} lacks the key that was in use; put back a copy from after the last `rotate-key`, or \
+             add --without-keys if there is none",
+            path.display()
+        );
+    }
+    Ok(())
+}
+
+/// Whether `mark` is the hash or the public half of a key in the file.
+fn holds(path: &Path, mark: &[u8]) -> anyhow::Result<bool> {
+    if !exists(path)? {
+        return Ok(false);
+    }
+    for key in keyfile::read_all(path)? {
+        let marks = [
+            hash_of(&key),
+            borsh::to_vec(&SigningKey::from_bytes(&key).public())?,
+            borsh::to_vec(&UnsealingKey::from_bytes(&key).public())?,
+            Authority::from_seed(&key)?.lineage().concat(),
+        ];
+        if marks.iter().any(|own| own == mark) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+fn exists(path: &Path) -> std::io::Result<bool> {
+    path.try_exists().map_err(at(path))
+}
+
+fn hash_of(key: &Secret) -> Vec<u8> {
+    veil_protocol::hash_of("veil/backup/key", &**key).into()
+}

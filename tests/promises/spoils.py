@@ -114,7 +114,10 @@ def unnoticed(events: list[Event], breaches: dict[str, list[str]]) -> Iterator[s
     # A deep copy, at a tenth of the time that `copy` takes.
     pickled = pickle.dumps(events)
     for check, spoil in SPOILS:
+        # A check that is broken fails the run anyway, and its record may lack what a spoil changes.
+        if breaches[check.__name__]:
+            continue
         spoiled = pickle.loads(pickled)
         spoil(spoiled)
-        if not set(check(spoiled)) - set(breaches[check.__name__]):
+        if not list(check(spoiled)):
             yield check.__name__

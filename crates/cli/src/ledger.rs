@@ -191,7 +191,8 @@ pub(crate) async fn pay_from_faucet(
 async fn export_to(ledger: &LedgerClient, out: &Path) -> anyhow::Result<Height> {
     // Renaming over a device or a pipe would replace it.
     ensure!(out.is_file() || !out.exists(), "it is not a regular file; name one that is");
-    let draft = out.with_added_extension("partial");
+    // Two exports to one file may overlap, as when a timer starts them.
+    let draft = out.with_added_extension(format!("{:08x}.partial", rand::random::<u32>()));
     let written = write_export(ledger, &draft).await;
     match written {
         Ok(_) => durable::rename(&draft, out)?,

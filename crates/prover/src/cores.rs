@@ -13,7 +13,7 @@ const JOBS_MIN: usize = 2;
 const FULL_SHARE: f64 = 0.9;
 /// A deadline leaves time for proofs that take this much longer than was assumed.
 const SLOWNESS_BORNE: f64 = 2.0;
-const SLOWNESS_MAX: f64 = 100.0;
+const SLOWNESS_MAX: f64 = 1000.0;
 
 pub(crate) struct Cores {
     jobs_max: usize,
@@ -85,9 +85,11 @@ impl Cores {
     }
 }
 
-/// How many times slower than a deadline bears a job is with this `share` of a core.
+/// How many times slower to call a job with this `share` of a core. The deadline's slack is for
+/// faults, so it absorbs less of the slowness as that grows, and none from twice what it bears.
 fn slowness(share: f64) -> f64 {
-    (1.0 / share / SLOWNESS_BORNE).min(SLOWNESS_MAX)
+    let real = share.recip();
+    (real / SLOWNESS_BORNE).powi(2).min(real).min(SLOWNESS_MAX)
 }
 
 fn jobs_for(cores: f64) -> usize {
@@ -122,7 +124,7 @@ mod tests {
             cores.cost_of(Duration::from_secs(30)).as_secs()
         };
         let windows = [(1, 1, 8), (1, 1, 4), (1, 1, 1), (1, 2, 1), (1, 0, 0), (60, 1, 1)];
-        assert_eq!(windows.map(after), [30, 30, 120, 240, 30, 30]);
+        assert_eq!(windows.map(after), [30, 30, 240, 480, 30, 30]);
     }
 
     #[test]
@@ -133,6 +135,6 @@ mod tests {
             [30, 0].map(|top_up| cores.cost_of(Duration::from_secs(top_up)).as_secs())
         };
         let costs = [0.125, 1.0, 0.125, 0.125].map(after);
-        assert_eq!(costs, [[120, 60], [30, 0], [30, 0], [120, 60]]);
+        assert_eq!(costs, [[240, 120], [30, 0], [30, 0], [240, 120]]);
     }
 }

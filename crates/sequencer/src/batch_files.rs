@@ -128,7 +128,10 @@ impl BatchFiles {
             self.stored.send_modify(|stored| stored.start = number + 1);
             self.hashes.lock().remove(&number);
             let path = self.dir.join(file_name(number));
-            fs::remove_file(&path).map_err(at(&path))
+            match fs::remove_file(&path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                removed => removed.map_err(at(&path)),
+            }
         })
     }
 

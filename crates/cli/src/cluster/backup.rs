@@ -112,7 +112,7 @@ impl Backup {
         let attempt = async {
             // It would replace the backup that the restore may have to be repeated from.
             ensure!(
-                !(self.follow && cluster.path().join(RESTORED).exists()),
+                !cluster.path().join(RESTORED).try_exists()?,
                 "the cluster's restore has not finished; run `veil cluster restore` again"
             );
             // Nodes may have been added or moved since the last one.

@@ -147,6 +147,10 @@ fn a_later_backup_keeps_what_is_sound_and_mends_what_is_not() {
     assert_fails(&cluster, BACKUP, &["manifest-", "is damaged", "another place"]);
     assert_eq!(pieces(), held);
     fs::write(&manifest, sound).unwrap();
+    fs::rename(cluster.path("backup"), cluster.path("unmounted")).unwrap();
+    assert_fails(&cluster, BACKUP, &["no longer has the backup", "backup-place-"]);
+    fs::rename(cluster.path("unmounted"), cluster.path("backup")).unwrap();
+    cluster.json(BACKUP);
     assert_fails(&cluster, RESTORE, &["is whole"]);
 
     let following = cluster.spawn(&format!("{BACKUP} --follow --every 0s"));

@@ -76,10 +76,12 @@ impl ErrorCode {
             Trade(error) => Self::of_trade(error),
             Vault(error) => Self::of_vault(error),
             Refused(refusal) => Self::of_refusal(refusal),
-            Unproven(cause) => Self::of_wallet(cause),
+            Unproven(cause) | Undecided(cause) => Self::of_wallet(cause),
             NoFunds | Purse(PurseError::Short(Shortfall::Funds)) => Self::InsufficientFunds,
             NoFeeTokens | Purse(PurseError::Short(Shortfall::Fees)) => Self::InsufficientFee,
-            SetAside | MaybeOrdered | NotFreed | Withdrawing | Exiting => Self::FundsLocked,
+            SetAside | MaybeOrdered | NotFreed | Withdrawing | Exiting | TradedElsewhere => {
+                Self::FundsLocked
+            }
             FeesSetAside => Self::FeeLocked,
             DepositArriving | NotTakenIn => Self::DepositPending,
             AccountShort { .. } | NothingToDeposit => Self::InsufficientLedgerFunds,
@@ -105,7 +107,7 @@ impl ErrorCode {
             LedgerRefused(_) | Dropped(_) => Self::LedgerRefused,
             BadAnswer(_) | BrokenReceipt | Disowned => Self::OperatorDishonest,
             Frozen | Refunded => Self::Frozen,
-            InvoicesTooNew => Self::UpgradeNeeded,
+            InvoicesTooNew | OldOrdersOpen => Self::UpgradeNeeded,
             Trees(_) => Self::Storage,
             _ => Self::Other,
         }

@@ -2,6 +2,7 @@
 
 use std::process::ExitCode;
 
+use anyhow::ensure;
 use serde::Serialize;
 use utoipa::ToSchema;
 use veil_protocol::Asset;
@@ -98,7 +99,26 @@ impl Naming {
 
     /// The same for a command that needs only the desk.
     pub async fn trader(&self, session: &Session, verb: &str) -> Result<Trader, Failure> {
-        session.trader().await.map_err(|cause| self.unstarted(session, verb, cause))
+        let trader = match session.trader().await {
+            Err(cause) if matches!(cause.downcast_ref(), Some(Error::Frozen)) => {
+                self.trader_after_freeze(session, verb).await
+            }
+            trader => trader,
+        };
+        trader.map_err(|cause| self.unstarted(session, verb, cause))
+    }
+
+    /// A freeze refuses only a new order. The desk still has the outcome of an earlier one.
+    async fn trader_after_freeze(&self, session: &Session, verb: &str) -> anyhow::Result<Trader> {
+        let trader = session.trader_to_read().await?;
+        let id = self.request_id.as_ref();
+        let is_rerun = match id {
+            _ if veil_wallet::may_have_run(&session.dir, verb, id) => Ok(true),
+            Some(id) => trader.order_placed_as(id).await.map(|order| order.is_some()),
+            None => Ok(false),
+        };
+        ensure!(is_rerun.map_err(|cause| Error::Undecided(cause.into()))?, Error::Frozen);
+        Ok(trader)
     }
 
     pub fn unstarted(&self, session: &Session, verb: &str, cause: anyhow::Error) -> Failure {
@@ -187,7 +207,7 @@ impl Failure {
     /// A run that a fault kept from starting knows nothing of an earlier one, which `may_have_run`.
     pub fn unstarted(cause: anyhow::Error, may_have_run: impl FnOnce() -> bool) -> Self {
         let mut failure = Self::from(cause);
-        if failure.verdict == Verdict::Failed && may_have_run() {
+        if may_have_run() {
             failure.verdict = Verdict::Unknown;
         }
         failure
@@ -267,6 +287,7 @@ impl From<anyhow::Error> for Failure {
         let verdict = match cause.downcast_ref() {
             Some(
                 Error::Unknown
+                | Error::Undecided(_)
                 | Error::Trade(
                     TradeError::Unconfirmed
                     | TradeError::OrderUnknown(_)

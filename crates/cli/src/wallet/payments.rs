@@ -48,8 +48,12 @@ impl Invoice {
         let label = path.to_string_lossy().into();
         let request = Request::Invoice(InvoiceRequest { funds, lifetime_ms: self.expires, label });
         let command = self.naming.command(request, false);
-        let is_free = is_free(&path, &mut wallet).await.map_err(unstarted)?;
-        if !is_free && !wallet.is_rerun(&command)? {
+        let is_free = match is_free(&path, &mut wallet).await {
+            // A saved outcome must not wait for the operator's word on the file.
+            Err(_) if wallet.is_rerun(&command).unwrap_or(false) => false,
+            is_free => is_free.map_err(unstarted)?,
+        };
+        if !is_free && !wallet.is_rerun(&command).map_err(|it| unstarted(it.into()))? {
             return Err(self.occupied().into());
         }
 

@@ -133,12 +133,22 @@ impl Session {
         let vault = self.peek()?;
         let connection = match timeout(CANCEL_PATIENCE, self.connect()).await {
             // The desk has yet to be given the orders and request ids of an earlier release.
-            Ok(Ok(connection)) if !connection.is_recallable(&vault) => {
-                if let Ok(mut wallet) = self.open().await {
-                    let _ = wallet.catch_up().await;
+            Ok(Ok(connection))
+                if !connection.is_recallable(&vault) || !connection.rollup().takes_orders() =>
+            {
+                let caught_up = async {
+                    let mut wallet = self.open().await?;
+                    let caught_up = wallet.catch_up().await;
                     wallet.release();
+                    anyhow::Ok(caught_up?)
+                };
+                match caught_up.await {
+                    // The desk would cancel none of them, and call that done.
+                    Err(cause) if matches!(cause.downcast_ref(), Some(Error::OldOrdersOpen)) => {
+                        return Err(cause);
+                    }
+                    _ => connection,
                 }
-                connection
             }
             Ok(Ok(connection)) => connection,
             _ => match Connection::recall(&vault, self.ledger()?, self.gateway()?, tell).await? {

@@ -238,6 +238,12 @@ impl Vault {
         Ok(parsed?.flatten())
     }
 
+    /// Whether the file is there, and an earlier release wrote it.
+    pub(crate) fn is_earlier(&self, name: &str) -> Result<bool, VaultError> {
+        let version = self.read_stored(name, |stored| Ok::<_, VaultError>(stored.version))?;
+        Ok(version.is_some_and(|version| version < VERSION))
+    }
+
     /// Reads a file that must be there.
     pub fn require<T: BorshDeserialize>(&self, name: &str) -> Result<T, VaultError> {
         self.load(name)?.ok_or_else(|| VaultError::Damaged(self.dir.join(name)))

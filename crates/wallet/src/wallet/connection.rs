@@ -48,6 +48,8 @@ pub enum Notice {
     Scanning { batch: u64, batches: u64 },
     /// The command waits for this, which should take no longer than that, if the wallet can tell.
     Waiting(&'static str, Option<Duration>),
+    /// An exit has stopped waiting for a later batch, as another device shows the funds again each time.
+    WithdrawsAtOnce,
     /// The operator did not answer, or not to the end.
     OperatorSilent,
     /// There is no gateway to ask.
@@ -262,6 +264,10 @@ impl fmt::Display for Notice {
             Self::OneFill => f.write_str(
                 "the old order has ended, and its exchange no longer says how many fills it had \
                  left, so the new one ends after its first",
+            ),
+            Self::WithdrawsAtOnce => f.write_str(
+                "another device keeps placing orders, so the withdrawals do not wait for a later \
+                 batch, and its exchange may guess whose they are",
             ),
             Self::SpendsOfferedNote => f.write_str(
                 "this needs a note that another device made for an offer, which ends if it was open",

@@ -11,13 +11,15 @@ use super::awaiting::Goal;
 use super::borrowing::spent_by;
 use super::revoke::Orders;
 use super::view::View;
-use super::{Amount, Error, Exited, Wallet, WithdrawRequest};
+use super::{Amount, Error, Exited, Notice, Wallet, WithdrawRequest};
 use crate::{OwnedNote, totals};
 
 /// A slow operator can put the demands off by this, beside the deadline of a receipt.
 const WITHDRAWING_PATIENCE: Duration = Duration::from_secs(60);
 /// An operator that says for longer that a part of it is down does not count as working.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(10);
+/// Funds that are shown again during so many waits are another device's, which no wait can keep off them.
+const WAITS_MAX: usize = 3;
 
 impl Wallet {
     pub(super) async fn leave(&mut self, until_empty: bool) -> Result<Exited, Error> {
@@ -32,6 +34,7 @@ impl Wallet {
                     error @ (Error::ConcludedMeanwhile
                     | Error::Ledger(_)
                     | Error::LedgerStalled
+                    | Error::TradedElsewhere
                     | Error::Vault(_)),
                 ) => return Err(error),
                 _ => return self.exit(until_empty).await,
@@ -46,8 +49,9 @@ impl Wallet {
         }
         let (block_time, started) = (self.rollup().genesis().block_time(), Instant::now());
         let patience = WITHDRAWING_PATIENCE.max(block_time * DEADLINE_BLOCKS);
-        let Ok(view) = timeout(patience, self.outwait_refusals()).await else {
-            return Ok(None);
+        let mut hidings = 0;
+        let Ok(view) = timeout(patience, self.outwait_refusals(&mut hidings)).await else {
+            return if hidings > WAITS_MAX { Err(Error::TradedElsewhere) } else { Ok(None) };
         };
         let mut view = view?;
         let deadline = self.state.receipted.iter().map(|held| held.receipt.promise.deadline).min();
@@ -72,10 +76,10 @@ impl Wallet {
     }
 
     /// Showing notes to everyone cannot be undone, so a refusal that passes is no reason for it.
-    async fn outwait_refusals(&mut self) -> Result<View, Error> {
+    async fn outwait_refusals(&mut self, hidings: &mut usize) -> Result<View, Error> {
         let (mut refused_at, mut was_silent) = (None, false);
         loop {
-            match self.withdraw_everything().await {
+            match self.withdraw_everything(hidings).await {
                 // The wallet's own link may have been down, which the ledger's answer to a second try rules out.
                 Err(Error::OperatorDown(_) | Error::Unknown | Error::Blocked) if !was_silent => {
                     was_silent = true;
@@ -91,7 +95,8 @@ impl Wallet {
     }
 
     /// Ends every offer and order by spending its note, as no exchange may hold an exit up.
-    async fn withdraw_everything(&mut self) -> Result<View, Error> {
+    /// It counts in `hidings` how often it has had to take funds off shown notes.
+    async fn withdraw_everything(&mut self, hidings: &mut usize) -> Result<View, Error> {
         let mut view = self.sync().await?;
         self.require_operator(&mut view)?;
         if let Some(refusal) = view.operator.as_ref().ok().and_then(|it| it.refusing.clone()) {
@@ -103,18 +108,23 @@ impl Wallet {
         }
         let shown = |wallet: &Self, view: &View| {
             let notes = view.notes().map(OwnedNote::nullifier);
-            notes.filter(|note| wallet.state.exposures.is_shown(note)).collect()
+            notes.filter(|note| wallet.state.exposures.is_shown(note)).collect::<Vec<_>>()
         };
-        let mut has_waited = false;
         // A trade during the wait shows a note again.
         loop {
             self.spend_notes(&mut view, Orders::End, shown).await?;
             let Some(batch) = self.batch_to_keep_clear_of(&view) else { break };
-            // A bot that trades on would never let it end.
+            *hidings += 1;
+            // The only other way out would show these notes to everyone.
+            if *hidings > WAITS_MAX {
+                self.warn(Notice::WithdrawsAtOnce);
+                break;
+            }
+            // This folder's bot would never let it end.
             let kept =
-                Vec::from_iter(view.notes().filter(|_| has_waited).map(OwnedNote::nullifier));
+                Vec::from_iter(view.notes().filter(|_| *hidings > 1).map(OwnedNote::nullifier));
             self.keep_distance(batch, &kept).await?;
-            (view, has_waited) = (self.sync().await?, true);
+            view = self.sync().await?;
         }
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
         // The fee token last, as it pays for the others.
@@ -125,7 +135,11 @@ impl Wallet {
                 amount: Amount::All,
                 payee: WithdrawRequest::FRESH_ACCOUNT,
             };
-            let plan = |wallet: &Self, _: &View, notes| {
+            let plan = |wallet: &Self, view: &View, notes| {
+                // Another device has taken funds for an order, and ending that needs the fee tokens.
+                if shown(wallet, view).iter().any(|note| !view.is_parked(note)) {
+                    return Err(Error::SpentElsewhere);
+                }
                 let actions =
                     wallet.plan(&notes, |purse| request.sign(purse, &rollup, None, soon))?;
                 let spent = spent_by(&actions);

@@ -38,6 +38,9 @@ pub enum Error {
     /// A payment was sent, and for this cause it is not known never to settle.
     #[error("{0}; nothing proves yet that the payment which was sent can never settle")]
     Unproven(Box<Error>),
+    /// This kept the wallet from learning what the phrase's other folders have done.
+    #[error("{0}; another folder of the phrase may have carried this out")]
+    Undecided(Box<Error>),
     #[error("a fill or another device spent the note first; give the command anew")]
     SpentElsewhere,
     #[error("the operator has not answered")]
@@ -85,6 +88,10 @@ pub enum Error {
     Withdrawing,
     #[error("the funds or fee tokens for this are leaving by forced exit")]
     Exiting,
+    #[error(
+        "another device keeps placing orders on the funds; stop it and try again, or show the notes to everyone with `veil wallet exit --force`"
+    )]
+    TradedElsewhere,
 
     #[error("the offer was taken by someone else, or revoked; ask the maker for a new one")]
     OfferGone,
@@ -129,6 +136,10 @@ pub enum Error {
     TooManyInvoices(usize),
     #[error("invoices need the fifth rules, which this chain has not started")]
     InvoicesTooNew,
+    #[error(
+        "this folder has open orders of release 0.4.0 or earlier, which can trade until the cluster is upgraded, and no gateway shows that it has been; go on with that release, or wait for the upgrade"
+    )]
+    OldOrdersOpen,
 
     #[error("this folder has only a view key, so it can neither spend nor see open orders")]
     WatchOnly,

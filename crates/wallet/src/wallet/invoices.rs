@@ -19,6 +19,9 @@ impl Wallet {
     pub async fn is_payable(&mut self, invoice: &Invoice) -> Result<bool, Error> {
         self.running = None;
         let mut view = self.sync_to_act().await?;
+        if view.ledger.finalized.frozen {
+            return Ok(false);
+        }
         view.operator = Ok(view.operator?);
         let spend = ask(self.connection.gateway()?.lookup(&[invoice.nullifier])).await?.pop();
         Ok(spend.flatten().is_none() && !invoice.terms().has_expired(&view))
@@ -59,6 +62,7 @@ impl Wallet {
     /// Spends the key of `invoice` in a move.
     pub(super) async fn revoke_invoice(&mut self, invoice: &Invoice) -> Result<(), Error> {
         let mut view = self.sync_to_act().await?;
+        self.forget_broken_moves()?;
         if self.intent().has_spent(&invoice.nullifier) {
             return Ok(());
         }

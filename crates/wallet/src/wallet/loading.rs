@@ -30,7 +30,9 @@ impl Wallet {
             return Err(Error::ViewKeyOfOtherChain);
         }
         let (settled, state) = load(&vault, &connection, &seed).await?;
-        Ok(Self::with_state(vault, connection, trader, seed, settled, state))
+        let wallet = Self::with_state(vault, connection, trader, seed, settled, state);
+        wallet.refuse_early_conversion().await?;
+        Ok(wallet)
     }
 
     pub(super) fn with_state(

@@ -20,11 +20,6 @@ use crate::{
 };
 
 impl OpenOffer {
-    /// Past its expiry an offer could be filled only late, and spending its note ends even that.
-    pub fn may_be_taken(&self, view: &View) -> bool {
-        view.holds(&self.offer.nullifier) && self.offer.expiry >= view.height()
-    }
-
     /// A clock can be put back, so this never lets the wallet forget the offer.
     fn has_lapsed(&self, operators_clock: Option<u64>) -> bool {
         let by_both_clocks = operators_clock.map(|now| now.min(unix_ms() / 1000));
@@ -33,9 +28,21 @@ impl OpenOffer {
 }
 
 impl Wallet {
+    /// Past its expiry an offer could be filled only late, and spending its note ends even that. The
+    /// spend must be final, as a receipt can be broken.
+    pub(super) fn forget_ended_offers(&mut self, view: &View) {
+        let may_hold = |note: &Nullifier| {
+            let mut legs = self.state.receipted.iter().flat_map(|held| &held.receipt.promise.legs);
+            view.holds(note) || legs.any(|leg| leg.nullifier == *note)
+        };
+        let may_be_taken =
+            |offer: &Offer| offer.expiry >= view.height() && may_hold(&offer.nullifier);
+        self.state.offers.retain(|open| may_be_taken(&open.offer));
+    }
+
     /// This directory's offers that the operator would take now.
     pub(super) fn listed_offers(&self, view: &View) -> impl Iterator<Item = &Offer> {
-        self.offers_open_at(view.now())
+        self.offers_open_at(view.now()).filter(|offer| view.holds(&offer.nullifier))
     }
 
     /// The same for a Unix second by the operator's clock, if that is known.
@@ -47,6 +54,9 @@ impl Wallet {
     pub async fn is_open(&mut self, offer: &Offer) -> Result<bool, Error> {
         self.running = None;
         let mut view = self.sync_to_act().await?;
+        if view.ledger.finalized.frozen {
+            return Ok(false);
+        }
         if self.state.exposures.of(&offer.nullifier) == Some(Exposure::Shown) {
             return Ok(self.listed_offers(&view).any(|open| open == offer));
         }
@@ -57,7 +67,11 @@ impl Wallet {
 
     pub(super) async fn offer(&mut self, request: &OfferRequest) -> Result<Offer, Error> {
         let mut view = self.sync_to_act().await?;
+        if view.ledger.finalized.frozen && self.intent().id.is_some() {
+            return Err(self.frozen_unless_done(Activity::Trade(request.swap)));
+        }
         self.require_operator(&mut view)?;
+        self.forget_broken_moves()?;
         let id = self.intent().id.clone();
         let split = self.split_for(id.as_ref(), request).await?;
         if let Some(split) = &split

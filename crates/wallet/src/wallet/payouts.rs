@@ -92,6 +92,7 @@ impl Wallet {
         payout_key(&self.seed, &payout.note)
     }
 
+    /// A view key also takes some strangers' withdrawals for these, so the caller must know the notes.
     pub(super) fn payouts_in<'a>(&'a self, excerpt: &'a Excerpt) -> impl Iterator<Item = Payout> {
         // Nobody can have known the account before its batch opened.
         let (block, opened) = (excerpt.head.included, excerpt.head.height);

@@ -15,7 +15,7 @@ use super::conferring::deposited;
 use super::connection::ask;
 use super::entries::{Receipted, Spent};
 use super::view::View;
-use super::{Error, Notice, Status, Wallet};
+use super::{Cost, Error, Notice, Status, Wallet};
 use crate::note::are_both_own;
 use crate::trader::Pulse;
 use crate::{Activity, BadAnswer, Event, OwnedNote};
@@ -243,6 +243,25 @@ impl Wallet {
             }
         }
         Ok(())
+    }
+
+    /// Takes the moves that no longer stand out of the running intent. Returns whether it had any.
+    pub(super) fn forget_broken_moves(&mut self) -> Result<bool, Error> {
+        let cost = self.intent().cost.clone();
+        if self.check_receipts_stand(&Vec::from_iter(&cost.moves)).is_ok() {
+            return Ok(false);
+        }
+        let mut standing = Cost::default();
+        for receipt in cost.moves {
+            match self.check_receipts_stand(&[&receipt]) {
+                Err(Error::BrokenReceipt | Error::Disowned) => continue,
+                checked => checked?,
+            }
+            standing.fee += self.rollup().fee_of(&receipt).units().unsigned_abs();
+            standing.moves.push(receipt);
+        }
+        self.intent_mut().cost = standing;
+        Ok(true)
     }
 
     /// Moves into the history the receipts whose notes `batch` spent, in `events`.

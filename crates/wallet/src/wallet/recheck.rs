@@ -52,6 +52,7 @@ impl Wallet {
             self.warn(Notice::Corrected);
             self.adopt_scan(truth, from)?;
         }
+        self.drop_strangers_accounts()?;
         let saved =
             self.save().and_then(|()| Ok(durable::remove(&path).map_err(VaultError::from)?));
         self.unless_only_reading(saved)

@@ -31,7 +31,9 @@ impl Wallet {
     /// Returns those of this directory's offers that it revoked.
     pub(super) async fn revoke(&mut self, request: &RevokeRequest) -> Result<Vec<Offer>, Error> {
         let mut view = self.sync_to_act().await?;
-        let open = self.state.offers.iter().map(|open| open.offer.clone());
+        self.forget_broken_moves()?;
+        let made = self.state.offers.iter().map(|open| open.offer.clone());
+        let open = made.filter(|offer| view.holds(&offer.nullifier));
         let offers: Vec<_> = match request {
             RevokeRequest::Offer(offer) => vec![(**offer).clone()],
             RevokeRequest::Offers | RevokeRequest::Everything => open.collect(),
@@ -48,7 +50,6 @@ impl Wallet {
         let intent = self.intent();
         let revoked = intent.offers.iter().filter(|offer| intent.has_spent(&offer.nullifier));
         let revoked: Vec<_> = revoked.cloned().collect();
-        self.state.offers.retain(|open| !revoked.contains(&open.offer));
         match request {
             RevokeRequest::Offer(_) if revoked.is_empty() => Err(Error::NotOpen),
             _ => Ok(revoked),

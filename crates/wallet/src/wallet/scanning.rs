@@ -279,7 +279,8 @@ impl Wallet {
         }
         if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {
             let is_new = |payout: &Payout| {
-                self.state.payouts.iter().all(|it| it.account() != payout.account())
+                steps.contains_key(&payout.note)
+                    && self.state.payouts.iter().all(|it| it.account() != payout.account())
             };
             let payouts = Vec::from_iter(self.payouts_in(excerpt).filter(is_new));
             self.state.payouts.extend(payouts);

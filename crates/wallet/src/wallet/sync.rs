@@ -142,7 +142,7 @@ impl Wallet {
         // Only orders need this, and `catch_up` says why it fails.
         let _ = self.hand_over_remains(&view).await;
         self.confer(&mut view, Duration::ZERO).await;
-        self.state.offers.retain(|open| open.may_be_taken(&view));
+        self.forget_ended_offers(&view);
         self.state.exposures.keep(|note| view.holds(note) || self.settled.holds(note));
         self.drop_void_doubts(&view)?;
         let concludes_running = view.operator.is_err() && self.conclude_landed();
@@ -158,6 +158,7 @@ impl Wallet {
         self.resume_flight(view).await?;
         self.sight_live_deposits(view).await?;
         if self.state.remains.is_some() {
+            view.is_upgraded = self.is_cluster_upgraded().await == Some(true);
             // What is left of an old order depends on its last fills.
             self.follow_operator(view).await?;
             let _ = self.hand_over_remains(view).await;
@@ -181,6 +182,7 @@ impl Wallet {
             let (unread, asked) = (self.unread(&ledger), Instant::now());
             self.scan(&ledger.finalized).await?;
             self.recheck(&ledger.finalized).await?;
+            self.mend_watched_accounts()?;
             self.break_receipts(&ledger.finalized);
             self.state.signatures.expire(ledger.finalized.rollup.height);
             if asked.elapsed() < STATUS_AGE_MAX {
@@ -259,6 +261,7 @@ impl Wallet {
             desk_balances: Vec::new(),
             unmade_legs: Vec::new(),
             knows_orders: !self.rollup().takes_orders(),
+            is_upgraded: frozen || self.rollup().takes_orders(),
             followed_at: None,
         };
         self.follow_transactions(&view).await?;

@@ -59,14 +59,39 @@ impl HalfTerms {
 impl Wallet {
     /// Takes `half`, and returns with the receipt. Taking it again gives the same receipt.
     pub(super) async fn take<H: OtherHalf>(&mut self, half: &H) -> Result<Receipt, Error> {
-        match self.try_to_take(half).await {
-            // Another folder of this phrase may have taken it since this one caught up.
+        let mut refusal = match self.try_to_take(half).await {
             Err(refusal) if H::is_gone(&refusal) || matches!(refusal, Error::SpentElsewhere) => {
-                self.sync_to_act().await?;
-                self.taken_before::<H>(&half.terms()).await.ok().flatten().ok_or(refusal)
+                refusal
             }
-            taken => taken,
+            Err(Error::Frozen) => return Err(self.frozen_unless_done(half.terms().activity)),
+            taken => return taken,
+        };
+        // Another folder of this phrase may have taken it. Only a wallet that has caught up since it
+        // learned that the half is gone can rule that out.
+        loop {
+            match (self.taken_by_now(half).await, H::is_gone(&refusal)) {
+                (Ok(Some(receipt)), _) => return Ok(receipt),
+                (Ok(None), false) => return Err(refusal),
+                (Ok(None), true) => return Err(Error::Undecided(refusal.into())),
+                (Err(gone), true) if H::is_gone(&gone) => return Err(gone),
+                (Err(gone), false) if H::is_gone(&gone) => refusal = gone,
+                (Err(cause), _) => return Err(Error::Undecided(cause.into())),
+            }
         }
+    }
+
+    /// A freeze refuses a swap only if no folder of the phrase has made one like it. Whether that
+    /// was this very swap, only the operator could say.
+    pub(super) fn frozen_unless_done(&self, swap: Activity) -> Error {
+        match self.find_closed(|_| false, |it| it.block.is_some() && it.event.activity == swap) {
+            Ok(alike) if alike.is_empty() => Error::Frozen,
+            _ => Error::Undecided(Error::Frozen.into()),
+        }
+    }
+
+    async fn taken_by_now<H: OtherHalf>(&mut self, half: &H) -> Result<Option<Receipt>, Error> {
+        self.sync_to_act().await?.operator?;
+        self.taken_before::<H>(&half.terms()).await
     }
 
     async fn try_to_take<H: OtherHalf>(&mut self, half: &H) -> Result<Receipt, Error> {

@@ -32,6 +32,8 @@ pub(super) struct View {
     pub unmade_legs: Vec<UnmadeLeg>,
     /// The desk has read every device's open orders, or the chain takes none.
     pub knows_orders: bool,
+    /// No order of release 0.4.0 or earlier could trade any more when the operator was asked for fills.
+    pub is_upgraded: bool,
     /// The scan has not reached the last final batch of `ledger`.
     pub is_behind: bool,
     /// When the view was found to have every action that the operator had taken.

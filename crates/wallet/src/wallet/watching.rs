@@ -1,12 +1,16 @@
 //! View keys, and the directories that are made from them.
 
+use std::collections::HashSet;
+use std::fs;
+
 use veil_api::ledger::Item;
+use veil_disk::durable;
 use veil_protocol::{DEADLINE_BLOCKS, KeyKind, RulesVersion, ViewKey};
 
-use super::state::Payout;
-use super::{Error, Wallet};
-use crate::OwnedNote;
+use super::state::{Payout, chain_tag};
+use super::{Entry, Error, Wallet};
 use crate::recovery::main_accounts;
+use crate::{Activity, OwnedNote, VaultError};
 
 impl Wallet {
     /// What a directory needs to show this owner's balances and history, and to spend nothing.
@@ -42,6 +46,31 @@ impl Wallet {
     /// Whether the directory was made from a view key.
     pub fn is_watch_only(&self) -> bool {
         self.seed.watched().is_some()
+    }
+
+    /// Release 0.5.0 let a view key adopt strangers' accounts. Finding those takes the whole history,
+    /// so an empty file records that it has been done.
+    pub(super) fn mend_watched_accounts(&mut self) -> Result<(), Error> {
+        let mended =
+            self.vault.dir().join(format!("accounts-checked-{}", chain_tag(self.rollup())));
+        if !self.is_watch_only() || fs::exists(&mended).map_err(VaultError::from)? {
+            return Ok(());
+        }
+        self.drop_strangers_accounts()?;
+        let saved =
+            self.save().and_then(|()| Ok(durable::write(&mended, &[]).map_err(VaultError::from)?));
+        self.unless_only_reading(saved)
+    }
+
+    /// Leaves a view key only the fresh accounts that the owner's own withdrawals have paid.
+    pub(super) fn drop_strangers_accounts(&mut self) -> Result<(), Error> {
+        if self.is_watch_only() {
+            let is_withdrawal = |it: &Entry| matches!(it.event.activity, Activity::Withdrawal(_));
+            let own = self.find_closed(|_| false, is_withdrawal)?;
+            let own = HashSet::<_>::from_iter(own.iter().map(|entry| entry.event.id));
+            self.state.payouts.retain(|payout| own.contains(&payout.note));
+        }
+        Ok(())
     }
 
     pub(super) fn require_phrase(&self) -> Result<(), Error> {

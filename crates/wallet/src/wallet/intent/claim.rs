@@ -70,14 +70,6 @@ impl Drop for Claim {
     }
 }
 
-/// Whether a command with this `verb` or `id` could be a rerun. One that cannot open the wallet in
-/// `dir` must then not say that it has had no effect.
-pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
-    let prefix = id.map_or_else(|| format!("{UNREPORTED}{verb}-"), request_prefix);
-    let is_unreadable = |error: std::io::Error| error.kind() != std::io::ErrorKind::NotFound;
-    names(dir, &prefix).map_or_else(is_unreadable, |names| !names.is_empty())
-}
-
 /// The name of each file about the request `id` starts with this.
 pub fn request_prefix(id: &RequestId) -> String {
     format!("request-{}-", hex::encode(&hash_of("veil/request-id", id)[..16]))

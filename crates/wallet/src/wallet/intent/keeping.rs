@@ -4,7 +4,7 @@ use veil_protocol::{ChainId, hash_of};
 
 use super::claim::{self, Claim, Standing, UNREPORTED, request_prefix};
 use super::presence::{self, Presence};
-use super::{Command, Intent, Request, RequestId, Running};
+use super::{Command, Intent, Request, RequestId, Running, used};
 use crate::wallet::state::chain_tag;
 use crate::wallet::{Error, Wallet};
 use crate::{Rollup, Vault, VaultError};
@@ -56,12 +56,16 @@ impl Wallet {
                 }
             },
         };
+        let is_named = id.is_some();
         if !repeated {
             let intent = Intent::new(name.clone(), id, request.clone());
             if intent.id.is_some() {
                 self.vault.save(&name, &intent)?;
             }
             self.state.intents.push(intent);
+        }
+        if is_named {
+            used::list(self.vault.dir(), &name).map_err(VaultError::from)?;
         }
         self.running = Some(Running { name, repeated, is_usable: wait });
         self.recall_running()?;
@@ -117,10 +121,14 @@ impl Wallet {
 
     pub(in crate::wallet) fn intent_of(&self, id: &RequestId) -> Result<Option<Intent>, Error> {
         let name = self.request_name(id);
-        match self.state.intents.iter().find(|intent| intent.name == name) {
-            Some(intent) => Ok(Some(intent.clone())),
-            None => self.saved_intent(&name),
+        if let Some(intent) = self.state.intents.iter().find(|intent| intent.name == name) {
+            return Ok(Some(intent.clone()));
         }
+        let saved = self.saved_intent(&name)?;
+        if saved.is_none() && used::is_listed(self.vault.dir(), &name).map_err(VaultError::from)? {
+            return Err(VaultError::Damaged(self.vault.dir().join(name)).into());
+        }
+        Ok(saved)
     }
 
     /// Takes out of the state each intent that has been reported, came to nothing, or has an id and
@@ -133,6 +141,7 @@ impl Wallet {
                 self.state.intents.remove(index);
             }
         }
+        used::begin_list(self.vault.dir())?;
         Presence::sweep(self.vault.dir());
         // A command that died before its first save left only its claim.
         let mut names = claim::names(self.vault.dir(), UNREPORTED)?;

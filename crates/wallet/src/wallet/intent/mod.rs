@@ -11,12 +11,12 @@ mod outcome;
 mod presence;
 mod request;
 mod run;
+mod used;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::OrderId;
 use veil_protocol::{Nullifier, Receipt, Withdrawal};
 
-pub use self::claim::may_have_run;
 pub use self::keeping::Unfinished;
 pub(super) use self::keeping::unreported_name;
 pub use self::outcome::{Cost, Effect, Exited, Outcome, Untold, Verdict, Withdrawn};
@@ -24,6 +24,7 @@ pub use self::request::{
     Amount, BadRequestId, Command, InvoiceRequest, OfferRequest, Request, RequestId, RevokeRequest,
     WithdrawRequest,
 };
+pub use self::used::may_have_run;
 use crate::note::add;
 use crate::{Offer, Totals};
 

@@ -149,10 +149,11 @@ impl<E> Outcome<E> {
 
 impl Effect {
     /// The operator's promises without which it has not happened at all.
-    pub(super) fn receipts(&self) -> Vec<&Receipt> {
+    pub(super) fn receipts<'a>(&'a self, cost: &'a Cost) -> Vec<&'a Receipt> {
         match self {
             Self::Withdrew(withdrawn) => withdrawn.receipts.iter().collect(),
             Self::Accepted(receipt) => vec![receipt],
+            Self::Revoked(_) | Self::Offered(_) => cost.moves.iter().collect(),
             _ => Vec::new(),
         }
     }

@@ -157,6 +157,11 @@ impl Request {
         matches!(call, Call::Faucet(_)) && !matches!(self, Self::Faucet(_))
     }
 
+    /// Whether it ends one offer or invoice, so that doing it again can harm nothing else.
+    pub(super) fn revokes_one(&self) -> bool {
+        matches!(self, Self::Revoke(RevokeRequest::Offer(_)) | Self::RevokeInvoice(_))
+    }
+
     /// Whether it is about all that the wallet has at the time, and doing it twice is harmless.
     pub(super) fn is_sweeping(&self) -> bool {
         matches!(

@@ -74,6 +74,10 @@ impl Wallet {
             }
             Some(Ok(effect)) => {
                 self.sync().await?;
+                if self.intent().request.revokes_one() && self.forget_broken_moves()? {
+                    self.intent_mut().conclusion = None;
+                    return Box::pin(self.carry_out(wait)).await;
+                }
                 // A reorg may have dropped it.
                 if matches!(effect, Effect::Deposited(_) | Effect::Transferred(_)) {
                     self.await_inclusion().await?;
@@ -175,10 +179,12 @@ impl Wallet {
 
     /// An effect may be old, and must not be reported if it has since been undone.
     async fn check_standing(&mut self, effect: &Effect) -> Result<(), Error> {
-        if matches!(self.check_receipts_stand(&effect.receipts()), Err(Error::BrokenReceipt)) {
+        let cost = self.intent().cost.clone();
+        let receipts = effect.receipts(&cost);
+        if matches!(self.check_receipts_stand(&receipts), Err(Error::BrokenReceipt)) {
             self.void_broken().await?;
         }
-        self.check_receipts_stand(&effect.receipts())
+        self.check_receipts_stand(&receipts)
     }
 
     fn judge(&mut self, result: Result<Effect, Error>) -> Outcome {
@@ -197,7 +203,7 @@ impl Wallet {
                 | Error::Refunded
                 | Error::BrokenReceipt,
             ) => Verdict::Refused,
-            Err(Error::Unknown) => Verdict::Unknown,
+            Err(Error::Unknown | Error::Undecided(_)) => Verdict::Unknown,
             Err(_) if self.is_awaited(intent) || self.is_committed(intent) => Verdict::Unknown,
             Err(error) if error.is_refusal() => Verdict::Refused,
             Err(_) if self.has_acted(intent) => Verdict::Unknown,

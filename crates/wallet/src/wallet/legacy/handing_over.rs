@@ -4,6 +4,8 @@
 
 use std::collections::{BTreeMap, HashSet};
 
+use tokio::time::timeout;
+use tonic::Code;
 use veil_desk::Sighting;
 use veil_market::{Cause, ExchangeId, OrderId};
 use veil_protocol::Nullifier;
@@ -16,10 +18,11 @@ use super::orders::{
 use super::remains::Remains;
 use crate::trader::{self, Cancel, Imported, OldOutcome, OldRequest, RecordedFill};
 use crate::wallet::conferring::{deposited, spent};
+use crate::wallet::connection::OPERATOR_PATIENCE;
 use crate::wallet::exposure::Exposure;
 use crate::wallet::history::Label;
 use crate::wallet::intent::claim;
-use crate::wallet::state::{State, chain_tag};
+use crate::wallet::state::{State, chain_tag, state_file};
 use crate::wallet::view::View;
 use crate::wallet::{Error, Wallet};
 use crate::{Checkpoint, VaultError};
@@ -42,6 +45,31 @@ pub(super) fn sightings_of(checkpoint: &Checkpoint, state: &State) -> Vec<Sighti
 }
 
 impl Wallet {
+    /// Whether the exchanges of release 0.4.0 and earlier are gone. `None` if nobody says.
+    pub(in crate::wallet) async fn is_cluster_upgraded(&self) -> Option<bool> {
+        if self.rollup().takes_orders() {
+            return Some(true);
+        }
+        // That upgrade stops every node first, and only later gateways have a listing.
+        match timeout(OPERATOR_PATIENCE, self.connection.gateway().ok()?.listing()).await.ok()? {
+            Ok(_) => Some(true),
+            Err(status) => (status.code() == Code::Unimplemented).then_some(false),
+        }
+    }
+
+    /// Leaves the folder to its own release for as long as only that can follow and cancel its orders.
+    pub(in crate::wallet) async fn refuse_early_conversion(&self) -> Result<(), Error> {
+        let mut orders = self.state.remains.iter().flat_map(|remains| &remains.orders);
+        let height = self.rollup().final_height();
+        if orders.any(|order| order.state.is_open() && order.terms.expiry >= height)
+            && self.vault.is_earlier(&state_file(self.rollup()))?
+            && self.is_cluster_upgraded().await == Some(false)
+        {
+            return Err(Error::OldOrdersOpen);
+        }
+        Ok(())
+    }
+
     /// Gives the desk the deposits that an earlier release spent before any final batch had them.
     /// Call it before the receipts are laid over `view`.
     pub(in crate::wallet) fn sight_old_deposits(&mut self, view: &View) {
@@ -82,6 +110,9 @@ impl Wallet {
         };
         let is_last = view.followed_at.is_some() || view.ledger.finalized.frozen;
         let orders = self.end_old_orders(view, orders)?;
+        if !view.is_upgraded && orders.values().any(|order| order.state.is_open()) {
+            return Err(Error::OldOrdersOpen);
+        }
 
         let recorded = fills::read(&self.vault, &chain_tag(self.rollup()))?;
         let mut fills = Vec::from_iter(recorded.into_iter().map(RecordedFill::from));

@@ -1,36 +1,37 @@
-"""What two folders that run one request id for an order cannot agree on. Each part of the finding is in docs/known-issues.md."""
+"""A transfer, a deposit and an offer are `refused` for lack of funds. Once there are funds, no other folder may carry them out.
+A withdrawal that lacks even the fee must either stay impossible, or not be called `refused`."""
 
 from books import *
-from patient import *
 
-
-def sell(amount, name):
-    return "sell", amount, "ETH/USDC", "--price", 2000, "--request-id", name
-
-
-def refused(c, first, standby):
-    if outcome(first, *sell(6, "short")).kind != "refused":
-        raise Broken("it sold more than it had")
-    first("fund", 5, "ETH", 1, "FEE")
-    c.accepting()
-    check(outcome(standby, *sell(6, "short")).code, "an order was placed after its refusal")
-
-
-def apart(c, *folders):
-    nodes = {"ledger": c.nodes("ledger"), "gateway": c.nodes("gateway")}
-    for folder, exchange in zip(folders, c.exchanges(), strict=True):
-        c.accepting()
-        told = bare(folder, *sell(1, "apart"), exchange=[exchange], **nodes)
-    check(told["repeated"], "one request has an order on each exchange")
+CONTROL = sys.argv[1:] == ["control"]  # The first folder repeats them itself.
 
 
 def scenario():
-    with cluster("1s", "--sequencers", 1, "--exchanges", 2, "--exchange-members", 1) as c:
-        cases = refused, apart
-        wallets = c.funded(**{it.__name__: "5 ETH 5 FEE" for it in cases})
-        for case, wallet in zip(cases, wallets, strict=True):
-            case(c, wallet, wallet.restored(f"{case.__name__}-standby"))
-        return "the folders agreed each time"
+    with cluster("1s", "--exchanges", 0, "--sequencers", 1) as c:
+        payer, poor = c.funded(payer="10 USDC 1 FEE", poor="10 USDC")
+        supplier = c.wallet("supplier")
+        swap = ("--give", 100, "USDC", "--get", 1, "ETH", "--out", c.scratch / "offer.json")
+        requests = [
+            (payer, ("transfer", 100, "USDC", "--to", supplier.account, "--request-id", "a")),
+            (payer, ("deposit", 100, "USDC", "--request-id", "b")),
+            (payer, ("offer", *swap, "--request-id", "c")),
+            (poor, ("withdraw", 100, "USDC", "--to", supplier.account, "--request-id", "d")),
+        ]
+        first = [wallet.attempt(*request).kind for wallet, request in requests]
+        if first[:3] != ["refused"] * 3:
+            raise Broken(f"the first runs were {first}")
+        standbys = {}
+        for wallet in (payer, poor):
+            wallet("fund", 1000, "USDC")
+            wallet("faucet", 1000, "USDC", "--wait")
+            standbys[wallet] = wallet if CONTROL else wallet.restored(f"{wallet.dir.name}-standby")
+        for (wallet, request), was in zip(requests, first, strict=True):
+            again = standbys[wallet].attempt(*request).json["outcome"]
+            check(
+                (was, again) in (("refused", "refused"), ("failed", "done")),
+                f"`{request[0]}` was {was}, and its repeat was {again}",
+            )
+        return "no refused request took effect"
 
 
 main(scenario)

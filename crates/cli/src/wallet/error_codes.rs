@@ -98,9 +98,9 @@ impl ErrorCode {
                 Self::InvalidRequest
             }
             OtherTerms => Self::RequestIdReused,
-            RefusedEarlier { .. } => Self::RefusedEarlier,
+            RefusedEarlier { .. } | RefusedElsewhere => Self::RefusedEarlier,
             WatchOnly => Self::WatchOnly,
-            Blocked | TooManyCommands => Self::Busy,
+            Blocked | BegunElsewhere | TooManyCommands => Self::Busy,
             Unknown => Self::Timeout,
             OperatorDown(_) => Self::OperatorUnavailable,
             Ledger(_) | LedgerStalled => Self::LedgerUnavailable,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tokio::runtime::Runtime;
 use veil_api::gateway::proto::action_answer::Outcome;
-use veil_protocol::{Encoded, Refusal, Unavailable};
+use veil_protocol::{Encoded, Receipt, Refusal, Unavailable};
 
 use crate::harness::{Cluster, await_deposits, block_on, eventually, sentence};
 use crate::liar::{Lies, TRUTH, serve_lies};
@@ -19,6 +19,14 @@ fn taken_by_another(outcome: &mut Outcome) {
     *outcome = Outcome::Refusal(Refusal::Spent { leg: 1 }.encode().into());
 }
 
+/// Spares the move that comes before a withdrawal with a request id.
+fn about_withdrawals(outcome: &mut Outcome, lie: fn(&mut Outcome)) {
+    let legs = |receipt| Receipt::decode(receipt).unwrap().promise.legs.len();
+    if matches!(&*outcome, Outcome::Accepted(receipt) if legs(receipt) == 1) {
+        lie(outcome);
+    }
+}
+
 #[test]
 fn a_payment_that_a_gateway_refuses_and_passes_on_is_never_called_refused() {
     let (cluster, runtime) = (Cluster::up("--block-time 1s"), Runtime::new().unwrap());
@@ -26,21 +34,26 @@ fn a_payment_that_a_gateway_refuses_and_passes_on_is_never_called_refused() {
     let (bob, _) = cluster.trader("bob", "5 ETH 1 FEE");
     await_deposits(&[&alice, &bob]);
     let to = bob.json("balance")["account"].as_str().unwrap().to_owned();
-    for (nth, outcome) in [overloaded, taken_by_another].into_iter().enumerate() {
+    let lies: [[fn(&mut Outcome); 2]; 2] = [
+        [overloaded, |outcome| about_withdrawals(outcome, overloaded)],
+        [taken_by_another, |outcome| about_withdrawals(outcome, taken_by_another)],
+    ];
+    for (nth, [outcome, after_the_move]) in lies.into_iter().enumerate() {
         let careless = Lies { outcome, ..TRUTH };
         let careful = Lies { lookups: |spends| spends.fill(Default::default()), ..careless };
-        let [careless, careful] =
-            [careless, careful].map(|it| runtime.block_on(serve_lies(&cluster, it)));
+        let patient = Lies { outcome: after_the_move, ..careful };
+        let [careless, careful, patient] =
+            [careless, careful, patient].map(|it| runtime.block_on(serve_lies(&cluster, it)));
         let paid = alice.json(&format!("withdraw 1 USDC --to {to} --gateway {careless}"));
         assert_eq!(paid["receipts"].as_array().unwrap().len(), 1);
 
         bob.json(&format!("offer --give 1 ETH --get 10 USDC --out {nth}"));
         let withdraw = format!("withdraw 5 USDC --to {to} --request-id invoice-{nth}");
-        for line in [withdraw, format!("accept {nth}")] {
+        for (line, gateway) in [(withdraw, patient), (format!("accept {nth}"), careful)] {
             // Or the gateway would deny the earlier receipts too.
             alice.await_final();
             for _ in 0..2 {
-                alice.ends(&format!("{line} --gateway {careful}"), "unknown");
+                alice.ends(&format!("{line} --gateway {gateway}"), "unknown");
             }
             assert_eq!(alice.json(&line)["repeated"], true);
         }

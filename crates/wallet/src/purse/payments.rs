@@ -42,8 +42,8 @@ impl Invoice {
 }
 
 impl Purse {
-    /// Signs a move that spends the `empty` note of one of the owner's invoices, so that nobody can pay it.
-    pub(crate) fn void_invoice(
+    /// Signs a move that spends the `empty` note of an invoice or a request, so that nothing else can.
+    pub(crate) fn spend_empty(
         &mut self,
         rollup: &Rollup,
         empty: &OwnedNote,

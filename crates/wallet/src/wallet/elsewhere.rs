@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
 use veil_api::ledger::{AccountStatus, ScanLeg, SentPage};
-use veil_chain::{Call, Transaction};
+use veil_chain::{Call, Refusal, Transaction};
 use veil_desk::RequestTag;
 use veil_protocol::{AccountId, Asset, Height, Nullifier, SigningKey, Slot, Withdrawal, hash_of};
 
@@ -39,27 +39,21 @@ impl Elsewhere {
 
 impl Wallet {
     /// [`Self::transact`], unless another folder has sent the running request. That may be the very
-    /// reason why there are no `calls` to be had.
+    /// reason why there are no `calls` to be had. The `suspects` are accounts from which it may have been
+    /// sent. Asking about one shows a replica whose it is, so that is done only if the others lack it.
     pub(super) async fn transact_once(
         &mut self,
         view: &View,
         calls: Result<Vec<(AccountId, Call)>, Error>,
+        suspects: &[AccountId],
     ) -> Result<(), Error> {
         let Some(request) = self.intent().id.clone() else {
             return self.transact(view, calls?).await;
         };
-        let named = self.named_accounts();
         let senders = Vec::from_iter(calls.iter().flatten().map(|(sender, _)| *sender));
-        let ids = Vec::from_iter(BTreeSet::from_iter(senders.iter().copied().chain(named)));
-        let accounts = self.connection.ledger.accounts(&ids).await?;
-        let (accounts, mut found) =
-            (BTreeMap::from_iter(ids.into_iter().zip(accounts)), Vec::new());
-        for (id, account) in &accounts {
-            let mut its = self.sent_elsewhere((*id, account), &request).await?;
-            if its.is_empty() && senders.contains(id) {
-                its.extend(self.dropped_elsewhere(*id, &request).await?);
-            }
-            found.extend(its);
+        let (mut accounts, mut found) = self.find_request(&request, &senders).await?;
+        if !suspects.is_empty() && (found.is_empty() || is_partial(&found)) {
+            (accounts, found) = self.find_request(&request, &[&senders, suspects].concat()).await?;
         }
         if found.is_empty() {
             let calls = calls?;
@@ -67,7 +61,7 @@ impl Wallet {
             return self.transact_at(view, calls, accounts).await;
         }
         let sent = Vec::from_iter(found.iter().map(|((transaction, _), _)| transaction.call()));
-        let in_part = found.iter().any(|&(_, parts)| found.len() < parts || parts == PARTS_MAX);
+        let in_part = is_partial(&found);
         if !is_carried_out_by(&self.intent().request, &sent, in_part) {
             return Err(Error::OtherTerms);
         }
@@ -82,6 +76,44 @@ impl Wallet {
         }
         self.running.iter_mut().for_each(|running| running.repeated = true);
         self.save()
+    }
+
+    /// What another folder has sent for `request` from the accounts in use or from `senders`, and how
+    /// those stood before the search.
+    async fn find_request(
+        &mut self,
+        request: &RequestId,
+        senders: &[AccountId],
+    ) -> Result<(BTreeMap<AccountId, AccountStatus>, Vec<(Found, usize)>), Error> {
+        let ids = senders.iter().copied().chain(self.named_accounts());
+        let ids = Vec::from_iter(BTreeSet::from_iter(ids));
+        let accounts = self.connection.ledger.accounts(&ids).await?;
+        let (accounts, mut found) =
+            (BTreeMap::from_iter(ids.into_iter().zip(accounts)), Vec::new());
+        for (id, account) in &accounts {
+            let mut its = self.sent_elsewhere((*id, account), request).await?;
+            if its.is_empty() && senders.contains(id) {
+                its.extend(self.dropped_elsewhere(*id, request).await?);
+            }
+            found.extend(its);
+        }
+        Ok((accounts, found))
+    }
+
+    /// Refuses each of these own transactions whose request another folder has barred, so that it is
+    /// neither sent nor signed again.
+    pub(super) async fn heed_bars(&mut self, own: &[Transaction]) -> Result<(), Error> {
+        for index in 0..self.state.transactions.len() {
+            let Sending { transaction, intent, refusal, .. } = &self.state.transactions[index];
+            if refusal.is_none()
+                && own.contains(transaction)
+                && let Some((id, _)) = self.naming(intent.as_ref(), transaction.call())
+                && self.register_of(id).await?.is_barred()
+            {
+                self.state.transactions[index].refusal = Some(Refusal::InsufficientFunds);
+            }
+        }
+        Ok(())
     }
 
     /// For each of these own transactions, the one that another folder has sent for the same request.
@@ -266,6 +298,11 @@ impl Wallet {
         let chain = self.rollup().chain();
         (1..=most).find(|parts| sent.is_variant((key, self.variant_of(request, *parts)), chain))
     }
+}
+
+/// Whether the request of the `found` transactions may have had more.
+fn is_partial(found: &[(Found, usize)]) -> bool {
+    found.iter().any(|&(_, parts)| found.len() < parts || parts == PARTS_MAX)
 }
 
 /// Whether `calls` move what `request` asks for, or with `in_part` some of that.

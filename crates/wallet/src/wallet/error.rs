@@ -55,6 +55,14 @@ pub enum Error {
         "the first run with this request id was refused, and a new try needs a new id: {cause}"
     )]
     RefusedEarlier { cause: String, retry_after_ms: Option<u32> },
+    #[error(
+        "a run with this request id was refused, perhaps in another folder, and a new try needs a new id"
+    )]
+    RefusedElsewhere,
+    #[error(
+        "another run with this request id has begun it, perhaps in another folder; finish it there"
+    )]
+    BegunElsewhere,
     #[error("another command with the same request id has finished it meanwhile")]
     ConcludedMeanwhile,
     #[error("the rollup is frozen; claim your funds with `veil wallet exit`")]
@@ -201,6 +209,7 @@ impl Error {
             Self::Purse(_)
                 | Self::Refused(_)
                 | Self::RefusedEarlier { .. }
+                | Self::RefusedElsewhere
                 | Self::SpentElsewhere
                 | Self::Frozen
                 | Self::NoFeeTokens

@@ -8,6 +8,7 @@ use veil_protocol::{AccountId, Asset, Balances, Digest, Lock, SLOTS, Slot};
 
 use super::accounts::AccountAhead;
 use super::awaiting::Goal;
+use super::register::Decision;
 use super::state::Sending;
 use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, deposit_call, funds_of};
 use super::view::View;
@@ -27,7 +28,7 @@ impl Wallet {
         let view = self.glance_at_ledger().await?;
         if self.intent().calls.is_empty() {
             let call = Call::Faucet(funds.iter().map(|slot| (slot.asset, slot.amount)).collect());
-            self.transact_once(&view, Ok(vec![(self.account(), call)])).await?;
+            self.transact_once(&view, Ok(vec![(self.account(), call)]), &[]).await?;
         }
         if !self.ledger_has_transactions().await? {
             self.await_inclusion().await?;
@@ -45,7 +46,7 @@ impl Wallet {
             }
             let calls = [Call::Faucet(funds.clone()), layout(&funds, &view.ledger.settings)?];
             let calls = calls.map(|call| (self.account(), call)).into();
-            self.transact_once(&view, takes_deposits(&view).and(Ok(calls))).await?;
+            self.transact_once(&view, takes_deposits(&view).and(Ok(calls)), &[]).await?;
         }
         self.moved_once_included().await
     }
@@ -60,8 +61,9 @@ impl Wallet {
             let view = self.sync_with_ledger().await?;
             let settings = &view.ledger.settings;
             let deposit = |funds: &Wanted, held: &Totals| affordable_deposit(funds, held, settings);
-            let calls = self.draw(&view, funds, deposit).await;
-            self.transact_once(&view, takes_deposits(&view).and(calls)).await?;
+            let calls =
+                |held: &[Totals]| takes_deposits(&view).and(calls_drawing(funds, held, deposit));
+            self.draw(&view, calls).await?;
         }
         self.moved_once_included().await
     }
@@ -80,8 +82,8 @@ impl Wallet {
                 let call = Some(Call::Transfer { to, asset, amount }).filter(|_| amount > 0);
                 affordable(call.ok_or(Error::NothingToDeposit)?, held, &view.ledger.settings)
             };
-            let calls = self.draw(&view, Some(&[(asset, amount)].into()), transfer).await;
-            self.transact_once(&view, calls).await?;
+            let funds = [(asset, amount)].into();
+            self.draw(&view, |held| calls_drawing(Some(&funds), held, transfer)).await?;
         }
         self.moved_once_included().await
     }
@@ -91,17 +93,66 @@ impl Wallet {
         self.intent().refusal().map_or(Ok(self.intent().moved()), |refusal| Err(refusal.into()))
     }
 
-    /// The calls that take `funds`, or else everything, out of the wallet's accounts.
+    /// Sends the calls that `plan` makes from what the wallet's accounts hold. With a request id, all
+    /// folders keep to the accounts that the first of them has chosen.
     async fn draw(
         &mut self,
         view: &View,
-        funds: Option<&Wanted>,
-        call: impl Fn(&Wanted, &Totals) -> Result<Call, Error>,
-    ) -> Result<Vec<(AccountId, Call)>, Error> {
+        plan: impl Fn(&[Totals]) -> Result<Vec<(usize, Call)>, Error>,
+    ) -> Result<(), Error> {
+        match self.try_to_draw(view, &plan).await {
+            // Another folder's entry came first, and is there now.
+            Err(Error::BegunElsewhere) => self.try_to_draw(view, &plan).await,
+            drawn => drawn,
+        }
+    }
+
+    async fn try_to_draw(
+        &mut self,
+        view: &View,
+        plan: &impl Fn(&[Totals]) -> Result<Vec<(usize, Call)>, Error>,
+    ) -> Result<(), Error> {
+        // It is read before the accounts. If the chosen one then falls short, it has sent something else
+        // since it was chosen, so the nonce that the other folder signed for is used.
+        let register = match self.intent().id.clone() {
+            Some(id) => Some(self.register_of(&id).await?),
+            None => None,
+        };
         let accounts = self.accounts_ahead(view).await?.each;
-        let held = Vec::from_iter(accounts.iter().map(AccountAhead::available));
-        let calls = calls_drawing(funds, &held, call)?.into_iter();
-        Ok(calls.map(|(index, call)| (accounts[index].id, call)).collect())
+        let all = Vec::from_iter(accounts.iter().map(|account| account.id));
+        let calls_by = |only: Option<AccountId>| {
+            let usable =
+                |it: &AccountAhead| only.is_none_or(|id| id == it.id).then(|| it.available());
+            let held = Vec::from_iter(accounts.iter().map(|it| usable(it).unwrap_or_default()));
+            Ok(Vec::from_iter(plan(&held)?.into_iter().map(|(index, call)| (all[index], call))))
+        };
+        let calls: Result<_, Error> = calls_by(None);
+        let Some(mut register) = register else { return self.transact(view, calls?).await };
+        let own = calls.as_deref().ok().map(decision_for);
+        if let Some(own) = own.as_ref().filter(|_| register.is_empty()) {
+            register.propose(own).await?;
+            if !register.begins_with(own) {
+                return Err(Error::BegunElsewhere);
+            }
+        }
+        let is_chosen = |id: &AccountId| register.begins_with(&Decision::PayFrom(*id));
+        let (calls, suspects) =
+            if register.is_empty() || own.is_some_and(|own| register.begins_with(&own)) {
+                (calls, Vec::new())
+            } else if register.begins_with(&Decision::Bar) {
+                (Err(Error::RefusedElsewhere), Vec::new())
+            } else if let Some(chosen) = all.iter().copied().find(is_chosen) {
+                (calls_by(Some(chosen)), vec![chosen])
+            } else {
+                // The accounts have changed since the shares were fixed.
+                (Err(Error::BegunElsewhere), all.clone())
+            };
+        let calls = if register.is_barred() { Err(Error::RefusedElsewhere) } else { calls };
+        let sent = self.transact_once(view, calls, &suspects).await;
+        if sent.as_ref().is_err_and(Error::is_refusal) {
+            register.bar().await?;
+        }
+        sent
     }
 
     /// Returns when every deposit so far can be traded, or has come to nothing.
@@ -125,6 +176,16 @@ impl Wallet {
             return Ok(());
         }
         self.wait_for(Goal::TakenIn(queued)).await
+    }
+}
+
+/// The entry that holds other folders to the accounts of `calls`.
+fn decision_for(calls: &[(AccountId, Call)]) -> Decision {
+    let paying = calls.iter().filter(|(_, call)| !matches!(call, Call::Faucet(_)));
+    let shares = Vec::from_iter(paying.map(|(sender, call)| (*sender, funds_of(call))));
+    match shares[..] {
+        [(sender, _)] => Decision::PayFrom(sender),
+        _ => Decision::PayInShares(shares),
     }
 }
 

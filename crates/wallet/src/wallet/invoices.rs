@@ -75,7 +75,7 @@ impl Wallet {
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
         let plan = |wallet: &Self, _: &View, notes: Notes| {
             let moves = wallet
-                .plan(&notes, |purse| purse.void_invoice(&rollup, &empty, soon))?
+                .plan(&notes, |purse| purse.spend_empty(&rollup, &empty, soon))?
                 .into_actions();
             let spent = spent_by(&moves);
             Ok((moves, spent))

@@ -5,24 +5,13 @@
 
 use std::time::{Duration, UNIX_EPOCH};
 
-use veil_api::gateway::Spend;
-use veil_api::ledger::ScanLeg;
-use veil_desk::Moment;
-use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, hash_of};
+use veil_protocol::hash_of;
 
-use super::connection::ask;
+use super::blanks::{Blank, Split};
 use super::receipts::in_ms;
 use super::view::View;
 use super::{Command, Error, OfferRequest, Request, RequestId, Wallet};
-use crate::{BadAnswer, Offer, OwnedNote};
-
-/// The move that made an offer's note.
-pub(super) struct Split {
-    pub note: OwnedNote,
-    signed: Moment,
-    batch: u64,
-    height: Height,
-}
+use crate::Offer;
 
 impl Wallet {
     /// Whether `command` is for an offer that any folder of the phrase has begun to make.
@@ -32,7 +21,7 @@ impl Wallet {
     }
 
     /// What the keys of the request's empty note are made of. Its file may be elsewhere on another machine.
-    pub(super) fn blank_for(&self, id: &RequestId, request: &OfferRequest) -> [u8; 32] {
+    pub(super) fn blank_for(&self, id: &RequestId, request: &OfferRequest) -> Blank {
         let terms = (request.swap, request.lifetime_ms);
         hash_of("veil/request-offer", &(&self.seed, self.rollup().chain(), id, terms))
     }
@@ -42,25 +31,8 @@ impl Wallet {
         id: Option<&RequestId>,
         request: &OfferRequest,
     ) -> Result<Option<Split>, Error> {
-        let Some(material) = id.map(|id| self.blank_for(id, request)) else { return Ok(None) };
-        let blanks = [KeyKind::Schnorr, KeyKind::Ed25519]
-            .map(|kind| Nullifier::of_key(&NoteKeys::new(kind, material).key()));
-        let spends = ask(self.connection.gateway()?.lookup(&blanks)).await?;
-        let Some(Spend::Action { receipt, posted }) = spends.into_iter().flatten().next() else {
-            return Ok(None);
-        };
-        let receipt = self.rollup().verify(receipt)?;
-        let leg = posted.legs().iter().find(|leg| blanks.contains(&leg.nullifier()));
-        let leg = leg.filter(|leg| receipt.promises(&leg.nullifier(), &leg.commitment));
-        let leg = ScanLeg::from(leg.ok_or(BadAnswer::WrongAction)?);
-        let made = OwnedNote::split_off(&self.seed, self.rollup().chain(), &leg);
-        let dating = self.rollup().dating_seed(&self.seed, receipt.promise.height());
-        Ok(Some(Split {
-            note: made.ok_or(BadAnswer::WrongAction)?.0,
-            signed: Moment::of(&dating, &leg.key, &leg.salt),
-            batch: receipt.promise.batch,
-            height: receipt.promise.height(),
-        }))
+        let Some(id) = id else { return Ok(None) };
+        self.split_into(self.blank_for(id, request)).await
     }
 
     /// False if the running intent made `split` itself, and no offer of another folder's was taken on it.

@@ -117,6 +117,7 @@ impl Wallet {
         let accounts = self.connection.ledger.accounts(&senders).await?;
         // After the nonces are read, so that another folder cannot slip the same request in below them.
         let twins = self.twins_of(&displaced, &accounts).await?;
+        self.heed_bars(&[&displaced[..], &lost].concat()).await?;
         let is_displaced = |it: &mut Sending| displaced.contains(&it.transaction);
         let displaced = Vec::from_iter(self.state.transactions.extract_if(.., is_displaced));
         for ((sending, account), twin) in displaced.into_iter().zip(accounts).zip(twins) {

@@ -2,21 +2,23 @@
 
 use std::time::{Duration, SystemTime};
 
-use veil_protocol::{AccountId, Asset, Height, Nullifier, Seed, Slot, Withdrawal};
+use veil_protocol::{AccountId, Asset, Nullifier, Slot};
 
 use super::awaiting::{Goal, SEALING_BLOCKS};
 use super::borrowing::spent_by;
+use super::earmarks::Earmark;
 use super::flight::{explain_own, withdrawal_in};
 use super::notes::Notes;
 use super::state::Reservation;
 use super::view::View;
 use super::{Amount, Error, Notice, Wallet, WithdrawRequest, Withdrawn};
-use crate::planner::{Need, Shortfall};
-use crate::recovery::payout_key;
-use crate::{Mark, Outgoing, OwnedNote, Purse, PurseError, Rollup, totals};
+use crate::planner::Need;
+use crate::{Outgoing, OwnedNote, Purse, Rollup, totals};
 
 /// A withdrawal that is killed holds its notes for this long, or for as long as it could have waited.
 const RESERVED_FOR: Duration = Duration::from_secs(40);
+/// A folder can lose the race for the earmark, and then that for the withdrawal.
+const RACES_MAX: usize = 2;
 
 enum Step {
     /// Moves that take the funds off notes that a counterparty has seen, and the note that is to pay.
@@ -31,6 +33,17 @@ impl Wallet {
     /// A withdrawal posts its note's key beside the payee. So a note whose key a counterparty has seen
     /// is first spent in a move, and the withdrawal follows in a later batch.
     pub(super) async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
+        for _ in 0..RACES_MAX {
+            match self.try_to_withdraw(request).await {
+                Err(Error::SpentElsewhere | Error::BegunElsewhere)
+                    if self.intent().id.is_some() => {}
+                withdrawn => return withdrawn,
+            }
+        }
+        self.try_to_withdraw(request).await
+    }
+
+    async fn try_to_withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
         let mut view = self.sync_to_act().await?;
         self.end_doubts(&mut view).await?;
         self.adopt_withdrawals(&mut view, &request).await?;
@@ -47,8 +60,10 @@ impl Wallet {
         }
         while self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
+            let earmark = self.earmark(&view).await?;
             let plan = |wallet: &Self, view: &View, notes| {
-                let step = wallet.plan_withdrawal(view, notes, &chosen, request)?;
+                let step =
+                    wallet.plan_withdrawal(view, notes, &chosen, request, earmark.as_ref())?;
                 let (Step::Pay(actions) | Step::Hide(actions, _)) = &step;
                 let spent = spent_by(actions);
                 Ok((step, spent))
@@ -179,11 +194,14 @@ impl Wallet {
         mut notes: Notes,
         chosen: &[Nullifier],
         request: WithdrawRequest,
+        earmark: Option<&Earmark>,
     ) -> Result<Step, Error> {
         let (rollup, soon) = (self.rollup(), self.action_expiry(view));
         let is_shown = |note: &Nullifier| self.state.exposures.is_shown(note);
-        let mark = self.request_tag().map(Mark::Request);
-        let sign = |purse: &mut Purse| request.sign(purse, rollup, mark, soon);
+        let sign = |purse: &mut Purse| match earmark {
+            Some(earmark) => earmark.sign(&request, purse, rollup, soon),
+            None => request.sign(purse, rollup, None, soon),
+        };
         let sign_on = |is_wanted: &dyn Fn(&Nullifier) -> bool| {
             let pool = notes.free.iter().filter(|note| is_wanted(&note.nullifier())).cloned();
             sign(&mut Purse::new(self.seed.clone(), pool)).ok()
@@ -208,8 +226,8 @@ impl Wallet {
         if shown.iter().any(|note| offered.contains(note)) {
             self.warn(Notice::SpendsOfferedNote);
         }
-        // A note of its own leaves the rest of the funds free during the wait.
-        if let Amount::Units(units) = request.amount {
+        // A note of its own leaves the rest of the funds free during the wait. An earmark is one.
+        if let (Amount::Units(units), None) = (request.amount, earmark) {
             let need = Need { give: Some((request.asset, units)), get: None, fee: rollup.fee() };
             let seen = Vec::from_iter(view.notes().map(OwnedNote::nullifier).filter(is_shown));
             let split =
@@ -249,99 +267,4 @@ impl Reservation {
 
 fn now() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
-}
-
-impl WithdrawRequest {
-    /// The account that it pays out of `note`.
-    pub(super) fn payee_of(&self, seed: &Seed, note: &Nullifier) -> AccountId {
-        if self.payee == Self::FRESH_ACCOUNT { payout_key(seed, note).public() } else { self.payee }
-    }
-
-    pub(super) fn sign(
-        &self,
-        purse: &mut Purse,
-        rollup: &Rollup,
-        mark: Option<Mark>,
-        expiry: Height,
-    ) -> Result<Vec<Outgoing>, PurseError> {
-        let Self { asset, payee, .. } = *self;
-        let mut actions = Vec::new();
-        let mut next = match self.amount {
-            Amount::All => most(purse, asset, rollup.fee()),
-            Amount::Units(units) => Some(units),
-        };
-        while let Some(amount) = next {
-            let mut signed = purse.withdraw(rollup, Withdrawal { asset, amount, payee }, expiry)?;
-            // A fresh account follows from the note that pays, which is known only now.
-            let note = signed.then.spends[0];
-            purse.take_back(signed.then.ticket).expect("nothing builds on it");
-            let withdrawal =
-                Withdrawal { asset, amount, payee: self.payee_of(purse.seed(), &note) };
-            signed.then = purse.withdraw_from(rollup, &note, withdrawal, mark, expiry)?;
-            actions.extend(signed.into_actions());
-            next = most(purse, asset, rollup.fee()).filter(|_| self.amount == Amount::All);
-        }
-        if actions.is_empty() { Err(Shortfall::Funds.into()) } else { Ok(actions) }
-    }
-}
-
-/// The most of `asset` that one withdrawal can pay. Notes are merged first, which costs as many
-/// actions as withdrawing from each and does not show the ledger how the funds were spread.
-fn most(purse: &Purse, asset: Asset, fee: u64) -> Option<u64> {
-    // Each note that gives up its fee tokens takes one action, so dust below the fee stays.
-    let cost = if asset == Asset::FEE { fee } else { 0 };
-    let slots = purse.notes().iter().flat_map(|note| note.balances.held());
-    let held =
-        slots.filter(|slot| slot.asset == asset).map(|slot| slot.amount.saturating_sub(cost));
-    Some(held.fold(0, u64::saturating_add).min(u64::MAX - cost)).filter(|&amount| amount > 0)
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-    use crate::testing::{EXPIRY, Operator, seed};
-
-    /// Withdraws all of `asset` from notes with these fee tokens and amounts of asset 1.
-    fn withdraw_all(notes: &[(u64, u64)], asset: Asset) -> (u128, Purse) {
-        let mut operator = Operator::new();
-        let deposit = |&(fees, amount)| operator.deposit(&seed(1), fees, &[(1, amount)]);
-        let mut purse = Purse::new(seed(1), notes.iter().map(deposit).collect::<Vec<_>>());
-        let request =
-            WithdrawRequest { asset, amount: Amount::All, payee: seed(1).account_key().public() };
-        let actions = request.sign(&mut purse, &operator.rollup, None, EXPIRY).unwrap();
-        let payments = actions.iter().filter_map(|action| withdrawal_in(&action.submission));
-        let paid = payments.map(|payment| u128::from(payment.amount)).sum();
-        operator.settle(&mut purse, actions);
-        (paid, purse)
-    }
-
-    #[test]
-    fn all_of_an_asset_leaves_however_many_notes_hold_it() {
-        let mut notes = vec![(0, 3); 200];
-        notes.extend([(100_000, 0), (0, u64::MAX), (5, u64::MAX)]);
-        let (paid, purse) = withdraw_all(&notes, Asset(1));
-        assert_eq!(paid, 600 + 2 * u128::from(u64::MAX));
-        assert!(!purse.totals().contains_key(&Asset(1)));
-    }
-
-    proptest! {
-        #![proptest_config(ProptestConfig {
-            cases: 64,
-            rng_seed: proptest::test_runner::RngSeed::Fixed(1),
-            ..ProptestConfig::default()
-        })]
-
-        #[test]
-        fn all_fee_tokens_leave_but_for_fees_and_dust(
-            notes in prop::collection::vec((prop_oneof![0..100u64, 0..100_000_000u64], 1..3u64), 0..8),
-        ) {
-            let notes = [&notes[..], &[(25, 0)]].concat();
-            let (paid, purse) = withdraw_all(&notes, Asset::FEE);
-            let worth: u64 = notes.iter().map(|(fees, _)| fees.saturating_sub(24)).sum();
-            prop_assert_eq!(paid, u128::from(worth));
-            prop_assert!(purse.notes().iter().all(|note| note.balances.slots()[0].amount <= 24));
-        }
-    }
 }

@@ -5,6 +5,7 @@
 //! a run of the same request takes the next step, and it chooses that step from the record alone. So a
 //! first run and a rerun are the same code.
 
+mod binding;
 pub(crate) mod claim;
 mod keeping;
 mod outcome;

@@ -38,8 +38,12 @@ impl Wallet {
                 result => break result,
             }
         };
+        let verdict = match (&result, self.verdict_on(&result)) {
+            (Err(refusal), Verdict::Refused) => Box::pin(self.bind_refusal(refusal)).await,
+            (_, verdict) => verdict,
+        };
         self.give_back().await;
-        let outcome = self.judge(result);
+        let outcome = self.conclude(result, verdict);
         drop(presence);
         if !self.vault.is_released() {
             Presence::sweep(self.vault.dir());
@@ -187,15 +191,12 @@ impl Wallet {
         self.check_receipts_stand(&receipts)
     }
 
-    fn judge(&mut self, result: Result<Effect, Error>) -> Outcome {
+    /// What this folder's own record says of `result`.
+    fn verdict_on(&self, result: &Result<Effect, Error>) -> Verdict {
         // Without the directory, the state is as it was before the wait.
-        let Some(index) = self.running_index() else {
-            return Outcome { result, ..Outcome::undone(Error::Unknown, Verdict::Unknown) };
-        };
+        let Some(index) = self.running_index() else { return Verdict::Unknown };
         let intent = &self.state.intents[index];
-        let cost = intent.cost.clone();
-        let ended_orders = intent.ended_orders.clone();
-        let mut verdict = match &result {
+        match result {
             Ok(_) => Verdict::Done,
             Err(
                 Error::RefusedEarlier { .. }
@@ -203,20 +204,29 @@ impl Wallet {
                 | Error::Refunded
                 | Error::BrokenReceipt,
             ) => Verdict::Refused,
-            Err(Error::Unknown | Error::Undecided(_)) => Verdict::Unknown,
+            Err(Error::Unknown | Error::Undecided(_) | Error::BegunElsewhere) => Verdict::Unknown,
             Err(_) if self.is_awaited(intent) || self.is_committed(intent) => Verdict::Unknown,
             Err(error) if error.is_refusal() => Verdict::Refused,
             Err(_) if self.has_acted(intent) => Verdict::Unknown,
             Err(_) => Verdict::Failed,
+        }
+    }
+
+    fn conclude(&mut self, result: Result<Effect, Error>, mut verdict: Verdict) -> Outcome {
+        let Some(index) = self.running_index() else {
+            return Outcome { result, ..Outcome::undone(Error::Unknown, Verdict::Unknown) };
         };
+        let intent = &self.state.intents[index];
+        let cost = intent.cost.clone();
+        let ended_orders = intent.ended_orders.clone();
         let repeated = match &result {
             Ok(_) => self.running.as_ref().is_some_and(|running| running.repeated),
-            Err(error) => matches!(error, Error::RefusedEarlier { .. }),
+            Err(error) => matches!(error, Error::RefusedEarlier { .. } | Error::RefusedElsewhere),
         };
         if let Err(error) = &result
             && verdict == Verdict::Refused
             && intent.id.is_some()
-            && !repeated
+            && !matches!(error, Error::RefusedEarlier { .. })
         {
             self.state.intents[index].conclusion = Some(Err(SavedRefusal::of(error)));
             // A refusal that is not saved does not bind a rerun.

@@ -1,0 +1,209 @@
+//! The one note from which any folder of the phrase pays a withdrawal that has a request id.
+//!
+//! That *earmark* is made by a move into a [blank](super::blanks) of the id. So all of the request's
+//! withdrawals spend one note, and only one can settle. If anything else spends the earmark, the id's
+//! next blank takes over.
+
+use veil_desk::RequestTag;
+use veil_protocol::{Asset, Height, NoteKeys, Nullifier, Withdrawal, hash_of};
+
+use super::blanks::{Blank, PromisedLeg, Split};
+use super::view::View;
+use super::withdrawing::most;
+use super::{Amount, Error, Verdict, Wallet, WithdrawRequest};
+use crate::planner::{Need, Shortfall};
+use crate::{Activity, BadAnswer, Mark, Outgoing, OwnedNote, Purse, PurseError, Rollup};
+
+/// Where a request stands that no folder has paid or barred.
+pub(super) struct Earmark {
+    /// The note, if it has been made and is unspent.
+    note: Option<OwnedNote>,
+    /// A counterparty has seen that note, so it must make way for another.
+    is_shown: bool,
+    next_blank: Blank,
+    tag: RequestTag,
+}
+
+impl Wallet {
+    /// That of the running request, if it has an id.
+    pub(super) async fn earmark(&mut self, view: &View) -> Result<Option<Earmark>, Error> {
+        let Some((id, tag)) = self.intent().id.clone().zip(self.request_tag()) else {
+            return Ok(None);
+        };
+        let mut next_blank =
+            hash_of("veil/request-withdrawal", &(&self.seed, self.rollup().chain(), id));
+        while let Some(split) = self.split_into(next_blank).await? {
+            next_blank = hash_of("veil/next-blank", &(&self.seed, next_blank));
+            if view.holds(&split.note.nullifier()) {
+                let is_shown = self.state.exposures.is_shown(&split.note.nullifier());
+                return Ok(Some(Earmark { note: Some(split.note), is_shown, next_blank, tag }));
+            }
+            self.require_spent_otherwise(&split, tag).await?;
+        }
+        Ok(Some(Earmark { note: None, is_shown: false, next_blank, tag }))
+    }
+
+    /// Makes the running withdrawal impossible for every folder, and returns what can be said of its `refusal`.
+    pub(super) async fn bar_withdrawal(
+        &mut self,
+        view: &mut View,
+        refusal: &Error,
+    ) -> Result<Verdict, Error> {
+        let earmark = self.earmark(view).await;
+        if matches!((refusal, &earmark), (Error::BrokenReceipt, Err(Error::BegunElsewhere))) {
+            // Another folder has paid it anew, which a rerun reports.
+            self.intent_mut().payments.clear();
+            self.intent_mut().conclusion = None;
+            self.save()?;
+        }
+        let Some(Earmark { note, next_blank, .. }) = earmark? else { return Ok(Verdict::Refused) };
+        Ok(self.bar_blank(view, next_blank, note.map(|note| note.nullifier()), refusal).await)
+    }
+
+    /// Fails unless it is proved that the note of `split` went to something other than the request with `tag`.
+    async fn require_spent_otherwise(
+        &mut self,
+        split: &Split,
+        tag: RequestTag,
+    ) -> Result<(), Error> {
+        let note = split.note.nullifier();
+        let Some(PromisedLeg { promise, leg, withdrawal }) = self.leg_spending(&[note]).await?
+        else {
+            let events = self.own_events_since(split.batch, [note])?;
+            let has_exited =
+                events.iter().any(|it| it.id == note && matches!(it.activity, Activity::Exit(_)));
+            return has_exited.then_some(()).ok_or(Error::BegunElsewhere);
+        };
+        // The receipt does not cover the salt, but the commitment follows from that.
+        split
+            .note
+            .successor(&self.seed, self.rollup().chain(), &leg)
+            .ok_or(BadAnswer::WrongAction)?;
+        if promise.legs.len() > 1 || Mark::request_in(&self.seed, &leg.key, &leg.salt) != tag {
+            return Ok(());
+        }
+        if self.state.elsewhere.withdrawals.get(&note).is_none_or(|known| known.leg != leg) {
+            let withdrawal = withdrawal.ok_or(BadAnswer::WrongAction)?;
+            self.note_withdrawn_elsewhere(leg, withdrawal, promise.height(), false);
+        }
+        Err(Error::BegunElsewhere)
+    }
+}
+
+impl Earmark {
+    /// [`WithdrawRequest::sign`], whose first withdrawal spends the earmark. That must be sent only when
+    /// all moves before it have receipts, and any further withdrawal only when it has its own.
+    pub fn sign(
+        &self,
+        request: &WithdrawRequest,
+        purse: &mut Purse,
+        rollup: &Rollup,
+        expiry: Height,
+    ) -> Result<Vec<Outgoing>, PurseError> {
+        if request.amount == Amount::Units(0) {
+            return Err(PurseError::ZeroAmount);
+        }
+        let made = self.note.as_ref();
+        if made.is_some_and(|made| purse.notes().iter().all(|note| note.key() != made.key())) {
+            return Err(Shortfall::Funds.into());
+        }
+        let fits = |note: &&OwnedNote| !self.is_shown && payable(request, note, rollup).is_some();
+        let (mut actions, note) = match made.filter(fits) {
+            Some(note) => (Vec::new(), note.clone()),
+            None => self.make_note(request, purse, rollup, expiry)?,
+        };
+        let (spent, mark) = (note.nullifier(), Some(Mark::Request(self.tag)));
+        let withdrawal = Withdrawal {
+            asset: request.asset,
+            amount: payable(request, &note, rollup).ok_or(Shortfall::Funds)?,
+            payee: request.payee_of(purse.seed(), &spent),
+        };
+        actions.push(purse.withdraw_from(rollup, &spent, withdrawal, mark, expiry)?);
+        if request.amount == Amount::All {
+            match request.sign(purse, rollup, mark, expiry) {
+                Err(PurseError::Short(_)) => {}
+                rest => actions.extend(rest?),
+            }
+        }
+        Ok(actions)
+    }
+
+    /// Signs the moves that spend the present earmark, if there is one, and make the next.
+    fn make_note(
+        &self,
+        request: &WithdrawRequest,
+        purse: &mut Purse,
+        rollup: &Rollup,
+        expiry: Height,
+    ) -> Result<(Vec<Outgoing>, OwnedNote), PurseError> {
+        let unfit = self.note.as_ref().map(OwnedNote::nullifier);
+        let mut moves = purse.hard_cancel_all(rollup, unfit.as_slice(), expiry)?;
+        let (asset, fee) = (request.asset, rollup.fee());
+        let units = match request.amount {
+            Amount::Units(units) => Some(units),
+            Amount::All => most(purse, asset, fee).and_then(|most| less_fee(asset, most, fee)),
+        };
+        let need = Need { give: Some((asset, units.ok_or(Shortfall::Funds)?)), get: None, fee };
+        let blank = NoteKeys::new(rollup.key_kind(), self.next_blank);
+        let origin = Nullifier::of_key(&blank.key());
+        let others = Vec::from_iter(purse.notes().iter().map(OwnedNote::nullifier));
+        moves.extend(purse.isolate_with(rollup, need, (blank, None), &others, expiry)?.moves);
+        let note = purse.notes().iter().find(|note| note.origin == origin);
+        Ok((moves, note.ok_or(Shortfall::Fees)?.clone()))
+    }
+}
+
+/// What `note` alone pays for `request`, if it can.
+fn payable(request: &WithdrawRequest, note: &OwnedNote, rollup: &Rollup) -> Option<u64> {
+    let most = less_fee(request.asset, note.held(request.asset), rollup.fee())?;
+    let units = if let Amount::Units(units) = request.amount { units } else { most };
+    (units <= most && note.held(Asset::FEE) >= rollup.fee()).then_some(units)
+}
+
+/// What is left of so many `units` of `asset` after one action, if anything is.
+fn less_fee(asset: Asset, units: u64, fee: u64) -> Option<u64> {
+    units.checked_sub(if asset == Asset::FEE { fee } else { 0 }).filter(|left| *left > 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{EXPIRY, Operator, seed};
+    use crate::wallet::flight::withdrawal_in;
+
+    /// What each withdrawal pays out of notes with these fee tokens and amounts of asset 1. With
+    /// `is_made`, the first note is an earmark that an earlier run has left.
+    fn paid(notes: &[(u64, u64)], is_made: bool, asset: Asset, amount: Amount) -> Vec<u64> {
+        let mut operator = Operator::new();
+        let deposit = |&(fees, amount)| operator.deposit(&seed(1), fees, &[(1, amount)]);
+        let notes = Vec::from_iter(notes.iter().map(deposit));
+        let note = is_made.then(|| notes[0].clone());
+        let earmark = Earmark { note, is_shown: false, next_blank: [1; 32], tag: [2; 5] };
+        let request = WithdrawRequest { asset, amount, payee: seed(1).account_key().public() };
+        let mut purse = Purse::new(seed(1), notes);
+        let actions = earmark.sign(&request, &mut purse, &operator.rollup, EXPIRY).unwrap();
+        let paid = actions.iter().filter_map(|action| withdrawal_in(&action.submission));
+        let paid = paid.map(|withdrawal| withdrawal.amount).collect();
+        let first_spends = |note: &OwnedNote| actions[0].spends.contains(&note.nullifier());
+        assert!(earmark.note.as_ref().is_none_or(first_spends));
+        operator.settle(&mut purse, actions);
+        paid
+    }
+
+    #[test]
+    fn an_earmark_that_is_left_pays_or_is_spent_before_any_other_note() {
+        let notes = [(24, 7), (1000, 50)];
+        assert_eq!(paid(&notes, true, Asset(1), Amount::Units(7)), [7]);
+        assert_eq!(paid(&notes, true, Asset(1), Amount::Units(8)), [8]);
+        assert_eq!(paid(&notes, true, Asset(1), Amount::All), [7, 50]);
+        // The fee has risen since it was made.
+        assert_eq!(paid(&[(20, 7), (1000, 50)], true, Asset(1), Amount::Units(7)), [7]);
+    }
+
+    #[test]
+    fn all_of_an_asset_leaves_under_a_request_id_for_one_more_fee() {
+        assert_eq!(paid(&[(1000, 1), (500, 1)], false, Asset::FEE, Amount::All), [1500 - 3 * 24]);
+        let full = [(1000, u64::MAX), (1000, u64::MAX)];
+        assert_eq!(paid(&full, false, Asset(1), Amount::All), [u64::MAX; 2]);
+    }
+}

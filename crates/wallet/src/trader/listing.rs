@@ -73,8 +73,9 @@ impl Connection {
         names.sort_by_key(|name| {
             vault.dir().join(name).metadata().and_then(|file| file.modified()).ok()
         });
-        let known = names.iter().rev().map(|name| vault.require(name));
-        let mut known = known.collect::<Result<Vec<Kept>, _>>()?;
+        // These files are only caches, and a damaged one may be another chain's.
+        let known = names.iter().rev().filter_map(|name| vault.require(name).ok());
+        let mut known = Vec::<Kept>::from_iter(known);
         let is_wanted =
             |kept: &Kept| kept.authority.zip(wanted).is_none_or(|(kept, wanted)| kept == wanted);
         let mut found = known.iter().position(is_wanted);

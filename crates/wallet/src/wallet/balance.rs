@@ -22,7 +22,7 @@ pub struct Balance {
     /// The part of the total that a forced exit is about to pay out.
     pub exiting: Totals,
     /// The rest of the total, which an order, an offer or a withdrawal can use. It is empty while
-    /// the operator is down, as any note may then be in another device's order.
+    /// the operator or the desk is down, as any note may then be in another device's order.
     pub available: Totals,
     /// Any device's deposits that are not final yet. They are in neither the total nor the account.
     pub arriving: Totals,
@@ -68,8 +68,9 @@ impl Wallet {
         // A freeze ends every order.
         let available = less(&unlent, &ordered.filter(|_| !view.ledger.finalized.frozen).collect());
         let not_taken_in = totals(view.absent_deposits.iter().filter_map(|note| view.note(note)));
-        let is_cut_off =
-            view.operator.is_err() && !view.knows_orders && !view.ledger.finalized.frozen;
+        let is_cut_off = (view.operator.is_err() || view.desk_fault.is_some())
+            && !view.knows_orders
+            && !view.ledger.finalized.frozen;
         let accounts = self.accounts_ahead(view).await?;
         let held = accounts.each.iter().map(|account| (account.id, account.staying()));
         Ok(Balance {

@@ -17,6 +17,7 @@ use super::history::Label;
 use super::view::View;
 use super::{Error, Wallet};
 use crate::note::posted;
+use crate::trader::TradeError;
 use crate::{Activity, Event, OwnedNote};
 
 /// The most sightings in one briefing. A long scan passes them on whenever it has this many.
@@ -37,13 +38,13 @@ impl Wallet {
             return;
         }
         if !patience.is_zero() {
-            let Ok(found) = self.brief_desk(patience).await else { return };
+            let Some(found) = self.brief_for(view, patience).await else { return };
             view.knows_orders |= found.has_searched;
             self.conference.has_searched |= found.has_searched;
             // A note that the search's spends leave over must not pass for one that the desk has just made.
             view.knows_orders &= self.take_spends(view).await.is_ok();
         }
-        let Ok(holdings) = self.brief_desk(Duration::ZERO).await else {
+        let Some(holdings) = self.brief_for(view, Duration::ZERO).await else {
             view.knows_orders &= patience.is_zero();
             return;
         };
@@ -61,6 +62,19 @@ impl Wallet {
         }
         view.desk_balances = holdings.balances;
         view.unmade_legs = holdings.unmade;
+    }
+
+    /// Briefs the desk, or else notes in `view` why that fails.
+    async fn brief_for(&mut self, view: &mut View, patience: Duration) -> Option<Holdings> {
+        let briefed = self.brief_desk(patience).await;
+        view.desk_fault = briefed.as_ref().err().map(Error::to_string);
+        // A desk that cannot save still knows what its orders hold.
+        if let Err(Error::Trade(TradeError::Unsaved(_))) = briefed
+            && let Ok(balances) = self.trader.balances().await
+        {
+            view.desk_balances = balances;
+        }
+        briefed.ok()
     }
 
     /// Frees the notes that the running command has borrowed, but for those that it keeps.

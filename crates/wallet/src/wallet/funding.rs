@@ -135,14 +135,23 @@ impl Wallet {
                 return Err(Error::BegunElsewhere);
             }
         }
-        let is_chosen = |id: &AccountId| register.begins_with(&Decision::PayFrom(*id));
+        let mut choices = all.iter().flat_map(|&account| [(account, false), (account, true)]);
+        let is_chosen = |&(account, takes_gas): &_| {
+            register.begins_with(&Decision::PayFrom { account, takes_gas })
+        };
         let (calls, suspects) =
             if register.is_empty() || own.is_some_and(|own| register.begins_with(&own)) {
                 (calls, Vec::new())
             } else if register.begins_with(&Decision::Bar) {
                 (Err(Error::RefusedElsewhere), Vec::new())
-            } else if let Some(chosen) = all.iter().copied().find(is_chosen) {
-                (calls_by(Some(chosen)), vec![chosen])
+            } else if let Some((account, takes_gas)) = choices.find(is_chosen) {
+                let with_gas = |mut calls: Vec<_>| {
+                    if takes_gas && calls.len() == 1 {
+                        calls.insert(0, (account, Call::Faucet(Vec::new())));
+                    }
+                    calls
+                };
+                (calls_by(Some(account)).map(with_gas), vec![account])
             } else {
                 // The accounts have changed since the shares were fixed.
                 (Err(Error::BegunElsewhere), all.clone())
@@ -181,11 +190,12 @@ impl Wallet {
 
 /// The entry that holds other folders to the accounts of `calls`.
 fn decision_for(calls: &[(AccountId, Call)]) -> Decision {
-    let paying = calls.iter().filter(|(_, call)| !matches!(call, Call::Faucet(_)));
-    let shares = Vec::from_iter(paying.map(|(sender, call)| (*sender, funds_of(call))));
-    match shares[..] {
-        [(sender, _)] => Decision::PayFrom(sender),
-        _ => Decision::PayInShares(shares),
+    match *calls {
+        [(account, _)] => Decision::PayFrom { account, takes_gas: false },
+        [(_, Call::Faucet(_)), (account, _)] => Decision::PayFrom { account, takes_gas: true },
+        _ => Decision::PayInShares(
+            calls.iter().map(|(sender, call)| (*sender, funds_of(call))).collect(),
+        ),
     }
 }
 

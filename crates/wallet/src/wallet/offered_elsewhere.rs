@@ -10,7 +10,7 @@ use veil_protocol::hash_of;
 use super::blanks::{Blank, Split};
 use super::receipts::in_ms;
 use super::view::View;
-use super::{Command, Error, OfferRequest, Request, RequestId, Wallet};
+use super::{Command, Error, OfferRequest, Request, RequestId, Verdict, Wallet};
 use crate::Offer;
 
 impl Wallet {
@@ -33,6 +33,30 @@ impl Wallet {
     ) -> Result<Option<Split>, Error> {
         let Some(id) = id else { return Ok(None) };
         self.split_into(self.blank_for(id, request)).await
+    }
+
+    /// Makes the running offer impossible for every folder, and returns what can be said of its `refusal`.
+    pub(super) async fn bar_offer(
+        &mut self,
+        view: &mut View,
+        id: &RequestId,
+        request: &OfferRequest,
+        refusal: &Error,
+    ) -> Result<Verdict, Error> {
+        let blank = self.blank_for(id, request);
+        if self.split_into(blank).await?.is_some() {
+            // Another folder has made it meanwhile, which a rerun reports.
+            self.intent_mut().conclusion = None;
+            return self.save().map(|()| Verdict::Unknown);
+        }
+        let verdict = self.bar_blank(view, blank, None, refusal).await;
+        if verdict != Verdict::Failed || refusal.retry_after_ms().is_some() {
+            return Ok(verdict);
+        }
+        // A bar in the register needs no fee tokens. A withdrawal has none, as reading it would date that.
+        self.register_of(id).await?.bar().await?;
+        let is_made = self.split_into(blank).await?.is_some();
+        Ok(if is_made { Verdict::Unknown } else { Verdict::Refused })
     }
 
     /// False if the running intent made `split` itself, and no offer of another folder's was taken on it.

@@ -79,6 +79,11 @@ impl Wallet {
         {
             return self.offer_again(&view, request, split).await;
         }
+        if let Some(id) = &id
+            && self.register_of(id).await?.is_barred()
+        {
+            return Err(Error::RefusedElsewhere);
+        }
         let (id, earlier_moves) = (id.as_ref(), self.intent().cost.moves.len());
         let note = match split {
             // Taking the offer would end an order that has been signed on its note since.

@@ -15,7 +15,11 @@ use crate::Totals;
 /// What an entry says.
 #[derive(BorshSerialize)]
 pub(super) enum Decision {
-    PayFrom(AccountId),
+    /// With `takes_gas`, a faucet call comes first. Without that call the payment would get another nonce.
+    PayFrom {
+        account: AccountId,
+        takes_gas: bool,
+    },
     /// The shares are fixed too, since parts of two different divisions could add up to more than either.
     PayInShares(Vec<(AccountId, Totals)>),
     Bar,

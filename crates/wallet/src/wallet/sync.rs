@@ -71,6 +71,7 @@ impl Wallet {
         let view = self.sync().await?;
         let mut notices = Vec::from_iter(match &view.operator {
             Ok(_) if view.knows_orders => None,
+            Ok(_) if view.desk_fault.is_some() => view.desk_fault.clone().map(Notice::Behind),
             Err(Error::BadAnswer(answer)) => Some(Notice::Distrusted(*answer)),
             Err(Error::Frozen) => Some(Notice::Frozen),
             Err(Error::NoGateway) => Some(Notice::OperatorUnasked),
@@ -259,6 +260,7 @@ impl Wallet {
             at_desk: HashMap::new(),
             absent_deposits: Vec::new(),
             desk_balances: Vec::new(),
+            desk_fault: None,
             unmade_legs: Vec::new(),
             knows_orders: !self.rollup().takes_orders(),
             is_upgraded: frozen || self.rollup().takes_orders(),

@@ -29,6 +29,8 @@ pub(super) struct View {
     /// The notes as the desk last had them. There are none if it has not answered.
     pub at_desk: HashMap<Nullifier, Holding>,
     pub desk_balances: Vec<Balance>,
+    /// Why the desk did not take its last briefing.
+    pub desk_fault: Option<String>,
     pub unmade_legs: Vec<UnmadeLeg>,
     /// The desk has read every device's open orders, or the chain takes none.
     pub knows_orders: bool,

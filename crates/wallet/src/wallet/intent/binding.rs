@@ -36,13 +36,7 @@ impl Wallet {
             Request::Offer(request) => {
                 let mut view = self.sync_to_act().await?;
                 self.require_operator(&mut view)?;
-                let blank = self.blank_for(&id, &request);
-                if self.split_into(blank).await?.is_some() {
-                    // Another folder has made it meanwhile, which a rerun reports.
-                    self.intent_mut().conclusion = None;
-                    return self.save().map(|()| Verdict::Unknown);
-                }
-                Ok(self.bar_blank(&mut view, blank, None, refusal).await)
+                self.bar_offer(&mut view, &id, &request, refusal).await
             }
             // No other folder knows the ids of the rest, and none of them can pay twice.
             _ => Ok(Verdict::Refused),

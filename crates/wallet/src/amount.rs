@@ -61,7 +61,9 @@ pub fn parse_amount(text: &str, decimals: u8) -> Result<u64, AmountError> {
 /// Removes thousands separators, provided that they really separate thousands.
 fn ungroup(whole: &str) -> Result<String, AmountError> {
     let groups: Vec<&str> = whole.split([',', '_', '\'', ' ', '\u{a0}', '\u{202f}']).collect();
-    let regular = (1..=3).contains(&groups[0].len()) && groups[1..].iter().all(|g| g.len() == 3);
+    let regular = (1..=3).contains(&groups[0].len())
+        && !groups[0].starts_with('0')
+        && groups[1..].iter().all(|g| g.len() == 3);
     if groups.len() == 1 || regular { Ok(groups.concat()) } else { Err(AmountError::NotANumber) }
 }
 
@@ -115,6 +117,7 @@ mod tests {
             ("$5", NotANumber),
             ("1.2.3", NotANumber),
             ("1 5", NotANumber),
+            ("0 010", NotANumber),
             ("-1", NotPositive),
             ("0.00", NotPositive),
             ("1,5", AmbiguousComma),

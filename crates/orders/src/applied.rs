@@ -1,5 +1,6 @@
 //! What an entry did, and who is to hear of it. Writing that out is left to other threads.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use veil_market::{Answer, Ended, Event, ExchangeId, Moment, OrderFill, OrderId};
@@ -22,6 +23,8 @@ pub struct Applied {
     pub moment: Moment,
     /// Each comes with the position of its input in the entry.
     pub faults: Vec<(usize, Fault)>,
+    /// The positions of each input's events. The others come from the table's upkeep.
+    pub spans: Vec<Range<usize>>,
     pub(crate) news: Vec<(Audience, News)>,
     pub(crate) trades: Vec<(Arc<Trade>, Promise)>,
     /// The table is done with these two. Freeing them waits for memory, so it is left to other threads.
@@ -61,6 +64,7 @@ impl Applied {
         Self {
             moment,
             faults: Vec::new(),
+            spans: Vec::new(),
             news: Vec::new(),
             trades: Vec::new(),
             forgotten: Vec::new(),

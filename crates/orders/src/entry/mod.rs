@@ -67,7 +67,9 @@ impl Table {
         entry.end_overdue();
         for (position, Prepared(input)) in inputs.iter().enumerate() {
             entry.input = position;
+            let first = entry.applied.event_count();
             entry.judge(input)?;
+            entry.applied.spans.push(first..entry.applied.event_count());
         }
         entry.tidy(usage);
         entry.place_trades()

@@ -1,5 +1,6 @@
 //! What callers ask of the order table, and what they are to be told.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use veil_api::orders::FromLog;
@@ -55,6 +56,8 @@ pub struct CallVerdict {
     pub call: CallId,
     pub weight: usize,
     pub fault: Option<Fault>,
+    /// The positions of its events in the entry.
+    pub events: Range<usize>,
 }
 
 pub struct DueListing {

@@ -39,7 +39,8 @@ pub struct Signed {
 pub struct Leaf {
     pub index: u32,
     pub answer: Answer,
-    pub is_for_gateway: bool,
+    /// The call whose input it answers.
+    pub call: Option<CallId>,
 }
 
 impl Edition {
@@ -61,10 +62,10 @@ impl Edition {
                 (calls, Packed::new(&signer.listing(moment, directory, rules)))
             };
             let mut signed = Signed {
+                answers: awaited_answers(&events, &verdicts),
                 verdicts,
                 listing: Option::map(listing, list),
                 for_leaders: BTreeMap::new(),
-                answers: awaited_answers(&events),
                 tree,
                 stamp,
                 last_receipt: None,
@@ -123,19 +124,24 @@ fn heard_by(
     })
 }
 
-fn answers_in(events: &[(Audience, Event)]) -> impl Iterator<Item = (Audience, &Answer)> {
-    events.iter().filter_map(|(audience, event)| match event {
-        Event::Answer(answer) => Some((*audience, answer)),
+/// Each comes after its position among the `events`.
+fn answers_in(events: &[(Audience, Event)]) -> impl Iterator<Item = (usize, &Answer)> {
+    events.iter().enumerate().filter_map(|(at, (_, event))| match event {
+        Event::Answer(answer) => Some((at, answer)),
         _ => None,
     })
 }
 
 /// An exchange that is shown a sweep logs it first, so a gateway's caller needs that copy's reply too.
-fn awaited_answers(events: &[(Audience, Event)]) -> Vec<Leaf> {
-    let leaf = |((audience, answer), index): ((Audience, &Answer), u32)| {
-        let is_for_gateway = audience.includes(Sender::Gateway);
+fn awaited_answers(events: &[(Audience, Event)], verdicts: &[CallVerdict]) -> Vec<Leaf> {
+    let call_of = |at: usize| {
+        let verdict = verdicts.get(verdicts.partition_point(|verdict| verdict.events.end <= at))?;
+        verdict.events.contains(&at).then_some(verdict.call)
+    };
+    let leaf = |((at, answer), index): ((usize, &Answer), u32)| {
+        let is_for_gateway = events[at].0.includes(Sender::Gateway);
         let is_swept = matches!(answer, Answer::Replied { reply: Reply::Swept { .. }, .. });
-        (is_for_gateway || is_swept).then(|| Leaf { index, answer: answer.clone(), is_for_gateway })
+        (is_for_gateway || is_swept).then(|| Leaf { index, answer: answer.clone(), call: call_of(at) })
     };
     answers_in(events).zip(0..).filter_map(leaf).collect()
 }

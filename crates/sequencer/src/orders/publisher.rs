@@ -8,7 +8,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
 use veil_api::orders::{FromLog, Packed};
-use veil_market::{Answer, Ask, ExchangeId, Request, SignedAnswer, Time};
+use veil_market::{Answer, Ask, ExchangeId, Reply, Request, SignedAnswer, Time};
 
 use super::edition::{Edition, Leaf, Readers, Signed};
 use crate::core::{AppliedEntry, Bulletin, CallId, CallVerdict};
@@ -27,8 +27,8 @@ pub struct Publisher {
     subscribers: BTreeMap<CallId, Subscriber>,
     /// Those of them that follow an exchange, and those that have or want its term.
     members: BTreeSet<CallId>,
-    /// Those that wait for answers, by their trader.
-    askers: BTreeSet<([u8; 32], CallId)>,
+    /// Those that wait for a sweep, by their trader.
+    sweepers: BTreeSet<([u8; 32], CallId)>,
     /// The call whose claim began each exchange's term.
     leaders: BTreeMap<ExchangeId, CallId>,
 }
@@ -45,7 +45,7 @@ impl Publisher {
             node,
             subscribers: BTreeMap::new(),
             members: BTreeSet::new(),
-            askers: BTreeSet::new(),
+            sweepers: BTreeSet::new(),
             leaders: BTreeMap::new(),
         }
     }
@@ -126,10 +126,10 @@ impl Publisher {
             Post::Subscribe(call, subscriber) => {
                 match &subscriber.interest {
                     Interest::Follow(_) | Interest::Lead { .. } => _ = self.members.insert(call),
-                    Interest::Answers(signed) => {
-                        _ = self.askers.insert((signed.request.trader.0, call))
+                    Interest::Answers(signed) if matches!(signed.request.ask, Ask::Sweep(_)) => {
+                        _ = self.sweepers.insert((signed.request.trader.0, call))
                     }
-                    Interest::Result => {}
+                    Interest::Answers(_) | Interest::Result => {}
                 }
                 self.subscribers.insert(call, subscriber);
             }
@@ -166,7 +166,7 @@ impl Publisher {
         }
     }
 
-    fn report(&mut self, &CallVerdict { call, weight, fault }: &CallVerdict, time: Time) {
+    fn report(&mut self, &CallVerdict { call, weight, fault, .. }: &CallVerdict, time: Time) {
         match self.subscribers.get(&call).map(|subscriber| &subscriber.interest) {
             Some(&Interest::Lead { exchange, ref window }) => {
                 window.add_permits(weight);
@@ -189,11 +189,14 @@ impl Publisher {
         let is_reply = |signed: &SignedAnswer| matches!(signed.answer, Answer::Replied { .. });
         for leaf in &signed.answers {
             let trader = leaf.answer.trader().0;
-            for (_, call) in self.askers.range((trader, 0)..=(trader, CallId::MAX)) {
-                let Interest::Answers(asked) = &self.subscribers[call].interest else { continue };
+            let sweepers = self.sweepers.range((trader, 0)..=(trader, CallId::MAX));
+            let others = sweepers.map(|(_, call)| call).filter(|call| leaf.call != Some(**call));
+            for call in leaf.call.iter().chain(others) {
+                let interest = self.subscribers.get(call).map(|subscriber| &subscriber.interest);
+                let Some(Interest::Answers(asked)) = interest else { continue };
                 let has_reply =
                     due.get(call).and_then(|answers| answers.last()).is_some_and(is_reply);
-                if !has_reply && answers(leaf, &asked.request) {
+                if !has_reply && (leaf.call == Some(*call) || reports_on(leaf, &asked.request)) {
                     let answer = signed.tree.attach(leaf.index, leaf.answer.clone(), signed.stamp);
                     due.entry(*call).or_default().push(answer);
                 }
@@ -218,7 +221,7 @@ impl Publisher {
         if let Some(Subscriber { interest: Interest::Answers(signed), .. }) =
             self.subscribers.remove(&call)
         {
-            self.askers.remove(&(signed.request.trader.0, call));
+            self.sweepers.remove(&(signed.request.trader.0, call));
         }
     }
 }
@@ -236,25 +239,12 @@ async fn first_edition(begun: &mut VecDeque<Begun>) -> Edition {
     }
 }
 
-/// Whether `leaf` is an answer to `request`, as far as that can be told. Its trader may have several.
-fn answers(leaf: &Leaf, request: &Request) -> bool {
-    let id = match &leaf.answer {
-        Answer::Replied { nonce, .. } => {
-            let is_sweep = matches!(request.ask, Ask::Sweep(_));
-            return *nonce == request.nonce && (leaf.is_for_gateway || is_sweep);
-        }
-        Answer::Open(row) => row.ticket.id,
-        Answer::Ended(ended) => ended.id,
-        Answer::Absent { id, .. } | Answer::Declined { id, .. } | Answer::Undecided { id, .. } => {
-            *id
-        }
-    };
-    match (&request.ask, &leaf.answer) {
-        (Ask::Cancel(ids) | Ask::Read(ids) | Ask::Bar(ids) | Ask::Abandon(ids), _) => {
-            leaf.is_for_gateway && ids.contains(&id)
-        }
-        (Ask::List { from }, Answer::Open(_)) => id >= *from,
-        (Ask::Sweep(market), Answer::Ended(ended)) => {
+/// Whether `leaf` reports the work of `sweep`. That may take several entries, and an earlier copy of
+/// the request may have begun it.
+fn reports_on(leaf: &Leaf, sweep: &Request) -> bool {
+    match (&sweep.ask, &leaf.answer) {
+        (_, Answer::Replied { nonce, reply: Reply::Swept { .. }, .. }) => *nonce == sweep.nonce,
+        (Ask::Sweep(market), Answer::Ended(ended)) if leaf.call.is_none() => {
             let pair = ended.row.as_ref().map(|row| row.ticket.order.market.pair());
             market.is_none() || pair == *market
         }

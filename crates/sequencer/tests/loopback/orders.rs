@@ -6,10 +6,13 @@ use std::time::Duration;
 use futures::TryStreamExt;
 use tonic::Code;
 use veil_api::gateway::Spend;
-use veil_api::orders::{DIRECTORY_FILE, FromLog, LeadStream, OrdersClient, SignedEntry, ToLog};
+use veil_api::orders::{
+    DIRECTORY_FILE, FromLog, LeadStream, OrdersClient, Packed, SignedEntry, ToLog,
+};
 use veil_market::{
     Answer, Ask, Cause, Claim, Command, Directory, Event, ExchangeId, Fault, FillFault,
-    FromExchange, MemberId, Moment, Open, OperatorCommand, PARCEL_COMMANDS_MAX, Parcel, Term,
+    FromExchange, MemberId, Moment, Open, OperatorCommand, PARCEL_COMMANDS_MAX, Parcel,
+    SignedAnswer, Term,
 };
 use veil_orders::testing::Dealers;
 use veil_protocol::{Encoded, Receipt};
@@ -333,4 +336,23 @@ async fn a_member_goes_on_at_another_replica_with_no_image_unless_its_entry_is_u
     let find = async { while !entries.receive().await.unwrap().events.iter().any(is_the_fill) {} };
     tokio::time::timeout(std::time::Duration::from_secs(60), find).await.unwrap();
     assert!(follow(Moment { era: veil_market::Era(!reached.era.0), ..reached }).await.0.is_some());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn questions_that_share_a_call_get_only_their_own_answers() {
+    let mut market = Market::open().await;
+    let identity = market.cluster.authority.identity(Role::Gateway);
+    let gateway = OrdersClient::new(market.cluster.sequencer_urls(), &identity).unwrap();
+    let listed = eventually("a listing", async || gateway.listing().await.ok()).await;
+    let id = market.sell.ticket.id;
+    let asks = [Ask::List { from: id }, Ask::Read(vec![id]), Ask::Bar(vec![id])];
+    let asked = Vec::from_iter(asks.into_iter().cycle().take(30).map(|ask| {
+        let signed = market.dealers.seller.request(ask, listed.listing.moment);
+        market.dealers.seller.for_gateway(signed)
+    }));
+    let replies =
+        eventually("the log's answers", async || gateway.read_log(&asked).await.ok()).await;
+    let count = |page: &Packed| page.parse::<Vec<SignedAnswer>>().unwrap().len();
+    let counts = replies.iter().map(|pages| pages.iter().map(count).sum::<usize>());
+    assert_eq!(Vec::from_iter(counts), [2; 30]);
 }

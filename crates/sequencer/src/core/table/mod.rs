@@ -167,7 +167,8 @@ impl TableLeader {
             if let Some(leader) = self.members.leader_mut(call) {
                 leader.unjudged -= 1;
             }
-            verdicts.push(CallVerdict { call, weight, fault: faults.get(&position).copied() });
+            let (fault, events) = (faults.get(&position).copied(), applied.spans[position].clone());
+            verdicts.push(CallVerdict { call, weight, fault, events });
         }
         let table = ordering.orders().table();
         let listing = Some(proposed.listing_calls).filter(|calls| !calls.is_empty()).map(|calls| {

@@ -32,6 +32,8 @@ pub enum Input {
     /// An exit or a closure may have spent the note under this key, which is given by
     /// [`Nullifier::of_key`].
     Exited(Nullifier),
+    /// The cluster has reached this format level. Release 0.5.0 cannot read this input.
+    Level(u32),
 }
 
 /// A parcel within its limits, whose signatures are good. Decode one only from the log.

@@ -38,14 +38,16 @@
 //! | [`Table::apply`] | Every replica's core | Judges an entry, and places its actions through [`Rollup`] |
 //! | [`Applied::into_events`] | Workers | Write out the events, for exchanges and traders |
 //!
-//! `state.rs` has what the table holds, and `entry` has the rules. `rows`, `ends`, `sweeps`, `timers` and
-//! `room` each keep one part of that state.
+//! `state.rs` has what the table holds, and `entry` has the rules. `rows`, `ends`, `sweeps`, `timers`,
+//! `room` and `level` each keep one part of that state.
 
+mod allowances;
 mod applied;
 mod earliest;
 mod ends;
 mod entry;
 mod input;
+mod level;
 mod outcome;
 mod pages;
 mod prepared;

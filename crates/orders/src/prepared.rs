@@ -27,6 +27,7 @@ pub(crate) enum PreparedInput {
     Break { era: Era, has_lost: bool },
     Freeze,
     Exited(NoteKey),
+    Level(u32),
 }
 
 pub(crate) struct PreparedParcel {
@@ -102,6 +103,7 @@ impl From<Input> for Prepared {
             Input::Break { era, has_lost } => PreparedInput::Break { era, has_lost },
             Input::Freeze => PreparedInput::Freeze,
             Input::Exited(key) => PreparedInput::Exited(key),
+            Input::Level(number) => PreparedInput::Level(number),
         })
     }
 }

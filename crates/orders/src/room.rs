@@ -93,10 +93,9 @@ impl Room {
         fits_in(self.exchanges(), &self.by_sender[&sender]) && fits_in(1, &self.total)
     }
 
-    /// Keys cost nothing, so half of the room is kept for traders who have a row.
-    pub fn fits_mark(&self, sender: Sender, has_row: bool) -> bool {
-        let limit = if has_row { self.limits.marks } else { self.limits.marks / 2 };
-        self.by_sender[&sender].marks < limit / self.by_sender.len() as u64
+    /// Whether another mark fits in the first of so many `parts` of the sender's share.
+    pub fn fits_mark(&self, sender: Sender, parts: u64) -> bool {
+        self.by_sender[&sender].marks < self.limits.marks / parts / self.by_sender.len() as u64
             && self.total.marks < self.limits.marks
     }
 

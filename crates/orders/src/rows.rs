@@ -87,7 +87,11 @@ impl Rows {
     }
 
     pub fn any_of(&self, trader: &PublicKey) -> Option<&Row> {
-        self.of_trader(trader, OrderId(0)).next().map(|(_, slot)| &self[slot])
+        self.all_of(trader).next()
+    }
+
+    pub fn all_of(&self, trader: &PublicKey) -> impl Iterator<Item = &Row> {
+        self.of_trader(trader, OrderId(0)).map(|(_, slot)| &self[slot])
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &Row> {

@@ -10,6 +10,7 @@ use veil_market::{
 use veil_protocol::{Fee, NoteHead, Nullifier, PublicKey};
 
 use crate::ends::Ends;
+use crate::level::Level;
 use crate::room::Room;
 use crate::row::{Row, key_of};
 use crate::rows::Rows;
@@ -42,6 +43,8 @@ pub struct Table {
     pub(crate) timers: Timers,
     pub(crate) ends: Ends,
     pub(crate) rows: Rows,
+    /// It must stay last, as the first level has no bytes.
+    pub(crate) level: Level,
 }
 
 /// An exchange's latest term, and the number of the next command that the log takes in it.
@@ -69,11 +72,17 @@ impl Table {
             timers: Timers::default(),
             ends: Ends::default(),
             rows: Rows::default(),
+            level: Level::First,
         }
     }
 
     pub fn moment(&self) -> Moment {
         self.moment
+    }
+
+    /// The format level by whose rules it decides.
+    pub fn level(&self) -> u32 {
+        self.level.number()
     }
 
     pub fn directory(&self) -> &Directory {

@@ -35,6 +35,10 @@ impl Timers {
         self.settings.get(name).copied()
     }
 
+    pub fn count(&self) -> u64 {
+        self.settings.len() as u64
+    }
+
     pub fn of_trader(&self, trader: &PublicKey) -> impl Iterator<Item = &Setting> {
         self.settings.range((trader.0, 0)..=(trader.0, u64::MAX)).map(|(_, setting)| setting)
     }

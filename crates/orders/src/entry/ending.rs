@@ -8,6 +8,7 @@ use veil_protocol::PublicKey;
 use super::Entry;
 use crate::applied::News;
 use crate::ends::End;
+use crate::level::Level;
 use crate::row::NoteKey;
 use crate::rows::Slot;
 use crate::{Audience, Rollup, Sender};
@@ -73,8 +74,13 @@ impl<R: Rollup> Entry<'_, R> {
         };
         self.table.suspended -= u64::from(end.was_suspended);
         self.applied.released.push(row.signed);
-        // A maker may sign hundreds of quotes a second, which would shorten all other ids' memory.
-        if !ticket.is_quote {
+        // A maker may sign its quotes anew hundreds of times a second, which would shorten all other
+        // ids' memory. But a mandate is a quote too, and a repeat of its request has the same id.
+        let is_stored = match self.table.level {
+            Level::First => !ticket.is_quote,
+            Level::Second(_) => !ticket.is_quote || cause != Cause::Replaced,
+        };
+        if is_stored {
             self.rollup.remember(id, end.outcome());
         }
         let asker = asker.filter(|asker| may_see(*asker, &ticket));

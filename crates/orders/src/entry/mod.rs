@@ -2,6 +2,7 @@
 
 mod ending;
 mod filling;
+mod marks;
 mod opening;
 mod prefetch;
 mod requests;
@@ -111,6 +112,7 @@ impl<R: Rollup> Entry<'_, R> {
             PreparedInput::Break { era, has_lost } => self.begin_era(*era, *has_lost),
             PreparedInput::Freeze => self.void_below(self.table.serial, Cause::Frozen),
             PreparedInput::Exited(key) => self.end_if_spent(key)?,
+            PreparedInput::Level(number) => self.table.level.raise_to(*number),
         }
         Ok(())
     }

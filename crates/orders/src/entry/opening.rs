@@ -9,6 +9,7 @@ use veil_market::{
 use veil_protocol::{Breach, Refusal, TicketHash};
 
 use super::Entry;
+use super::marks::Mark;
 use crate::prepared::{Declining, FundingMove, Opening, PreparedParcel};
 use crate::row::{NoteKey, Row, Shown};
 use crate::rows::Slot;
@@ -150,7 +151,9 @@ impl<R: Rollup> Entry<'_, R> {
         let Ticket { trader, id, .. } = *ticket;
         let reason = match self.lasting_refusal(ticket, hash) {
             Some(lasting) => lasting,
-            None if ticket.as_of > self.now() || !self.has_room_for_mark(&trader, sender) => {
+            None if ticket.as_of > self.now()
+                || !self.admit_mark(&trader, sender, Mark::Single) =>
+            {
                 return self.answer(sender, Answer::Undecided { trader, id });
             }
             None => {

@@ -9,6 +9,8 @@ use veil_market::{
 use veil_protocol::PublicKey;
 
 use super::Entry;
+use super::marks::Mark;
+use crate::level::Level;
 use crate::prepared::PreparedRequest;
 use crate::sweeps::Sweep;
 use crate::{Audience, Rollup, Sender};
@@ -18,19 +20,20 @@ impl<R: Rollup> Entry<'_, R> {
         let request = &prepared.signed.request;
         let Request { trader, nonce, .. } = *request;
         let mut named = request.ask.ids().iter().zip(&prepared.rows);
+        let marks = self.table.room.total.marks;
         let reply = match request.ask {
             _ if request.ask.ids().len() > REQUEST_IDS_MAX => {
                 Some(Reply::Rejected(RequestFault::Oversized))
             }
             Ask::Cancel(_) => {
-                named.try_for_each(|(id, row)| self.cancel(row, (trader, *id), sender))?;
+                named.try_for_each(|(id, row)| self.cancel(row, (trader, *id), sender, marks))?;
                 Some(Reply::Done)
             }
             Ask::Bar(_) | Ask::Abandon(_) => {
                 let is_passing = matches!(request.ask, Ask::Abandon(_));
                 let cause = if is_passing { Cause::Unavailable } else { Cause::Cancelled };
                 named.try_for_each(|(id, row)| {
-                    self.bar_unless_known(row, (trader, *id), cause, sender)
+                    self.bar_unless_known(row, (trader, *id), cause, sender, marks)
                 })?;
                 Some(Reply::Done)
             }
@@ -52,13 +55,6 @@ impl<R: Rollup> Entry<'_, R> {
             self.answer(sender, Answer::Replied { trader, nonce, reply });
         }
         Ok(())
-    }
-
-    /// Rule M33.
-    pub(super) fn has_room_for_mark(&self, trader: &PublicKey, sender: Sender) -> bool {
-        let room = &self.table.room;
-        room.fits_mark(sender, false)
-            || (room.fits_mark(sender, true) && self.table.rows.any_of(trader).is_some())
     }
 
     pub(super) fn begin_sweep(&mut self, sweep: Sweep) {
@@ -87,25 +83,29 @@ impl<R: Rollup> Entry<'_, R> {
         row: &RowId,
         name: (PublicKey, OrderId),
         sender: Sender,
+        marks_before: u64,
     ) -> io::Result<()> {
         let Some(slot) = self.table.rows.find(row) else {
-            return self.bar_unless_known(row, name, Cause::Cancelled, sender);
+            return self.bar_unless_known(row, name, Cause::Cancelled, sender, marks_before);
         };
         self.end_early(slot, Cause::Cancelled, Some(sender));
         Ok(())
     }
 
-    /// Rule M24.
+    /// Rule M24. The table had `marks_before` when it came to this request.
     fn bar_unless_known(
         &mut self,
         row: &RowId,
         name: (PublicKey, OrderId),
         cause: Cause,
         sender: Sender,
+        marks_before: u64,
     ) -> io::Result<()> {
         let (trader, id) = name;
         if !self.show_if_known(row, name, sender)? {
-            match self.has_room_for_mark(&trader, sender) {
+            let is_first = self.table.room.total.marks == marks_before;
+            let mark = if is_first { Mark::Single } else { Mark::Bulk };
+            match self.admit_mark(&trader, sender, mark) {
                 true => self.bar(*row, name, cause, sender),
                 false => self.answer(sender, Answer::Undecided { trader, id }),
             }
@@ -146,15 +146,25 @@ impl<R: Rollup> Entry<'_, R> {
             return Some(Reply::Rejected(RequestFault::Stale));
         }
         // No flood may keep a trader from ending its rows, each of which pays for one such sweep.
-        let row = self.table.rows.any_of(&trader);
-        let ends_a_row =
-            market.is_none() && row.is_some_and(|row| self.table.lapse_of(row).is_none());
-        if !ends_a_row && !self.has_room_for_mark(&trader, sender) {
+        if !self.would_end_a_row(&trader, market) && !self.admit_mark(&trader, sender, Mark::Single)
+        {
             return Some(Reply::Rejected(RequestFault::NoRoom));
         }
         let request = Some((prepared.hash, nonce));
         self.begin_sweep(Sweep { trader, market, at: self.now(), request, sender });
         None
+    }
+
+    /// Whether a sweep would. It looks at no more than a page of the trader's rows.
+    fn would_end_a_row(&self, trader: &PublicKey, market: Option<Pair>) -> bool {
+        let rows_tried = match self.table.level {
+            Level::First => usize::from(market.is_none()),
+            Level::Second(_) => REQUEST_IDS_MAX,
+        };
+        self.table.rows.all_of(trader).take(rows_tried).any(|row| {
+            market.is_none_or(|market| market == row.ticket().order.market.pair())
+                && self.table.lapse_of(row).is_none()
+        })
     }
 
     /// Rule M26.
@@ -172,8 +182,17 @@ impl<R: Rollup> Entry<'_, R> {
         if deadline.is_some_and(|deadline| deadline > now + TIMER_SPAN_MAX) {
             return Err(RequestFault::TimerTooLong);
         }
-        let payer = match self.table.timers.get(&(trader.0, name)) {
+        let old = self.table.timers.get(&(trader.0, name));
+        let is_long = |due| due > now + TICKET_LIFETIME;
+        let becomes_long =
+            deadline.is_some_and(is_long) && !old.is_some_and(|old| is_long(old.due));
+        let payer = match old {
             Some(old) if old.rank >= rank => return Ok(()),
+            _ if becomes_long
+                && !self.admit_long_timer(&trader, old.map_or(sender, |old| old.sender)) =>
+            {
+                return Err(RequestFault::NoRoom);
+            }
             Some(old) => {
                 if old.has_run_out(now) {
                     self.fire(trader, name);
@@ -183,7 +202,9 @@ impl<R: Rollup> Entry<'_, R> {
             None if self.table.timers.of_trader(&trader).count() >= TIMERS_MAX => {
                 return Err(RequestFault::TooManyTimers);
             }
-            None if !self.has_room_for_mark(&trader, sender) => return Err(RequestFault::NoRoom),
+            None if !self.admit_mark(&trader, sender, Mark::Single) => {
+                return Err(RequestFault::NoRoom);
+            }
             None => {
                 self.table.room.update(sender, |usage| usage.marks += 1);
                 sender

@@ -3,6 +3,7 @@
 mod breaks;
 mod filling;
 mod fuzz;
+mod levels;
 mod model;
 mod opening;
 mod parcels;

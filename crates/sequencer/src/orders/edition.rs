@@ -141,7 +141,11 @@ fn awaited_answers(events: &[(Audience, Event)], verdicts: &[CallVerdict]) -> Ve
     let leaf = |((at, answer), index): ((usize, &Answer), u32)| {
         let is_for_gateway = events[at].0.includes(Sender::Gateway);
         let is_swept = matches!(answer, Answer::Replied { reply: Reply::Swept { .. }, .. });
-        (is_for_gateway || is_swept).then(|| Leaf { index, answer: answer.clone(), call: call_of(at) })
+        (is_for_gateway || is_swept).then(|| Leaf {
+            index,
+            answer: answer.clone(),
+            call: call_of(at),
+        })
     };
     answers_in(events).zip(0..).filter_map(leaf).collect()
 }

@@ -13,6 +13,7 @@ use veil_api::orders::FromLog;
 use veil_market::{Ask, Credit, Era, MATCH_FILLS_MAX, OperatorCommand, Time};
 use veil_orders::{Applied, Input, VerifiedParcel, VerifiedRequest};
 use veil_protocol::{Refusal, Unavailable};
+use veil_rpc::release::format_level;
 
 use self::breaks::Breaks;
 pub use self::clock::LogClock;
@@ -55,6 +56,7 @@ pub struct TableLeader {
     has_proposed_directory: bool,
     has_proposed_rules: bool,
     has_proposed_freeze: bool,
+    proposed_level: u32,
 }
 
 /// Where an input came from.
@@ -102,6 +104,7 @@ impl TableLeader {
             has_proposed_directory: false,
             has_proposed_rules: false,
             has_proposed_freeze: false,
+            proposed_level: 0,
         }
     }
 
@@ -268,6 +271,11 @@ impl TableLeader {
         }
         if step.admission.is_frozen() && !std::mem::replace(&mut self.has_proposed_freeze, true) {
             self.waiting.push_front((Input::Freeze, own));
+        }
+        let level = format_level();
+        if level > self.proposed_level.max(step.ordering.orders().table().level()) {
+            self.proposed_level = level;
+            self.waiting.push_front((Input::Level(level), own));
         }
         for Grant { call, claim, deposed } in self.members.grant(step.now) {
             step.outputs.extend(deposed.map(|old| Output::Publish(Bulletin::Close(old))));

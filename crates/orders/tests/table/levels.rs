@@ -1,0 +1,108 @@
+//! What the table decides otherwise from the second format level on.
+
+use veil_market::{Ask, Cause, Decline, OrderId, RequestFault};
+use veil_orders::testing::Trader;
+use veil_orders::{Input, Limits, Table};
+
+use crate::scene::*;
+
+/// Gateways get a third of these.
+const MARKS: u64 = 3 * 1024;
+
+fn raised() -> Scene {
+    let mut scene = Scene::within(Limits { marks: MARKS, ..Limits::default() });
+    scene.log.commit([Input::Level(2)]);
+    scene
+}
+
+fn reload(scene: &mut Scene) {
+    scene.log.table = borsh::from_slice(&borsh::to_vec(&scene.log.table).unwrap()).unwrap();
+}
+
+fn bar(from: u64, count: u64) -> Ask {
+    Ask::Bar(Vec::from_iter((from..from + count).map(OrderId)))
+}
+
+fn timer(scene: &mut Scene, who: usize, name: u64, seconds: u32) -> Vec<Seen> {
+    scene.ask(who, Ask::Timer { name, deadline: Some(scene.log.now + seconds * SECOND) })
+}
+
+#[test]
+fn m36_a_level_comes_only_from_the_log_and_only_adds_to_the_end_of_a_snapshot() {
+    let [mut first, mut second] = [(); 2].map(|()| Scene::new());
+    first.log.commit([]);
+    second.log.commit([Input::Level(2), Input::Level(1)]);
+    let [first, second] = [first, second].map(|scene| borsh::to_vec(&scene.log.table).unwrap());
+    assert_eq!(second.strip_prefix(&first[..]).unwrap()[0], 2);
+    let level = |bytes: &[u8]| borsh::from_slice::<Table>(bytes).map(|table| table.level()).ok();
+    assert_eq!([level(&first), level(&second)], [Some(1), Some(2)]);
+    assert_eq!(level(&[&first[..], &[3]].concat()), None);
+}
+
+#[test]
+fn m6_a_quotes_id_is_stored_unless_it_was_replaced() {
+    let mut scene = raised();
+    let first = scene.open_maker(|ticket| ticket.is_quote = true);
+    let last = scene.replacement(&first, |ticket| ticket.is_quote = true);
+    let last = scene.open(last);
+    reload(&mut scene);
+    scene.cancel(&last);
+    scene.wait(61 * SECOND);
+    let again = scene.maker(|ticket| (ticket.id, ticket.is_quote) = (last.id(), true));
+    assert_eq!(scene.send([again.opening()]), [last.ended(Cause::Cancelled)]);
+    assert_eq!(scene.log.rollup.outcomes.len(), 1);
+}
+
+#[test]
+fn m33_bars_in_bulk_leave_room_even_for_a_trader_with_no_row() {
+    let mut scene = raised();
+    scene.open_taker(|_| {});
+    (1..9).for_each(|round| drop(scene.ask(BOB, bar(round << 20, 256))));
+    // Bob gets an eighth of the share, his allowance, and the first id of each later request.
+    assert_eq!(scene.log.table.usage().marks, 1024 / 8 + 32 + 7);
+    assert_eq!(timer(&mut scene, ANN, 0, 3600), [Seen::Done]);
+    assert_eq!(scene.ask(ANN, bar(7, 1))[0], Seen::Ended(OrderId(7), Cause::Cancelled));
+    assert_eq!(scene.ask(ANN, Ask::Sweep(Some(MARKET.pair()))), [Seen::Swept(0)]);
+}
+
+#[test]
+fn m33_one_note_gets_one_allowance_however_many_keys_use_it() {
+    let mut scene = raised();
+    let maker = scene.open_maker(|_| {});
+    let held = scene.note(ANN);
+    for key in 10..30 {
+        scene.traders[BOB] = Trader::new(key, scene.log.chain());
+        let trader = scene.traders[BOB].key;
+        let order = scene.sign_on(ANN, &held, maker.open.ticket.order, |it| it.trader = trader);
+        let order = scene.open(order);
+        (1..64).for_each(|id| drop(scene.ask(BOB, bar(id << 20, 1))));
+        scene.ask(BOB, Ask::Cancel(vec![order.id()]));
+        reload(&mut scene);
+    }
+    assert_eq!(scene.log.table.usage().marks, 1024 / 2 + 32);
+
+    assert_eq!(timer(&mut scene, ANN, 0, 3600), [Seen::Done]);
+    let declined = scene.maker(|_| {}).declining();
+    assert_eq!(scene.send([declined]), [Seen::Declined(Decline::Disconnected)]);
+    assert!(scene.ask(ANN, bar(1 << 20, 64)).contains(&Seen::Undecided));
+    let swept = scene.ask(ANN, Ask::Sweep(Some(MARKET.pair())));
+    assert_eq!(swept, [maker.ended(Cause::Cancelled), Seen::Swept(1)]);
+}
+
+#[test]
+fn m33_keys_with_no_rows_keep_few_timers_for_long() {
+    let mut scene = raised();
+    for key in 10..13 {
+        scene.traders[BOB] = Trader::new(key, scene.log.chain());
+        for name in 0..200 {
+            timer(&mut scene, BOB, name, 10);
+            timer(&mut scene, BOB, name, 3600);
+        }
+    }
+    (0..3).for_each(|_| drop(scene.wait(61 * SECOND)));
+    assert_eq!(scene.log.table.usage().marks, MARKS / 32 - 1);
+    assert_eq!(timer(&mut scene, ANN, 0, 60), [Seen::Done]);
+    assert_eq!(timer(&mut scene, ANN, 0, 3600), [Seen::Rejected(RequestFault::NoRoom)]);
+    scene.open_maker(|_| {});
+    (0..99).for_each(|_| assert_eq!(timer(&mut scene, ANN, 0, 3600), [Seen::Done]));
+}

@@ -1,51 +1,176 @@
 //! Prices that have left the book, and are likely to come back.
 //!
-//! A quote is off the book while its owner signs it anew. That is no move of the market, so stops go by
-//! its old price meanwhile (journal/bugs/requote_fires_stops.md).
+//! An order is off the book while it is replaced, signed anew or stated to a new leader. That is no
+//! move of the market, so stops go by its price meanwhile, and takers wait for it. `patience.rs`
+//! bounds what that can cost them.
 
 use std::time::Duration;
 
-use veil_market::RowId;
+use veil_market::{Cause, GUARD_LIFETIME, Kind, Misfit, OffBook, OrderId, Pair, RowId};
 
-use crate::book::{Alarm, Book};
-use crate::queue::{Absence, Listing, Stage};
+use crate::book::Book;
+use crate::order::Order;
+use crate::queue::{Absence, Listing, Off, Outlook, Weight};
 
-/// A desk needs a few round trips to sign an order again. A quote that stays away delays stops this long.
-const ABSENCE_MAX: Duration = Duration::from_secs(1);
+/// An owner that is silent for this long has left, as the owner of a guard has.
+const AWAITED_MAX: Duration = GUARD_LIFETIME;
+/// A desk that withdraws a quote in order to sign it anew sends the replacement in this time.
+const WITHDRAWN_MAX: Duration = Duration::from_millis(100);
+/// A maker may cancel one quote and set another, which takes it a few round trips.
+const LEFT_MAX: Duration = Duration::from_secs(1);
+
+impl Absence {
+    /// Whom it holds back at this reading of the watch, and until which.
+    fn weight(&self, now: Duration) -> Option<(Weight, Duration)> {
+        let awaited = if self.is_passed { Weight::Late } else { Weight::Awaited };
+        let weighs = |weight, span| Some((weight, self.since + span)).filter(|(_, end)| now < *end);
+        match self.outlook {
+            Outlook::Due => Some((awaited, Duration::MAX)),
+            Outlook::Awaited => weighs(awaited, AWAITED_MAX),
+            Outlook::Withdrawn => weighs(awaited, WITHDRAWN_MAX).or(weighs(Weight::Left, LEFT_MAX)),
+            Outlook::Left => weighs(Weight::Left, LEFT_MAX),
+            Outlook::Gone => None,
+        }
+    }
+}
 
 impl Book {
-    /// Follows each change of an order's stage.
-    pub(crate) fn track_absence(&mut self, id: RowId, from: Stage, to: Stage) {
-        match (from.shown(), to.shown()) {
-            (Some(listing), None) => self.begin_absence(listing),
-            (None, Some(_)) => {
-                let ticket = &self.orders[&id].ticket;
-                let replaced = ticket.replaces.map(|old| RowId::of(&ticket.trader, old));
-                [id].into_iter().chain(replaced).for_each(|id| self.end_absence(id));
+    /// Whether an order is to come back, given why it is off the book.
+    pub(crate) fn outlook(&self, order: &Order, reason: Off) -> Outlook {
+        match reason {
+            Off::Parked => Outlook::Due,
+            Off::Held | Off::Paused | Off::Unguarded | Off::Unstated => Outlook::Awaited,
+            Off::Ending(Cause::Replaced) | Off::Unset(Some(OffBook::Misfit(Misfit::Halted))) => {
+                Outlook::Awaited
             }
-            _ => {}
+            Off::Ending(cause) if self.is_to_go_on(order, cause) => Outlook::Awaited,
+            Off::Unset(_) if order.replacements > 0 || order.held_until > self.now => {
+                Outlook::Awaited
+            }
+            Off::Unset(None) => Outlook::Withdrawn,
+            Off::Ending(cause) if order.ticket.is_quote && cause != Cause::Filled => Outlook::Left,
+            Off::Unset(Some(_)) | Off::Trading | Off::TimingOut => Outlook::Left,
+            Off::Ending(_) | Off::Traded | Off::Suspended | Off::Expiring | Off::Unconfirmed => {
+                Outlook::Gone
+            }
         }
     }
 
-    fn begin_absence(&mut self, listing: Listing) {
-        let order = &self.orders[&listing.id];
-        let is_used_up = order.statement.is_some_and(|it| it.total <= order.committed().size);
-        if is_used_up || !(order.ticket.is_quote || order.held_until > self.now) {
-            return;
-        }
-        let (pair, side, until) = (order.pair(), order.side(), self.now + ABSENCE_MAX);
-        self.queues.get_mut(&pair).expect("it was listed there").absent[side].insert(listing);
-        self.alarms.insert((until, Alarm::Absence(listing.id)));
-        self.absences.insert(listing.id, Absence { pair, side, listing, until });
-    }
-
-    pub(crate) fn end_absence(&mut self, id: RowId) {
-        let Some(Absence { pair, side, listing, until }) = self.absences.remove(&id) else {
-            return;
+    /// Whether the order ends for lack of fees as it enters. Its desk then signs the rest again.
+    fn is_to_go_on(&self, order: &Order, cause: Cause) -> bool {
+        let is_entering = |absence: &Absence| absence.outlook != Outlook::Left;
+        let lacks_fees = match cause {
+            Cause::WouldTake | Cause::OutOfFees => true,
+            Cause::OutOfSteps => self.absences.get(&order.id).is_some_and(is_entering),
+            _ => false,
         };
-        self.queues.get_mut(&pair).expect("an absence keeps its queue").absent[side]
-            .remove(&listing);
-        self.alarms.remove(&(until, Alarm::Absence(id)));
-        self.touch(pair);
+        lacks_fees && order.ticket.order.kind == Kind::GoodTillTime
+    }
+
+    /// Comes before an order moves to a stage that is not shown. Only a price that has stood can be absent.
+    pub(crate) fn note_absence(&mut self, id: RowId, outlook: Outlook) {
+        let order = &self.orders[&id];
+        if outlook == Outlook::Gone || order.is_immediate() || order.awaits_stop().is_some() {
+            self.end_absence(id);
+            return;
+        }
+        let new = order.stage.shown().map(|listing| self.absence_of(order, listing));
+        let Some(absence) = new.or(self.absences.get(&id).copied()) else { return };
+        let listing = if order.has_price() { order.listing() } else { absence.listing };
+        // The time for which the exchange kept it waiting is not its owner's.
+        let since =
+            if absence.outlook == Outlook::Due { self.watch.reading } else { absence.since };
+        self.put_absence(Absence { listing, outlook, since, ..absence });
+    }
+
+    /// Comes before an order that the log has ended is dropped.
+    pub(crate) fn note_end(&mut self, id: RowId, cause: Cause) {
+        let Some(order) = self.orders.get(&id).filter(|order| order.is_confirmed()) else { return };
+        // A desk gives each row of an order the next id.
+        let next = || RowId::of(&order.ticket.trader, OrderId(order.ticket.id.0.wrapping_add(1)));
+        let next = self.is_to_go_on(order, cause).then(next);
+        let next = next.filter(|next| self.orders.get(next).is_none_or(|it| !it.is_confirmed()));
+        self.note_absence(id, self.outlook(order, Off::Ending(cause)));
+        next.into_iter().for_each(|next| self.hand_absence_on(id, next));
+    }
+
+    /// From now on it is the row `to` that is to bring the price back.
+    pub(crate) fn hand_absence_on(&mut self, from: RowId, to: RowId) {
+        if let Some(absence) = self.end_absence(from) {
+            self.put_absence(Absence { listing: Listing { id: to, ..absence.listing }, ..absence });
+        }
+    }
+
+    /// Waits for these orders' owners to state them again. A quote may have stood at any price up
+    /// to its limit.
+    pub(crate) fn await_orders(&mut self, ids: Vec<RowId>) {
+        for id in ids {
+            let order = &self.orders[&id];
+            self.put_absence(self.absence_of(order, order.listing()));
+            self.change(id, |order| order.is_late = false);
+            self.watch.restating_until = self.watch.reading + AWAITED_MAX;
+        }
+    }
+
+    /// No taker waits for it any longer.
+    pub(crate) fn pass_absence(&mut self, id: RowId) {
+        self.put_absence(Absence { is_passed: true, ..self.absences[&id] });
+    }
+
+    pub(crate) fn age_absences(&mut self) {
+        while let Some(&(until, id)) = self.watch.deadlines.first()
+            && until <= self.watch.reading
+        {
+            self.put_absence(self.absences[&id]);
+        }
+    }
+
+    pub(crate) fn end_absence(&mut self, id: RowId) -> Option<Absence> {
+        let absence = self.absences.remove(&id)?;
+        let (weight, until) = absence.filed;
+        self.queue_of(absence.pair).absent[absence.side][weight as usize].remove(&absence.listing);
+        self.watch.deadlines.remove(&(until, id));
+        self.touch(absence.pair);
+        Some(absence)
+    }
+
+    /// The absent prices of this weight on one side of a market, the best first.
+    pub(crate) fn absent(
+        &self,
+        pair: Pair,
+        side: usize,
+        weight: Weight,
+    ) -> impl Iterator<Item = &Listing> {
+        self.queues[&pair].absent[side][weight as usize].iter()
+    }
+
+    fn absence_of(&self, order: &Order, listing: Listing) -> Absence {
+        Absence {
+            pair: order.pair(),
+            side: order.side(),
+            listing,
+            outlook: Outlook::Awaited,
+            since: self.watch.reading,
+            is_passed: false,
+            filed: (Weight::Left, Duration::ZERO),
+        }
+    }
+
+    fn put_absence(&mut self, absence: Absence) {
+        let Absence { pair, side, listing, .. } = absence;
+        let id = listing.id;
+        self.end_absence(id);
+        // The row that follows an order may be for anything else.
+        let is_other = |order: &Order| (order.pair(), order.side()) != (pair, side);
+        if self.orders.get(&id).is_some_and(|order| is_other(order)) || self.rules(pair).is_none() {
+            return;
+        }
+        let Some(filed @ (weight, until)) = absence.weight(self.watch.reading) else {
+            return self.change(id, |order| order.is_late = order.is_unstated_quote());
+        };
+        self.queue_of(pair).absent[side][weight as usize].insert(listing);
+        self.watch.deadlines.insert((until, id));
+        self.absences.insert(id, Absence { filed, ..absence });
+        self.keep_ticking();
     }
 }

@@ -1,6 +1,7 @@
 //! The book's state, and what its caller reads of it.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
 use veil_market::{
@@ -35,7 +36,24 @@ pub enum Alarm {
     Trader(PublicKey),
     /// A pause at the start of a term is over.
     Markets,
-    Absence(RowId),
+    /// It comes for as long as any price is absent.
+    Tick,
+}
+
+/// Measures waits for absent orders. It runs only while their owners could bring them back.
+#[derive(Default)]
+pub struct Watch {
+    pub reading: Duration,
+    /// When the log last gave a verdict, or came to owe one.
+    pub log_heard: Time,
+    /// `None` while no tick is due.
+    pub last_tick: Option<Duration>,
+    /// When each absence changes its weight.
+    pub deadlines: BTreeSet<(Duration, RowId)>,
+    /// Until then owners are stating their orders again, and nobody runs out of patience.
+    pub restating_until: Duration,
+    /// The markets in which an absent price has held back a stop since the last tick.
+    pub holding_stops: BTreeSet<Pair>,
 }
 
 pub struct Book {
@@ -57,6 +75,7 @@ pub struct Book {
     /// The orders that a change of leader concerns: quotes, guarded orders and those that must end.
     pub(crate) tended: HashSet<RowId>,
     pub(crate) absences: HashMap<RowId, Absence>,
+    pub(crate) watch: Watch,
     pub(crate) heard: Heard,
     pub(crate) parked: BTreeSet<(Rank, RowId)>,
     pub(crate) alarms: BTreeSet<(Time, Alarm)>,
@@ -67,7 +86,7 @@ pub struct Book {
     pub(crate) marked: Vec<RowId>,
     /// The markets that have changed since they were last matched.
     pub(crate) unmatched: BTreeSet<Pair>,
-    /// The markets whose first waiting order needs word from the log.
+    /// The markets whose first waiting order needs word from the log, or an absent order.
     pub(crate) blocked: BTreeSet<Pair>,
     /// The markets that have changed since the last output.
     pub(crate) unshown: Vec<Pair>,
@@ -91,6 +110,7 @@ impl Book {
             queues: HashMap::default(),
             tended: HashSet::default(),
             absences: HashMap::default(),
+            watch: Watch::default(),
             heard: Heard::default(),
             parked: BTreeSet::new(),
             alarms: BTreeSet::new(),
@@ -193,7 +213,20 @@ impl Book {
 
     /// Returns the command's number. A standby sends nothing.
     pub(crate) fn send(&mut self, command: Command, pending: Pending) -> Option<u64> {
-        self.leadership.as_mut().map(|leadership| leadership.send(command, pending))
+        let leadership = self.leadership.as_mut()?;
+        if !leadership.awaits_verdict() {
+            self.watch.log_heard = self.now;
+        }
+        Some(leadership.send(command, pending))
+    }
+
+    /// The chain must have the market's tokens.
+    pub(crate) fn queue_of(&mut self, pair: Pair) -> &mut Queue {
+        if !self.queues.contains_key(&pair) {
+            let rules = self.rules(pair).expect("only a known market has a queue");
+            self.queues.insert(pair, Queue::new(rules));
+        }
+        self.queues.get_mut(&pair).expect("it was just made")
     }
 
     fn take_parcels(&mut self) -> Vec<Parcel> {

@@ -4,7 +4,8 @@ use std::time::Duration;
 
 use veil_market::{
     Answer, Cause, ChainTerms, Credit, Decline, Entry, Era, Event, ExchangeId, FillFault,
-    GUARD_LIFETIME, Image, MemberId, Moment, OrderFill, Row, RowId, Term, Time, Timer,
+    GUARD_LIFETIME, Image, MemberId, Misfit, Moment, OffBook, OrderFill, Row, RowId, Term, Time,
+    Timer,
 };
 use veil_protocol::{Fee, TicketHash};
 
@@ -15,7 +16,7 @@ use crate::term::{Leadership, Pending};
 
 /// How long an order stays off the book after a fill has overtaken its replacement.
 const REPLACEMENT_HOLD: Duration = Duration::from_secs(1);
-/// How long makers get to state their quotes to a new leader, before takers meet a thinner book.
+/// How long makers get to state their quotes to a new leader, before others' orders can rest across them.
 const RESTATING: Duration = Duration::from_millis(100);
 /// How long desks take to repeat whatever a new leader may lack.
 const REPEATING: Duration = Duration::from_secs(1);
@@ -97,14 +98,22 @@ impl Book {
         self.orders.reserve(image.rows.len());
         let mut rows = Vec::from_iter(&image.rows);
         rows.sort_by_cached_key(|row| row.place);
-        rows.into_iter().for_each(|row| self.learn(row));
+        rows.iter().for_each(|row| self.learn(row));
+        // An image does not say when a stop was triggered. One with no fill may still be waiting to enter.
+        for row in rows.iter().filter(|row| row.is_triggered && row.progress.fills == 0) {
+            self.note_trigger(row.ticket.row_id());
+        }
         self.run();
     }
 
     fn apply(&mut self, event: &Event) {
         match event {
             Event::Answer(Answer::Open(row)) => self.learn(row),
-            Event::Answer(Answer::Ended(ended)) => self.forget(RowId::of(&ended.trader, ended.id)),
+            Event::Answer(Answer::Ended(ended)) => {
+                let id = RowId::of(&ended.trader, ended.id);
+                self.note_end(id, ended.cause);
+                self.forget(id);
+            }
             Event::Answer(Answer::Declined { trader, id, ticket, reason: Decline::Overtaken }) => {
                 self.hold_for_replacement(RowId::of(trader, *id), ticket)
             }
@@ -120,12 +129,13 @@ impl Book {
                 }
             }
             Event::FillRefused { .. } => {}
-            Event::Triggered(id) => self.change(*id, |order| order.is_triggered = true),
+            Event::Triggered(id) => self.note_trigger(*id),
             Event::Judged { term, next } => {
                 while let Some(leadership) =
                     self.leadership.as_mut().filter(|led| led.term == *term)
                     && let Some(pending) = leadership.pop_judged(*next)
                 {
+                    self.watch.log_heard = self.now;
                     self.conclude(pending);
                 }
             }
@@ -145,7 +155,10 @@ impl Book {
             Event::Resumed => {
                 let suspended =
                     self.orders.values().map(Box::as_ref).filter(|order| order.is_suspended);
-                self.change_all(in_rank_order(suspended), |order| order.is_suspended = false)
+                let suspended = in_rank_order(suspended);
+                let awaited = suspended.iter().filter(|id| self.needs_owner(&self.orders[id]));
+                self.await_orders(awaited.copied().collect());
+                self.change_all(suspended, |order| order.is_suspended = false)
             }
             Event::Timer(timer) => self.set_timer(timer),
             Event::Rules(rules) => {
@@ -156,6 +169,10 @@ impl Book {
                     // What is left of an order may have become too small.
                     self.marked.extend(queue.listed.iter().flatten().map(|listing| listing.id));
                 }
+                // A quote that was stated again during a halt was refused, and its desk keeps trying.
+                let halted = Some(OffBook::Misfit(Misfit::Halted));
+                let is_awaited = |order: &&Order| order.pair() == pair && order.off_book == halted;
+                self.await_orders(in_rank_order(self.tended_orders().filter(is_awaited)));
                 self.unpark();
                 self.touch(pair);
             }
@@ -186,6 +203,13 @@ impl Book {
             self.confirm_match(number);
         }
         self.last_rank = self.last_rank.max(Rank::logged(row.place));
+        if !self.orders[&id].is_confirmed() {
+            let now = self.watch.reading;
+            self.change(id, |order| order.waiting_since = now);
+            if let Some(old) = row.ticket.replaces {
+                self.hand_absence_on(RowId::of(&row.ticket.trader, old), id);
+            }
+        }
         self.change(id, |order| order.confirm(row));
     }
 
@@ -208,6 +232,12 @@ impl Book {
             let until = self.now + REPLACEMENT_HOLD;
             self.change(RowId::of(&ticket.trader, old), |order| order.held_until = until);
         }
+    }
+
+    fn note_trigger(&mut self, id: RowId) {
+        self.last_rank = self.last_rank.next();
+        let rank = self.last_rank;
+        self.change(id, |order| (order.is_triggered, order.trigger_rank) = (true, Some(rank)));
     }
 
     fn count(&mut self, fill: &OrderFill) {
@@ -265,6 +295,10 @@ impl Book {
     fn step_down(&mut self, continues: bool) {
         let Some(leadership) = self.leadership.take() else { return };
         leadership.into_pending().for_each(|pending| self.conclude(pending));
+        // It may have decided these after another member had taken over, or for fills that were lost.
+        let is_stale = |order: &&Order| order.ending.is_some() && !order.is_cancelled;
+        let stale = in_rank_order(self.tended_orders().filter(is_stale));
+        self.change_all(stale, |order| order.ending = None);
         if continues {
             return;
         }
@@ -280,23 +314,26 @@ impl Book {
     fn lead(&mut self, term: Term) {
         let mut leadership = Leadership::new(term, self.now);
         leadership.guards_due = self.now + GUARD_LIFETIME;
-        let is_awaited = |order: &Order| order.is_unstated_quote() || !self.is_guard_present(order);
-        if self.tended_orders().any(is_awaited) {
+        let awaited = in_rank_order(self.tended_orders().filter(|order| self.needs_owner(order)));
+        if !awaited.is_empty() {
             leadership.matches_from = self.now + RESTATING;
-            // Without those orders the best prices are worse, which is not the market's doing.
-            leadership.triggers_from = self.now + REPEATING;
         }
+        self.await_orders(awaited);
         if std::mem::take(&mut self.may_have_missed_cancels) {
             leadership.matches_from = self.now + REPEATING;
         }
         self.alarms.insert((leadership.matches_from, Alarm::Markets));
-        self.alarms.insert((leadership.triggers_from, Alarm::Markets));
         self.leadership = Some(leadership);
         let is_due = |order: &&Order| order.ending.is_some() || order.ticket.guard.is_some();
         self.marked.extend(in_rank_order(self.tended_orders().filter(is_due)));
         for pair in Vec::from_iter(self.queues.keys().copied()) {
             self.touch(pair);
         }
+    }
+
+    /// Whether it cannot stand until its owner has spoken to this leader.
+    fn needs_owner(&self, order: &Order) -> bool {
+        order.is_unstated_quote() || !self.is_guard_present(order)
     }
 
     fn tended_orders(&self) -> impl Iterator<Item = &Order> {

@@ -23,11 +23,12 @@
 //!
 //! 1. Orders get the fills that they would get if the log had judged each one before the next came.
 //!    An unconfirmed order is matched at once only if no verdict can change its fills.
-//! 2. An arriving order waits for no verdict once it has its own.
+//! 2. Once an arriving order has its own verdict, it waits only for an order that is briefly away.
 //! 3. A fill is sent once. A new term forgets all fills in flight, and matches afresh from the rows.
 //! 4. Once a `Set` has its result, no later match trades at an earlier price or total.
 //! 5. An order whose cancel this member has heard is never matched again, whatever its role was then.
 //! 6. Shown prices come from confirmed orders alone, and are never crossed.
+//! 7. An order that is briefly away still counts for stops and takers, within the bounds of `patience`.
 
 mod absences;
 mod book;
@@ -35,6 +36,7 @@ mod following;
 mod heard;
 mod matching;
 mod order;
+mod patience;
 mod plan;
 mod queue;
 mod quotes;

@@ -5,7 +5,7 @@ use veil_market::{Cause, Command, OffBook, Pair, RowId};
 use crate::book::Book;
 use crate::order::Order;
 use crate::plan::{End, Plan};
-use crate::queue::Listing;
+use crate::queue::{Listing, Queue, Stage};
 use crate::term::{Pending, Reservation};
 
 impl Book {
@@ -13,14 +13,25 @@ impl Book {
     pub(crate) fn run(&mut self) {
         self.stage_marked();
         while let Some(pair) = self.unmatched.pop_first() {
-            let may_match =
-                self.leadership.as_ref().is_some_and(|led| led.matches_from <= self.now);
-            while may_match
+            while self.may_match()
                 && (self.uncross(pair) || self.serve_waiting(pair) || self.trigger(pair))
             {
                 self.stage_marked();
             }
             self.unmatched.remove(&pair);
+        }
+    }
+
+    fn may_match(&self) -> bool {
+        self.leadership.as_ref().is_some_and(|led| led.matches_from <= self.now)
+    }
+
+    /// Why nothing can trade in this market.
+    pub(crate) fn hindrance(&self, pair: Pair) -> Option<Cause> {
+        if self.queues.get(&pair).is_some_and(|queue| queue.rules.halted) {
+            Some(Cause::Halted)
+        } else {
+            self.credit.refusal.as_ref().map(|_| Cause::Unavailable)
         }
     }
 
@@ -50,7 +61,10 @@ impl Book {
         else {
             return false;
         };
-        let arrival = |listing: Listing| (self.orders[&listing.id].has_crossed, listing.rank);
+        let arrival = |listing: Listing| {
+            let order = &self.orders[&listing.id];
+            (order.has_crossed, order.trigger_rank.unwrap_or(listing.rank))
+        };
         let later = if arrival(one) > arrival(other) { one.id } else { other.id };
         if self.orders[&later].ticket.is_quote {
             self.take_off_book(later, OffBook::WouldTake);
@@ -62,19 +76,24 @@ impl Book {
 
     /// Matches the first waiting order, if it can.
     fn serve_waiting(&mut self, pair: Pair) -> bool {
-        let first = self.queues.get(&pair).and_then(|queue| queue.waiting.first_key_value());
-        let Some((_, &id)) = first else { return false };
-        let taker = &self.orders[&id];
-        let Some(plan) = self.certain_plan(taker) else {
+        let Some(queue) = self.queues.get_mut(&pair) else { return false };
+        let Some(&first) = queue.waiting.values().next() else { return false };
+        queue.is_overdue = false;
+        let has_moved = self.serve(pair, first, first);
+        if !has_moved {
             self.blocked.insert(pair);
-            return false;
-        };
-        let hindrance = if self.queues[&pair].rules.halted {
-            Some(Cause::Halted)
-        } else {
-            self.credit.refusal.as_ref().map(|_| Cause::Unavailable)
-        };
-        match hindrance.filter(|_| !plan.fills.is_empty()) {
+        }
+        has_moved
+    }
+
+    /// Matches the `first` waiting order, or one that it waits for. Returns whether anything changed.
+    fn serve(&mut self, pair: Pair, first: RowId, id: RowId) -> bool {
+        let taker = &self.orders[&id];
+        let Some(plan) = self.certain_plan(taker) else { return false };
+        if let End::Awaits(absent) = plan.end {
+            return self.wait_for(pair, first, absent);
+        }
+        match self.hindrance(pair).filter(|_| !plan.fills.is_empty()) {
             Some(cause) if taker.is_immediate() && taker.ticket.stop.is_none() => {
                 self.end(id, cause)
             }
@@ -83,10 +102,23 @@ impl Book {
                 self.change(id, |order| order.is_parked = true);
             }
             None if self.has_credit_for(&plan) => self.carry_out(id, plan),
-            _ => {
-                self.blocked.insert(pair);
-                return false;
-            }
+            _ => return false,
+        }
+        true
+    }
+
+    /// Returns whether the `absent` order has been brought back, or given up.
+    fn wait_for(&mut self, pair: Pair, first: RowId, absent: RowId) -> bool {
+        let now = self.now;
+        let order = self.orders.get(&absent).filter(|order| order.is_confirmed());
+        let is_held = order.is_some_and(|order| order.held_until > now);
+        match order.map(|order| order.stage) {
+            Some(Stage::Waiting(_)) => return self.serve(pair, first, absent),
+            _ if !self.is_out_of_patience(pair, first) => return false,
+            // The verdict on its replacement is on its way, and no other is let in.
+            Some(Stage::Listed(_)) => return false,
+            _ if is_held => self.change(absent, |order| order.held_until = now),
+            _ => self.pass_absence(absent),
         }
         true
     }
@@ -131,7 +163,7 @@ impl Book {
             End::Stopped(cause, _) => self.end(id, cause),
             End::Unmatched if is_immediate => self.end(id, Cause::Unmatched),
             End::Unmatched | End::UsedUp => self.change(id, |order| order.has_entered = true),
-            End::Cut => {}
+            End::Cut | End::Awaits(_) => {}
         }
     }
 
@@ -176,22 +208,34 @@ impl Book {
         });
     }
 
-    /// Triggers one stop whose price the other side has reached. An empty side has no price.
+    /// Triggers one stop whose price the other side has reached.
     fn trigger(&mut self, pair: Pair) -> bool {
-        let may_trigger = self.leadership.as_ref().is_some_and(|led| led.triggers_from <= self.now);
-        let queue = self.queues.get(&pair).filter(|queue| may_trigger && !queue.rules.halted);
-        let reached = |side: usize| {
-            let stop = queue?.stops[side].first()?;
-            let best = self.best(pair, 1 - side, Order::is_confirmed)?;
-            let mut prices = [&best].into_iter().chain(queue?.absent[1 - side].first());
-            prices.all(|price| price.wants >= stop.wants).then_some(stop.id)
-        };
-        let Some(id) = reached(0).or_else(|| reached(1)) else { return false };
-        self.send(Command::Trigger(id), Pending::Trigger(id));
-        self.change(id, |order| {
+        for side in [0, 1] {
+            let Some(stop) = self.reached_stops(pair, side).next() else { continue };
+            if !self.is_held_back(&stop) {
+                self.fire(stop.id);
+                return true;
+            }
+            self.watch.holding_stops.insert(pair);
+        }
+        false
+    }
+
+    /// The stops on one side whose prices the listed orders have reached. An empty side has no price.
+    pub(crate) fn reached_stops(&self, pair: Pair, side: usize) -> impl Iterator<Item = Listing> {
+        let may_trigger = |queue: &&Queue| self.may_match() && !queue.rules.halted;
+        let queue = self.queues.get(&pair).filter(may_trigger);
+        let stops = queue.map(|queue| &queue.stops[side]).filter(|stops| !stops.is_empty());
+        let best = stops.and_then(|_| self.best(pair, 1 - side, Order::is_confirmed));
+        let is_reached = move |stop: &Listing| best.is_some_and(|best| best.wants >= stop.wants);
+        stops.into_iter().flatten().copied().take_while(is_reached)
+    }
+
+    pub(crate) fn fire(&mut self, stop: RowId) {
+        self.send(Command::Trigger(stop), Pending::Trigger(stop));
+        self.change(stop, |order| {
             order.is_triggering = true;
             order.has_entered = false;
         });
-        true
     }
 }

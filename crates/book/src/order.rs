@@ -1,6 +1,7 @@
 //! What the book knows of one order.
 
 use std::ops::{Add, Sub};
+use std::time::Duration;
 
 use veil_market::{
     Cause, Flaw, Kind, LimitOrder, OffBook, Pair, Progress, Rate, Row, RowId, Rules, Setting, Side,
@@ -60,6 +61,12 @@ pub struct Order {
 
     /// Whether it has been matched as a taker, or need not be.
     pub has_entered: bool,
+    /// The watch's reading when it joined the waiting orders, or was confirmed there.
+    pub waiting_since: Duration,
+    /// This is ahead of the watch by as long as absent prices have held back its stop.
+    pub held_back_until: Duration,
+    /// Its quote was awaited, and was not stated in time.
+    pub is_late: bool,
     /// Whether its owner has been told that it rests.
     pub is_announced: bool,
     /// It would trade, but its market is halted or the operator refuses trades.
@@ -68,6 +75,8 @@ pub struct Order {
     /// Whether the log has its stop as triggered, and whether that command is in flight.
     pub is_triggered: bool,
     pub is_triggering: bool,
+    /// The rank that it would have if it had opened when its stop was triggered.
+    pub trigger_rank: Option<Rank>,
     /// Its replacements in flight.
     pub replacements: u32,
     /// It stays off the book until then, so that its owner can sign its replacement again.
@@ -114,11 +123,15 @@ impl Order {
             takings: 0,
             // A quote never takes, so it never waits.
             has_entered: ticket.is_quote,
+            waiting_since: Duration::ZERO,
+            held_back_until: Duration::ZERO,
+            is_late: false,
             is_announced: false,
             is_parked: false,
             is_suspended: false,
             is_triggered: false,
             is_triggering: false,
+            trigger_rank: None,
             replacements: 0,
             held_until: Time::default(),
             ending: None,
@@ -174,7 +187,12 @@ impl Order {
 
     pub fn cancel(&mut self) {
         self.is_cancelled = true;
-        self.ending = self.ending.or(Some(Cause::Cancelled));
+        self.end(Cause::Cancelled);
+    }
+
+    /// Its first cause stays, unless that is `Dust`, which holds only if the log takes its fills.
+    pub fn end(&mut self, cause: Cause) {
+        self.ending = self.ending.filter(|first| *first != Cause::Dust).or(Some(cause));
     }
 
     pub fn forget_statements(&mut self) {

@@ -3,10 +3,14 @@
 use veil_market::{
     Cause, Kind, MAKER, MATCH_FILLS_MAX, MakerFill, Meeting, Offer, RowId, Rules, TAKER,
 };
-use veil_protocol::Fee;
+use veil_protocol::{Fee, Price};
 
 use crate::book::Book;
 use crate::order::{Order, Usage};
+use crate::queue::{Listing, Stage, Weight};
+
+/// Rounding may cost a quote at most one part in this many of a fill, as it may any order's total.
+const ROUNDING_PARTS: u128 = 10_000;
 
 /// What a plan takes the unjudged `Open`s to have done. Any mix of verdicts lies between the first
 /// two, so a plan that is the same under both is the same under all.
@@ -15,7 +19,7 @@ enum View {
     AllOpen,
     NoneOpen,
     /// For a confirmed taker. The orders that are still unconfirmed came after it, so it meets none
-    /// of them. But an order that one of them replaces may have ended already.
+    /// of them. But an order that one of them replaces may have ended already, so it waits to hear.
     Confirmed,
 }
 
@@ -23,7 +27,7 @@ pub struct Plan {
     /// Each with what it uses of its maker.
     pub fills: Vec<(MakerFill, Usage)>,
     pub taker_usage: Usage,
-    /// The makers whose remainders no whole amounts fit.
+    /// The makers whose remainders no whole amounts fit, or that do not cover the taker's fee.
     pub dropped: Vec<(RowId, Cause)>,
     pub end: End,
     /// Whether the taker, or a maker that it reaches, has fills in flight with an unconfirmed taker.
@@ -40,16 +44,22 @@ pub enum End {
     Stopped(Cause, RowId),
     /// One command holds no more fills.
     Cut,
+    /// It has reached the price of this order, which is briefly away.
+    Awaits(RowId),
 }
 
 impl Plan {
     fn whole_or_none(mut self, taker: &Order) -> Self {
         if self.taker_usage.size < taker.ticket.order.size {
+            self.dropped.retain(|(id, _)| self.fills.iter().all(|(fill, _)| fill.maker != *id));
             self.fills.clear();
             self.taker_usage = Usage::default();
-            if matches!(self.end, End::UsedUp | End::Cut) {
-                self.end = End::Unmatched;
-            }
+            self.end = match self.end {
+                End::UsedUp | End::Cut => End::Unmatched,
+                // All of it is left, and `Dust` would say that it is filled.
+                End::Stopped(Cause::Dust, maker) => End::Stopped(Cause::Indivisible, maker),
+                end => end,
+            };
         }
         self
     }
@@ -75,14 +85,18 @@ impl View {
 impl Book {
     /// The taker's plan, if no verdict that is still to come can change it.
     pub(crate) fn certain_plan(&self, taker: &Order) -> Option<Plan> {
+        let waits =
+            taker.ticket.order.kind != Kind::PostOnly && self.hindrance(taker.pair()).is_none();
+        let walk = |view| self.walk(taker, view, waits);
         let plan = match taker.unconfirmed {
             // Only an order that enters again can find a match ahead of it that may be false.
-            None => Some(self.walk(taker, View::Confirmed)).filter(|plan| !plan.meets_speculation),
+            None => Some(walk(View::Confirmed)).filter(|plan| !plan.meets_speculation),
             // Only one match of a false taker can be undone.
             Some(state) if state.matched_by.is_some() => None,
-            // An order that may be false must not end another.
-            Some(_) => Some(self.walk(taker, View::AllOpen)).filter(|plan| {
-                plan.dropped.is_empty() && plan.agrees(&self.walk(taker, View::NoneOpen))
+            // An order that may be false must not end another, or give one up.
+            Some(_) => Some(walk(View::AllOpen)).filter(|plan| {
+                let is_alone = plan.dropped.is_empty() && !matches!(plan.end, End::Awaits(_));
+                is_alone && plan.agrees(&walk(View::NoneOpen))
             }),
         };
         // This comes last, as an order that both views kill may fill under a mix of verdicts.
@@ -93,27 +107,53 @@ impl Book {
     pub(crate) fn reason_to_turn_away(&self, order: &Order) -> Option<Cause> {
         let enters = order.has_price() && order.awaits_stop().is_none();
         let plan = (enters && self.queues.contains_key(&order.pair()))
-            .then(|| self.walk(order, View::AllOpen))?;
+            .then(|| self.walk(order, View::AllOpen, false))?;
         let End::Stopped(cause, _) = plan.end else { return None };
         let lacks_only_fees =
             cause == Cause::WouldTake && order.ticket.order.kind != Kind::PostOnly;
         (plan.fills.is_empty() && !lacks_only_fees).then_some(cause)
     }
 
-    fn walk(&self, taker: &Order, view: View) -> Plan {
+    /// The best absent price that `taker` would trade with. Two absent orders that both wait to enter
+    /// must not wait for each other.
+    fn awaited_by(&self, taker: &Order) -> Option<&Listing> {
+        let listing = taker.listing();
+        let is_entering = |id| {
+            let waits = |order: &Order| matches!(order.stage, Stage::Waiting(_));
+            self.absences.contains_key(&id)
+                && self.orders.get(&id).is_some_and(|order| waits(order))
+        };
+        self.absent(taker.pair(), 1 - taker.side(), Weight::Awaited)
+            .take_while(|absent| listing.crosses(absent))
+            .find(|absent| !(is_entering(taker.id) && is_entering(absent.id)))
+    }
+
+    /// If the taker `waits`, its plan ends at the first order that is briefly away.
+    fn walk(&self, taker: &Order, view: View, waits: bool) -> Plan {
+        let awaited = self.awaited_by(taker).filter(|_| waits);
         let queue = &self.queues[&taker.pair()];
         let listing = taker.listing();
         let mut plan = Plan {
             fills: Vec::new(),
             taker_usage: Usage::default(),
             dropped: Vec::new(),
-            end: End::Unmatched,
+            end: awaited.map_or(End::Unmatched, |absent| End::Awaits(absent.id)),
             meets_speculation: taker.speculated.fills > 0,
         };
         for listed in
             queue.listed[1 - taker.side()].iter().take_while(|other| listing.crosses(other))
         {
             let maker = &self.orders[&listed.id];
+            // An order with no fees ends at any maker, and is signed again the sooner.
+            if awaited.is_some_and(|absent| absent < listed)
+                && taker.ticket.max_fee >= self.chain.fee
+            {
+                break;
+            }
+            if waits && view == View::Confirmed && maker.is_confirmed() && !maker.is_firm() {
+                plan.end = End::Awaits(maker.id);
+                break;
+            }
             let Some(maker_used) = view.usage_of(maker) else { continue };
             plan.meets_speculation |= maker.speculated.fills > 0;
             if let Some(end) = self.meet(&mut plan, taker, maker, maker_used, &queue.rules) {
@@ -145,10 +185,10 @@ impl Book {
                 return Some(End::Cut);
             }
             let offers = [offer(maker, maker_used), offer(taker, taker_used)];
-            let meeting = Meeting::of(offers, maker.listing().wants);
+            let meeting = meeting(maker, offers);
             let gives = match meeting.gives {
                 Some(gives) if gives[MAKER] >= fee || !taker.ticket.pays_from_proceeds() => gives,
-                None if meeting.smaller == MAKER => {
+                _ if meeting.smaller == MAKER => {
                     plan.dropped.push((maker.id, maker.too_small(maker_used)));
                     return None;
                 }
@@ -182,6 +222,23 @@ impl Book {
             (fees > ticket.fee_budget).then_some(Cause::OutOfFees)
         }
     }
+}
+
+/// A quote's signed limit leaves room for rounding, which must not move a fill off its stated price.
+fn meeting(maker: &Order, mut offers: [Offer; 2]) -> Meeting {
+    let wants = maker.listing().wants;
+    let stated = Price { give: wants.lot(), get: wants.lot_value() };
+    let is_near = |gives: [u64; 2]| {
+        let owed = u128::from(gives[MAKER]) * u128::from(stated.get);
+        let short = owed.saturating_sub(u128::from(gives[TAKER]) * u128::from(stated.give));
+        short < stated.give.max(stated.get).into() && short <= owed / ROUNDING_PARTS
+    };
+    let meeting = Meeting::of(offers, wants);
+    if !maker.ticket.is_quote || meeting.gives.is_none_or(is_near) {
+        return meeting;
+    }
+    offers[MAKER].limit = stated;
+    Meeting::of(offers, wants)
 }
 
 fn offer(order: &Order, used: Usage) -> Offer {

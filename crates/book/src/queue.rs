@@ -1,8 +1,9 @@
 //! The orders of one market, in the order in which they are served.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
-use veil_market::{Pair, Prices, Rate, RowId, Rules, Time};
+use veil_market::{Cause, OffBook, Pair, Prices, Rate, RowId, Rules};
 
 /// Among orders at one price, the lesser rank goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -32,12 +33,72 @@ pub enum Stage {
     Stop(Listing),
 }
 
-/// A listing that has just left the book, and counts for stops `until` then.
+/// Why an order is off the book.
+#[derive(Clone, Copy)]
+pub enum Off {
+    Ending(Cause),
+    Suspended,
+    Expiring,
+    /// The log's fills have used it up.
+    Traded,
+    /// Fills have used it up, but the log may yet refuse some.
+    Trading,
+    /// Its trader's timer is about to fire.
+    TimingOut,
+    /// A quote whose owner has not stated it to this leader.
+    Unstated,
+    /// A quote whose setting does not stand for this reason, or that its owner has withdrawn.
+    Unset(Option<OffBook>),
+    /// Its guard has not been heard in this term.
+    Unguarded,
+    /// A sweep or a timer is in flight, which may end it.
+    Paused,
+    /// A fill has overtaken its replacement.
+    Held,
+    /// It would trade, and no trades are taken.
+    Parked,
+    /// A stop that has no row yet.
+    Unconfirmed,
+}
+
+/// Whether a price that has left the book is to come back.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Outlook {
+    /// It waits only for the exchange.
+    Due,
+    /// It waits for its owner, or for a verdict.
+    Awaited,
+    /// Its owner has taken it away, perhaps to sign it anew.
+    Withdrawn,
+    /// It is unlikely to.
+    Left,
+    Gone,
+}
+
+/// Whom an absence holds back.
+#[derive(Clone, Copy)]
+pub enum Weight {
+    /// Takers and stops.
+    Awaited,
+    /// Stops, as takers have waited all that they may.
+    Late,
+    /// Stops, and only briefly.
+    Left,
+}
+
+/// A price that has left the book, and still counts. Its times are readings of the book's watch.
+#[derive(Clone, Copy)]
 pub struct Absence {
     pub pair: Pair,
     pub side: usize,
+    /// It has the id of the row that is to bring the price back, which may not have opened yet.
     pub listing: Listing,
-    pub until: Time,
+    pub outlook: Outlook,
+    pub since: Duration,
+    /// Whether a taker has given up waiting for it.
+    pub is_passed: bool,
+    /// The weight under which its queue has it, and when that changes.
+    pub filed: (Weight, Duration),
 }
 
 pub struct Queue {
@@ -45,8 +106,12 @@ pub struct Queue {
     pub waiting: BTreeMap<u64, RowId>,
     /// The orders that give the lesser asset, and those that give the greater.
     pub listed: [BTreeSet<Listing>; 2],
-    /// The prices that have just left, and still count for stops.
-    pub absent: [BTreeSet<Listing>; 2],
+    /// The absent prices of each side, by their [`Weight`].
+    pub absent: [[BTreeSet<Listing>; 3]; 2],
+    /// When its takers last began a long wait for one of those.
+    pub long_wait: Option<Duration>,
+    /// Whether the first waiting order still waits for an absent one, and is out of patience.
+    pub is_overdue: bool,
     pub stops: [BTreeSet<Listing>; 2],
     /// The prices that were last given out.
     pub shown: Prices,
@@ -91,6 +156,8 @@ impl Queue {
             waiting: BTreeMap::new(),
             listed: Default::default(),
             absent: Default::default(),
+            long_wait: None,
+            is_overdue: false,
             stops: Default::default(),
             shown: Prices::default(),
             is_unshown: false,
@@ -130,7 +197,7 @@ impl Queue {
     }
 
     pub fn is_empty(&self) -> bool {
-        let mut sides = self.listed.iter().chain(&self.absent).chain(&self.stops);
+        let mut sides = self.listed.iter().chain(self.absent.iter().flatten()).chain(&self.stops);
         self.waiting.is_empty() && sides.all(BTreeSet::is_empty)
     }
 }

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, LimitOrder, Open, Pair,
-    REQUEST_IDS_MAX, Request, RowId, SignedRequest, Ticket, Time, ToExchange,
+    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, LimitOrder, Open,
+    Pair, REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
 };
 use veil_protocol::{PublicKey, TicketHash};
 
@@ -30,7 +30,14 @@ impl Book {
                 let (ticket_hash, fills_max) = (open.ticket_hash(), open.fills_max());
                 self.open(open, ticket_hash, fills_max);
             }
-            ToExchange::Set(set) if leading == Some(set.term) => self.set(trader, set),
+            ToExchange::Set(set) if leading == Some(set.term) => {
+                // Others may have traded past its price, so it must not come back as if it had stood.
+                let id = RowId::of(&trader, set.id);
+                if self.orders.get(&id).is_some_and(|order| order.is_late) {
+                    self.end(id, Cause::Disconnected);
+                }
+                self.set(trader, set)
+            }
             ToExchange::Present { guard, term, until } if leading == Some(term) => {
                 self.note_presence(trader, guard, until)
             }
@@ -41,6 +48,13 @@ impl Book {
             _ => self.notices.push((trader, FromExchange::Leading(leading))),
         }
         self.run();
+    }
+
+    /// Takes a `Set` from the delegate of one of `trader`'s mandates. A mandate may be off the book
+    /// for any time, so it is never late.
+    pub fn receive_delegated(&mut self, trader: PublicKey, set: Set) {
+        self.change(RowId::of(&trader, set.id), |order| order.is_late = false);
+        self.receive(trader, ToExchange::Set(set));
     }
 
     /// Turns an `Open` away without matching it, as one whose signature there is no time to check.
@@ -126,6 +140,9 @@ impl Book {
         let replaces = ticket.replaces.map(|old| RowId::of(&ticket.trader, old));
         let replaces = replaces.filter(|old| self.orders.contains_key(old));
         if let Some(old) = replaces {
+            if self.is_wanted_now(&self.orders[&old]) {
+                return self.decline(&ticket, Decline::Overtaken);
+            }
             if let Some(cause) = self.reason_to_turn_away(&order) {
                 return self.decline(&ticket, Decline::TurnedAway(cause));
             }

@@ -1,11 +1,11 @@
 //! Works out each order's stage from its facts.
 
-use veil_market::{Cause, Command, FromExchange, OffBook, RowId, Rules, Time};
+use veil_market::{Cause, Command, FromExchange, OffBook, RowId, Rules, Setting, Time};
 use veil_protocol::PublicKey;
 
 use crate::book::{Alarm, Book};
 use crate::order::Order;
-use crate::queue::{Listing, Queue, Stage};
+use crate::queue::{Listing, Off, Outlook, Stage};
 use crate::term::Pending;
 use crate::trader::DEADLINE_MARGIN;
 
@@ -17,6 +17,7 @@ impl Book {
     }
 
     pub(crate) fn set_time(&mut self, now: Time) {
+        self.run_watch(now);
         self.now = self.now.max(now);
         while let Some(&(time, alarm)) = self.alarms.first()
             && time <= self.now
@@ -25,7 +26,7 @@ impl Book {
             match alarm {
                 Alarm::Order(id) => self.change(id, |order| order.alarm = Time::NEVER),
                 Alarm::Trader(key) => self.review_trader(key),
-                Alarm::Absence(id) => self.end_absence(id),
+                Alarm::Tick => self.tick(),
                 Alarm::Markets => self.unmatched.extend(self.queues.keys()),
             }
         }
@@ -85,9 +86,9 @@ impl Book {
         }
     }
 
-    /// Decides that an order must end. Its first cause stays.
+    /// Decides that an order must end.
     pub(crate) fn end(&mut self, id: RowId, cause: Cause) {
-        self.change(id, |order| order.ending = order.ending.or(Some(cause)));
+        self.change(id, |order| order.end(cause));
     }
 
     /// Moves each marked order to where its facts put it.
@@ -108,19 +109,17 @@ impl Book {
         if order.statement.is_some_and(|statement| statement.until <= self.now) {
             return self.take_off_book(id, OffBook::Expired);
         }
+        if order.ending == Some(Cause::Dust) && order.too_small(order.committed()) != Cause::Dust {
+            // The log has refused the fills that would have left only dust.
+            return self.change(id, |order| order.ending = None);
+        }
         match self.reason_to_end(order, &rules) {
             Some(Cause::Dust | Cause::Indivisible | Cause::BelowLeast) if order.ticket.is_quote => {
                 self.take_off_book(id, OffBook::TooSmall)
             }
             Some(cause) => self.close(id, cause),
             None => {
-                let stage = self.due_stage(order, &rules);
-                if stage == order.stage {
-                    // It may have become firm without moving.
-                    self.touch(order.pair());
-                } else {
-                    self.move_to(id, stage);
-                }
+                self.place(id, self.due_stage(order, &rules));
                 self.set_alarm(id);
                 self.announce(id);
             }
@@ -131,7 +130,8 @@ impl Book {
         let are_guards_due = self.leadership.as_ref().is_some_and(|led| led.guards_due <= self.now);
         let would_rest = order.has_entered && !order.is_immediate() && order.has_price();
         if order.ending.is_some() {
-            order.ending
+            // Its owner reads `Dust` as filled, so that waits for the verdicts on its fills.
+            order.ending.filter(|cause| *cause != Cause::Dust || !order.has_fills_in_flight())
         } else if are_guards_due && !self.is_guard_present(order) {
             Some(Cause::Disconnected)
         } else if would_rest && !order.has_fills_in_flight() {
@@ -141,35 +141,60 @@ impl Book {
         }
     }
 
-    fn due_stage(&self, order: &Order, rules: &Rules) -> Stage {
-        let used = order.committed();
-        if !self.is_free_to_trade(order) || order.room(used) == 0 {
-            Stage::Off
+    fn due_stage(&self, order: &Order, rules: &Rules) -> Result<Stage, Off> {
+        if let Some(reason) = self.reason_to_be_off(order, rules) {
+            Err(reason)
         } else if let Some(stop) = order.awaits_stop() {
             let listing = Listing { wants: order.wants_at(stop).inverse(), ..order.listing() };
-            if order.is_confirmed() { Stage::Stop(listing) } else { Stage::Off }
+            order.is_confirmed().then_some(Stage::Stop(listing)).ok_or(Off::Unconfirmed)
         } else if order.is_immediate() || !order.has_entered {
-            match order.stage {
+            Ok(match order.stage {
                 Stage::Waiting(turn) => Stage::Waiting(turn),
                 _ => Stage::Waiting(self.last_turn + 1),
-            }
-        } else if order.unfit_remainder(used, rules).is_some() {
-            Stage::Off
+            })
         } else {
-            Stage::Listed(order.listing())
+            Ok(Stage::Listed(order.listing()))
         }
     }
 
-    fn is_free_to_trade(&self, order: &Order) -> bool {
+    /// The reasons that last the longest come first.
+    fn reason_to_be_off(&self, order: &Order, rules: &Rules) -> Option<Off> {
         let trader = &self.traders[&order.ticket.trader];
-        let is_in_time = order.held_until <= self.now && self.now < last_match(order);
-        order.has_price()
-            && is_in_time
-            && !order.is_suspended
-            && !order.is_parked
-            && !trader.is_timing_out
-            && !trader.is_paused_in(order.pair())
-            && self.is_guard_present(order)
+        let rests = order.has_entered && !order.is_immediate();
+        let is_used_up =
+            |used| order.room(used) == 0 || (rests && order.unfit_remainder(used, rules).is_some());
+        let used = order.committed();
+        Some(if order.is_suspended {
+            Off::Suspended
+        } else if last_match(order) <= self.now {
+            Off::Expiring
+        } else if order.is_unstated_quote() {
+            Off::Unstated
+        } else if !order.has_price() {
+            let has_traded = |setting: Setting| (1..=order.logged.size).contains(&setting.total);
+            if order.setting.is_some_and(has_traded) {
+                Off::Traded
+            } else {
+                Off::Unset(order.off_book)
+            }
+        } else if order.takings > 0 && order.room(used) == 0 && used.size < order.ticket.order.size
+        {
+            Off::Ending(Cause::OutOfSteps)
+        } else if is_used_up(used) || order.ending == Some(Cause::Dust) {
+            if order.has_fills_in_flight() { Off::Trading } else { Off::Traded }
+        } else if trader.is_timing_out {
+            Off::TimingOut
+        } else if !self.is_guard_present(order) {
+            Off::Unguarded
+        } else if order.held_until > self.now {
+            Off::Held
+        } else if trader.is_paused_in(order.pair()) {
+            Off::Paused
+        } else if order.is_parked {
+            Off::Parked
+        } else {
+            return None;
+        })
     }
 
     pub(crate) fn is_guard_present(&self, order: &Order) -> bool {
@@ -179,7 +204,7 @@ impl Book {
 
     /// Takes the order off the book for good, and has the log end it unless that is under way.
     fn close(&mut self, id: RowId, cause: Cause) {
-        self.move_to(id, Stage::Off);
+        self.place(id, Err(Off::Ending(cause)));
         let Some(order) = self.orders.get_mut(&id) else { return };
         order.ending = Some(cause);
         self.tended.insert(id);
@@ -191,22 +216,32 @@ impl Book {
         }
     }
 
-    pub(crate) fn move_to(&mut self, id: RowId, stage: Stage) {
-        let Some(order) = self.orders.get_mut(&id).filter(|order| order.stage != stage) else {
-            return;
-        };
+    /// Moves an order to its `due` stage, or off the book, and says whether its price still counts.
+    fn place(&mut self, id: RowId, due: Result<Stage, Off>) {
+        match due {
+            Ok(stage) if stage.shown().is_some() => _ = self.end_absence(id),
+            Ok(_) if self.orders[&id].is_confirmed() => self.note_absence(id, Outlook::Due),
+            Err(reason) if self.orders[&id].is_confirmed() => {
+                self.note_absence(id, self.outlook(&self.orders[&id], reason));
+            }
+            // An order that may be false moves no price.
+            _ => {}
+        }
+        self.move_to(id, due.unwrap_or(Stage::Off));
+    }
+
+    fn move_to(&mut self, id: RowId, stage: Stage) {
+        let Some(order) = self.orders.get_mut(&id) else { return };
         let from = std::mem::replace(&mut order.stage, stage);
-        let pair = order.pair();
-        let side = order.side();
-        if let Stage::Waiting(turn) = stage {
-            self.last_turn = self.last_turn.max(turn);
+        let (pair, side) = (order.pair(), order.side());
+        if from != stage {
+            if let Stage::Waiting(turn) = stage {
+                order.waiting_since = self.watch.reading;
+                self.last_turn = self.last_turn.max(turn);
+            }
+            self.queue_of(pair).shift(id, side, from, stage);
         }
-        if !self.queues.contains_key(&pair) {
-            let rules = self.rules(pair).expect("only an order of a known market has a stage");
-            self.queues.insert(pair, Queue::new(rules));
-        }
-        self.queues.get_mut(&pair).expect("it was just made").shift(id, side, from, stage);
-        self.track_absence(id, from, stage);
+        // It may have become firm without moving.
         self.touch(pair);
     }
 

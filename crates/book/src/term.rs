@@ -36,8 +36,6 @@ pub struct Leadership {
     pub term: Term,
     /// Nothing is matched before then.
     pub matches_from: Time,
-    /// No stop is triggered before then.
-    pub triggers_from: Time,
     /// The orders of a guard that has not been heard by then are closed.
     pub guards_due: Time,
     /// The number of the first of `pending`.
@@ -54,7 +52,6 @@ impl Leadership {
         Self {
             term,
             matches_from: now,
-            triggers_from: now,
             guards_due: now,
             judged: 0,
             pending: VecDeque::new(),
@@ -74,6 +71,10 @@ impl Leadership {
         self.unsent.push(command);
         self.pending.push_back(pending);
         self.judged + self.pending.len() as u64 - 1
+    }
+
+    pub fn awaits_verdict(&self) -> bool {
+        !self.pending.is_empty()
     }
 
     /// The commands that have not been sent, and the number of the first.

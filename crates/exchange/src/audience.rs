@@ -8,7 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use veil_api::trading::Rejection;
-use veil_market::{FromExchange, GuardId, Mandate};
+use veil_market::{FromExchange, GuardId, Mandate, Time};
 use veil_protocol::PublicKey;
 use veil_rpc::Unsent;
 
@@ -83,12 +83,14 @@ impl Audience {
         seats.filter(|seat| seat.is_on(outbox)).for_each(|seat| seat.guard = Some(guard));
     }
 
-    pub fn tell(&self, messages: impl IntoIterator<Item = (PublicKey, FromExchange)>) {
+    /// `now` is the log's time. A later order may have the id of a mandate that has expired.
+    pub fn tell(&self, messages: impl IntoIterator<Item = (PublicKey, FromExchange)>, now: Time) {
         let traders = self.0.lock();
         for (trader, message) in messages {
             let Some(seats) = traders.get(&trader) else { continue };
             for (seat, message) in seats.iter().zip(std::iter::repeat_n(message, seats.len())) {
-                if seat.mandate.as_ref().is_none_or(|mandate| mandate.shows(&message)) {
+                let shows = |mandate: &Mandate| now < mandate.expiry && mandate.shows(&message);
+                if seat.mandate.as_deref().is_none_or(shows) {
                     seat.outbox.push(Outgoing::Item(seat.number, message));
                 }
             }

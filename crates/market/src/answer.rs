@@ -104,7 +104,9 @@ pub enum Cause {
     FeeRaised,
     #[error("the market is halted")]
     Halted,
-    #[error("its session had cancel on disconnect, and fell silent or closed")]
+    #[error(
+        "its session fell silent or closed, with cancel on disconnect or while its price was awaited"
+    )]
     Disconnected,
     #[error("the operator was refusing trades")]
     Unavailable,

@@ -180,3 +180,31 @@ fn a_cancel_that_overtakes_its_order_holds_through_an_image() {
     scene.place(scene.maker(1, Sell, 5, 10));
     assert_eq!(scene.log.declined[&OrderId(1)], Decline::Cancelled);
 }
+
+#[test]
+fn a_leader_that_was_paused_forgets_what_it_decided_as_it_woke() {
+    let mut scene = guarded();
+    scene.wait(6000);
+    for member in [1, 0] {
+        scene.elect(member);
+        be_present(&mut scene, 4000);
+        scene.settle();
+        assert_eq!((scene.prices()[1], scene.cause(1)), (Some(10), None));
+    }
+}
+
+#[test]
+fn a_triggered_stop_is_the_taker_at_a_new_leader_too() {
+    for is_reset in [false, true] {
+        let mut scene = Scene::new();
+        scene.place(Ticket { stop: Some(rate(20)), ..scene.limit(1, Buy, 1, 30) });
+        scene.open(scene.maker(2, Sell, 5, 20));
+        (0..2).for_each(|_| scene.judge(1));
+        if is_reset {
+            scene.books[1].reset(&scene.log.image());
+        }
+        scene.elect(1);
+        scene.settle();
+        assert_eq!(scene.log.trades, [(2, 1, 1, 20)]);
+    }
+}

@@ -22,6 +22,8 @@ pub struct Log {
     pub false_orders: BTreeMap<OrderId, Decline>,
     /// The rows whose next fill it refuses, as if their notes were gone.
     pub spoiled: BTreeSet<RowId>,
+    /// The requests that it has taken before, and so ignores.
+    pub replays: Vec<Request>,
     /// The maker and the taker of each fill, and what each gave.
     pub trades: Vec<(u64, u64, u64, u64)>,
     /// The fills between two open rows that broke their terms. An honest exchange makes none.
@@ -42,6 +44,7 @@ impl Log {
             declined: BTreeMap::new(),
             false_orders: BTreeMap::new(),
             spoiled: BTreeSet::new(),
+            replays: Vec::new(),
             trades: Vec::new(),
             bad_fills: 0,
             refused_fills: 0,
@@ -94,6 +97,7 @@ impl Log {
         }
         match command {
             Command::Open(open) => self.open(open),
+            Command::Request(signed) if self.replays.contains(&signed.request) => {}
             Command::Request(signed) => self.request(&signed.request),
             Command::Match { taker, fills } => fills.iter().for_each(|fill| self.fill(taker, fill)),
             Command::Close { row, cause } => self.end(*row, *cause),
@@ -187,6 +191,7 @@ impl Log {
         let is_asked = |row: &Row| match &request.ask {
             Ask::Cancel(ids) => ids.contains(&row.ticket.id),
             Ask::Sweep(scope) => scope.is_none_or(|pair| pair == row.ticket.order.market.pair()),
+            Ask::Timer { deadline, .. } => deadline.is_some_and(|deadline| deadline <= self.time),
             _ => false,
         };
         let rows = self.rows.iter().filter(|(_, row)| row.ticket.trader == request.trader);

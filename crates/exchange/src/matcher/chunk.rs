@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use tokio::sync::OwnedSemaphorePermit;
-use veil_market::{Decline, GuardId, Ticket, ToExchange};
+use veil_market::{Decline, GuardId, Set, Ticket, ToExchange};
 use veil_protocol::PublicKey;
 use veil_rpc::Client;
 
@@ -33,6 +33,8 @@ pub enum Verdict {
         /// It is past its client's rate limit, and goes on only if it ends an order.
         is_over_limit: bool,
     },
+    /// It is from the delegate of a mandate.
+    Delegated(Set),
     Declined(Box<Ticket>, Decline),
     /// The stream that kept this guard present has closed.
     Gone(GuardId),

@@ -62,6 +62,7 @@ impl Matcher {
                 return Err(Rejection::Overloaded);
             }
             (Verdict::Declined(ticket, reason), _) => self.book.decline(&ticket, reason),
+            (Verdict::Delegated(set), _) => self.book.receive_delegated(trader, set),
             (Verdict::Sound { message, .. }, _) => self.book.receive(trader, message),
         }
         Ok(())

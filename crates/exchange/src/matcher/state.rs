@@ -17,6 +17,8 @@ use crate::shared::Shared;
 
 /// In this time a wallet finds a member that has started, and repeats the cancels that it may have lost.
 const REDISCOVERY: Duration = Duration::from_secs(2);
+/// A member that is this late for an alarm was paused, and has not heard its traders meanwhile.
+const OVERSLEPT: Duration = Duration::from_millis(50);
 
 pub struct Matcher {
     pub shared: Arc<Shared>,
@@ -61,7 +63,11 @@ impl Matcher {
     /// Only a leader has anything to do between entries.
     pub fn advance(&mut self) {
         if self.book.term().is_some() {
-            self.book.advance(self.log_time());
+            let now = self.log_time();
+            if self.book.next_alarm().is_some_and(|alarm| alarm + OVERSLEPT < now) {
+                self.book.skip_to(now);
+            }
+            self.book.advance(now);
         }
     }
 
@@ -97,7 +103,8 @@ impl Matcher {
         let is_private =
             |(_, notice): &(_, FromExchange)| !matches!(notice, FromExchange::Leading(_));
         let notices = output.notices.into_iter().filter(is_private);
-        self.shared.audience.tell(self.answers.drain(..).chain(notices));
+        let now = self.log_time();
+        self.shared.audience.tell(self.answers.drain(..).chain(notices), now);
     }
 
     fn publish(&mut self, mut prices: Vec<(Pair, Prices)>) {

@@ -77,8 +77,9 @@ async fn judge(stream: &Stream, items: Vec<Waiting>) -> Vec<Result<Checked, u64>
     let mut are_signed = are_signed.into_iter();
     // A sequencer of 0.5.0 could read nothing of a parcel that held a pin.
     let may_pin = stream.shared.began_with_pins || format_level() >= SECOND_LEVEL;
-    let judge = |Waiting { number, trader, message, is_over_limit, is_shed, .. }| {
-        let declined = match &message {
+    let judge = |item| {
+        let Waiting { number, trader, message, is_over_limit, is_shed, is_delegated, .. } = item;
+        let special = match &message {
             ToExchange::Request(_) if are_signed.next() != Some(true) => return Err(number),
             ToExchange::Open(open) => {
                 let reason =
@@ -87,12 +88,13 @@ async fn judge(stream: &Stream, items: Vec<Waiting>) -> Vec<Result<Checked, u64>
                 let reason = reason.or(is_too_new.then(|| Decline::Bad(Breach::LineTooNew.into())));
                 reason.map(|reason| Verdict::Declined(Box::new(open.ticket), reason))
             }
+            ToExchange::Set(set) if is_delegated => Some(Verdict::Delegated(*set)),
             _ => None,
         };
         Ok(Checked {
             number,
             trader,
-            verdict: declined.unwrap_or(Verdict::Sound { message, is_over_limit }),
+            verdict: special.unwrap_or(Verdict::Sound { message, is_over_limit }),
         })
     };
     items.into_iter().map(judge).collect()

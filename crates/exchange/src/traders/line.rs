@@ -28,6 +28,8 @@ pub struct Waiting {
     pub since: Instant,
     /// It is an `Open` that has waited too long, and is to be declined unchecked.
     pub is_shed: bool,
+    /// Its sender has signed in with a mandate.
+    pub is_delegated: bool,
 }
 
 pub struct Line {
@@ -197,6 +199,7 @@ mod tests {
                 is_over_limit: false,
                 since,
                 is_shed: false,
+                is_delegated: false,
             })
             .unwrap();
         }
@@ -228,6 +231,7 @@ mod tests {
                 is_over_limit: false,
                 since,
                 is_shed: false,
+                is_delegated: false,
             })
             .unwrap();
             turn(&mut line, since + Duration::from_millis(300)) == [(0, true)]

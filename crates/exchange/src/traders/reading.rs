@@ -122,6 +122,7 @@ impl Reading<'_> {
             is_over_limit,
             since: now,
             is_shed: false,
+            is_delegated: self.traders[item.trader as usize].mandate.is_some(),
         })
     }
 

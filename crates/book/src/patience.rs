@@ -1,0 +1,108 @@
+//! How long takers and stops wait for absent orders.
+//!
+//! Any trader can make absences, one after another and under new keys. So the bounds go by who waits,
+//! and not by who is absent.
+
+use std::time::Duration;
+
+use veil_market::{Pair, RowId, Time};
+
+use crate::book::{Alarm, Book};
+use crate::order::Order;
+use crate::queue::{Listing, Weight};
+
+/// Waits are looked at this often, so that no flood of messages can make the book visit every stop.
+const TICK: Duration = Duration::from_millis(20);
+/// The watch stops once the log has owed a verdict for this long.
+const LOG_SILENCE: Duration = Duration::from_millis(50);
+/// Every taker may wait this long, which is a few round trips to a desk.
+const SHORT_WAIT: Duration = Duration::from_millis(200);
+/// A market's takers wait this much longer for a slow desk, once in each period.
+const LONG_WAIT: Duration = Duration::from_secs(1);
+const LONG_WAIT_PERIOD: Duration = Duration::from_secs(5);
+/// How long absences of each weight can hold back one stop.
+const STOP_WAITS: [(Weight, Duration); 3] = [
+    (Weight::Awaited, Duration::from_secs(4)),
+    (Weight::Late, Duration::from_secs(4)),
+    (Weight::Left, Duration::from_secs(1)),
+];
+
+impl Book {
+    /// The caller has not run until `now`, so no owner could have brought an order back meanwhile.
+    pub fn skip_to(&mut self, now: Time) {
+        self.now = self.now.max(now);
+    }
+
+    /// Nor can an owner do that while the log is silent, and nobody could trade then.
+    pub(crate) fn run_watch(&mut self, now: Time) {
+        let is_owed = self.leadership.as_ref().is_some_and(|led| led.awaits_verdict());
+        let until = if is_owed { now.min(self.watch.log_heard + LOG_SILENCE) } else { now };
+        self.watch.reading += Duration::from_micros(until.0.saturating_sub(self.now.0));
+    }
+
+    pub(crate) fn keep_ticking(&mut self) {
+        if self.watch.last_tick.is_none() && !self.absences.is_empty() {
+            self.watch.last_tick = Some(self.watch.reading);
+            self.alarms.insert((self.now + TICK, Alarm::Tick));
+        }
+    }
+
+    pub(crate) fn tick(&mut self) {
+        let last_tick = self.watch.last_tick.take().expect("the alarm was set with it");
+        self.age_absences();
+        for pair in std::mem::take(&mut self.watch.holding_stops) {
+            self.charge_stops(pair, last_tick);
+            self.unmatched.insert(pair);
+        }
+        self.unmatched.append(&mut self.blocked);
+        self.keep_ticking();
+    }
+
+    /// Whether the market's `first` waiting order has waited all that it may.
+    pub(crate) fn is_out_of_patience(&mut self, pair: Pair, first: RowId) -> bool {
+        let now = self.watch.reading;
+        let order = &self.orders[&first];
+        if now < self.watch.restating_until.max(order.waiting_since + SHORT_WAIT) {
+            return false;
+        }
+        let queue = self.queue_of(pair);
+        queue.long_wait.take_if(|began| *began + LONG_WAIT_PERIOD <= now);
+        queue.is_overdue = *queue.long_wait.get_or_insert(now) + LONG_WAIT <= now;
+        queue.is_overdue
+    }
+
+    /// Whether a taker that has waited all that it may could meet `maker`. It goes before any further
+    /// replacement, so that a maker who replaces without pause can neither keep it waiting nor dodge it.
+    pub(crate) fn is_wanted_now(&self, maker: &Order) -> bool {
+        let Some(queue) = self.queues.get(&maker.pair()) else { return false };
+        let first = queue.waiting.values().next().filter(|_| queue.is_overdue);
+        first.is_some_and(|first| self.orders[first].side() != maker.side())
+    }
+
+    /// Whether an absent price keeps this `stop` from being triggered.
+    pub(crate) fn is_held_back(&self, stop: &Listing) -> bool {
+        let order = &self.orders[&stop.id];
+        let waited = order.held_back_until.saturating_sub(self.watch.reading);
+        STOP_WAITS.into_iter().any(|(weight, most)| {
+            let best = self.absent(order.pair(), 1 - order.side(), weight).next();
+            waited < most && best.is_some_and(|best| best.wants < stop.wants)
+        })
+    }
+
+    /// A stop's wait grows while only absent prices hold it back, and shrinks as fast at other times.
+    /// So a price that is away more than it is there holds no stop for long.
+    fn charge_stops(&mut self, pair: Pair, last_tick: Duration) {
+        let now = self.watch.reading;
+        if now < self.watch.restating_until || self.hindrance(pair).is_some() {
+            return;
+        }
+        for stop in Vec::from_iter([0, 1].into_iter().flat_map(|it| self.reached_stops(pair, it))) {
+            let order = self.orders.get_mut(&stop.id).expect("a stop is an order");
+            let waited = order.held_back_until.saturating_sub(last_tick) + (now - last_tick);
+            order.held_back_until = now + waited;
+            if !self.is_held_back(&stop) {
+                self.fire(stop.id);
+            }
+        }
+    }
+}

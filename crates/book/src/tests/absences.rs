@@ -1,0 +1,321 @@
+//! Invariant 7, and the bounds on what it costs others.
+
+use std::time::Duration;
+
+use veil_market::Side::{Buy, Sell};
+use veil_market::{
+    Ask, Cause, Credit, Decline, Event, GuardId, OrderId, Rules, Ticket, Timer, ToExchange,
+};
+use veil_protocol::{Fee, Unavailable};
+
+use super::log::FEE;
+use super::scene::{MARKET, Scene, rate, trader};
+
+const WORSE: u64 = 90;
+const STOP: u64 = 91;
+const TAKER: u64 = 92;
+
+type Step = fn(&mut Scene);
+
+/// Trader 1 asks 10 by the order that `best` places. Behind it rests an ask of 50, and a stop buys
+/// once the best ask is 20.
+fn market(best: Step) -> Scene {
+    let mut scene = Scene::new();
+    best(&mut scene);
+    scene.place(scene.maker(WORSE, Sell, 500, 50));
+    scene.place(Ticket { stop: Some(rate(20)), ..scene.taker(STOP, Buy, 1, 99) });
+    scene
+}
+
+fn plain(scene: &mut Scene) {
+    scene.place(scene.limit(1, Sell, 9, 10));
+}
+
+fn quote(scene: &mut Scene) {
+    scene.place(scene.quote(1, Sell, 20, 5));
+    scene.set(1, 1, 10, 9);
+}
+
+fn guarded(scene: &mut Scene) {
+    be_present(scene);
+    scene.place(Ticket { guard: Some(GuardId(7)), ..scene.maker(1, Sell, 9, 10) });
+}
+
+fn be_present(scene: &mut Scene) {
+    let term = scene.books[scene.leader].term().unwrap();
+    let until = scene.now + Duration::from_secs(4);
+    scene.send(trader(1), ToExchange::Present { guard: GuardId(7), term, until });
+}
+
+fn restate(scene: &mut Scene) {
+    scene.set(1, 9, 10, 9);
+}
+
+fn replacing(old: u64, new: Ticket) -> Ticket {
+    Ticket { trader: trader(1), replaces: Some(OrderId(old)), ..new }
+}
+
+fn overtake(scene: &mut Scene, id: u64) {
+    scene.log.false_orders.insert(OrderId(id), Decline::Overtaken);
+    scene.place(replacing(1, scene.maker(id, Sell, 9, 10)));
+}
+
+fn go_on(scene: &mut Scene) {
+    scene.place(Ticket { trader: trader(1), ..scene.limit(3, Sell, 8, 8) });
+}
+
+/// Two bids rest at 8, and the ask is to be lowered to meet them.
+fn lowered(scene: &mut Scene) -> Ticket {
+    [80, 81].into_iter().for_each(|id| scene.place(scene.maker(id, Buy, 1, 8)));
+    replacing(1, scene.limit(2, Sell, 9, 8))
+}
+
+fn halt(scene: &mut Scene, halted: bool) {
+    scene.log.push(Event::Rules(Rules { halted, ..Rules::usual(MARKET, [0, 0]) }));
+    scene.publish();
+}
+
+/// Lets the time pass, with a log that keeps up.
+fn pass(scene: &mut Scene, millis: u64) {
+    for _ in 0..millis / 10 {
+        scene.wait(10);
+        scene.settle();
+    }
+}
+
+fn has_fired(scene: &Scene) -> bool {
+    !scene.log.rows.values().any(|row| row.ticket.id.0 == STOP && !row.is_triggered)
+}
+
+fn paid_by(scene: &Scene, taker: u64) -> Option<u64> {
+    scene.log.trades.iter().find(|trade| trade.1 == taker).map(|trade| trade.3)
+}
+
+#[test]
+fn takers_and_stops_wait_for_an_order_that_is_briefly_away() {
+    let cases: [(&str, Step, Step, u64, Step); 10] = [
+        (
+            "overtaken",
+            plain,
+            |scene| overtake(scene, 2),
+            900,
+            |scene| scene.place(replacing(1, scene.maker(3, Sell, 9, 10))),
+        ),
+        (
+            "out of fees",
+            plain,
+            |scene| {
+                let new = lowered(scene);
+                scene.place(Ticket { fee_budget: FEE, ..new })
+            },
+            900,
+            go_on,
+        ),
+        (
+            "without fees",
+            plain,
+            |scene| {
+                let new = lowered(scene);
+                scene.place(Ticket { fee_budget: 0, max_fee: Fee::ZERO, ..new })
+            },
+            900,
+            go_on,
+        ),
+        (
+            "out of steps",
+            plain,
+            |scene| {
+                let new = lowered(scene);
+                scene.open_for(new, 1)
+            },
+            900,
+            go_on,
+        ),
+        (
+            "signed anew",
+            quote,
+            |scene| {
+                scene.set(1, 2, 5, 0);
+                scene.place(replacing(1, scene.quote(2, Sell, 20, 4)))
+            },
+            900,
+            |scene| scene.send(trader(1), ToExchange::Set(scene.setting(2, 1, 10, 9))),
+        ),
+        ("withdrawn", quote, |scene| scene.set(1, 2, 5, 0), 50, restate),
+        ("a quote at a new leader", quote, |scene| scene.elect(1), 3900, restate),
+        ("a guard at a new leader", guarded, |scene| scene.elect(1), 3900, be_present),
+        (
+            "resumed",
+            quote,
+            |scene| {
+                scene.log.break_era();
+                scene.elect(1);
+                pass(scene, 10_000);
+                scene.log.resume();
+                scene.publish();
+            },
+            3900,
+            restate,
+        ),
+        (
+            "a new leader in a halt",
+            quote,
+            |scene| {
+                halt(scene, true);
+                scene.elect(1);
+                scene.set(1, 2, 10, 9);
+                pass(scene, 10_000);
+                halt(scene, false);
+            },
+            3900,
+            restate,
+        ),
+    ];
+    for (name, best, leave, millis, come_back) in cases {
+        let mut scene = market(best);
+        leave(&mut scene);
+        scene.place(scene.taker(TAKER, Buy, 1, 99));
+        pass(&mut scene, millis);
+        come_back(&mut scene);
+        scene.settle();
+        assert!(matches!(paid_by(&scene, TAKER), Some(..=10)), "{name}");
+        pass(&mut scene, 2000);
+        assert!(!has_fired(&scene), "{name}");
+    }
+}
+
+#[test]
+fn they_wait_for_a_verdict_however_long_the_log_is_silent() {
+    let late_requests: [Step; 3] = [
+        |scene| scene.open(replacing(1, scene.maker(2, Sell, 9, 10))),
+        |scene| late_copy(scene, Ask::Sweep(None)),
+        |scene| late_copy(scene, Ask::Timer { name: 0, deadline: Some(scene.now) }),
+    ];
+    for send in late_requests {
+        let mut scene = market(plain);
+        // The taker reaches an order that is not confirmed, so it waits for its own verdict.
+        scene.log.false_orders.insert(OrderId(80), Decline::NoSuchNote);
+        scene.open(scene.maker(80, Sell, 1, 9));
+        scene.open(scene.taker(TAKER, Buy, 1, 99));
+        send(&mut scene);
+        scene.judge(2);
+        (0..100).for_each(|_| scene.wait(100));
+        scene.settle();
+        assert_eq!((paid_by(&scene, TAKER), has_fired(&scene)), (Some(10), false));
+    }
+}
+
+/// Sends a request of trader 1 that is older than its orders, and that the log has taken before.
+fn late_copy(scene: &mut Scene, ask: Ask) {
+    let mut signed = (*scene.request(1, ask)).clone();
+    signed.request.as_of = Default::default();
+    scene.log.replays.push(signed.request.clone());
+    scene.send(trader(1), ToExchange::Request(signed.into()));
+}
+
+#[test]
+fn a_leaders_own_pause_uses_up_nobodys_time() {
+    let mut scene = market(quote);
+    scene.elect(1);
+    scene.now = scene.now + Duration::from_secs(9);
+    scene.books[1].skip_to(scene.now);
+    pass(&mut scene, 100);
+    restate(&mut scene);
+    assert_eq!((scene.prices()[1], has_fired(&scene)), (Some(10), false));
+}
+
+#[test]
+fn a_stop_goes_by_an_order_that_only_the_exchange_keeps_off_the_book() {
+    let cases: [Step; 3] = [
+        |scene| {
+            let new = lowered(scene);
+            let refusal = Some(Unavailable::NoProvers.retry_after(Duration::ZERO));
+            scene.books[0].set_credit(Credit { opens: 9, fills: 0, refusal });
+            scene.place(new);
+        },
+        |scene| {
+            let taker = scene.taker(TAKER, Buy, 9, 10);
+            scene.log.spoiled.insert(taker.row_id());
+            scene.open(taker);
+            scene.judge(1);
+        },
+        |scene| {
+            for deadline in [Some(scene.now + Duration::from_millis(50)), None] {
+                scene.log.push(Event::Timer(Timer { trader: trader(1), name: 0, deadline }));
+                scene.publish();
+            }
+        },
+    ];
+    for (number, case) in cases.into_iter().enumerate() {
+        let mut scene = market(plain);
+        case(&mut scene);
+        pass(&mut scene, 10_000);
+        assert!(!has_fired(&scene), "case {number}");
+    }
+}
+
+#[test]
+fn a_quote_that_is_stated_too_late_ends_unless_it_is_a_mandate() {
+    for is_mandate in [false, true] {
+        let mut scene = market(quote);
+        scene.elect(1);
+        scene.place(scene.taker(TAKER, Buy, 1, 99));
+        pass(&mut scene, 4100);
+        assert_eq!((paid_by(&scene, TAKER), has_fired(&scene)), (Some(50), true));
+        let set = scene.setting(1, 2, 10, 9);
+        match is_mandate {
+            true => scene.books[1].receive_delegated(trader(1), set),
+            false => scene.send(trader(1), ToExchange::Set(set)),
+        }
+        scene.settle();
+        assert_eq!(scene.prices()[1], Some(if is_mandate { 10 } else { 50 }));
+        assert_eq!(scene.cause(1), (!is_mandate).then_some(Cause::Disconnected));
+    }
+}
+
+#[test]
+fn a_price_holds_a_stop_for_long_only_if_it_is_there_more_than_it_is_away() {
+    for (there, away, rounds, fires) in
+        [(0, 300, 5, true), (10, 60, 90, true), (60, 40, 200, false)]
+    {
+        let mut scene = market(quote);
+        for round in 1..=rounds {
+            scene.set(1, 2 * round, 5, 0);
+            pass(&mut scene, away);
+            scene.set(1, 2 * round + 1, 10, 9);
+            pass(&mut scene, there);
+            // A newer stop that is ahead of it does not shield it.
+            scene.place(Ticket { stop: Some(rate(19)), ..scene.taker(100 + round, Buy, 1, 5) });
+        }
+        assert_eq!(has_fired(&scene), fires, "{there} ms there, and {away} ms away");
+    }
+}
+
+#[test]
+fn a_maker_that_is_always_away_delays_few_takers_for_long_and_dodges_none() {
+    let mut scene = market(|scene| scene.place(scene.maker(1, Sell, 900, 10)));
+    let mut slow = 0;
+    for round in 0..200 {
+        overtake(&mut scene, 1000 + round);
+        scene.place(scene.taker(100 + round, Buy, 1, 99));
+        pass(&mut scene, 100);
+        slow += u64::from(round >= 2 && paid_by(&scene, 98 + round).is_none());
+    }
+    pass(&mut scene, 1200);
+    assert!((100..300).all(|taker| paid_by(&scene, taker) == Some(10)));
+    assert!((1..=40).contains(&slow), "{slow} takers waited for over 300 ms");
+}
+
+#[test]
+fn a_maker_that_always_has_a_replacement_in_flight_is_filled() {
+    let mut scene = market(plain);
+    scene.open(replacing(1, scene.maker(100, Sell, 9, 10)));
+    scene.open(scene.taker(TAKER, Buy, 1, 99));
+    for id in 101..230 {
+        let earlier = scene.in_flight.len();
+        scene.open(replacing(id - 1, scene.maker(id, Sell, 9, 10)));
+        scene.judge(earlier);
+        scene.wait(10);
+    }
+    assert_eq!((paid_by(&scene, TAKER), has_fired(&scene)), (Some(10), false));
+}

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use veil_market::{
     Answer, Cause, ChainTerms, Credit, Decline, Entry, Era, Event, ExchangeId, FillFault,
-    GUARD_LIFETIME, Image, MemberId, Misfit, Moment, OffBook, OrderFill, Row, RowId, Term, Time,
-    Timer,
+    GUARD_LIFETIME, Image, MemberId, Misfit, Moment, OffBook, OrderFill, Pair, Row, RowId, Term,
+    Time, Timer,
 };
 use veil_protocol::{Fee, TicketHash};
 
@@ -163,16 +163,15 @@ impl Book {
             Event::Timer(timer) => self.set_timer(timer),
             Event::Rules(rules) => {
                 let pair = rules.market.pair();
-                self.rules.insert(pair, *rules);
+                let before = self.rules.insert(pair, *rules);
                 if let Some(queue) = self.queues.get_mut(&pair) {
                     queue.rules = *rules;
                     // What is left of an order may have become too small.
                     self.marked.extend(queue.listed.iter().flatten().map(|listing| listing.id));
                 }
-                // A quote that was stated again during a halt was refused, and its desk keeps trying.
-                let halted = Some(OffBook::Misfit(Misfit::Halted));
-                let is_awaited = |order: &&Order| order.pair() == pair && order.off_book == halted;
-                self.await_orders(in_rank_order(self.tended_orders().filter(is_awaited)));
+                if before.is_some_and(|before| before.halted) && !rules.halted {
+                    self.await_halted_quotes(pair);
+                }
                 self.unpark();
                 self.touch(pair);
             }
@@ -232,6 +231,13 @@ impl Book {
             let until = self.now + REPLACEMENT_HOLD;
             self.change(RowId::of(&ticket.trader, old), |order| order.held_until = until);
         }
+    }
+
+    /// A quote that was stated again during a halt was refused, and its desk keeps trying.
+    fn await_halted_quotes(&mut self, pair: Pair) {
+        let halted = Some(OffBook::Misfit(Misfit::Halted));
+        let is_awaited = |order: &&Order| order.pair() == pair && order.off_book == halted;
+        self.await_orders(in_rank_order(self.tended_orders().filter(is_awaited)));
     }
 
     fn note_trigger(&mut self, id: RowId) {

@@ -15,6 +15,7 @@ use crate::queue::{Absence, Listing, Off, Outlook, Weight};
 /// An owner that is silent for this long has left, as the owner of a guard has.
 const AWAITED_MAX: Duration = GUARD_LIFETIME;
 /// A desk that withdraws a quote in order to sign it anew sends the replacement in this time.
+/// Takers wait no longer than the price stood, so one that only flashes up delays nobody.
 const WITHDRAWN_MAX: Duration = Duration::from_millis(100);
 /// A maker may cancel one quote and set another, which takes it a few round trips.
 const LEFT_MAX: Duration = Duration::from_secs(1);
@@ -27,7 +28,9 @@ impl Absence {
         match self.outlook {
             Outlook::Due => Some((awaited, Duration::MAX)),
             Outlook::Awaited => weighs(awaited, AWAITED_MAX),
-            Outlook::Withdrawn => weighs(awaited, WITHDRAWN_MAX).or(weighs(Weight::Left, LEFT_MAX)),
+            Outlook::Withdrawn => {
+                weighs(awaited, WITHDRAWN_MAX.min(self.stood)).or(weighs(Weight::Left, LEFT_MAX))
+            }
             Outlook::Left => weighs(Weight::Left, LEFT_MAX),
             Outlook::Gone => None,
         }
@@ -151,6 +154,7 @@ impl Book {
             listing,
             outlook: Outlook::Awaited,
             since: self.watch.reading,
+            stood: self.watch.reading - order.staged_at,
             is_passed: false,
             filed: (Weight::Left, Duration::ZERO),
         }

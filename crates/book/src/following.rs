@@ -204,7 +204,7 @@ impl Book {
         self.last_rank = self.last_rank.max(Rank::logged(row.place));
         if !self.orders[&id].is_confirmed() {
             let now = self.watch.reading;
-            self.change(id, |order| order.waiting_since = now);
+            self.change(id, |order| order.staged_at = now);
             if let Some(old) = row.ticket.replaces {
                 self.hand_absence_on(RowId::of(&row.ticket.trader, old), id);
             }

@@ -61,8 +61,8 @@ pub struct Order {
 
     /// Whether it has been matched as a taker, or need not be.
     pub has_entered: bool,
-    /// The watch's reading when it joined the waiting orders, or was confirmed there.
-    pub waiting_since: Duration,
+    /// The watch's reading when it last moved, or was confirmed.
+    pub staged_at: Duration,
     /// This is ahead of the watch by as long as absent prices have held back its stop.
     pub held_back_until: Duration,
     /// Its quote was awaited, and was not stated in time.
@@ -123,7 +123,7 @@ impl Order {
             takings: 0,
             // A quote never takes, so it never waits.
             has_entered: ticket.is_quote,
-            waiting_since: Duration::ZERO,
+            staged_at: Duration::ZERO,
             held_back_until: Duration::ZERO,
             is_late: false,
             is_announced: false,

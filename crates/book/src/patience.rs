@@ -49,7 +49,6 @@ impl Book {
 
     pub(crate) fn tick(&mut self) {
         let last_tick = self.watch.last_tick.take().expect("the alarm was set with it");
-        self.age_absences();
         for pair in std::mem::take(&mut self.watch.holding_stops) {
             self.charge_stops(pair, last_tick);
             self.unmatched.insert(pair);
@@ -62,7 +61,7 @@ impl Book {
     pub(crate) fn is_out_of_patience(&mut self, pair: Pair, first: RowId) -> bool {
         let now = self.watch.reading;
         let order = &self.orders[&first];
-        if now < self.watch.restating_until.max(order.waiting_since + SHORT_WAIT) {
+        if now < self.watch.restating_until.max(order.staged_at + SHORT_WAIT) {
             return false;
         }
         let queue = self.queue_of(pair);

@@ -95,6 +95,8 @@ pub struct Absence {
     pub listing: Listing,
     pub outlook: Outlook,
     pub since: Duration,
+    /// How long the price had been listed.
+    pub stood: Duration,
     /// Whether a taker has given up waiting for it.
     pub is_passed: bool,
     /// The weight under which its queue has it, and when that changes.

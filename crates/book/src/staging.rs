@@ -19,6 +19,7 @@ impl Book {
     pub(crate) fn set_time(&mut self, now: Time) {
         self.run_watch(now);
         self.now = self.now.max(now);
+        self.age_absences();
         while let Some(&(time, alarm)) = self.alarms.first()
             && time <= self.now
         {
@@ -235,8 +236,8 @@ impl Book {
         let from = std::mem::replace(&mut order.stage, stage);
         let (pair, side) = (order.pair(), order.side());
         if from != stage {
+            order.staged_at = self.watch.reading;
             if let Stage::Waiting(turn) = stage {
-                order.waiting_since = self.watch.reading;
                 self.last_turn = self.last_turn.max(turn);
             }
             self.queue_of(pair).shift(id, side, from, stage);

@@ -173,6 +173,7 @@ fn takers_and_stops_wait_for_an_order_that_is_briefly_away() {
     ];
     for (name, best, leave, millis, come_back) in cases {
         let mut scene = market(best);
+        pass(&mut scene, 100);
         leave(&mut scene);
         scene.place(scene.taker(TAKER, Buy, 1, 99));
         pass(&mut scene, millis);
@@ -211,6 +212,15 @@ fn late_copy(scene: &mut Scene, ask: Ask) {
     signed.request.as_of = Default::default();
     scene.log.replays.push(signed.request.clone());
     scene.send(trader(1), ToExchange::Request(signed.into()));
+}
+
+#[test]
+fn no_taker_waits_for_a_price_that_only_flashed_up() {
+    let mut scene = market(quote);
+    scene.set(1, 2, 5, 0);
+    scene.wait(1);
+    scene.open(scene.taker(TAKER, Buy, 1, 99));
+    assert_eq!(scene.matches_in_flight(), 1);
 }
 
 #[test]

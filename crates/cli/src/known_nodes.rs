@@ -16,6 +16,8 @@ pub(crate) struct KnownNodes {
     /// The list that was given. If its owner gives another, what was learned no longer counts.
     given: Vec<NodeUrl>,
     pub latest: Vec<NodeUrl>,
+    /// Covers `latest`. Releases up to 0.5.0 neither write nor read it.
+    checksum: Option<String>,
 }
 
 impl KnownNodes {
@@ -23,8 +25,32 @@ impl KnownNodes {
     pub fn recall(folder: &Path, given: Vec<NodeUrl>) -> Self {
         let role = given.first().map_or("node", |url| url.role().name());
         let path = Self::path_in(folder, role);
-        let stored = settings::read::<Self>(&path).ok().filter(|stored| stored.given == given);
-        Self { path, latest: stored.map_or_else(|| given.clone(), |stored| stored.latest), given }
+        let stored = Self::read(&path).unwrap_or_else(|error| {
+            tracing::warn!("starting from the configured nodes: {error:#}");
+            None
+        });
+        let stored = stored.filter(|stored| stored.given == given);
+        let latest = stored.map_or_else(|| given.clone(), |stored| stored.latest);
+        Self { path, latest, given, checksum: None }
+    }
+
+    fn read(path: &Path) -> anyhow::Result<Option<Self>> {
+        if !path.try_exists()? {
+            return Ok(None);
+        }
+        let stored = settings::read::<Self>(path)?;
+        let is_sound = stored.checksum.as_ref().is_none_or(|sum| *sum == stored.sum());
+        anyhow::ensure!(is_sound, "{} is damaged", path.display());
+        Ok(Some(stored))
+    }
+
+    fn write(&self) -> anyhow::Result<()> {
+        settings::write(&self.path, &Self { checksum: Some(self.sum()), ..self.clone() })
+    }
+
+    fn sum(&self) -> String {
+        let urls = Vec::from_iter(self.latest.iter().map(NodeUrl::to_string)).join(" ");
+        blake3::hash(urls.as_bytes()).to_string()
     }
 
     pub fn path_in(folder: &Path, role: &str) -> PathBuf {
@@ -57,7 +83,7 @@ impl KnownNodes {
         if !found.is_empty() {
             self.latest = found_first(&found, &self.latest);
             // A folder that cannot keep them is told again by the next command.
-            let _ = settings::write(&self.path, self);
+            let _ = self.write();
         }
         !found.is_empty()
     }
@@ -74,9 +100,7 @@ impl KnownNodes {
                 continue;
             }
             let known = self.clone();
-            if let Ok(Err(error)) =
-                veil_host::blocking(move || settings::write(&known.path, &known)).await
-            {
+            if let Ok(Err(error)) = veil_host::blocking(move || known.write()).await {
                 tracing::warn!("after a restart, new nodes may not be found: {error:#}");
             }
         }

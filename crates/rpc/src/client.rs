@@ -93,13 +93,16 @@ async fn connect(
         socket = timeout(CONNECT_TIMEOUT, veil_host::connect(url.address())) => socket,
         _ = moves.changed() => return Err(has_moved()),
     };
-    route.note_attempt(!matches!(socket, Ok(Ok(_))));
-    let socket = Counted::new(socket??, traffic.clone());
+    let socket = socket.map_err(io::Error::from).flatten();
+    let socket = Counted::new(socket.inspect_err(|_| route.note_attempt(true))?, traffic.clone());
     let contents = OptionFuture::from(own.clone().map(TlsFiles::current)).await;
     let tls = tls::connector(url.authority(), contents.map(|own| own.chain_and_key()))
         .map_err(io::Error::other)?;
     let name = ServerName::try_from(url.role().certificate_name()).map_err(io::Error::other)?;
-    let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await??;
+    let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await;
+    // Something else may have taken the address of a node that has moved or left.
+    route.note_attempt(!matches!(stream, Ok(Ok(_))));
+    let stream = stream??;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
     let judge = own.map_or(Judge::Client(url.authority()), Judge::Node);
     let peer = Peer::admit(judge, chain).await?;

@@ -126,7 +126,24 @@ impl Follower {
                 known.clone_from(member);
             }
         }
+        self.mark_unstarted(&members);
         self.follow();
+    }
+
+    /// A group hears of a new ledger replica only once that has started. So if every member has its route,
+    /// any other route leads to one that is still to join.
+    fn mark_unstarted(&mut self, members: &[&Member]) {
+        let mut seated = members.iter().filter(|member| member.stage() != Stage::Left).peekable();
+        let is_complete = seated.peek().is_some()
+            && seated.all(|member| self.taken().any(|route| leads_to(route, member)));
+        if !self.is_wary || self.routes[0].0.url().role() != Role::Ledger || !is_complete {
+            return;
+        }
+        for (route, known) in self.routes.iter_mut().filter(|(route, _)| !route.is_vacant()) {
+            if known.stage() == Stage::Founding && !members.iter().any(|it| leads_to(route, it)) {
+                known.set_stage(Stage::Joining);
+            }
+        }
     }
 
     /// Those that have become voters since the founding, and that it does not call.
@@ -253,6 +270,18 @@ mod tests {
         wallet.routes[1].0.note_attempt(true);
         wallet.follow();
         assert_eq!(wallet.routes[1].0.url().address(), "c:1");
+    }
+
+    #[test]
+    fn a_wallet_leaves_out_a_silent_replica_of_which_the_whole_group_has_not_heard() {
+        let wallet = &mut follower(true);
+        wallet.routes[0].0.note_attempt(true);
+        wallet.learn(&["a:1", "other-name-of-b:1"].map(Member::at));
+        assert_eq!(wallet.urls.borrow().len(), 2);
+        wallet.learn(&[Member::at("a:1")]);
+        assert_eq!(wallet.urls.borrow().len(), 1);
+        let voter = Member { stage: Stage::Joined.into(), ..Member::at("b:1") };
+        assert_eq!(wallet.newcomers(std::slice::from_ref(&voter)), [&voter]);
     }
 
     #[test]

@@ -53,6 +53,17 @@ pub fn sync_dir(path: &Path) -> io::Result<()> {
     File::open(path).and_then(|dir| dir.sync_all()).map_err(at(path))
 }
 
+/// Makes durable all that any process has written to the file system that holds `dir`.
+pub fn sync_file_system(dir: &Path) -> io::Result<()> {
+    #[cfg(target_os = "linux")]
+    return File::open(dir).and_then(|dir| Ok(rustix::fs::syncfs(dir)?)).map_err(at(dir));
+    #[cfg(not(target_os = "linux"))]
+    {
+        rustix::fs::sync();
+        sync_dir(dir)
+    }
+}
+
 /// Puts a path into an error's message, for `map_err`. The standard library leaves it out.
 pub fn at(path: &Path) -> impl Fn(io::Error) -> io::Error + '_ {
     move |error| io::Error::new(error.kind(), format!("{}: {error}", path.display()))

@@ -13,7 +13,7 @@ pub type Stub = LedgerClient<Channel>;
 
 #[derive(Clone)]
 pub struct Peers {
-    members: Vec<(Route, Stub)>,
+    members: Vec<Stub>,
     own: usize,
     leadership: watch::Receiver<Leadership>,
     pub time: GroupTime,
@@ -26,9 +26,7 @@ impl Peers {
         identity: &Identity,
         leadership: watch::Receiver<Leadership>,
     ) -> Result<Self, veil_rpc::Error> {
-        let connect = |route: &Route| {
-            route.channel(Some(identity)).map(|channel| (route.clone(), Stub::new(channel)))
-        };
+        let connect = |route: &Route| route.channel(Some(identity)).map(Stub::new);
         Ok(Self {
             members: members.iter().map(connect).collect::<Result<_, _>>()?,
             own,
@@ -37,10 +35,10 @@ impl Peers {
         })
     }
 
-    /// Every member with its seat, and with `None` in this replica's place.
-    pub fn members(&self) -> Vec<(usize, Option<Stub>)> {
-        let taken = self.members.iter().enumerate().filter(|(_, (route, _))| !route.is_vacant());
-        taken.map(|(seat, (_, stub))| (seat, (seat != self.own).then(|| stub.clone()))).collect()
+    /// The member in each of `seats`, with `None` in this replica's place.
+    pub fn at(&self, seats: Vec<usize>) -> Vec<(usize, Option<Stub>)> {
+        let stub = |seat: usize| (seat != self.own).then(|| self.members[seat].clone());
+        seats.into_iter().map(|seat| (seat, stub(seat))).collect()
     }
 
     pub fn own(&self) -> usize {
@@ -76,7 +74,7 @@ impl Peers {
         let replaced =
             async { leadership.wait_for(|now| now.leader != Some(leader)).await.is_ok() };
         tokio::select! {
-            answer = call(self.members[leader].1.clone()) => match answer {
+            answer = call(self.members[leader].clone()) => match answer {
                 Ok(reply) => Ok(Response::new(reply.into_inner())),
                 Err(status) if veil_rpc::is_transient(&status) => {
                     Err(Status::unavailable(format!("from its leader: {}", status.message())))

@@ -64,11 +64,13 @@ impl Room {
     }
 
     /// Keeps the figures current. With no `reserve_mib`, a small disk gets a smaller reserve.
+    /// Only the disks and clocks of the `voters` count.
     pub async fn watch(
         &self,
         dirs: [PathBuf; 2],
         reserve_mib: Option<u64>,
         peers: &Peers,
+        voters: impl Fn() -> Vec<usize>,
         set_lacking: impl Fn(Need, bool),
     ) -> Infallible {
         loop {
@@ -81,7 +83,7 @@ impl Room {
             set_lacking(Need::Room, own < TRADES_PERCENT);
             set_lacking(Need::RoomForPosts, own < POSTS_PERCENT);
 
-            let members = peers.members();
+            let members = peers.at(voters());
             peers.time.retain(|seat| members.iter().any(|(member, _)| *member == seat));
             let leader = members.iter().position(|(member, _)| Some(*member) == peers.leader());
             let answers =

@@ -17,6 +17,7 @@ use crate::files::blocking;
 use crate::growth::Growth;
 use crate::log::{Log, READ_BYTES};
 use crate::machine_thread::MachineThread;
+use crate::memo::Memo;
 use crate::snapshot::{Snapshot, Snapshots};
 use crate::timing::Timers;
 use crate::types::{Lineup, LogId, Position, Types, to_entry, to_raft};
@@ -27,6 +28,7 @@ pub(crate) type RaftSnapshot = SnapshotOf<Types, Arc<Snapshot>>;
 pub(crate) struct Applier {
     machine: MachineThread,
     log: Log,
+    memo: Arc<Memo>,
     snapshots: Arc<Snapshots>,
     lineup: Lineup,
     applied: Option<Position>,
@@ -40,6 +42,7 @@ impl Applier {
     /// The machine must have been restored from the current snapshot.
     pub fn new(
         disk: &Disk,
+        memo: Arc<Memo>,
         growth: Arc<Growth>,
         applied_index: Arc<AtomicU64>,
     ) -> io::Result<Self> {
@@ -48,6 +51,7 @@ impl Applier {
         Ok(Self {
             machine: disk.machine.clone(),
             log: disk.log()?,
+            memo,
             snapshots: disk.snapshots.clone(),
             lineup: disk
                 .snapshots
@@ -100,6 +104,7 @@ impl RaftStateMachine<Types> for Applier {
         let mut proposers = stubs.into_iter().map(|(_, proposer)| proposer);
         let mut run = self.log.read(first..end, READ_BYTES).await?;
         while let Some(&(last, _)) = run.last() {
+            self.memo.note_applied(last)?;
             let changes = run.iter().filter_map(|(at, payload)| Some((*at, payload.membership()?)));
             self.lineup = changes.fold(self.lineup, Lineup::after);
             let entries = run.into_iter().map(to_entry).zip(&mut proposers).collect();

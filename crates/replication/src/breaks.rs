@@ -10,11 +10,10 @@
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use tokio::time::timeout;
 
 use crate::membership::{Membership, Seats};
 use crate::node::Node;
-use crate::survey::{ANSWER_TIMEOUT, Report, reporting};
+use crate::survey::{Report, reporting};
 
 /// The entry since which a majority has run, by the `reports` that a starting member has gathered.
 /// Its own has none yet, so it does not count itself.
@@ -41,7 +40,7 @@ fn has_run(report: &Report, index: u64) -> bool {
 pub(crate) async fn is_unbroken_since(node: &Node, index: u64) -> bool {
     let ask = async |member: usize| match member == node.config.member {
         true => Some(node.report()),
-        false => timeout(ANSWER_TIMEOUT, node.peers[member].report()).await.ok()?.ok(),
+        false => node.peers[member].settled_report().await,
     };
     let asked =
         node.seating().taken.iter().map(|member| ask(member).map(move |report| (member, report)));

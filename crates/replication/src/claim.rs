@@ -75,6 +75,10 @@ impl Claim {
         self.dirs.iter().try_for_each(|(dir, _)| owner::claim(dir, &self.owner))
     }
 
+    pub fn dirs(&self) -> [PathBuf; 2] {
+        self.dirs.each_ref().map(|(dir, _)| dir.clone())
+    }
+
     /// Should this fail, the locks go with the last handles.
     pub fn release(&self) {
         self.dirs.iter().for_each(|(_, lock)| drop(lock.unlock()));

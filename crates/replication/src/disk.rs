@@ -16,13 +16,15 @@ use crate::log::{Extent, Log};
 use crate::machine_thread::MachineThread;
 use crate::membership::{Membership, Seats};
 use crate::snapshot::Snapshots;
-use crate::survey::{Condition, next_reign};
+use crate::survey::{Condition, next_reign, reign_of};
 use crate::timing::Timers;
 use crate::types::{Ballot, Lineup, Payload, Position};
 use crate::{Config, Error, Inspector, StateMachine, record};
 
 /// Exists from an [amendment](crate::Amendment) until the operator has trusted the result.
 const AMENDED: &str = "amended";
+/// The ballot with which this disk was last trusted. It is no promise, and gives no trust.
+const TRUSTED: &str = "trusted";
 
 /// What is wrong with a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -89,6 +91,12 @@ impl Disk {
             Ok(seat) => seat.is_some(),
             Err(error) => return damaged(Damage::State, error),
         };
+        if seated {
+            // The data may be a copy that was put back a moment ago, and is not on the disk yet.
+            let dirs = self.claim.dirs();
+            blocking(move || dirs.iter().try_for_each(|dir| durable::sync_file_system(dir)))
+                .await?;
+        }
         if let Err(error) = self.load_snapshot().await {
             return damaged(Damage::State, error);
         }
@@ -111,7 +119,9 @@ impl Disk {
         if self.dir.join(AMENDED).try_exists()? {
             return Ok(Ok(Condition::Amended));
         }
-        Ok(Ok(match (seated, self.last() == Position::default()) {
+        // Only a member that has heard of entries stores a promise before it is seated.
+        let is_unused = self.last() == Position::default() && self.extent().ballot.is_none();
+        Ok(Ok(match (seated, is_unused) {
             (true, _) => Condition::Restarted,
             (false, true) => Condition::Blank,
             (false, false) => Condition::Lost,
@@ -161,7 +171,8 @@ impl Disk {
             let members = (Position::default(), Membership::of(self.founders).into());
             log.append_synced(vec![members]).await?;
         }
-        *self.log.lock() = Some(log);
+        *self.log.lock() = Some(log.clone());
+        log.set_membership(self.lineup().latest);
         Ok(())
     }
 
@@ -213,10 +224,32 @@ impl Disk {
         blocking(move || own.reach(era, || Some(origin))).await
     }
 
-    /// Ranks what the group does from now on above every disk that is given up for this one.
-    pub async fn begin_reign(&self, member: usize) -> io::Result<()> {
+    /// A ballot that ranks what the group then does above every disk that is given up for this one.
+    pub fn next_reign(&self, member: usize) -> Ballot {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        self.promise(next_reign(self.extent().ballot.unwrap_or_default(), member, unix_time)).await
+        next_reign(self.extent().ballot.unwrap_or_default(), member, unix_time)
+    }
+
+    pub async fn note_trusted(&self, ballot: Ballot) -> io::Result<()> {
+        let path = self.dir.join(TRUSTED);
+        blocking(move || record::write(&path, &ballot)).await
+    }
+
+    /// Joins the reign of the entry `newest`, if that began from this disk, which it has therefore not
+    /// given up. Returns whether that is news.
+    pub async fn adopt_reign(&self, newest: Position) -> io::Result<bool> {
+        let reign = reign_of(newest.term);
+        if self.log().is_err() || reign <= reign_of(self.extent().ballot.unwrap_or_default().term) {
+            return Ok(false);
+        }
+        let path = self.dir.join(TRUSTED);
+        match blocking(move || record::read::<Ballot>(&path)).await {
+            Ok(Some(ballot)) if reign_of(ballot.term) == reign => {
+                self.promise(ballot).await.map(|()| true)
+            }
+            Err(error) if !is_damage(&error) => Err(error),
+            _ => Ok(false),
+        }
     }
 
     pub async fn set_amended(&self, is_amended: bool) -> io::Result<()> {
@@ -230,6 +263,8 @@ impl Disk {
 
     /// Records that the directory holds all that it should.
     pub async fn mark_whole(&self) -> io::Result<()> {
+        // A snapshot may have brought other voters.
+        self.log()?.set_membership(self.lineup().latest);
         self.log()?.sync().await?;
         let (path, seat) = (self.dir.join(SEAT), record::encode(&self.claim.seat)?);
         blocking(move || durable::write(&path, &seat)).await
@@ -269,7 +304,7 @@ impl Disk {
 
     /// Makes `voters` the group without the earlier voters' consent, as the first entry of a new reign.
     pub async fn impose(&self, voters: Seats, member: usize) -> io::Result<()> {
-        self.begin_reign(member).await?;
+        self.promise(self.next_reign(member)).await?;
         let term = self.extent().ballot.unwrap_or_default().term;
         let at = Position { term, leader: member, index: self.last().index + 1 };
         self.log()?.append_synced(vec![(at, Membership::of(voters).into())]).await
@@ -292,5 +327,6 @@ impl Disk {
 
 fn discard_log(dir: &Path) -> io::Result<()> {
     durable::remove(&dir.join(SEAT))?;
+    durable::remove(&dir.join(TRUSTED))?;
     remove_tree(&dir.join(LOG))
 }

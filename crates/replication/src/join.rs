@@ -18,7 +18,7 @@ use crate::parting::Parting;
 use crate::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide, reign_of};
 use crate::testimony::Run;
 use crate::types::Position;
-use crate::{port, resumption};
+use crate::{port, resumption, tail};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// What an [amended](crate::Amendment) member waits for.
@@ -65,7 +65,12 @@ impl<'a> Join<'a> {
                 }
             }
             let reports = reports_in(&answers.1);
+            let newest = reports.iter().flatten().map(|report| report.last).max();
+            if disk.adopt_reign(newest.unwrap_or_default()).await? {
+                continue;
+            }
             match self.judge(answers) {
+                Ok(floor) if tail::fetch(self.node, &reports, &floor).await? => {}
                 Ok(floor) if self.end_survey(&reports).await? => break floor,
                 Ok(_) => continue,
                 Err(reason) => self.node.wait_for(reason),
@@ -78,19 +83,27 @@ impl<'a> Join<'a> {
             );
             self.node.standing.lock().condition = Condition::Lost;
             damage = Some(Damage::State);
+        } else if floor.last < self.node.memo.applied() {
+            tracing::warn!(
+                "no member's disk has all that this one applied, so they are old copies"
+            );
+            self.node.standing.lock().has_gone_back = true;
+            self.node.memo.hold_applied(!self.past.lock().is_unbroken);
         }
         if let Some(damage) = damage {
             disk.discard(damage).await?;
         }
         disk.log()?.note_syncs_in(self.node.memo.clone());
         disk.adopt_founders(floor.lineup.founders).await?;
+        self.leave_blank(&floor).await?;
         disk.promise(floor.ballot).await?;
         self.regroup(&floor).await?;
         self.node.standing.lock().floor = Some(floor.last);
         // Before the first vote, or a power cut just after founding would look like lost disks.
         self.reach(floor.last).await?;
 
-        let applier = Applier::new(disk, growth.clone(), applied_index.clone())?;
+        let applier =
+            Applier::new(disk, self.node.memo.clone(), growth.clone(), applied_index.clone())?;
         let network = Network::new(self.node);
         let settings = Arc::new(config.for_raft().validate().map_err(Error::halted)?);
         let raft = Raft::new(config.member, settings, network, disk.log()?, applier).await;
@@ -105,6 +118,19 @@ impl<'a> Join<'a> {
         if is_in_doubt && self.node.others().is_empty() && self.node.config.roster_copy.is_some() {
             sleep(port::INTERVAL).await;
         }
+    }
+
+    /// An empty member that has heard of entries must never again pass for one of a new group. After a
+    /// restart, a promise with no seat shows that. So a founder takes its seat before it promises.
+    async fn leave_blank(&self, floor: &Floor) -> io::Result<()> {
+        if floor.last == Position::default() {
+            return self.node.disk.mark_whole().await;
+        }
+        let mut standing = self.node.standing.lock();
+        if standing.condition == Condition::Blank {
+            standing.condition = Condition::Lost;
+        }
+        Ok(())
     }
 
     /// A disk that the operator trusts may be from before the last change of members.

@@ -90,6 +90,7 @@ mod standstill;
 mod status;
 mod succession;
 mod survey;
+mod tail;
 mod takeover;
 mod tenancy;
 mod testimony;
@@ -116,6 +117,7 @@ pub use replica::Replica;
 pub use resizing::remove_members;
 pub use snapshot::receive::arriving_files;
 pub use status::{Leadership, Status, status_of};
+pub use survey::ALL_EMPTY;
 pub use trust::trust_disk;
 
 /// The largest command.

@@ -105,8 +105,10 @@ impl Life {
             standing: Mutex::new(Standing {
                 condition,
                 floor: None,
+                trusted_ballot: None,
                 waiting_for,
                 is_unbroken: false,
+                has_gone_back: false,
                 running_since: None,
             }),
             leadership: Default::default(),

@@ -126,12 +126,16 @@ pub(crate) struct Seating {
     pub taken: Seats,
     /// Those that are known to have become voters, and are not leaving.
     pub established: Seats,
+    /// Those that are not on the first machine that had their seat.
+    pub moved: Seats,
 }
 
 impl Seating {
     pub fn of(members: &[Member]) -> Self {
+        let taken = Seats::at(members, |stage| stage != Stage::Left);
         Self {
-            taken: Seats::at(members, |stage| stage != Stage::Left),
+            taken,
+            moved: taken.filter(|seat| !members[seat].former.is_empty()),
             established: Seats::at(members, |stage| {
                 matches!(stage, Stage::Founding | Stage::Joined)
             }),
@@ -140,7 +144,13 @@ impl Seating {
 
     #[cfg(test)]
     pub fn founding(size: usize) -> Self {
-        Self { taken: Seats::first(size), established: Seats::first(size) }
+        Self { taken: Seats::first(size), established: Seats::first(size), moved: Seats::NONE }
+    }
+
+    /// Whether these could be the members of a new group. One that was added or moved starts empty, to
+    /// copy data that is known to have existed.
+    pub fn may_be_new(self) -> bool {
+        self.established == self.taken && self.moved.is_empty()
     }
 
     /// The voters of `logged`, with the changes that it is known to lack.

@@ -2,7 +2,7 @@
 //! is in no backup. So until the machine reboots, it tells the member's own disk from an old copy.
 
 use std::fs::{self, File};
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
@@ -22,6 +22,8 @@ const INCARNATION: &str = "incarnation";
 /// Every note is padded to this. One write within a page then replaces the last note whole, even if
 /// the process is killed during it.
 const NOTE_BYTES: usize = 512;
+/// Where the last applied entry is noted. It follows the note, which release 0.5.0 can therefore read.
+const APPLIED_OFFSET: u64 = NOTE_BYTES as u64;
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 struct Note {
@@ -55,6 +57,10 @@ pub(crate) struct Memo {
 #[derive(Default)]
 struct State {
     note: Note,
+    /// The last entry that the member has applied, in this run or else in an earlier one.
+    applied: Position,
+    /// The group is on old copies, perhaps by mistake. Its latest data must not seem to lack what they apply.
+    is_applied_held: bool,
     /// Open only while the member has forgotten nothing.
     file: Option<File>,
     /// The note is an earlier run's, and no majority has confirmed that yet.
@@ -85,15 +91,17 @@ impl Memo {
         let is_own = note.incarnations[self.member].is_some_and(|own| own.id == id);
         let fits = is_own && ballot >= note.ballot && last >= note.last;
         if fits {
-            *self.state.lock() = State { note, file: Some(file), is_claim: true };
+            let mut state = self.state.lock();
+            *state = State { note, file: Some(file), is_claim: true, ..*state };
         }
         fits
     }
 
     /// Takes up what the last run knew of the group, whichever disk this is.
     pub fn recall_group(&self) {
-        let Some((_, last)) = self.read() else { return };
-        let note = &mut self.state.lock().note;
+        let Some((file, last)) = self.read() else { return };
+        let State { note, applied, .. } = &mut *self.state.lock();
+        *applied = read_at(&file, APPLIED_OFFSET).unwrap_or_default();
         note.milestone = last.milestone;
         note.tenancy = last.tenancy;
     }
@@ -105,10 +113,8 @@ impl Memo {
         if !found.is_file() || found.uid() != data.uid() {
             return None;
         }
-        let mut file = File::options().read(true).write(true).open(path).ok()?;
-        let mut padded = [0; NOTE_BYTES];
-        file.read_exact(&mut padded).ok()?;
-        let note = record::decode(&Vec::<u8>::deserialize(&mut &padded[..]).ok()?).ok()?;
+        let file = File::options().read(true).write(true).open(path).ok()?;
+        let note = read_at(&file, 0)?;
         Some((file, note))
     }
 
@@ -127,10 +133,10 @@ impl Memo {
         let mut state = self.state.lock();
         let Note { milestone, tenancy, .. } = state.note;
         let note = Note { milestone, tenancy, ..Note::default() };
-        *state = State { note, ..State::default() };
+        *state = State { note, applied: state.applied, ..State::default() };
         state.note.incarnations[self.member] = Some(self.fresh);
         // One that is left names an incarnation that the others will not confirm.
-        let _ = self.path.as_deref().map(|path| create(path, &note));
+        let _ = self.path.as_deref().map(|path| create(path, &note, state.applied));
     }
 
     /// Starts the memo, for a member that has caught up and whose log is synced.
@@ -139,7 +145,7 @@ impl Memo {
         let (on_disk, id) = (self.incarnation_path.clone(), self.fresh.id);
         blocking(move || record::write(&on_disk, &id)).await?;
         let mut state = self.state.lock();
-        match create(path, &state.note).map_err(at(path)) {
+        match create(path, &state.note, state.applied).map_err(at(path)) {
             Ok(file) => state.file = Some(file),
             Err(error) => {
                 tracing::warn!(%error, "after a crash, this member will wait for all others")
@@ -155,6 +161,22 @@ impl Memo {
     /// The member must not answer for a sync before this has returned.
     pub fn note_sync(&self, ballot: Ballot, last: Position) -> io::Result<()> {
         self.change(|note| (note.ballot, note.last) = (ballot, last))
+    }
+
+    pub fn note_applied(&self, last: Position) -> io::Result<()> {
+        let State { applied, file, is_applied_held: false, .. } = &mut *self.state.lock() else {
+            return Ok(());
+        };
+        *applied = last;
+        file.as_ref().map_or(Ok(()), |file| write_at(file, &last, APPLIED_OFFSET))
+    }
+
+    pub fn hold_applied(&self, is_held: bool) {
+        self.state.lock().is_applied_held = is_held;
+    }
+
+    pub fn applied(&self) -> Position {
+        self.state.lock().applied
     }
 
     /// A failure to write it shows at the next sync.
@@ -224,20 +246,27 @@ impl Memo {
     fn change(&self, change: impl FnOnce(&mut Note)) -> io::Result<()> {
         let State { note, file, .. } = &mut *self.state.lock();
         change(note);
-        file.as_ref().map_or(Ok(()), |file| write(file, note))
+        file.as_ref().map_or(Ok(()), |file| write_at(file, note, 0))
     }
 }
 
-fn create(path: &Path, note: &Note) -> io::Result<File> {
+fn create(path: &Path, note: &Note, applied: Position) -> io::Result<File> {
     remove(path)?;
     let file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
-    write(&file, note).map(|()| file)
+    write_at(&file, &applied, APPLIED_OFFSET)?;
+    write_at(&file, note, 0).map(|()| file)
 }
 
-fn write(file: &File, note: &Note) -> io::Result<()> {
+fn read_at<T: BorshDeserialize>(file: &File, offset: u64) -> Option<T> {
     let mut padded = [0; NOTE_BYTES];
-    record::encode(note)?.serialize(&mut &mut padded[..])?;
-    file.write_all_at(&padded, 0)
+    file.read_exact_at(&mut padded, offset).ok()?;
+    record::decode(&Vec::<u8>::deserialize(&mut &padded[..]).ok()?).ok()
+}
+
+fn write_at(file: &File, value: &impl BorshSerialize, offset: u64) -> io::Result<()> {
+    let mut padded = [0; NOTE_BYTES];
+    record::encode(value)?.serialize(&mut &mut padded[..])?;
+    file.write_all_at(&padded, offset)
 }
 
 fn remove(path: &Path) -> io::Result<()> {

@@ -23,7 +23,7 @@ use crate::proposal::Proposer;
 use crate::roster::Roster;
 use crate::silence::Silence;
 use crate::survey::{Condition, Report};
-use crate::types::{Position, Types};
+use crate::types::{Ballot, Position, Types};
 use crate::wire::Frame;
 use crate::{Config, EntryShortener, Leadership, Need, ReadError, Status};
 
@@ -69,8 +69,13 @@ pub(crate) struct Standing {
     pub condition: Condition,
     /// The position that a log must reach to get this member's vote, until its own log has.
     pub floor: Option<Position>,
+    /// Begins the reign of a trusted disk. It is promised only with a floor, so trust that no majority has
+    /// acted on has no effect.
+    pub trusted_ballot: Option<Ballot>,
     pub waiting_for: Option<String>,
     pub is_unbroken: bool,
+    /// See [`crate::Replica::has_gone_back`].
+    pub has_gone_back: bool,
     pub running_since: Option<u64>,
 }
 
@@ -93,11 +98,12 @@ impl Node {
     }
 
     pub fn report(&self) -> Report {
-        let Standing { condition, is_unbroken, running_since, .. } = *self.standing.lock();
-        let ballot = self.disk.extent().ballot.unwrap_or_default();
+        let Standing { condition, is_unbroken, running_since, trusted_ballot, .. } =
+            *self.standing.lock();
+        let ballot = self.disk.extent().ballot.max(trusted_ballot).unwrap_or_default();
         // The lineup is read second, so that it is never the older of the two.
         let (last, lineup) = (self.disk.last(), self.disk.lineup());
-        let is_ready = self.leadership.borrow().ready;
+        let is_ready = self.ailment().is_none() && self.leadership.borrow().ready;
         let fitness = self.fitness.lock();
         let fit = fitness.lacks.is_empty() && fitness.delay() < self.config.tuning.lease;
         let (era, origin) = self.disk.era.get();
@@ -120,6 +126,8 @@ impl Node {
     }
 
     pub fn set_lacking(&self, need: Need, is_lacking: bool) {
+        let is_lacking =
+            is_lacking || (need == Need::Room && self.roster.write_failure.lock().is_some());
         let mut fitness = self.fitness.lock();
         fitness.lacks = fitness.lacks.with(need, is_lacking);
     }
@@ -205,6 +213,14 @@ impl Node {
             return Some(
                 "a vote, which new members get in pairs; start the others that were added".into(),
             );
+        }
+        self.ailment()
+    }
+
+    /// What would keep it from doing its part even if it had a vote.
+    fn ailment(&self) -> Option<String> {
+        if let Some(failure) = &*self.roster.write_failure.lock() {
+            return Some(format!("room on its disk, to store who the members are ({failure})"));
         }
         let fitness = self.fitness.lock();
         let behind = fitness.behind().max(fitness.stalled_for(Instant::now()));

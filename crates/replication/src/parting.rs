@@ -1,8 +1,8 @@
 //! How a member that stopped in order shows that it has forgotten nothing since.
 //!
-//! It names *witnesses*, who make a majority with it, and writes that down with the end of its log. Any
-//! later run must ask one of them before it takes part, even one that [resumes](crate::resumption). So if
-//! none has heard of another run, the disk is the latest. Unlike a memo, this outlasts a reboot.
+//! All who see it stop are its *witnesses*, if they make a majority with it. It writes that down with the end
+//! of its log. Any later run must ask one of them before it takes part, even one that [resumes](crate::resumption).
+//! So if none has heard of another run, the disk is the latest. Unlike a memo, this outlasts a reboot.
 //!
 //! A witness that stops can speak no more. It then *releases* the member, which can resume without it.
 
@@ -11,9 +11,8 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::time::{Instant, sleep, timeout_at};
+use futures::future::join_all;
+use tokio::time::{sleep, timeout};
 use veil_rpc::Member;
 
 use crate::files::blocking;
@@ -30,8 +29,6 @@ const FILE: &str = "parting";
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(1);
 /// If the whole group is being stopped, the others have begun to by then, and decline to be witnesses.
 const FULL_STOP_TIME: Duration = Duration::from_millis(300);
-/// Once there are enough witnesses, the others get this long to hear of the stop.
-const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// What a member's disk says of its last orderly stop.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -63,7 +60,7 @@ impl Parting {
         let (run, released) = (node.roster.run, Vec::from_iter(released));
         // A larger group that stops one by one must not come to depend on the last two.
         let is_in_turn = taken.len() > 3 && !released.is_empty();
-        let witnesses = announce(node, &Part { run, released }, taken.len() / 2).await;
+        let witnesses = announce(node, &Part { run, released }).await;
         if witnesses.len() < taken.len() / 2 || is_in_turn {
             return Ok(());
         }
@@ -83,21 +80,14 @@ impl Parting {
     }
 }
 
-/// Tells the others, and returns the first that can be witnesses, up to the number `needed`.
-async fn announce(node: &Node, part: &Part, needed: usize) -> Seats {
+/// Tells the others, and returns those that can be witnesses.
+async fn announce(node: &Node, part: &Part) -> Seats {
     let call = |mut client: Client, request| async move { client.part(request).await };
     let ask = |seat: usize| async move {
-        node.peers[seat].ask(part, call).await.unwrap_or(false).then_some(seat)
+        let answer = timeout(WITNESS_TIMEOUT, node.peers[seat].ask(part, call)).await;
+        matches!(answer, Ok(Ok(true))).then_some(seat)
     };
-    let mut answers = FuturesUnordered::from_iter(node.others().iter().map(ask));
-    let (mut witnesses, mut deadline) = (Vec::new(), Instant::now() + WITNESS_TIMEOUT);
-    while let Ok(Some(witness)) = timeout_at(deadline, answers.next()).await {
-        witnesses.extend(witness);
-        if witnesses.len() >= needed {
-            deadline = deadline.min(Instant::now() + STRAGGLER_TIMEOUT);
-        }
-    }
-    witnesses.into_iter().take(needed).collect()
+    join_all(node.others().iter().map(ask)).await.into_iter().flatten().collect()
 }
 
 fn path(node: &Node) -> PathBuf {

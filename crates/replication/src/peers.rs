@@ -7,19 +7,22 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use tonic::service::interceptor::InterceptedService;
 use tonic::{Response, Status, transport::Channel};
 use veil_rpc::{Identity, Route};
 
 use crate::Config;
 use crate::memo::Memo;
-use crate::roster::{Roster, Stamp};
-use crate::survey::Report;
+use crate::roster::{Roster, SETTLING_TIME, Stamp};
+use crate::survey::{ANSWER_TIMEOUT, Report};
 use crate::testimony::{Run, Testimony};
 use crate::types::Incarnation;
 use crate::wire::proto::replication_client::ReplicationClient;
 use crate::wire::{Frame, SurveyReply, SurveyRequest};
+
+/// Enough for several moves in a row to settle.
+const WITHHELD_REPORTS_MAX: usize = 40;
 
 pub(crate) type Client = ReplicationClient<InterceptedService<Channel, Stamp>>;
 
@@ -104,22 +107,48 @@ impl Peer {
         Ok(self.survey().await?.0)
     }
 
-    /// Also returns [`SurveyReply::parted`]. Both ends learn of the changes that the other knows of.
+    /// Like [`report`](Self::report), but outwaits the time for which news of a move withholds it.
+    pub async fn settled_report(&self) -> Option<Report> {
+        // An amended member withholds it for good.
+        for _ in 0..WITHHELD_REPORTS_MAX {
+            match timeout(ANSWER_TIMEOUT, self.swap_news()).await.ok()?.ok()? {
+                (None, _) => sleep(SETTLING_TIME / 10).await,
+                (report, _) => return report,
+            }
+        }
+        None
+    }
+
+    /// Also returns [`SurveyReply::parted`].
     pub async fn survey(&self) -> Result<(Report, Option<Run>), Status> {
+        let (report, parted) = self.swap_news().await?;
+        let withheld = || Status::unavailable("a member has just moved or been amended");
+        Ok((report.ok_or_else(withheld)?, parted))
+    }
+
+    /// A report on which no floor may rest, as this member takes in no news with it. A leader that
+    /// cannot store the news must still find a successor.
+    pub async fn rough_report(&self) -> Option<Report> {
+        self.call_survey().await.ok()?.report
+    }
+
+    async fn call_survey(&self) -> Result<SurveyReply, Status> {
         let (roster, run) = (self.roster.members.borrow().clone(), self.roster.run);
         let introduction = self.memo.introduction();
         let request = SurveyRequest { member: self.member, roster, run, introduction };
         let call = |mut client: Client, request| async move { client.survey(request).await };
+        self.ask(&request, call).await
+    }
+
+    /// Both ends learn of the changes that the other knows of.
+    async fn swap_news(&self) -> Result<(Option<Report>, Option<Run>), Status> {
         let SurveyReply { report, parted, roster, introduction, milestone } =
-            self.ask(&request, call).await?;
+            self.call_survey().await?;
         self.roster.learn(roster).await?;
         self.memo.note_milestone(milestone);
         let report = report.filter(|_| self.roster.is_settled());
         self.hear(introduction.filter(|_| report.is_some()))?;
-        Ok((
-            report.ok_or_else(|| Status::unavailable("a member has just moved or been amended"))?,
-            parted,
-        ))
+        Ok((report, parted))
     }
 
     /// Notes the member's [introduction](Memo::introduction).

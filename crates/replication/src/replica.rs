@@ -177,10 +177,15 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.growth.intervals()
     }
 
+    /// The seats of the voters, which need not include this member.
+    pub fn voters(&self) -> Vec<usize> {
+        let node = &self.shared.node;
+        (node.seating().taken & node.membership().all_voters()).iter().collect()
+    }
+
     /// The seats of the other voters.
     pub fn others(&self) -> Vec<usize> {
-        let node = &self.shared.node;
-        (node.others() & node.membership().all_voters()).iter().collect()
+        self.voters().into_iter().filter(|seat| *seat != self.shared.node.config.member).collect()
     }
 
     /// The way to every seat, this one's included, wherever its member has moved. Some are vacant.
@@ -203,6 +208,7 @@ impl<O: Send + Sync + 'static> Replica<O> {
     /// Says that the caller has found the group's history to be whole.
     pub fn mark_unbroken(&self) {
         self.shared.node.standing.lock().is_unbroken = true;
+        self.shared.node.memo.hold_applied(false);
     }
 
     /// Whether this member is so marked, or joined one that was. The mark is never stored, so it
@@ -213,12 +219,18 @@ impl<O: Send + Sync + 'static> Replica<O> {
 
     /// Whether a majority of the members has kept running ever since the entry `index` was committed,
     /// through any rolling restart. Otherwise there has been a *break*, and the log may have gone back
-    /// to a backup. It takes up to a second to say so, and a member that is silent does not count.
+    /// to a backup. It takes about a second to say so, and a member that is silent does not count.
     ///
     /// A machine notes the index of the command that answered the last break, and each new
     /// [epoch](Leadership)'s leader asks about that before it proposes anything else.
     pub async fn is_unbroken_since(&self, index: u64) -> bool {
         breaks::is_unbroken_since(&self.shared.node, index).await
+    }
+
+    /// Whether the group that this member joined lacked a command that it had applied in an earlier run.
+    /// A reboot erases that knowledge.
+    pub fn has_gone_back(&self) -> bool {
+        self.shared.node.standing.lock().has_gone_back
     }
 
     /// Keeps `milestone` in the machine's memory, where no backup reaches it. Call it before anyone is

@@ -18,7 +18,7 @@ use crate::applier::Raft;
 use crate::membership::{Membership, Seats};
 use crate::node::{Node, metrics};
 use crate::status::admin_client;
-use crate::survey::{ANSWER_TIMEOUT, Report, reign_of, reporting};
+use crate::survey::{ANSWER_TIMEOUT, Condition, Report, reign_of, reporting};
 use crate::wire::Frame;
 
 const INTERVAL: Duration = Duration::from_millis(250);
@@ -109,7 +109,8 @@ async fn take_step(
         reports[seat].is_some_and(|other| {
             let is_given_up =
                 (other.era, reign_of(other.ballot.term)) < (own.era, reign_of(own.ballot.term));
-            other.is_ready && other.lineup.latest.voters.has(seat) && !is_given_up
+            let has_caught_up = other.is_ready || other.condition == Condition::Current;
+            has_caught_up && other.lineup.latest.voters.has(seat) && !is_given_up
         })
     };
     // It may have lost the lead while it asked, and then knows nothing of what has been logged since.

@@ -44,5 +44,7 @@ pub(crate) fn decide(
             && members.has(own)
             && (witnesses.is_empty() || !(witnesses - (seating.taken - *members)).is_empty())
     };
-    seating.taken.subsets().filter(is_enough).find(agree).map(|_| floor)
+    // Such a majority holds every commit, so what only a member with no vote has is not needed.
+    let last = floor.last_of_voters(reports);
+    seating.taken.subsets().filter(is_enough).find(agree).map(|_| Floor { last, ..floor })
 }

@@ -25,7 +25,7 @@ const FILE: &str = "members";
 const CALLER_HEADER: &str = "veil-member";
 const GROUP_HEADER: &str = "veil-group";
 /// What the old machine sent before the news may still be in a queue, where no report would show it.
-const SETTLING_TIME: Duration = Duration::from_secs(1);
+pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Roster {
     paths: Vec<PathBuf>,
@@ -39,6 +39,8 @@ pub(crate) struct Roster {
     /// Held while the file is written.
     learning: Arc<tokio::sync::Mutex<()>>,
     changed_at: Mutex<Option<Instant>>,
+    /// Why the latest news could not be stored. The member answers no survey that brings it meanwhile.
+    pub write_failure: Mutex<Option<String>>,
 }
 
 /// A member, and how many moves it had made when its machine was set up.
@@ -62,6 +64,7 @@ impl Roster {
             members: watch::Sender::new(members),
             learning: Default::default(),
             changed_at: Mutex::default(),
+            write_failure: Mutex::default(),
         };
         for path in &roster.paths {
             if let Some(members) = roster.merged(read(path)?) {
@@ -87,7 +90,13 @@ impl Roster {
         let (paths, stored) = (self.paths.clone(), members.clone());
         let write = move || paths.iter().try_for_each(|path| record::write_second(path, &stored));
         // The write goes on even if the caller gives up, so it holds the lock.
-        let _writing = blocking(move || write().map(|()| writing)).await?;
+        let written = blocking(move || write().map(|()| writing)).await;
+        let failure = written.as_ref().err().map(ToString::to_string);
+        let earlier = std::mem::replace(&mut *self.write_failure.lock(), failure);
+        if let (Err(error), None) = (&written, earlier) {
+            tracing::error!(%error, "cannot store a change of the group's members");
+        }
+        let _writing = written?;
         let has_moved = |(old, new): (&Member, &Member)| {
             old.former.len() < new.former.len() && old.stage() != Stage::Left
         };

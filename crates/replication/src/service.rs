@@ -26,7 +26,7 @@ use crate::wire::{
     Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Part, Piece,
     SurveyReply, SurveyRequest, VoteReply, VoteRequest,
 };
-use crate::{append, resizing, takeover, trust};
+use crate::{append, resizing, tail, takeover, trust};
 
 type Answer = Result<Response<Frame>, Status>;
 
@@ -176,6 +176,10 @@ impl Replication for Service {
         released.into_iter().try_for_each(|run| self.node.memo.note_released(run))?;
         self.node.peers[caller.member].testimony.lock().note_parting(run);
         answer(&!self.node.leaving.is_cancelled())
+    }
+
+    async fn read_tail(&self, request: Request<Frame>) -> Answer {
+        answer(&tail::read(&self.node, self.open(&request)?).await?)
     }
 
     async fn append(

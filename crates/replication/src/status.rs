@@ -56,6 +56,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// Whether the replica votes and keeps up now, which is what its `/ready` says.
+    pub fn is_ready(&self) -> bool {
+        self.clone().readiness().is_ok()
+    }
+
     pub(crate) fn readiness(self) -> Result<(), String> {
         match self.waiting_for {
             Some(need) => Err(format!("waiting for {need}")),

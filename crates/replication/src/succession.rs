@@ -51,7 +51,7 @@ impl<'a> Succession<'a> {
                 outdone = Outdone::default();
             }
             if leads && !self.staying().has(self.node.config.member) {
-                successor = self.candidates().await.and_then(|best| best.first().copied());
+                successor = self.prospects().await.into_iter().min().map(|(_, member)| member);
             }
             if successor.is_none() && slow_for >= SLOW_FOR {
                 slow_for = SLOW_FOR / 2;
@@ -118,7 +118,8 @@ impl<'a> Succession<'a> {
                 .then_some((member, lag))
         });
         let ranked = candidates.map(|(member, lag)| async move {
-            let report = timeout(self.lease, self.node.peers[member].report()).await.ok()?.ok()?;
+            let report =
+                timeout(self.lease, self.node.peers[member].rough_report()).await.ok()??;
             report.has_joined().then_some((!report.fit, lag, member))
         });
         let mut ranked: Vec<_> = join_all(ranked).await.into_iter().flatten().collect();

@@ -21,6 +21,9 @@ use crate::types::{Ballot, Incarnations, Lineup, Position};
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(2);
 /// A member that takes longer to answer counts as silent.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
+/// What the members of a group that has changed wait for if none has any data.
+pub const ALL_EMPTY: &str = "the group's data, as every member is empty, and some were added or moved to \
+    copy it; bring back a disk, or give up all of it by running `veil cluster trust-disk` on one member";
 
 /// A member's latest candidacy, and when it first asked for a vote.
 #[derive(Default)]
@@ -40,7 +43,7 @@ impl ElectionClock {
 pub(crate) enum Condition {
     /// Empty: a new group, or a wiped disk.
     Blank,
-    /// Damaged, or not yet refilled.
+    /// Damaged, or not yet filled with the entries that the member has heard of.
     Lost,
     /// Looks whole, but may be an old copy.
     Restarted,
@@ -61,7 +64,7 @@ pub(crate) struct Report {
     pub ballot: Ballot,
     pub last: Position,
     pub lineup: Lineup,
-    /// See [`crate::Leadership::ready`].
+    /// Whether it has caught up, and still keeps up.
     pub is_ready: bool,
     /// See [`crate::StateMachine::era`].
     pub era: u64,
@@ -108,6 +111,7 @@ impl Report {
             (reign_of(floor.last.term), [self.last.term, self.ballot.term].map(reign_of));
         (self.era < floor.era || (own[0] < reign && own[1] != reign))
             && !matches!(self.condition, Condition::Blank | Condition::Current)
+            && (self.condition, self.last) != (Condition::Lost, Position::default())
     }
 }
 
@@ -140,11 +144,22 @@ pub(crate) struct Floor {
     pub lineup: Lineup,
 }
 
+impl Floor {
+    /// Where the newest log of a voter ends. A leader sends entries before it has synced them, so a
+    /// member that can never lead may be the only one to hold the rest.
+    pub fn last_of_voters(&self, reports: &[Option<Report>]) -> Position {
+        let voters =
+            self.lineup.latest.all_voters().iter().filter_map(|seat| *reports.get(seat)?);
+        voters.filter(|it| !it.is_before(self)).map(|it| it.last).max().unwrap_or_default()
+    }
+}
+
 /// Why the answers are not enough.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum Waiting {
     Silent(Vec<usize>),
     TooManyLost(Vec<usize>),
+    AllEmpty,
 }
 
 impl fmt::Display for Waiting {
@@ -162,6 +177,7 @@ impl fmt::Display for Waiting {
                  a disk, or accept possible loss by running `veil cluster trust-disk` on an intact member (the \
                  setting trust_disk has no effect)"
             ),
+            Self::AllEmpty => f.write_str(ALL_EMPTY),
         }
     }
 }
@@ -231,6 +247,9 @@ pub(crate) fn decide(
         let lost = (seating.voters(logged) | logged.all_voters()) - intact;
         return Err(Waiting::TooManyLost(lost.iter().collect()));
     }
+    if intact.is_empty() && !seating.may_be_new() {
+        return Err(Waiting::AllEmpty);
+    }
     Ok(floor)
 }
 
@@ -283,6 +302,15 @@ mod tests {
         assert_eq!(floor_index(&one_silent, LONG), Err(Waiting::Silent(vec![2])));
         let one_damaged = [at(Blank, 0), at(Blank, 0), at(Lost, 0)];
         assert_eq!(floor_index(&one_damaged, LONG), Err(Waiting::TooManyLost(vec![0, 1, 2])));
+    }
+
+    #[test]
+    fn empty_members_found_no_group_if_one_was_added_or_moved() {
+        let (reports, founders) = ([at(Blank, 0); 3], Seating::founding(3));
+        let grown = Seating { established: Seats::only(0), ..founders };
+        for seating in [grown, Seating { moved: Seats::only(0), ..founders }] {
+            assert_eq!(super::decide(&reports, seating, LONG, false), Err(Waiting::AllEmpty));
+        }
     }
 
     #[test]

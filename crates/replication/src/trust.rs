@@ -31,6 +31,11 @@ pub(crate) async fn obey(node: &Node) -> Result<(), Status> {
     let condition = node.standing.lock().condition;
     let refusal = match condition {
         Condition::Vouched => return Ok(()),
+        Condition::Blank
+            if *is_surveying && !node.seating().may_be_new() && are_others_empty(node).await =>
+        {
+            return vouch(node).await;
+        }
         Condition::Blank | Condition::Lost => {
             "its disk is empty, damaged or not yet refilled; name a member whose data is whole"
         }
@@ -39,12 +44,7 @@ pub(crate) async fn obey(node: &Node) -> Result<(), Status> {
              an empty data directory, and run this again"
         }
         Condition::Restarted | Condition::Resuming | Condition::Amended if *is_surveying => {
-            node.memo.renounce();
-            node.disk.begin_reign(node.config.member).await?;
-            node.disk.set_amended(false).await?;
-            node.standing.lock().condition = Condition::Vouched;
-            tracing::warn!("the operator has trusted this disk, so any majority will do");
-            return Ok(());
+            return vouch(node).await;
         }
         Condition::Restarted | Condition::Resuming | Condition::Amended | Condition::Current => {
             "it is not waiting for other members' disks; if the others wait for lost ones, restart \
@@ -52,6 +52,17 @@ pub(crate) async fn obey(node: &Node) -> Result<(), Status> {
         }
     };
     Err(Status::failed_precondition(refusal))
+}
+
+async fn vouch(node: &Node) -> Result<(), Status> {
+    node.memo.renounce();
+    node.disk.set_amended(false).await?;
+    let ballot = node.disk.next_reign(node.config.member);
+    node.disk.note_trusted(ballot).await?;
+    let mut standing = node.standing.lock();
+    (standing.condition, standing.trusted_ballot) = (Condition::Vouched, Some(ballot));
+    tracing::warn!("the operator has trusted this disk, so any majority will do");
+    Ok(())
 }
 
 async fn are_others_empty(node: &Node) -> bool {

@@ -60,6 +60,15 @@ pub(crate) struct SurveyReply {
     pub milestone: Option<Milestone>,
 }
 
+/// Asks for the [end of a log](crate::tail).
+#[derive(BorshSerialize, BorshDeserialize)]
+pub(crate) struct Tail {
+    /// The caller's last entry.
+    pub after: Position,
+    /// The receiver's last entry, by its report.
+    pub through: Position,
+}
+
 /// Says that the caller stops in order.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Part {

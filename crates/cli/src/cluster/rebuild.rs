@@ -61,7 +61,7 @@ pub async fn rebuild(
         SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
 
     let mut progress = Progress(Instant::now());
-    let is_needed = is_needed(cluster, &sequencers, &mut progress).await?;
+    let is_needed = is_needed(cluster, &sequencers, is_confirmed, &mut progress).await?;
     ensure_no_node_objects(cluster).await?;
     if !is_needed {
         return Ok(None);
@@ -121,6 +121,7 @@ async fn until_long_accepting(cluster: &ClusterDir) -> anyhow::Result<Status> {
 async fn is_needed(
     cluster: &ClusterDir,
     sequencers: &SequencerClient,
+    is_confirmed: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<bool> {
     let started = Instant::now();
@@ -131,6 +132,9 @@ async fn is_needed(
             Ok(RebuildStep::LedgerRolledBack) => bail!(lost_blocks("the sequencers")),
             Ok(step) => return Ok(step != RebuildStep::NotNeeded),
             Err(_) if started.elapsed() < LEADER_PATIENCE => {
+                if is_confirmed {
+                    start_empty_log(cluster).await;
+                }
                 progress.wait("waiting for a sequencer to lead").await;
             }
             Err(status) => bail!(
@@ -139,6 +143,18 @@ async fn is_needed(
                 waits(cluster).await?
             ),
         }
+    }
+}
+
+/// Empty sequencers of which some were added or moved start a log only on an order. One that fails is
+/// given again by the caller's next turn.
+async fn start_empty_log(cluster: &ClusterDir) {
+    let (urls, admin) = (cluster.urls(Role::Sequencer), cluster.admin_identity());
+    if let Some(url) = urls.last()
+        && let Ok(status) = veil_replication::status_of(url, &admin).await
+        && status.waiting_for.as_deref() == Some(veil_replication::ALL_EMPTY)
+    {
+        let _ = veil_replication::trust_disk(url, &admin).await;
     }
 }
 

@@ -36,12 +36,17 @@ pub(super) async fn remove(
     rest.note_changed_gateways(&nodes);
     let shrinking =
         seats::REPLICATED.into_iter().filter(|role| cluster.with_role(*role).any(is_leaving));
-    let shrinking = Vec::from_iter(shrinking);
-    for role in &shrinking {
-        seats::ensure_majority(&rest, *role).await?;
-    }
+    let mut rosters = Vec::new();
     for role in shrinking {
         let roster = seats::roster(&rest, role, &[])?;
+        seats::edited_configs(&rest, role, &roster)?;
+        seats::ensure_majority(&rest, role).await?;
+        rosters.push((role, roster));
+    }
+    let charter = quorum.charter().await?;
+    nodes.iter().try_for_each(|node| cluster.fingerprints(node, &charter).map(drop))?;
+    // Nothing after this can be undone, so all that could be refused has been tried.
+    for (role, roster) in rosters {
         seats::vacate(cluster, role, &roster).await?;
         notice!("The {role} group has shrunk. If this command stops now, run it again.");
         seats::write(&rest, role, &roster)?;
@@ -93,22 +98,26 @@ fn check_spare(
     is_leaving: impl Fn(&Node) -> bool,
 ) -> anyhow::Result<()> {
     let Node { name, role, .. } = node;
+    // A sequencer may build in its own process.
+    let builders = match role {
+        Role::Builder | Role::Sequencer => cluster.building_nodes()?,
+        _ => Vec::new(),
+    };
+    let is_last_builder =
+        builders.iter().any(|it| it.name == *name) && builders.into_iter().all(&is_leaving);
     match role {
         Role::Exchange => {
             let members = Vec::from_iter(cluster.members(node).map(|it| it.name.as_str()));
             let advice = format!("an exchange is removed whole; name {}", members.join(" "));
             ensure!(cluster.members(node).all(is_leaving), advice);
         }
-        Role::Builder => {
-            let advice =
-                format!("{name} is the last builder; first add one with `veil cluster add`");
-            ensure!(!cluster.building_nodes()?.into_iter().all(is_leaving), advice);
-        }
+        Role::Builder => {}
         _ => {
             let advice =
                 format!("{name} is the last {role}; first add one with `veil cluster add`");
             ensure!(!cluster.with_role(*role).all(is_leaving), advice);
         }
     }
+    ensure!(!is_last_builder, "{name} is the last builder; first add one with `veil cluster add`");
     Ok(())
 }

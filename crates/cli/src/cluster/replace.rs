@@ -9,12 +9,14 @@ use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use toml::Value;
 use veil_chain::Decree;
 use veil_protocol::{Charter, SigningKey};
 use veil_replication::Status;
-use veil_rpc::{Authority, NodeUrl, Role};
+use veil_rpc::{Authority, NodeUrl, Role, Stage};
 
 use super::dir::{ClusterDir, Node};
 use super::node_files::{group_of, interface_for, read_config, set};
@@ -100,7 +102,7 @@ async fn ensure_standby(cluster: &ClusterDir, moving: &Node) -> anyhow::Result<(
 }
 
 /// The new folder tells the group of every move so far. One that is only prepared would then stop a
-/// working member, and folders that know only of each other would found a new group.
+/// working member. The new machine starts empty, so the others must hold the group's data.
 async fn ensure_moves_finished(
     cluster: &ClusterDir,
     moving: &Node,
@@ -113,9 +115,6 @@ async fn ensure_moves_finished(
         let seat = roster.get(group_of(cluster, other)?.member);
         others.push((other, seat.context("its `member` is wrong")?));
     }
-    if lost.is_empty() && others.iter().all(|(_, member)| member.former.is_empty()) {
-        return Ok(());
-    }
     // One that has restarted is not ready without a majority, which this move may be meant to restore.
     let has_data = |it: &Status| it.leadership.ready || it.last_index > 0;
     for (node, member) in &others {
@@ -123,40 +122,56 @@ async fn ensure_moves_finished(
         ensure!(
             member.former.is_empty()
                 || lost.contains(name)
-                || shows(cluster, node, has_data, MEMBER_PATIENCE).await,
+                || shows(cluster, node, has_data, MEMBER_PATIENCE).await.is_some(),
             "{name} has no data at {}, to which it was moved; start it there, and run this again \
              once it is ready. If no machine has its data, add --without {name}",
             member.address
         );
     }
-    let is_ready = |it: &Status| it.leadership.ready;
-    if shows(cluster, moving, is_ready, MEMBER_PATIENCE / 5).await {
-        let ready =
-            join_all(others.iter().map(|(it, _)| shows(cluster, it, is_ready, MEMBER_PATIENCE)));
+    let count = async |wanted: fn(&Status) -> bool, needed: usize| {
+        let asked = others.iter().map(|(it, _)| shows(cluster, it, wanted, MEMBER_PATIENCE));
+        FuturesUnordered::from_iter(asked).filter_map(std::future::ready).take(needed).count().await
+    };
+    let has_caught_up = |it: &Status| it.leadership.ready;
+    if let Some(status) = shows(cluster, moving, has_caught_up, MEMBER_PATIENCE / 5).await {
+        // Of two voters, either one has every commit.
+        let voters = status.voters.unwrap_or(others.len() + 1);
+        let needed = if voters == 2 { 1 } else { voters / 2 + 1 };
         ensure!(
-            ready.await.into_iter().filter(|it| *it).count() > cluster.members(moving).count() / 2,
+            count(Status::is_ready, needed).await == needed,
             "{} is working, and its group would have no majority while it moves; bring the others \
              back first, and run this again once they are ready",
             moving.name
         );
     }
+    ensure!(
+        others.iter().any(|(_, member)| member.stage() == Stage::Founding)
+            || others.iter().all(|(node, _)| lost.contains(&node.name))
+            || count(has_data, 1).await == 1,
+        "no replica that was added has a copy of {}'s data; start them, and run this again once they \
+         are ready. If no machine has the data, add --without for each of them",
+        moving.name
+    );
     Ok(())
 }
 
-/// Whether the replica at its listed address gives such a status in time.
+/// The status of the replica at its listed address, if it gives one that is `wanted` in time.
 async fn shows(
     cluster: &ClusterDir,
     node: &Node,
     wanted: impl Fn(&Status) -> bool,
     patience: Duration,
-) -> bool {
-    let (Some(url), admin) = (&node.url, cluster.admin_identity()) else { return false };
+) -> Option<Status> {
+    let (url, admin) = (node.url.as_ref()?, cluster.admin_identity());
     let asking = async {
-        while !veil_replication::status_of(url, &admin).await.is_ok_and(|it| wanted(&it)) {
-            tokio::time::sleep(POLL).await;
+        loop {
+            match veil_replication::status_of(url, &admin).await {
+                Ok(status) if wanted(&status) => return status,
+                _ => tokio::time::sleep(POLL).await,
+            }
         }
     };
-    tokio::time::timeout(patience, asking).await.is_ok()
+    tokio::time::timeout(patience, asking).await.ok()
 }
 
 /// The old machine keeps a copy of the old one, which the replica revokes once it has caught up.

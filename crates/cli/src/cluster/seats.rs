@@ -93,9 +93,14 @@ fn reseat(mut roster: Vec<Member>, addresses: &[String]) -> anyhow::Result<Vec<M
     Ok(roster)
 }
 
-/// Writes `roster` into every folder. They are edited and not written anew, so that their owner's
-/// settings stay.
-pub(super) fn write(cluster: &ClusterDir, role: Role, roster: &[Member]) -> anyhow::Result<()> {
+/// Every node's configuration with `roster` in it. They are edited and not made anew, so that their
+/// owner's settings stay.
+pub(super) fn edited_configs(
+    cluster: &ClusterDir,
+    role: Role,
+    roster: &[Member],
+) -> anyhow::Result<Vec<toml::Table>> {
+    let mut files = Vec::new();
     for node in cluster.nodes() {
         let mut file = read_config(cluster, node)?;
         let config =
@@ -112,6 +117,14 @@ pub(super) fn write(cluster: &ClusterDir, role: Role, roster: &[Member]) -> anyh
         } else if let Some(list) = config.get_mut(format!("{role}s")) {
             *list = Value::try_from(cluster.urls(role))?;
         }
+        files.push(file);
+    }
+    Ok(files)
+}
+
+/// Writes `roster` into every folder.
+pub(super) fn write(cluster: &ClusterDir, role: Role, roster: &[Member]) -> anyhow::Result<()> {
+    for (node, file) in cluster.nodes().iter().zip(edited_configs(cluster, role, roster)?) {
         settings::write(&cluster.node_dir(node).join(CONFIG), &file)?;
     }
     let count = cluster.with_role(role).count();
@@ -130,7 +143,7 @@ pub(super) async fn ensure_majority(rest: &ClusterDir, role: Role) -> anyhow::Re
     loop {
         let statuses =
             join_all(urls.iter().map(|url| veil_replication::status_of(url, &admin))).await;
-        let ready = statuses.iter().flatten().filter(|status| status.leadership.ready);
+        let ready = statuses.iter().flatten().filter(|status| status.is_ready());
         // Members that have never started do not vote.
         let voters = ready.clone().filter_map(|status| status.voters).max().unwrap_or(usize::MAX);
         let (ready, voters) = (ready.count(), voters.min(urls.len()));
@@ -172,7 +185,7 @@ pub(super) async fn vacate(
         }
         ensure!(
             started.elapsed() < REMOVAL_PATIENCE,
-            "the {role} group has not finished the removal; start a majority of it, and run this again"
+            "the {role} group has not finished the removal; see to what `veil cluster status` says of its replicas, and run this again"
         );
         tokio::time::sleep(POLL).await;
     }

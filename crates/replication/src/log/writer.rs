@@ -17,6 +17,7 @@ use veil_host::Thread;
 
 use super::format::{Record, file_path};
 use super::recovery::SyncedMark;
+use crate::membership::Membership;
 use crate::timing::Timer;
 
 /// A sync covers at most about this much, so that the first in a long queue are answered early.
@@ -30,12 +31,20 @@ pub(super) type OnSynced = Box<dyn FnOnce(io::Result<()>) + Send>;
 /// Carried out in order.
 pub(super) enum Step {
     Write(Record),
+    /// Says whether the group has only one voter from here on.
+    SetOnlyCopy(bool),
     /// Closes the open file, and starts the one that begins here.
     StartFile(u64),
     /// Deletes the file that begins here, once the steps so far are synced.
     Delete(u64),
     /// Reports once the steps so far are synced. They were queued at this time.
     Sync(Instant, OnSynced),
+}
+
+impl From<Membership> for Step {
+    fn from(membership: Membership) -> Self {
+        Self::SetOnlyCopy(membership.all_voters().len() == 1)
+    }
 }
 
 enum Chore {
@@ -48,6 +57,7 @@ pub(super) struct Writer {
     /// The open file, unless the log is new.
     pub file: Option<(PathBuf, File)>,
     pub mark: SyncedMark,
+    pub is_only_copy: bool,
     /// How far the log is synced.
     pub synced: Arc<AtomicU64>,
     pub end: u64,
@@ -110,6 +120,7 @@ impl Writer {
     fn take(&mut self, step: Step, group: &mut Group) -> io::Result<()> {
         match step {
             Step::Write(record) => record.append_to(&mut group.bytes)?,
+            Step::SetOnlyCopy(is_only_copy) => self.is_only_copy = is_only_copy,
             Step::StartFile(start) => {
                 // Recovery relies on this: a file with a record in it follows only whole files.
                 self.sync(&mut group.bytes)?;
@@ -133,7 +144,7 @@ impl Writer {
         file.write_all(bytes).and_then(|()| file.sync_data()).map_err(at(path))?;
         self.end += bytes.len() as u64;
         bytes.clear();
-        self.mark.raise(self.end)
+        self.mark.raise(self.end, self.is_only_copy)
     }
 }
 

@@ -9,8 +9,9 @@ use std::time::Duration;
 
 use super::next_step;
 use crate::membership::{Membership, Seating, Seats};
+use crate::resumption;
 use crate::survey::{Condition, Report, decide};
-use crate::types::{Ballot, Lineup, Position};
+use crate::types::{Ballot, Incarnation, Lineup, Position};
 
 const SEATS: usize = 5;
 const GOALS: [&[usize]; 4] = [&[0, 1, 2], &[0, 1, 2, 3, 4], &[2, 3, 4], &[4]];
@@ -32,7 +33,11 @@ fn history() -> Vec<(Membership, Seating)> {
     let mut now = Membership::of(Seats::first(1));
     let mut entries = vec![(now, Seating::founding(1))];
     for wanted in GOALS.map(|goal| Seats::from_iter(goal.iter().copied())) {
-        let roster = Seating { taken: now.voters | wanted, established: now.voters & wanted };
+        let roster = Seating {
+            taken: now.voters | wanted,
+            established: now.voters & wanted,
+            moved: Seats::NONE,
+        };
         while let Some(next) = next_step(now, wanted, wanted, wanted) {
             now = next;
             // A command follows each change.
@@ -101,4 +106,50 @@ fn no_member_goes_on_without_a_commit_while_only_a_minority_of_the_voters_has_fo
 #[test]
 fn a_commit_is_lost_if_the_roster_goes_back_with_the_disk() {
     assert_eq!(explore(false), None);
+}
+
+#[test]
+fn no_step_of_a_change_lets_empty_members_found_a_group() {
+    for (latest, roster) in history().into_iter().skip(1) {
+        let answer =
+            |seat| report(State::OnAnEmptyDisk, 0, latest, 0).filter(|_| roster.taken.has(seat));
+        let reports = Vec::from_iter((0..SEATS).map(answer));
+        assert!(decide(&reports, roster, Duration::MAX, false).is_err(), "{roster:?}");
+    }
+}
+
+/// All members have their memos. A quorum holds the last commit, and any of it the entry after that.
+#[test]
+fn the_floor_of_a_member_that_resumes_has_every_commit_and_some_voter_has_reached_it() {
+    let (history, all, mut cases) = (history(), Seats::first(SEATS), 0);
+    for committed in 1..history.len() - 1 {
+        let roster = history[committed + 1].1;
+        let holders = all.subsets().filter(|seats| history[committed].0.is_quorum(*seats));
+        for (holding, ahead) in holders.flat_map(|it| it.subsets().map(move |ahead| (it, ahead))) {
+            let resuming = |seat: usize| {
+                let index =
+                    committed - 1 + usize::from(holding.has(seat)) + usize::from(ahead.has(seat));
+                Some(Report {
+                    condition: Condition::Resuming,
+                    incarnations: std::array::from_fn(|_| {
+                        Some(Incarnation { id: 0, resumptions: 0 })
+                    }),
+                    ..report(State::OnItsOwnDisk, index, history[index].0, 0)?
+                })
+            };
+            for answering in roster.taken.subsets() {
+                let reports =
+                    Vec::from_iter(all.iter().map(|it| resuming(it).filter(|_| answering.has(it))));
+                let resume = |own| resumption::decide(&reports, roster, own, Seats::NONE);
+                for floor in answering.iter().filter_map(resume) {
+                    assert!(floor.last.index > committed as u64, "a commit is lost");
+                    let mut voters =
+                        floor.lineup.latest.all_voters().iter().filter_map(|it| reports[it]);
+                    assert!(voters.any(|it| it.last >= floor.last), "nobody can be elected");
+                    cases += 1;
+                }
+            }
+        }
+    }
+    assert!(cases > 1000, "the rule lets a member resume in only {cases} cases");
 }

@@ -86,6 +86,7 @@ struct Model {
     restarting: usize,
     /// An orderly stop chooses among this many sets of witnesses.
     witness_sets: usize,
+    witnesses_min: usize,
     omitted: Omitted,
 }
 
@@ -144,7 +145,7 @@ impl Model {
     fn restarts(self, world: World, own: usize) -> Vec<World> {
         let can_part = own == 0 && world[own].condition == Current;
         let others = (Seats::first(self.size) - Seats::only(own)).subsets();
-        let sets = others.filter(|set| can_part && set.len() == self.size / 2);
+        let sets = others.filter(|set| can_part && set.len() >= self.witnesses_min);
         let witnesses = sets.take(self.witness_sets).chain([Seats::NONE]);
         let mut worlds = Vec::from_iter(witnesses.map(|witnesses| stop(world, own, witnesses)));
         if self.is_in_minority(own) {
@@ -211,7 +212,7 @@ impl Model {
     /// The members in the set of bits `answering` answer `own`.
     fn survey(self, mut world: World, own: usize, answering: u32) -> World {
         let answers = |member: &usize| answering >> member & 1 == 1;
-        let mut speaking = 0;
+        let (mut speaking, mut named) = (0, usize::MAX);
         for other in (0..self.size).filter(answers).filter(|other| *other != own) {
             for (hearer, member) in [(own, other), (other, own)] {
                 if self.is_in_minority(member) && world[member].condition != Resuming {
@@ -220,7 +221,9 @@ impl Model {
             }
             if let Some(Some(testimony)) = world[own].testimonies.get_mut(other) {
                 testimony.was_asked = true;
-                speaking += usize::from(testimony.is_disk_in_use);
+                if testimony.is_disk_in_use {
+                    (speaking, named) = (speaking + 1, testimony.witnesses.len());
+                }
             }
         }
         if world[own].condition == Current {
@@ -230,7 +233,7 @@ impl Model {
             (0..self.size).filter(answers).find(|member| world[*member].condition == Current);
         let report = |member| answers(&member).then(|| self.report(&world, member, own, leader));
         let reports = Vec::from_iter((0..self.size).map(report));
-        let needed = if self.omitted == Omitted::TheSecondWitness { 1 } else { self.size / 2 };
+        let needed = if self.omitted == Omitted::TheSecondWitness { 1 } else { named };
         let is_witnessed = speaking >= needed || !self.is_in_minority(own);
         let witnesses = world[own].note.witnesses.filter(|_| self.omitted != Omitted::TheWitness);
         let seating = Seating::founding(self.size);
@@ -347,9 +350,11 @@ fn change_machines(mut world: World, own: usize) -> World {
     world
 }
 
-const THREE: Model = Model { size: 3, restarting: 3, witness_sets: 2, omitted: Omitted::Nothing };
+const THREE: Model =
+    Model { size: 3, restarting: 3, witness_sets: 3, witnesses_min: 1, omitted: Omitted::Nothing };
 /// With no witnesses, a restart of one of the other three can only make members wait.
-const FIVE: Model = Model { size: 5, restarting: 2, witness_sets: 0, omitted: Omitted::Nothing };
+const FIVE: Model =
+    Model { size: 5, restarting: 2, witness_sets: 0, witnesses_min: 2, omitted: Omitted::Nothing };
 
 #[test]
 fn no_order_of_restarts_loses_a_commit_in_a_group_of_three() {
@@ -362,6 +367,14 @@ fn no_order_of_one_members_restarts_loses_a_commit_in_a_group_of_five() {
         "{} states",
         Model { restarting: 1, witness_sets: 2, ..FIVE }.explore().expect("a commit is lost")
     );
+}
+
+#[test]
+fn no_commit_is_lost_in_a_group_of_five_if_more_than_two_see_a_member_stop() {
+    for witnesses_min in [3, 4] {
+        let model = Model { restarting: 1, witness_sets: 1, witnesses_min, ..FIVE };
+        println!("{} states", model.explore().expect("a commit is lost"));
+    }
 }
 
 #[test]
@@ -378,6 +391,7 @@ fn a_commit_is_lost_without_any_one_part_of_the_rule() {
         Omitted::Incarnations,
         Omitted::TheWitness,
         Omitted::WhoHasAsked,
+        Omitted::TheSecondWitness,
     ] {
         assert_eq!(Model { omitted, ..THREE }.explore(), None, "{omitted:?}");
     }

@@ -218,3 +218,78 @@ fn a_trusted_backup_from_before_a_removal_goes_on_without_those_that_have_left()
     client.write(&group, 10);
     client.check(&group);
 }
+
+/// Restarts the founder as if its disk were not mounted, and returns where that disk is.
+fn start_founder_unmounted(group: &mut Group) -> std::path::PathBuf {
+    let (roster, aside) = (group.configs[2].roster(), group.disk(0).with_extension("aside"));
+    group.configs[0].set_roster(&roster).unwrap();
+    group.kill(0);
+    fs::rename(group.disk(0), &aside).unwrap();
+    group.start(0).unwrap();
+    aside
+}
+
+#[test]
+fn newcomers_that_still_copy_found_no_group_with_an_empty_founder_even_after_a_restart() {
+    let slow =
+        Tuning { snapshot_every_bytes: 20_000, transfer_bytes_per_s: 100, ..Tuning::default() };
+    let (mut group, mut client) = running(1, slow);
+    eventually("the log to be cut", || {
+        client.write(&group, 50);
+        let first = "log/chunks/r-00_000_000_000_000_000_000.wal";
+        (!group.configs[0].data_dir.join(first).exists()).then_some(())
+    });
+    for member in group.add_seats(2) {
+        group.start(member).unwrap();
+        let reason = || group.replica(member).status().waiting_for;
+        eventually("a floor", || reason().filter(|it| it.contains("the log up to entry")));
+    }
+    let aside = start_founder_unmounted(&mut group);
+    assert_waits(&group, 0, "a majority, which is gone");
+    (0..3).for_each(|member| group.kill(member));
+    (0..3).for_each(|member| group.start(member).unwrap());
+    assert_waits(&group, 0, "a majority, which is gone");
+
+    group.kill(0);
+    group.wipe(0);
+    fs::rename(aside, group.disk(0)).unwrap();
+    group.configs[0].tuning = Tuning::default();
+    group.start_all();
+    client.check(&group);
+}
+
+#[test]
+fn only_the_operator_founds_a_group_of_empty_members_of_which_some_were_added() {
+    let (mut group, _) = running(1, Tuning::default());
+    let newcomers = group.add_seats(2);
+    start_founder_unmounted(&mut group);
+    group.trust_disk(0).unwrap_err();
+    newcomers.for_each(|member| group.start(member).unwrap());
+    assert_waits(&group, 0, "every member is empty");
+    group.trust_disk(0).unwrap();
+    let mut client = Client::new(100);
+    await_voters(&group, &mut client, 3);
+    client.check(&group);
+}
+
+#[test]
+fn a_lone_voter_takes_the_entries_that_only_a_newcomer_has() {
+    let (mut group, mut client) = running(1, Tuning::default());
+    let copy = group.disk(0).with_extension("copy");
+    group.add_seats(2);
+    group.start(1).unwrap();
+    group.wait_ready(1);
+    group.kill(0);
+    copy_tree(&group.disk(0), &copy);
+    group.start(0).unwrap();
+    client.write(&group, 5000);
+    client.check(&group);
+
+    group.kill(0);
+    group.wipe(0);
+    fs::rename(copy, group.disk(0)).unwrap();
+    group.reboot(0);
+    group.start_all();
+    client.write(&group, 10);
+    client.check(&group);
+}

@@ -7,7 +7,7 @@ use veil_replication::Tuning;
 
 use crate::cables::Cables;
 use crate::client::{Client, assert_waits};
-use crate::disks::copy_tree;
+use crate::disks::{Fault, backed_up, copy_tree, restart_with};
 use crate::harness::{Group, block_on};
 use crate::rejoining::stop_in_order;
 
@@ -104,6 +104,43 @@ fn any_majority_goes_on_after_a_crash_of_the_whole_group() {
 fn a_majority_that_lacks_no_witness_goes_on_after_an_orderly_stop_of_the_whole_group() {
     for (size, missing) in [(3, &[0][..]), (3, &[1]), (5, &[4]), (5, &[0, 2]), (5, &[3, 4])] {
         go_on_after_a_full_stop(size, stop_in_order, missing);
+    }
+}
+
+#[test]
+fn a_member_that_stopped_in_order_resumes_with_either_of_those_that_saw_it_stop() {
+    let (mut group, mut client) = running(3);
+    for crashed in [1, 2, 2, 1] {
+        stop_in_order(&mut group, 0);
+        group.kill(crashed);
+        group.start(0).unwrap();
+        client.write(&group, 10);
+        group.start_all();
+    }
+    client.check(&group);
+}
+
+#[test]
+fn trust_that_no_majority_has_acted_on_ends_with_the_process() {
+    let (mut group, mut client) = running(3);
+    (0..3).for_each(|member| group.kill(member));
+    group.start_trusted(0);
+    group.kill(0);
+    group.start_all();
+    client.write(&group, 10);
+    assert_eq!([0, 1, 2].map(|member| group.replica(member).reign()), [0; 3]);
+}
+
+#[test]
+fn memos_show_that_a_whole_group_has_gone_back_but_not_that_one_member_has() {
+    let (mut group, mut client) = backed_up(Group::plan(3, Tuning::default()).with_memos());
+    for (restored, has_gone_back) in [(1, false), (3, true)] {
+        client.write(&group, 10);
+        client.check(&group);
+        (0..3).for_each(|member| group.kill(member));
+        (0..restored).for_each(|member| restart_with(Fault::OldCopy, &mut group, member));
+        group.start_all();
+        assert_eq!([0, 1, 2].map(|it| group.replica(it).has_gone_back()), [has_gone_back; 3]);
     }
 }
 

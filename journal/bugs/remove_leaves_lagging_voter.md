@@ -1,0 +1,13 @@
+# `cluster remove` left only a replica whose disk hung
+
+**Found by.** A model that tested 0.5.0 on real processes.
+
+**How it showed.** The two healthy replicas of three were removed, although the third was not ready. The ledger then had no leader.
+
+**Cause.** A replica counted as ready for good once it had caught up.
+
+**Fix.** The leader and the commands now go by what `/ready` goes by, for a removal, a new vote and a move. A leader that is to leave hands over only to a member that is quick now, and leads on otherwise.
+
+**Tests.** The script.
+
+**What remains.** A disk that has hung for under 10 s does not make the command refuse.

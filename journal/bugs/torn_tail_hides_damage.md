@@ -1,0 +1,17 @@
+# A power cut and a flipped bit silently dropped a lone replica's final blocks
+
+**Found by.** A model that tested 0.5.0 on real processes.
+
+**How it showed.** A lone ledger replica lost power, and a record that it had synced eight blocks earlier was damaged. It cut the log there, and became ready at height 1.
+
+**Cause.** The mark of how far the log is synced was never synced itself, so after a power cut the damage lay beyond it.
+
+**Fix.** A group's only voter syncs the mark before it acknowledges anything. Other replicas sync it at most once a second, as a wrong cut there only makes an old copy, which the survey allows for.
+
+**Tests.** The script.
+
+**Cost.** A lone replica makes two syncs for each commit. That was not measured.
+
+**What remains.** If a majority of a larger group loses power, and each also has damage in its last second of log, that damage is still cut as a tear.
+
+**Rejected.** Taking a sound record after a bad one for proof of damage. Sectors of one write can land out of order, so a plain power cut could then stop a lone replica for good.

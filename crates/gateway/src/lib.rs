@@ -71,13 +71,15 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let sequencer = SequencerClient::new(&config.sequencers, &config.identity)?;
     let (forwarder, arrivals) = mpsc::channel(QUEUED_MESSAGES);
     let (cut_off, outage) = watch::channel(None);
-    let last_receipt = LastReceipt::load(&config.unsealing_key);
-    let saving = last_receipt.keep_saved(custody.ledger_tips());
-    let (final_block, comparing) = custody.final_block(Some(config.data_dir.join("final-block")));
+    let block_file = config.data_dir.join("final-block");
+    let is_emptied = matches!(block_file.try_exists(), Ok(false));
+    let last_receipt = LastReceipt::load(&config.unsealing_key, is_emptied);
+    let saving = last_receipt.keep_saved(rules.chain, custody.ledger_tips());
+    let (final_block, comparing) = custody.final_block(Some(block_file));
     let (fences, fence) = watch::channel(None);
     let forwarding = Forwarder::new(unsealing_key, final_block, cut_off, fences).run(
         sequencer.clone(),
-        last_receipt,
+        last_receipt.clone(),
         arrivals,
     );
     let forwarding = AbortOnDropHandle::new(tokio::spawn(forwarding));
@@ -92,6 +94,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
             OrdersClient::new(&config.sequencers, &config.identity)?,
         ),
         forwarder,
+        last_receipt,
         outage,
         fence,
     };

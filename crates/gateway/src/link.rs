@@ -89,7 +89,7 @@ async fn lend(
     let (outbound, parcels) = mpsc::unbounded_channel();
     let mut replica = sequencer.replicas().clients()[member].clone();
     let mut request = Request::new(UnboundedReceiverStream::new(parcels));
-    last_receipt.show_in(request.metadata_mut());
+    last_receipt.show_in(request.metadata_mut()).await;
     let response = replica.order(request).await?;
     let header = response.metadata().get(EPOCH_HEADER);
     let epoch = header.and_then(|epoch| epoch.to_str().ok()?.parse().ok());

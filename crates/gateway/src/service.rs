@@ -20,6 +20,7 @@ use veil_protocol::{Height, Note};
 use veil_rpc::{Clients, Unsent};
 
 use crate::forwarder::{Arrivals, Outage};
+use crate::last_receipt::LastReceipt;
 use crate::lookups::Lookups;
 use crate::order_requests::{Answers, OrderRequests};
 use crate::session::Session;
@@ -40,6 +41,7 @@ pub struct Service {
     pub tally: Arc<Tally>,
     pub sequencer: SequencerClient,
     pub lookups: Lookups,
+    pub last_receipt: LastReceipt,
     pub orders: OrderRequests,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub outage: watch::Receiver<Outage>,
@@ -144,7 +146,9 @@ impl Gateway for Service {
         let nullifiers = request.get_ref().parse()?;
         self.charge(&request, nullifiers.len())?;
         self.history()?;
-        Ok(Response::new(self.lookups.look_up(&nullifiers).await?.into_iter().collect()))
+        let spends = self.lookups.look_up(&nullifiers).await?;
+        self.last_receipt.note_spends(&spends);
+        Ok(Response::new(spends.into_iter().collect()))
     }
 
     async fn are_live(

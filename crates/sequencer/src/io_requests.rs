@@ -44,12 +44,10 @@ pub struct Senses {
 impl Senses {
     /// The latest receipt that the group is known to have given, until the log has been found whole.
     /// After that, it would only make a follower doubt each time that it is a moment behind.
-    fn receipt_in_memos(&self, ledger: Option<&LedgerTip>) -> Option<ShownReceipt> {
+    fn receipt_in_memos(&self) -> Option<ShownReceipt> {
         let [height, position] =
             self.replica.milestone().filter(|_| !self.replica.is_unbroken())?;
-        // No fence could give up a receipt of a height that is still to come.
-        let height = height.try_into().ok()?;
-        (height <= ledger?.status.head.height).then_some(ShownReceipt { height, position })
+        Some(ShownReceipt { height: height.try_into().ok()?, position })
     }
 
     pub async fn tick(mut self, core: CoreHandle) -> Infallible {
@@ -64,13 +62,14 @@ impl Senses {
             }
             let (ledger, final_blocks) = self.ledger.borrow_and_update().clone();
             let mut testimony = *self.testimony.borrow_and_update();
-            testimony.latest = testimony.latest.max(self.receipt_in_memos(ledger.as_ref()));
+            testimony.latest = testimony.latest.max(self.receipt_in_memos());
             let surroundings = Surroundings {
                 leading,
                 ledger,
                 final_blocks,
                 reign: self.replica.reign(),
                 is_unbroken: self.replica.is_unbroken(),
+                has_gone_back: self.replica.has_gone_back(),
                 holdings: self.builders.holdings.at(std::time::Instant::now()),
                 testimony,
                 outlook: self.builders.choose(led),

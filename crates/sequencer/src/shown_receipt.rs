@@ -24,7 +24,7 @@ enum Finding {
 
 impl Node {
     /// Takes a gateway's latest receipt as proof of how far the log has been, and returns it if it counts. A
-    /// gateway is not trusted, and no fence could give up a receipt of a height that is still to come.
+    /// gateway is not trusted, so only the signature decides that.
     pub async fn see_receipt(&self, receipt: Receipt) -> Option<Receipt> {
         let height = receipt.promise.height();
         let key = || self.receipt_signer.charter().receipt_key_at(height);
@@ -32,9 +32,6 @@ impl Node {
             // A replica that has just started may not know that the key was replaced.
             self.ledger.clone().wait_for(Option::is_some).await.ok()?;
             receipt.is_signed(&self.chain, &key()).then_some(())?;
-        }
-        if self.ledger.borrow().as_ref().is_some_and(|tip| height > tip.status.head.height) {
-            return None;
         }
         let shown = ShownReceipt { height, position: receipt.promise.legs.first()?.position };
         self.witnesses.testimony.send_modify(|it| it.latest = it.latest.max(Some(shown)));

@@ -89,13 +89,16 @@ impl Agreement {
         }
         // The leader may have seen a few blocks more than this replica has.
         let lost_blocks = tip.status.finalized.height + LAG_BLOCKS_MAX < logged.height;
-        let has_lost = is_fresh && (lost_blocks || included.batches < logged.final_batches);
+        // A receipt's height was final when it was signed.
+        let is_receipt_ahead = lost_receipt(surroundings, ordering) > Some(head.height);
+        let has_lost = is_fresh
+            && (lost_blocks || is_receipt_ahead || included.batches < logged.final_batches);
         // If this log went back with the ledger, a builder may be the only one to know.
         let is_missed = surroundings.holdings.iter().flatten().any(|holding| holding.misses_blocks);
         if has_lost || is_missed || is_anchored(surroundings, ordering) == Some(false) {
             return Some(Unavailable::LedgerRolledBack);
         }
-        if lacks_receipt(surroundings, ordering) {
+        if unreached_receipt(surroundings, ordering).is_some() {
             return Some(Unavailable::BehindLedger);
         }
         let Some(holdings) = &surroundings.holdings else { return Some(Unavailable::NoBuilder) };
@@ -113,10 +116,17 @@ fn is_older(holding: &Holding, ordering: &OrderingState) -> bool {
     holding.built.as_ref().is_some_and(|built| Some(built.height) < latest)
 }
 
-/// Whether the log has not reached the place of a gateway's receipt.
-pub fn lacks_receipt(surroundings: &Surroundings, ordering: &OrderingState) -> bool {
+/// The height of a gateway's receipt whose place the log has not reached.
+fn unreached_receipt(surroundings: &Surroundings, ordering: &OrderingState) -> Option<Height> {
     let beyond = surroundings.testimony.latest.filter(|it| it.position >= ordering.state().notes);
-    beyond.is_some_and(|it| still_binds(it.height, surroundings, ordering))
+    Some(beyond?.height).filter(|it| still_binds(*it, surroundings, ordering))
+}
+
+/// The height of the latest receipt that the log has not reached, or has displaced.
+pub fn lost_receipt(surroundings: &Surroundings, ordering: &OrderingState) -> Option<Height> {
+    let displaced = surroundings.testimony.displaced;
+    let displaced = displaced.filter(|_| has_displaced_receipt(surroundings, ordering));
+    unreached_receipt(surroundings, ordering).max(displaced)
 }
 
 pub fn has_displaced_receipt(surroundings: &Surroundings, ordering: &OrderingState) -> bool {

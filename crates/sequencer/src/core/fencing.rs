@@ -61,7 +61,10 @@ impl Fencing {
             let age = block_time * (first_height - ordering.state().height);
             let is_old = ordering.state().height > 0 && age >= BACKUP_AGE && can_fence(status);
             let has_other_pieces = status.offered_batches > ordering.state().open.number;
-            self.has_noticed_loss |= has_other_pieces || doubt == Some(Unavailable::BehindLedger);
+            // The lost entry may have been a cancel, or a refusal for good.
+            self.has_noticed_loss |= has_other_pieces
+                || surroundings.has_gone_back
+                || doubt == Some(Unavailable::BehindLedger);
             self.is_contested |= is_old || self.has_noticed_loss;
         }
     }

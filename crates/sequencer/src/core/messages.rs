@@ -87,6 +87,8 @@ pub struct Surroundings {
     pub reign: u64,
     /// See [`veil_replication::Replica::is_unbroken`].
     pub is_unbroken: bool,
+    /// Whether this machine remembers a committed entry that the log has lost.
+    pub has_gone_back: bool,
     /// `None` until the first builder has reported.
     pub holdings: Option<Vec<Holding>>,
     pub testimony: Testimony,

@@ -116,10 +116,10 @@ impl Core {
                 .admission
                 .ledger()
                 .is_some_and(|tip| !ordering.leads_to(&tip.status.head.rollup)),
-            lacks_receipt: self.admission.surroundings().is_some_and(|it| {
-                agreement::lacks_receipt(it, ordering)
-                    || agreement::has_displaced_receipt(it, ordering)
-            }),
+            lacks_receipt: self
+                .admission
+                .surroundings()
+                .is_some_and(|it| agreement::lost_receipt(it, ordering).is_some()),
             cleared_builders: self.admission.agreement.cleared.clone(),
             has_earlier_deposits: self.admission.agreement.has_earlier_deposits(ordering),
             anchor: state.anchor.map(|(height, _)| height),

@@ -178,6 +178,18 @@ fn a_log_that_lacks_a_gateways_receipt_decides_nothing_until_that_is_given_up() 
 }
 
 #[test]
+fn a_lost_receipt_from_above_the_ledgers_head_shows_that_the_ledger_went_back_too() {
+    let (mut world, chain) = World::settled();
+    let position = world.core.ordering().state().notes;
+    world.restart();
+    world.surroundings.testimony.latest = Some(ShownReceipt { height: 400, position });
+    world.hear(&[1, 2]);
+    world.assert_in_doubt(&chain, Unavailable::LedgerRolledBack);
+    world.reach(500, |_| ());
+    assert_eq!(world.core.summary(world.now).doubt, Some(Unavailable::BehindLedger));
+}
+
+#[test]
 fn a_log_that_has_displaced_a_receipt_decides_nothing_but_seals_what_it_has_promised() {
     let (mut world, chain) = World::settled();
     world.send(0, 0, &chain);

@@ -77,6 +77,7 @@ impl World {
             final_blocks: Arc::default(),
             reign: 0,
             is_unbroken: false,
+            has_gone_back: false,
             holdings: Some(Vec::new()),
             testimony: Testimony::default(),
             outlook: Some(Outlook::at_rest(block_time, 4)),

@@ -89,8 +89,9 @@ impl Agreement {
         }
         // The leader may have seen a few blocks more than this replica has.
         let lost_blocks = tip.status.finalized.height + LAG_BLOCKS_MAX < logged.height;
-        // A receipt's height was final when it was signed.
-        let is_receipt_ahead = lost_receipt(surroundings, ordering) > Some(head.height);
+        // A receipt's height was final when it was signed, and no fence could give up one this late.
+        let is_receipt_ahead =
+            lost_receipt(surroundings, ordering) >= Some(head.height.max(last.height + 1));
         let has_lost = is_fresh
             && (lost_blocks || is_receipt_ahead || included.batches < logged.final_batches);
         // If this log went back with the ledger, a builder may be the only one to know.

@@ -20,21 +20,47 @@ export function byId(id) {
 }
 
 /**
- * Leaves an unchanged part alone, which keeps a selection and spares screen readers a repeat.
- * Otherwise the focus moves to the new element with the same `data-key`, or else to the part.
+ * Whether `old` is the same as `fresh`, or has a button in it and differs only within.
+ * @param {Node} old
+ * @param {Node} fresh
+ */
+function mayStay(old, fresh) {
+  const hasButton = old instanceof Element && old.matches("button, :has(button)");
+  return hasButton ? old.cloneNode().isEqualNode(fresh.cloneNode()) : old.isEqualNode(fresh);
+}
+
+/**
+ * @param {Node} parent
+ * @param {Node[]} children
+ */
+function update(parent, children) {
+  const spare = [...parent.childNodes];
+  const wanted = children.map((child) => {
+    const old = spare.find((old) => mayStay(old, child));
+    if (!old) return child;
+    spare.splice(spare.indexOf(old), 1);
+    if (!old.isEqualNode(child)) update(old, [...child.childNodes]);
+    return old;
+  });
+  for (const old of spare) old.remove();
+  for (const [at, node] of wanted.entries()) {
+    const present = parent.childNodes[at] ?? null;
+    if (present !== node) parent.insertBefore(node, present);
+  }
+}
+
+/**
+ * Leaves what is unchanged in its place. A button that was replaced between press and release would
+ * lose the click. If the focused element does go, the focus moves to the new one with the same
+ * `data-key`, or else to the part.
  * @param {string} id
  * @param {Node[]} children
  */
 export function show(id, children) {
-  const old = byId(id).childNodes;
-  const same =
-    old.length === children.length &&
-    children.every((child, at) => child.isEqualNode(old[at] ?? null));
-  if (same) return;
   const [part, focused] = [byId(id), document.activeElement];
   const key = focused instanceof HTMLElement && part.contains(focused) && focused.dataset.key;
-  part.replaceChildren(...children);
-  if (!key) return;
+  update(part, children);
+  if (!key || document.activeElement === focused) return;
   const successor = part.querySelector(`[data-key="${CSS.escape(key)}"]`);
   (successor instanceof HTMLElement ? successor : part).focus({ preventScroll: true });
 }

@@ -18,8 +18,9 @@ const env = { ...process.env, VEIL_CLUSTER: "cluster", VEIL_PASSPHRASE: "test" }
  * Runs a command in `root`, and returns its JSON.
  * @param {string} line
  */
-export async function veil(line) {
+export async function veil(line, input = "") {
   const run = promisify(execFile)(VEIL, [...line.split(" "), "--json"], { cwd: root, env });
+  run.child.stdin?.end(input);
   return JSON.parse((await run).stdout);
 }
 

@@ -7,15 +7,17 @@ import { cpSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, before, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { promisify } from "node:util";
 
 import { launchBrowser, removeCluster, root, start, veil } from "./cluster.js";
 
 const MARKUP = "<img src=x onerror=alert(1)>";
+const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
 
 const browser = await launchBrowser();
 const context = await browser.newContext();
-context.setDefaultTimeout(Number(process.env.PATIENCE_MS ?? 120_000));
+context.setDefaultTimeout(PATIENCE_MS);
 const page = await context.newPage();
 
 /** @type {string[]} */
@@ -291,6 +293,266 @@ test("it says when the wallet hangs or has started anew, and comes back", async 
   await veil("wallet --wallet friend sell 1 ETH/USDC --price 1995");
   await shows("#best", "1,995");
   await shows("#freshness", "Live");
+});
+
+/** @param {string} line */
+const friend = (line) => settle().then(() => veil(`wallet --wallet friend ${line}`));
+
+/** The operator refuses trades while proofs are far behind, as on a busy machine. */
+async function settle() {
+  for (const deadline = Date.now() + PATIENCE_MS; ; await sleep(200)) {
+    const { accepting, batches } = await veil("cluster status");
+    if (accepting && batches.final === batches.sealed) return;
+    assert.ok(Date.now() < deadline, "the batches have not settled");
+  }
+}
+
+/** @param {string} market */
+async function openMarket(market) {
+  await button(market, "#markets").click();
+  await shows("#market-name", market);
+}
+
+/** @param {string} amount */
+async function buyAtMarket(amount) {
+  await choose("Buy");
+  await choose("Market");
+  await page.locator("#order-amount").fill(amount);
+  await page.locator("#place").click();
+}
+
+/**
+ * Presses a button, and lets go once `meanwhile` is done.
+ * @param {import("playwright-core").Locator} target
+ * @param {() => Promise<unknown>} meanwhile
+ */
+async function hold(target, meanwhile) {
+  await target.click({ trial: true });
+  await page.mouse.down();
+  await meanwhile();
+  await page.mouse.up();
+}
+
+async function dismissAll() {
+  await button("Dismiss").evaluateAll((all) =>
+    all.forEach((one) => /** @type {HTMLElement} */ (one).click()),
+  );
+  await button("Dismiss").first().waitFor({ state: "detached" });
+}
+
+/**
+ * The page asks again by itself for a while, and then leaves that to its owner.
+ * @param {RegExp} outcome
+ */
+async function repeatUntil(outcome) {
+  const told = page.locator("#outcomes .alert", { hasText: outcome });
+  await told.or(button("Repeat")).waitFor();
+  if (await button("Repeat").isVisible()) await button("Repeat").click();
+  await told.waitFor();
+}
+
+test("a market order that arrives late is held to the price that was shown", async () => {
+  await friend("fund 1000 T0 1000 T1");
+  const cheap = await friend("sell 100 T0/USDC --price 10");
+  await friend("sell 500 T0/USDC --price 20");
+  await openMarket("T0/USDC");
+  await page.route("**/orders", (route) =>
+    route.request().method() === "POST" ? route.abort() : route.continue(),
+  );
+  await buyAtMarket("50");
+  await shows("#outcomes", "The outcome is unknown");
+  await friend(`cancel ${cheap.id}`);
+  await shows("#best", /ask20/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await repeatUntil(/Buy 50 T0.*(Bought|Nothing has traded|Not done)/);
+  assert.match(await page.locator("#outcomes").innerText(), /Buy 50 T0.*\s+Nothing has traded/);
+
+  await shows("#order-sums", "Worst price20.1 USDC");
+  await settle();
+  await buyAtMarket("50");
+  await shows("#outcomes", "Bought 50 T0 at 20.");
+});
+
+test("a market order trades between tokens that have no decimals", async () => {
+  await friend("buy 10 T0/T1 --price 10");
+  await settle();
+  await openMarket("T0/T1");
+  await choose("Sell");
+  await page.locator("#order-amount").fill("7");
+  await button("Sell T0").click();
+  await shows("#outcomes", "Sold 7 T0 at 10.");
+});
+
+test("a number is sent as its total reads it, or not at all", async () => {
+  await openMarket("T0/USDC");
+  for (const amount of ["0 010", "0'010", "1,000", "1e1", "0x1"]) {
+    await buyAtMarket(amount);
+    await shows("#outcomes .bad", new RegExp(`Buy ${amount} T0.*Not sent: the amount`));
+    await shows("#order-sums", "Total–");
+  }
+  await page.locator("#order-amount").fill("1 000");
+  await shows("#order-sums", "about 20,000 USDC");
+
+  await fillInDialog("Withdraw", "0 010");
+  await button("Withdraw", "dialog").click();
+  assert.ok(await page.locator("#withdraw [name=amount]:invalid").isVisible());
+  await button("Close").click();
+});
+
+test("a stop that is already reached is not sent, and no price changes sides", async () => {
+  await choose("Stop");
+  await page.locator("#order-amount").fill("1");
+  await page.getByLabel("Stop price").fill("19");
+  await page.getByLabel("Limit price").fill("21");
+  await button("Buy T0").click();
+  await shows("#outcomes .bad", /stop 19.*already reached/);
+  await choose("Sell");
+  assert.equal(await page.getByLabel("Limit price").inputValue(), "");
+});
+
+test("a click counts although its row changes or moves meanwhile", async () => {
+  await dismissAll();
+  await hold(button("ETH/USDC", "#markets"), async () => {
+    await friend("sell 1 ETH/USDC --price 1994");
+    await shows("#markets", "1,994");
+  });
+  await shows("#market-name", "ETH/USDC");
+
+  await choose("Open orders");
+  await settle();
+  for (const price of ["905", "906", "907"]) await veil(`wallet buy 0.1 ETH/USDC --price ${price}`);
+  await shows("#order-count", "3");
+  await hold(page.locator("#list tr", { hasText: "907" }).getByRole("button"), async () => {
+    await friend("sell 0.04 ETH/USDC --price 907");
+    await shows("#list tr", "9070.04");
+  });
+  await shows("#order-count", "2");
+
+  // Moving away still takes a press back.
+  await hold(button("Cancel all"), () => page.mouse.move(5, 5, { steps: 5 }));
+  assert.deepEqual(await openPrices(), ["905", "906"]);
+
+  const upper = await button("Cancel").first().getAttribute("data-subject");
+  await hold(button("Cancel").last(), async () => {
+    await veil(`wallet cancel ${upper}`);
+    await shows("#order-count", "1");
+  });
+  await shows("#list", "no open orders");
+});
+
+test("a tab that was already open knows of an unknown outcome, and finishes the call", async () => {
+  await settle();
+  const other = await context.newPage();
+  await other.goto(app.printed.url);
+  await other.locator("#balances tr", { hasText: "USDC" }).waitFor();
+  await other.route("**/withdraw", async (route) => {
+    await route.fetch();
+    await route.abort();
+  });
+  await other.locator("[data-opens=withdraw]").click();
+  await other.locator("#withdraw [name=amount]").fill("9");
+  await other.locator("#withdraw [name=asset]").selectOption("USDC");
+  await other.locator("[data-sends=withdraw]").click();
+  await shows("#outcomes", /Withdraw 9 USDC.*The outcome is unknown/);
+  assert.equal(await page.locator("[data-sends=withdraw]").getAttribute("aria-disabled"), "true");
+
+  await other.goto("about:blank");
+  await repeatUntil(/9 USDC will reach/);
+  await other.unrouteAll({ behavior: "ignoreErrors" });
+  await other.close();
+  await choose("History");
+  await shows("#list tr", /Withdrawal9 USDC/);
+  assert.equal(await page.locator("#list tr", { hasText: /Withdrawal9 USDC/ }).count(), 1);
+});
+
+test("an old call waits for Repeat, and is forgotten in all tabs at once", async () => {
+  const other = await context.newPage();
+  await other.goto(app.printed.url);
+  await other.locator("#place[aria-disabled=false]").waitFor();
+  const { account } = await veil("wallet balance");
+  for (const price of ["908", "909"]) {
+    const body = { market: "ETH/USDC", side: "buy", amount: "0.1", price };
+    const call = { path: "/orders", body };
+    const saved = {
+      id: price,
+      source: price,
+      title: price,
+      call,
+      repeatUntil: 0,
+      doubt: "it is old",
+    };
+    await other.evaluate(({ key, saved }) => localStorage.setItem(key, JSON.stringify(saved)), {
+      key: `call ${account} ${price}`,
+      saved,
+    });
+  }
+  await button("Forget it", "#outcomes .alert:has(b:text-is('908'))").click();
+  await other.locator("#outcomes .alert", { hasText: /908Another tab/ }).waitFor();
+  assert.equal(await other.locator("[data-key='repeat 908']").count(), 0);
+  await settle();
+  await button("Repeat").click();
+  await shows("#outcomes", /909.*The order is open/);
+  assert.deepEqual(await openPrices(), ["909"]);
+  await other.close();
+  await cancelAll();
+});
+
+test("the page does not pass on advice to run a command again", async () => {
+  const message =
+    "it is not confirmed; try again\nThe command may have taken effect, or may yet. Run it again to find out; it takes effect only once.";
+  const warning =
+    "an earlier `fund` was interrupted, and has or may have taken effect; run it again to see how it ended";
+  await page.route("**/fund", (route) =>
+    route.fulfill({ status: 504, json: { error: { message, warnings: [] } } }),
+  );
+  await fillInDialog("Deposit", "7");
+  await page.getByLabel("From").selectOption("faucet");
+  await button("Deposit", "dialog").click();
+  await shows("#outcomes", "The outcome is unknown: it is not confirmed");
+  assert.doesNotMatch(await page.locator("body").innerText(), /(run it|try) again/i);
+  await page.route("**/fund", async (route) => {
+    const response = await route.fetch();
+    await route.fulfill({ response, json: { ...(await response.json()), warnings: [warning] } });
+  });
+  await repeatUntil(/7 USDC.* will arrive/);
+  assert.doesNotMatch(await page.locator("body").innerText(), /run it again/i);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("what a wallet that is cut off cannot know is not shown as zero", async () => {
+  await page.route("**/balance", async (route) => {
+    const report = await (await route.fetch()).json();
+    await route.fulfill({ json: { ...report, available: [], up_to_date: false } });
+  });
+  await shows("#balances tr", /^T043–$/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+/** @param {string} wallet */
+async function serveInstead(wallet) {
+  app.child.kill("SIGKILL");
+  await once(app.child, "exit");
+  app = await start(`wallet --wallet ${wallet} app --listen ${new URL(app.printed.api).host}`);
+  await shows("#freshness", "Locked");
+  await page.goto(app.printed.url);
+  await page.locator("#place[aria-disabled=false]").waitFor({ state: "attached" });
+}
+
+test("another wallet at the same address is not shown this one's invoice", async () => {
+  await settle();
+  await fillInDialog("Request", "77");
+  await button("Make invoice").click();
+  await shows("#outcomes", /77 USDC.*Send this invoice/);
+  await serveInstead("friend");
+  assert.doesNotMatch(await page.locator("#outcomes").innerText(), /77 USDC/);
+});
+
+test("a wallet that only watches says so, and offers no way to spend", async () => {
+  await veil("wallet --wallet books watch", (await veil("wallet view-key")).view_key);
+  await serveInstead("books");
+  await shows("#alerts", /^This wallet is watch only[^:]*$/);
+  assert.equal(await button("Withdraw").count(), 0);
+  assert.ok(await page.locator("#place").isHidden());
 });
 
 test("it has asked nobody else, and has had no error", () => {

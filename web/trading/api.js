@@ -33,8 +33,19 @@ export class Problem extends Error {
 }
 
 /** @param {unknown} error */
-export const causeOf = (error) =>
-  error instanceof Problem ? error.message : "the wallet did not answer";
+export function causeOf(error) {
+  if (!(error instanceof Problem)) return "no answer came from the wallet";
+  return error.status === 401 ? "the wallet has started anew, with another address" : error.message;
+}
+
+/**
+ * The alerts say these for just as long as they are true. The wallet's advice for an interrupted
+ * command is to run it again, which on this page would do it twice.
+ */
+const ALERTED = /is out of reach$|^the operator did not answer|^an earlier `.*` was interrupted/;
+
+/** @param {string} notice A notice or a warning of the wallet. */
+export const isNews = (notice) => !ALERTED.test(notice);
 
 /** @param {Record<string, unknown> | undefined} query */
 function search(query = {}) {

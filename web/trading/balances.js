@@ -2,8 +2,8 @@
 
 import { el, note, show } from "../shared/dom.js";
 import { table } from "./controls.js";
-import { amountOf, assetsOf, decimal, estimate, funds } from "./format.js";
-import { hasPrices, state } from "./state.js";
+import { assetsOf, decimal, estimate, funds } from "./format.js";
+import { availableOf, hasPrices, state } from "./state.js";
 
 /** @import { Funds } from "./types.js" */
 
@@ -25,11 +25,11 @@ function worth(held) {
 
 export function paintBalances() {
   if (!state.balance) return show("balances", [note("Reading…")]);
-  const { balances, available, arriving } = state.balance;
+  const { balances, arriving } = state.balance;
   const rows = balances.map(({ asset, amount }) => [
     el("b", asset),
     decimal(amount),
-    decimal(amountOf(available, asset)),
+    decimal(availableOf(asset)),
   ]);
   const parts = rows.length
     ? [...worth(balances), table(["Token", "Total", "Available"], rows)]

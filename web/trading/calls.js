@@ -1,33 +1,58 @@
 // Sends each call that moves money so that it takes effect once.
 //
 // A call is saved with its request id before it is sent, and stays saved until its outcome is known.
-// Every repeat has that id, also after a reload or from another tab.
+// Every repeat has that id. All tabs follow the saved calls, and a lock lets one at a time send each.
 
-import { Problem, causeOf, post } from "./api.js";
+import { Problem, causeOf, isNews, post } from "./api.js";
 import { sentence } from "./format.js";
 import { readAll, sleep } from "./live.js";
-import { tell } from "./outcomes.js";
+import { dismiss, tell } from "./outcomes.js";
 import { describe } from "./results.js";
-import { changed, onChange, state } from "./state.js";
+import { account, changed, state } from "./state.js";
 
 /** @import { Answer, Call, Saved } from "./types.js" */
-/** @typedef {Saved & { key: string, doubt?: string, isRunning?: boolean }} Open */
 
 /** A repeat sends a call that had never arrived. Later than this, its owner may no longer want that. */
 const REPEAT_FOR_MS = 30_000;
 const REPEAT_EVERY_MS = 1000;
 
-/** The calls whose outcome is not known. @type {Set<Open>} */
-export const openCalls = new Set();
+/** How the keys of this wallet's calls start, once the wallet is known. */
+let prefix = "";
 
-/** Another wallet may be served at this address later, and must not be sent this one's calls. */
-const prefix = () => `call ${state.balance?.account} `;
+/** The ids of the calls that this tab is sending, or waits for another tab to send. @type {Set<string>} */
+export const running = new Set();
+/** The sources whose new call waits for its lock, and so is not saved yet. @type {Set<string>} */
+const starting = new Set();
+
+/**
+ * The calls whose outcome is not known.
+ * @returns {Saved[]}
+ */
+export const openCalls = () =>
+  Object.keys(localStorage)
+    .filter((key) => prefix && key.startsWith(prefix))
+    .flatMap((key) => JSON.parse(localStorage.getItem(key) ?? "[]"))
+    .sort((one, other) => one.repeatUntil - other.repeatUntil);
+
+/** @param {string} id */
+const openCall = (id) => openCalls().find((open) => open.id === id);
+
+/** @param {Saved} open */
+const save = (open) => localStorage.setItem(prefix + open.id, JSON.stringify(open));
 
 /** @param {string} source */
 export const maySend = (source) =>
   state.link === "live" &&
-  resumed === prefix() &&
-  ![...openCalls].some((open) => open.source === source);
+  prefix !== "" &&
+  !starting.has(source) &&
+  !openCalls().some((open) => open.source === source);
+
+/**
+ * @param {string} title
+ * @param {string} cause
+ */
+export const refuse = (title, cause) =>
+  tell("unsent", { tone: "bad", title, lines: [sentence(`not sent: ${cause}`)] });
 
 /**
  * Returns whether it is on its way.
@@ -38,39 +63,62 @@ export const maySend = (source) =>
 export function send(source, title, call) {
   if (!maySend(source)) return false;
   const id = `page-${crypto.randomUUID()}`;
-  const saved = { id, source, title, call, repeatUntil: Date.now() + REPEAT_FOR_MS };
-  const key = prefix() + id;
-  try {
-    localStorage.setItem(key, JSON.stringify(saved));
-  } catch {
-    tell(id, {
-      tone: "bad",
-      title,
-      lines: ["It was not sent, as the browser could not save it first."],
-    });
-    return false;
-  }
-  void pursue({ ...saved, key });
+  const open = { id, source, title, call, repeatUntil: Date.now() + REPEAT_FOR_MS };
+  dismiss("unsent");
+  starting.add(source);
+  // It is saved under the lock, or another tab could make the first attempt.
+  void withLock(id, async () => {
+    starting.delete(source);
+    try {
+      save(open);
+    } catch {
+      return refuse(title, "the browser could not save it first");
+    }
+    await attempt(open, true);
+    await sleep(REPEAT_EVERY_MS);
+    await persist(id);
+  });
   return true;
 }
 
-/** @param {Open} open */
-export async function pursue(open) {
-  if (open.isRunning) return;
-  open.isRunning = true;
-  openCalls.add(open);
+/** @param {string} id */
+export const repeat = (id) =>
+  withLock(id, async () => {
+    const open = openCall(id);
+    if (open) await attempt(open, false);
+  });
+
+/**
+ * @param {string} id
+ * @param {() => Promise<void>} work
+ */
+async function withLock(id, work) {
+  if (running.has(id)) return;
+  running.add(id);
   changed();
-  do {
-    await attempt(open);
+  try {
+    await navigator.locks.request(id, work);
+  } finally {
+    running.delete(id);
     changed();
-    await sleep(REPEAT_EVERY_MS);
-  } while (openCalls.has(open) && Date.now() < open.repeatUntil);
-  open.isRunning = false;
-  changed();
+  }
 }
 
-/** @param {Open} open */
-async function attempt(open) {
+/** @param {string} id */
+async function persist(id) {
+  for (let open; (open = openCall(id)) && Date.now() < open.repeatUntil;) {
+    // A tab that has the new token may be waiting.
+    if (state.link === "locked") return;
+    await attempt(open, false);
+    await sleep(REPEAT_EVERY_MS);
+  }
+}
+
+/**
+ * @param {Saved} open
+ * @param {boolean} isFirst
+ */
+async function attempt(open, isFirst) {
   const { id, title, call } = open;
   try {
     const done = await post(call.path, { ...call.body, request_id: id });
@@ -79,42 +127,45 @@ async function attempt(open) {
     // Most failures speak of this attempt alone, so they cannot lift an earlier doubt.
     const isCertain =
       error instanceof Problem &&
-      (open.doubt ? [400, 409].includes(error.status) : error.status !== 504);
+      (isFirst ? error.status !== 504 : [400, 409].includes(error.status));
     if (!isCertain) {
-      open.doubt = causeOf(error);
-      return;
+      // What follows the cause is advice to try again, which is safe only with Repeat.
+      if (openCall(id)) save({ ...open, doubt: causeOf(error).split(/[;\n]/)[0] });
+      return changed();
     }
     tell(id, {
       tone: "bad",
       title,
-      lines: [`Not done: ${error.message}`, ...error.warnings].map(sentence),
+      lines: [`Not done: ${error.message}`, ...error.warnings.filter(isNews)].map(sentence),
     });
   }
-  forget(open);
+  forget(id);
   readAll();
 }
 
-/** @param {Open} open */
-export function forget(open) {
-  localStorage.removeItem(open.key);
-  openCalls.delete(open);
+/** @param {string} id */
+export function forget(id) {
+  localStorage.removeItem(prefix + id);
   changed();
 }
 
-let resumed = "";
-onChange(() => {
-  if (!state.balance || resumed === prefix()) return;
-  resumed = prefix();
-  openCalls.clear();
-  for (const [key, text] of Object.entries(localStorage)) {
-    if (!key.startsWith(resumed)) continue;
-    /** @type {Open} */
-    const open = {
-      ...JSON.parse(text),
-      key,
-      doubt: "the page was closed before the wallet answered",
-    };
-    openCalls.add(open);
-    if (Date.now() < open.repeatUntil) void pursue(open);
-  }
+function resume() {
+  for (const { id } of openCalls()) void withLock(id, () => persist(id));
+  changed();
+}
+
+void account.then((account) => {
+  prefix = `call ${account} `;
+  resume();
+  addEventListener("storage", ({ key, oldValue, newValue }) => {
+    if (!key?.startsWith(prefix)) return;
+    /** @type {Saved | null} */
+    const ended = newValue ? null : JSON.parse(oldValue ?? "null");
+    // A reminder that simply vanished would look like a call that was not made.
+    if (ended?.doubt) {
+      const line = "Another tab has dealt with this. Look there, or at your orders and history.";
+      tell(ended.id, { tone: "warn", title: ended.title, lines: [line] });
+    }
+    resume();
+  });
 });

@@ -54,6 +54,15 @@ export function button(action, subject, ...children) {
 }
 
 /**
+ * Names a row after its button, so that `show` keeps both while other rows come and go.
+ * @param {HTMLElement} row
+ */
+export function keyed(row) {
+  row.dataset.holds = row.querySelector("button")?.dataset.key ?? "";
+  return row;
+}
+
+/**
  * @param {string} action
  * @param {(subject: string) => unknown} act
  */
@@ -76,8 +85,8 @@ export const term = (name, value) => el("div", el("dt", name), el("dd", value));
  */
 export function table(headings, rows) {
   /** @param {(Node | string)[]} cells */
-  const row = (cells) =>
-    el(
+  function row(cells) {
+    const row = el(
       "tr",
       ...cells.map((content, column) => {
         const cell = el("td", content);
@@ -86,6 +95,8 @@ export function table(headings, rows) {
         return cell;
       }),
     );
+    return keyed(row);
+  }
   return el(
     "table",
     el("thead", el("tr", ...headings.map((text) => el("th", text)))),

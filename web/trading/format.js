@@ -2,6 +2,22 @@
 
 /** @import { Funds } from "./types.js" */
 
+export const NUMBER_RULE = "must be a number such as 1250 or 0.75, with a point for decimals";
+
+/**
+ * Reads a typed number into plain digits, which are then both shown and sent. Thousands may be set
+ * apart as in the wallet, but not where the mark could be meant as a point, as in 1,500 or 0 010.
+ * @param {string} text
+ */
+export function readNumber(text) {
+  const isRegular = /^\+?(\d*|[1-9]\d{0,2}([,_' \u00a0\u202f]\d{3})+)(\.[\d_]*)?$/.test(text);
+  const isClear = /\d/.test(text) && !/^[^,.]*,[^,.]*$/.test(text);
+  return isRegular && isClear ? text.replace(/[^\d.]/g, "") : undefined;
+}
+
+/** @param {string} text */
+export const readAmount = (text) => (text.toLowerCase() === "all" ? "all" : readNumber(text));
+
 /** @param {string | null | undefined} text */
 export const decimal = (text) =>
   text?.replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en-US")) ?? "–";
@@ -14,13 +30,6 @@ export function estimate(value) {
   const digits = value >= 100 ? { maximumFractionDigits: 2 } : { maximumSignificantDigits: 5 };
   return value.toLocaleString("en-US", digits);
 }
-
-/**
- * @param {Funds[] | undefined} list
- * @param {string} asset
- */
-export const amountOf = (list, asset) =>
-  list && (list.find((funds) => funds.asset === asset)?.amount ?? "0");
 
 /** @param {string} market */
 export function assetsOf(market) {

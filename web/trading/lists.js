@@ -42,7 +42,8 @@ function cancelButton(subject, text) {
 
 /** @param {Order[]} orders */
 function orderList(orders) {
-  if (!orders.length) return [note("You have no open orders.")];
+  if (!orders.length)
+    return [note(state.doubts.has("orders") ? "None is known." : "You have no open orders.")];
   const rows = orders
     .slice(-ROWS_MAX)
     .map((order) => [
@@ -114,6 +115,7 @@ function chosenList() {
   const { orders, fills, history } = state;
   switch (choiceOf("list-choice")) {
     case "orders":
+      if (state.balance?.watch_only) return [note("A view key does not show open orders.")];
       return orders && orderList(orders);
     case "fills":
       return fills && fillList(fills);

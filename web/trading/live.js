@@ -1,6 +1,6 @@
 // Keeps the state up to date. The feed says when something has changed, and a call then reads it.
 
-import { Problem, causeOf, get, openFeed } from "./api.js";
+import { Problem, causeOf, get, isNews, openFeed } from "./api.js";
 import { sentence } from "./format.js";
 import { tell } from "./outcomes.js";
 import { sample } from "./samples.js";
@@ -59,6 +59,7 @@ function reader(part, read) {
 }
 
 const readOrders = reader("orders", async () => {
+  if (state.balance?.watch_only) return true;
   const report = await get("/orders");
   state.orders = report.orders;
   return report.up_to_date;
@@ -66,10 +67,14 @@ const readOrders = reader("orders", async () => {
 
 const readFunds = reader("balances and history", async () => {
   const balance = await get("/balance");
+  // Another wallet is served here now, with the same token, so nothing on the page is its own.
+  if (state.balance && state.balance.account !== balance.account) location.reload();
   state.balance = balance;
+  if (balance.watch_only) void readOrders();
   changed();
-  state.history = (await get("/history", { last: ROWS_MAX })).history;
-  return balance.up_to_date;
+  const latest = await get("/history", { last: ROWS_MAX });
+  state.history = latest.history;
+  return balance.up_to_date && latest.up_to_date;
 });
 
 const readRules = reader("market's rules", async () => {
@@ -115,8 +120,7 @@ function hear(message) {
       void readFunds();
       break;
     case "notice":
-      // The alerts say this for just as long as it is true.
-      if (message.message.endsWith("is out of reach")) break;
+      if (!isNews(message.message)) break;
       tell(message.message, {
         tone: "warn",
         title: "From your wallet",
@@ -148,7 +152,7 @@ async function listen(markets) {
  * @param {Prices[]} markets
  */
 function listMarkets(markets) {
-  const numbers = new Map(state.tokens.map((token, number) => [token, number]));
+  const numbers = new Map([...state.tokens.keys()].map((token, number) => [token, number]));
   /** @param {Prices} prices */
   const rank = ({ market }) =>
     Math.max(...market.split("/").map((token) => numbers.get(token) ?? 0));
@@ -168,11 +172,11 @@ function listMarkets(markets) {
 async function pulse() {
   const { tokens, markets } = await get("/markets");
   state.heardAt = Date.now();
-  state.tokens = tokens.map((token) => token.symbol);
+  state.tokens = new Map(tokens.map(({ symbol, decimals }) => [symbol, decimals]));
   const listed = markets ? listMarkets(markets) : [];
   const first = listed.find(({ market }) => !market.startsWith("FEE/")) ?? listed[0];
   const last = sessionStorage.getItem("market") ?? "";
-  const isOfThisChain = last.split("/").every((asset) => state.tokens.includes(asset));
+  const isOfThisChain = last.split("/").every((asset) => state.tokens.has(asset));
   const usual = isOfThisChain ? (state.prices.get(last) ?? { market: last }) : first;
   if (!state.market && usual) chooseMarket(usual);
 

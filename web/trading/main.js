@@ -24,6 +24,16 @@ document.addEventListener(
   { capture: true },
 );
 
+// A press stays with its button if the button moves away, and not if the pointer does.
+document.addEventListener("pointerdown", ({ target, pointerId }) => {
+  if (!(target instanceof HTMLButtonElement)) return;
+  const { left, right, top, bottom } = target.getBoundingClientRect();
+  target.setPointerCapture(pointerId);
+  target.onpointermove = ({ x, y }) => {
+    if (x < left || x > right || y < top || y > bottom) target.releasePointerCapture(pointerId);
+  };
+});
+
 [paintStatus, paintMarkets, paintOrderForm, paintBalances, paintLists, paintChart].forEach(
   onChange,
 );

@@ -862,6 +862,8 @@ export interface components {
         };
         HistoryReport: {
             history: components["schemas"]["HistoryRow"][];
+            /** @description If not, later entries may be missing. A busy daemon lists a fill once it is final, and `/fills` has it at once. */
+            up_to_date: boolean;
         };
         /** @description Something that moved several assets takes a row for each, and the first has its fee. */
         HistoryRow: {

@@ -1,27 +1,75 @@
-// The form that buys and sells. The wallet reads the amounts, and says what is wrong with them.
+// The form that buys and sells.
 
 import { byId, show } from "../shared/dom.js";
-import { send } from "./calls.js";
+import { refuse, send } from "./calls.js";
 import { all, field, formById, onSubmit, term, valueOf } from "./controls.js";
-import { amountOf, assetsOf, capital, decimal, estimate } from "./format.js";
-import { state } from "./state.js";
+import {
+  NUMBER_RULE,
+  assetsOf,
+  capital,
+  decimal,
+  estimate,
+  readAmount,
+  readNumber,
+} from "./format.js";
+import { worstPrice } from "./slippage.js";
+import { availableOf, hasPrices, state } from "./state.js";
 
 const form = formById("order");
+// An order is made from what is on the screen, which the state may be ahead of.
 let shownMarket = "";
+/** @type {import("./types.js").Prices | undefined} */
+let shownPrices;
 
 function read() {
   /** @type {"buy" | "sell"} */
   const side = valueOf(form, "side") === "buy" ? "buy" : "sell";
-  const best = state.prices.get(state.market)?.[side === "buy" ? "ask" : "bid"];
-  return { side, best, type: valueOf(form, "type"), amount: valueOf(form, "amount") };
+  const best = shownPrices?.[side === "buy" ? "ask" : "bid"];
+  const slippage = readNumber(valueOf(form, "slippage").replace(/\s*%$/, ""));
+  return {
+    side,
+    best,
+    type: valueOf(form, "type"),
+    amount: readAmount(valueOf(form, "amount")),
+    stop: readNumber(valueOf(form, "stop")),
+    percent: Number(slippage) < 100 ? slippage : undefined,
+  };
+}
+
+/** A market order has one too. The wallet would count a slippage from the price when it arrives. */
+function limitPrice() {
+  const { side, best, type, percent } = read();
+  if (type !== "market") return readNumber(valueOf(form, "price"));
+  if (!best || !percent) return undefined;
+  const amount = readNumber(valueOf(form, "amount")) ?? "0";
+  const decimals = state.tokens.get(assetsOf(shownMarket).quote) ?? 0;
+  return worstPrice({ side, best, percent, amount }, decimals);
+}
+
+/** Why the order cannot be sent, if so. The wallet judges the rest. */
+function flaw() {
+  const { side, best, type, amount, stop, percent } = read();
+  if (!amount) return `the amount ${NUMBER_RULE}`;
+  if (type === "market") {
+    if (!percent) return "the slippage must be below 100, with a point for decimals, as in 0.5";
+    if (best) return undefined;
+    return hasPrices() ? "no order rests on the other side" : "the best price is not known";
+  }
+  if (!limitPrice()) return `the limit price ${NUMBER_RULE}`;
+  if (type === "limit") return undefined;
+  if (!stop) return `the stop price ${NUMBER_RULE}`;
+  const gap = Number(stop) - Number(best);
+  const isReached = best && hasPrices() && (side === "buy" ? gap <= 0 : gap >= 0);
+  return isReached ? "the stop is already reached; to trade now, use a limit order" : undefined;
 }
 
 function meaning() {
   const { side, type } = read();
   if (state.book?.market === state.market && state.book.rules.halted)
     return "The operator has halted this market.";
+  if (!hasPrices()) return "The prices on this page may be out of date.";
   if (type === "market")
-    return "Trades now, no further from the best price than the slippage. What cannot trade is cancelled.";
+    return "Trades now, at the worst price or better. What cannot trade is cancelled.";
   if (type === "limit") return "Trades at the limit price or better.";
   const trigger = side === "buy" ? "ask has risen" : "bid has fallen";
   return `Waits for up to a day until the best ${trigger} to the stop price, and then trades at the limit price or better. You may be offline.`;
@@ -33,6 +81,7 @@ export function paintOrderForm() {
     for (const name of ["amount", "price", "stop"]) field(form, name).value = "";
     shownMarket = state.market;
   }
+  shownPrices = state.prices.get(shownMarket);
   const { side, best, type, amount } = read();
   const { base, quote } = assetsOf(state.market);
   for (const label of all("[data-types]", form)) {
@@ -44,9 +93,11 @@ export function paintOrderForm() {
   field(form, "price").placeholder = best ?? "";
 
   const given = side === "buy" ? quote : base;
-  const total = Number(amount) * Number(type === "market" ? best : valueOf(form, "price"));
+  const price = limitPrice();
+  const total = Number(amount) * Number(type === "market" ? best : price);
   show("order-sums", [
-    term("Available", `${decimal(amountOf(state.balance?.available, given))} ${given}`),
+    term("Available", `${decimal(availableOf(given))} ${given}`),
+    ...(type === "market" ? [term("Worst price", `${decimal(price)} ${quote}`)] : []),
     term("Total", total > 0 ? `about ${estimate(total)} ${quote}` : "–"),
   ]);
   show("place", [new Text(`${capital(side)} ${base}`)]);
@@ -54,19 +105,34 @@ export function paintOrderForm() {
   show("order-meaning", [new Text(meaning())]);
 }
 
-/** @param {string} type */
-function limits(type) {
-  if (type === "market") return { slippage: valueOf(form, "slippage") };
-  const price = valueOf(form, "price");
-  if (type === "stop") return { price, stop: valueOf(form, "stop") };
+function conditions() {
+  const { type, stop } = read();
+  if (type === "market") return { ioc: true };
+  if (type === "stop") return { stop };
   const force = valueOf(form, "force");
-  return { price, post_only: force === "post_only", ioc: force === "ioc", fok: force === "fok" };
+  return { post_only: force === "post_only", ioc: force === "ioc", fok: force === "fok" };
+}
+
+function title() {
+  const { side, type } = read();
+  const order = `${capital(side)} ${valueOf(form, "amount")} ${shownMarket}`;
+  if (type === "market") return `${order} at ${limitPrice() ?? "the market"} or better`;
+  const stop = type === "stop" ? `, stop ${valueOf(form, "stop")}` : "";
+  return `${order} at ${valueOf(form, "price")}${stop}`;
 }
 
 onSubmit(form, () => {
-  const { side, type, amount } = read();
-  const body = { market: shownMarket, side, amount, ...limits(type) };
-  const title = `${capital(side)} ${amount} ${shownMarket} at ${body.price ?? "the market"}`;
+  const cause = flaw();
+  if (cause) return refuse(title(), cause);
+  const { side, amount = "" } = read();
+  const body = { market: shownMarket, side, amount, price: limitPrice(), ...conditions() };
   // With no amount left, a second press has nothing to send, however soon the first is done.
-  if (send("order", title, { path: "/orders", body })) field(form, "amount").value = "";
+  if (send("order", title(), { path: "/orders", body })) field(form, "amount").value = "";
 });
+
+// A price that would wait on one side trades at once on the other.
+for (const side of all("[name=side]", form)) {
+  side.onchange = () => {
+    for (const name of ["price", "stop"]) field(form, name).value = "";
+  };
+}

@@ -1,6 +1,6 @@
 // What has become of the owner's calls. The tab remembers it, so that a reload hides no outcome.
 
-import { changed } from "./state.js";
+import { account, changed } from "./state.js";
 
 /**
  * @typedef {object} Outcome
@@ -15,9 +15,10 @@ const GOOD_NEWS_MS = 12_000;
 
 /** @type {Map<string, Outcome>} */
 export const outcomes = new Map();
+let storageKey = "";
 
 function save() {
-  sessionStorage.setItem("outcomes", JSON.stringify([...outcomes]));
+  if (storageKey) sessionStorage.setItem(storageKey, JSON.stringify([...outcomes]));
   changed();
 }
 
@@ -38,5 +39,8 @@ export function dismiss(key) {
   save();
 }
 
-for (const [key, outcome] of JSON.parse(sessionStorage.getItem("outcomes") ?? "[]"))
-  tell(key, outcome);
+void account.then((account) => {
+  storageKey = `outcomes ${account}`;
+  for (const [key, outcome] of JSON.parse(sessionStorage.getItem(storageKey) ?? "[]"))
+    tell(key, outcome);
+});

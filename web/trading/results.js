@@ -1,5 +1,6 @@
 // Says what a call has done.
 
+import { isNews } from "./api.js";
 import { assetsOf, decimal, funds, sentence } from "./format.js";
 
 /** @import { Outcome } from "./outcomes.js" */
@@ -20,7 +21,10 @@ function ofOrder(order) {
 function effect({ path, done }) {
   switch (path) {
     case "/orders":
-      return ofOrder(done);
+      // The exchange may reach a stop just after it has answered.
+      return done.stop && done.status === "open"
+        ? "The stop order is placed. Its trades will appear under Fills."
+        : ofOrder(done);
     case "/cancel":
       return "orders" in done ? "Cancelled." : ofOrder(done);
     case "/fund":
@@ -44,7 +48,7 @@ function effect({ path, done }) {
  * @returns {Omit<Outcome, "title">}
  */
 export function describe(answer) {
-  const warnings = "warnings" in answer.done ? answer.done.warnings : [];
+  const warnings = "warnings" in answer.done ? answer.done.warnings.filter(isNews) : [];
   const isCutShort = answer.path === "/orders" && !["open", "filled"].includes(answer.done.status);
   return {
     tone: warnings.length || isCutShort ? "warn" : "good",

@@ -1,5 +1,7 @@
 // The best prices that this browser has seen. Nobody else keeps a record of them.
 
+import { account } from "./state.js";
+
 /** @import { Prices } from "./types.js" */
 /** @typedef {[time: number, bid: number | null, ask: number | null]} Sample */
 
@@ -10,7 +12,7 @@ const SAMPLES_IN_SPAN = 300;
 const SERIES_SAVED_MAX = 90;
 
 /** @type {Map<string, Sample[]>} */
-const series = new Map(JSON.parse(localStorage.getItem("samples") ?? "[]"));
+const series = new Map();
 
 /** @param {number} span */
 export const stepOf = (span) => (span * 60_000) / SAMPLES_IN_SPAN;
@@ -35,6 +37,14 @@ export function sample(markets) {
   }
 }
 
-document.addEventListener("visibilitychange", () => {
-  localStorage.setItem("samples", JSON.stringify([...series].slice(-SERIES_SAVED_MAX)));
+void account.then((account) => {
+  // Another wallet's may be of another chain.
+  if ((localStorage.getItem("sampler") ?? account) === account) {
+    for (const [key, saved] of JSON.parse(localStorage.getItem("samples") ?? "[]"))
+      series.set(key, saved);
+  }
+  document.addEventListener("visibilitychange", () => {
+    localStorage.setItem("samples", JSON.stringify([...series].slice(-SERIES_SAVED_MAX)));
+    localStorage.setItem("sampler", account);
+  });
 });

@@ -7,11 +7,11 @@ export const state = {
   link: "connecting",
   /** When the wallet last answered. */
   heardAt: Date.now(),
-  reach: { exchange: true, ledger: true },
+  reach: { exchange: true, ledger: true, delayed_exchanges: /** @type {string[]} */ ([]) },
   /** Why a part could not be read, or may be out of date, by the part's name. @type {Map<string, string>} */
   doubts: new Map(),
-  /** @type {string[]} */
-  tokens: [],
+  /** Each token's decimal places, in the chain's order. @type {Map<string, number>} */
+  tokens: new Map(),
   /** The chosen market, or nothing while there is none. */
   market: "",
   /** @type {Map<string, Prices>} */
@@ -45,6 +45,23 @@ export function changed() {
     isDue = false;
     for (const paint of painters) paint();
   });
+}
+
+/**
+ * Names the wallet. Another may be served at this address later, so all that is stored has this name.
+ * @type {Promise<string>}
+ */
+export const account = new Promise((resolve) =>
+  onChange(() => state.balance && resolve(state.balance.account)),
+);
+
+/**
+ * A wallet that is cut off lists nothing as available, which does not mean none.
+ * @param {string} asset
+ */
+export function availableOf(asset) {
+  const listed = state.balance?.available.find((funds) => funds.asset === asset);
+  return listed?.amount ?? (state.balance?.up_to_date ? "0" : undefined);
 }
 
 /** Whether the prices are those of this moment. */

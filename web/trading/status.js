@@ -1,16 +1,28 @@
 // Says how far the page can be believed, and what has become of each call.
 
 import { byId, el, show } from "../shared/dom.js";
-import { forget, maySend, openCalls, pursue } from "./calls.js";
-import { all, button, onPress } from "./controls.js";
+import { forget, maySend, openCalls, repeat, running } from "./calls.js";
+import { all, button, keyed, onPress } from "./controls.js";
 import { sentence } from "./format.js";
 import { dismiss, outcomes, tell } from "./outcomes.js";
 import { state } from "./state.js";
 
-/** @import { Open } from "./calls.js" */
 /** @import { Outcome } from "./outcomes.js" */
+/** @import { Saved } from "./types.js" */
 
 const LINKS = { connecting: "Connecting…", live: "Live", stale: "Stale", locked: "Locked" };
+const WATCH_ONLY = "This wallet is watch only. It cannot spend, and sees no open orders.";
+
+/** The wallet's interrupted commands, but for those that have a Repeat here. */
+function interrupted() {
+  const ids = openCalls().map(({ id }) => id);
+  return (state.balance?.unfinished ?? [])
+    .filter(({ request_id: id }) => !id || !(ids.includes(id) || outcomes.has(id)))
+    .map(
+      ({ command }) =>
+        `An earlier ${command} was interrupted, and may have taken effect. Entering it on this page would make a new one.`,
+    );
+}
 
 function alerts() {
   if (state.link === "locked") {
@@ -26,23 +38,26 @@ function alerts() {
     return [
       el(
         "p.alert.bad",
-        `The wallet has not answered since ${since}, so all of this may be out of date. Your open orders can still trade.`,
+        `The wallet has not answered since ${since}, so all of this may be out of date. Your open orders may still trade.`,
       ),
     ];
   }
   const texts = [...state.doubts].map(([part, cause]) =>
     sentence(`the ${part} may be out of date: ${cause}`),
   );
+  if (state.reach.delayed_exchanges.length)
+    texts.unshift("An exchange is crowded, so prices may be seconds old.");
   if (!state.reach.ledger) texts.unshift("The ledger is out of reach, so nothing becomes final.");
   if (!state.reach.exchange)
     texts.unshift("An exchange is out of reach, so prices may be out of date.");
-  return texts.map((text) => el("p.alert.warn", text));
+  const mode = state.balance?.watch_only ? [el("p.alert.calm", WATCH_ONLY)] : [];
+  return [...mode, ...[...texts, ...interrupted()].map((text) => el("p.alert.warn", text))];
 }
 
-/** @param {Open} open */
-function openCall({ id, title, doubt, isRunning }) {
-  if (!doubt) return el("div.alert.calm", el("b", title), el("p", "Sending…"));
-  const next = isRunning
+/** @param {Saved} open */
+function openCall({ id, title, doubt }) {
+  if (running.has(id) && !doubt) return el("div.alert.calm", el("b", title), el("p", "Sending…"));
+  const next = running.has(id)
     ? [el("p", "Asking again…")]
     : [
         el("p", "Repeating it finishes it or reports it, and never does it twice."),
@@ -51,7 +66,12 @@ function openCall({ id, title, doubt, isRunning }) {
   return el(
     "div.alert.warn",
     el("b", title),
-    el("p", sentence(`the outcome is unknown: ${doubt}`)),
+    el(
+      "p",
+      sentence(
+        `the outcome is unknown: ${doubt ?? "the page was closed before the wallet answered"}`,
+      ),
+    ),
     ...next,
   );
 }
@@ -74,18 +94,17 @@ export function paintStatus() {
   document.body.className = state.link;
   show("freshness", [new Text(LINKS[state.link])]);
   show("alerts", alerts());
-  show("outcomes", [...[...outcomes].map(outcome), ...[...openCalls].map(openCall)]);
+  show("outcomes", [...[...outcomes].map(outcome), ...openCalls().map(openCall)].map(keyed));
   byId("desk").hidden = state.link === "locked";
+  for (const part of all("#order-card, [data-opens]"))
+    part.hidden = Boolean(state.balance?.watch_only);
   // A button that is really disabled would lose the keyboard's focus.
   for (const sender of all("[data-sends]"))
     sender.ariaDisabled = String(!maySend(sender.dataset.sends ?? ""));
 }
 
-/** @param {string} id */
-const callsWith = (id) => [...openCalls].filter((open) => open.id === id);
-
-onPress("repeat", (id) => callsWith(id).forEach(pursue));
-onPress("forget", (id) => callsWith(id).forEach(forget));
+onPress("repeat", repeat);
+onPress("forget", forget);
 onPress("dismiss", dismiss);
 onPress("copy", async (key) => {
   const shown = outcomes.get(key);

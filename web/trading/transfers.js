@@ -3,7 +3,7 @@
 import { show } from "../shared/dom.js";
 import { send } from "./calls.js";
 import { all, field, formById, onSubmit, term, valueOf } from "./controls.js";
-import { funds } from "./format.js";
+import { NUMBER_RULE, funds, readAmount } from "./format.js";
 import { state } from "./state.js";
 
 /** @import { Call } from "./types.js" */
@@ -12,7 +12,7 @@ import { state } from "./state.js";
 function open(form) {
   form.reset();
   const held = state.balance?.available ?? [];
-  const lists = { tokens: state.tokens, held: held.map(({ asset }) => asset) };
+  const lists = { tokens: [...state.tokens.keys()], held: held.map(({ asset }) => asset) };
   for (const [name, assets] of Object.entries(lists)) {
     // Few want FEE, so it is not the first choice.
     const sorted = assets.toSorted((one, other) => Number(one === "FEE") - Number(other === "FEE"));
@@ -27,7 +27,7 @@ function open(form) {
       : "faucet";
     show("ledger-account", [
       term("Ledger account", account),
-      term("It holds", ledger_balances.map(funds).join(", ") || "nothing"),
+      term("Your accounts hold", ledger_balances.map(funds).join(", ") || "nothing"),
     ]);
   }
   form.closest("dialog")?.showModal();
@@ -47,7 +47,7 @@ export function sendsCall(id, read) {
 
 /** @param {HTMLFormElement} form */
 export const fundsIn = (form) => ({
-  amount: valueOf(form, "amount"),
+  amount: readAmount(valueOf(form, "amount")) ?? "",
   asset: valueOf(form, "asset"),
 });
 
@@ -64,6 +64,11 @@ sendsCall("withdraw", (form) => ({
   call: { path: "/withdraw", body: { ...fundsIn(form), to: valueOf(form, "to") || undefined } },
 }));
 
+for (const form of ["deposit", "withdraw", "invoice"].map(formById)) {
+  form.addEventListener("input", () =>
+    field(form, "amount").setCustomValidity(fundsIn(form).amount ? "" : `This ${NUMBER_RULE}.`),
+  );
+}
 for (const opener of all("[data-opens]"))
   opener.onclick = () => open(formById(opener.dataset.opens ?? ""));
 for (const closer of all("[data-closes]")) closer.onclick = () => closer.closest("dialog")?.close();

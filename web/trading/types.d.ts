@@ -44,4 +44,6 @@ export interface Saved {
   call: Call;
   /** It is repeated without asking until this time. */
   repeatUntil: number;
+  /** Why an attempt has left the outcome unknown. */
+  doubt?: string;
 }

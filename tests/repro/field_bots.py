@@ -14,7 +14,7 @@ except ImportError:
     sys.exit("FAIL: (setup) run this with a Python that has CCXT")
 sys.path.insert(0, str(ROOT / "clients/python/src"))
 
-from veilmarket.ccxt import veilmarket
+from veilmarket.ccxt import pro, veilmarket  # noqa: F401
 
 CONTROL = "control" in sys.argv[1:]
 MARKET = "ETH/USDC"

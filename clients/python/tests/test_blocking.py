@@ -102,6 +102,42 @@ def test_a_trade_shows_in_orders_trades_and_the_balance(
     assert (stop["status"], stop["filled"], stop["triggerPrice"]) == ("open", 0, 1900)
 
 
+def test_a_cancel_leaves_an_order_of_another_market(exchange: veilmarket, daemon: Daemon) -> None:
+    id = exchange.create_limit_buy_order(MARKET, 1, 900)["id"]
+    for bot in exchange, veilmarket(daemon.config()):
+        with pytest.raises(ccxt.BadSymbol):
+            bot.cancel_order(id, "BTC/USDC")
+    assert exchange.fetch_order(id)["status"] == "open"
+    assert exchange.cancel_order(id, MARKET)["status"] == "canceled"
+
+
+def test_prices_round_in_their_owners_favour(exchange: veilmarket) -> None:
+    bid = exchange.create_limit_buy_order(MARKET, 1, 900.009)
+    assert bid["price"] == 900
+    assert exchange.edit_order(bid["id"], MARKET, "limit", "buy", 1, 901.009)["price"] == 901
+    assert exchange.create_limit_sell_order(MARKET, 1, 3000.001)["price"] == 3000.01
+    assert exchange.create_limit_buy_order(MARKET, 1, 899.9999999999999)["price"] == 900
+    stop = exchange.create_stop_limit_order(MARKET, "sell", 1, 700.001, 800.009)
+    assert (stop["price"], stop["triggerPrice"]) == (700.01, 800)
+
+
+def test_a_trigger_that_is_reached_is_refused_unless_it_is_a_repeat_or_a_stop_loss(
+    exchange: veilmarket, other: veilmarket
+) -> None:
+    other.create_limit_sell_order(MARKET, 1, 2300)
+    ask = other.create_limit_sell_order(MARKET, 1, 2000)
+    eventually(lambda: exchange.fetch_ticker(MARKET)["ask"] == 2000)
+    options = {"triggerPrice": 2200, "clientOrderId": "breakout"}
+    first = exchange.create_limit_buy_order(MARKET, 1, 900, options)
+    other.cancel_order(ask["id"])
+    eventually(lambda: exchange.fetch_ticker(MARKET)["ask"] == 2300)
+    assert exchange.create_limit_buy_order(MARKET, 1, 900, options)["id"] == first["id"]
+    with pytest.raises(ccxt.OrderImmediatelyFillable):
+        exchange.create_limit_buy_order(MARKET, 1, 900, {"triggerPrice": 2200})
+    stop_loss = exchange.create_limit_buy_order(MARKET, 1, 900, {"stopLossPrice": 2200})
+    assert stop_loss["status"] == "open"
+
+
 @pytest.mark.parametrize(
     ("error", "terms"),
     [

@@ -59,6 +59,10 @@ class Client(ABC):
     """Amounts, prices and durations are strings, as `GET /openapi.json` describes."""
 
     def __init__(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
+        self.configure(url, token, timeout, repeat_for)
+
+    def configure(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
+        """Holds from the next attempt on."""
         self.url = url.rstrip("/")
         self.timeout = timeout
         self.repeat_for = repeat_for
@@ -69,7 +73,7 @@ class Client(ABC):
         """Sends the call once, and returns its result."""
 
     @abstractmethod
-    async def _pause(self, seconds: float) -> None: ...
+    async def pause(self, seconds: float) -> None: ...
 
     async def call(
         self, method: str, target: str, body: Mapping[str, Any] | None = None, repeat: bool = True
@@ -82,7 +86,7 @@ class Client(ABC):
             doubt: WalletError = error
         deadline = time.monotonic() + self.repeat_for
         while repeat and time.monotonic() < deadline:
-            await self._pause(PAUSE_SECONDS)
+            await self.pause(PAUSE_SECONDS)
             try:
                 return await self._attempt(method, target, text)
             # These speak of this attempt alone, and leave the first one in doubt.

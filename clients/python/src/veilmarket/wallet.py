@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
-from typing import Any, Self
+from typing import Any, Self, cast
 
 import aiohttp
 
@@ -45,7 +45,7 @@ class Wallet(Client):
             has_connected = not isinstance(error, aiohttp.ClientConnectorError)
             raise silence(has_connected) from error
 
-    async def _pause(self, seconds: float) -> None:
+    async def pause(self, seconds: float) -> None:
         await asyncio.sleep(seconds)
 
     @asynccontextmanager
@@ -77,11 +77,17 @@ class Wallet(Client):
         except (aiohttp.ClientError, OSError) as error:
             raise Unavailable("the wallet did not open the feed") from error
         async with socket:
-            yield messages_of(socket)
+            yield Messages(socket)
 
 
-async def messages_of(socket: aiohttp.ClientWebSocketResponse) -> AsyncIterator[Message]:
-    async for frame in socket:
-        if frame.type is aiohttp.WSMsgType.TEXT:
-            yield frame.json()
-    raise Unavailable("the feed has closed")
+class Messages(AsyncIterator[Message]):
+    """This is no generator, because a read that timed out would finish one."""
+
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse) -> None:
+        self._socket = socket
+
+    async def __anext__(self) -> Message:
+        async for frame in self._socket:
+            if frame.type is aiohttp.WSMsgType.TEXT:
+                return cast(Message, frame.json())
+        raise Unavailable("the feed has closed")

@@ -1,20 +1,56 @@
 """Reading the wallet's balance, orders and trades."""
 
-from collections.abc import Callable
+import time
+from collections.abc import Awaitable, Callable
+from typing import TypeVar
 
 import ccxt
 
+from ..client import PAUSE_SECONDS, Client
+from ..schemas import BalanceReport
 from . import structures
 from .base import Base, Params, Structure, read_params
 from .markets import load
 
 FILLS_IN_PAGE = 1000
+# A wallet is often unsure for a moment, as while it checks a fill.
+DOUBT_SECONDS = 3
+
+Known = TypeVar("Known")
+
+
+async def confirmed(
+    exchange: Base, subject: str, read: Callable[[Client], Awaitable[Known | None]]
+) -> Known:
+    """CCXT's structures cannot say that they are stale, so `read` gives `None` and this fails."""
+    wallet, deadline = exchange.wallet(), time.monotonic() + DOUBT_SECONDS
+    while (known := await read(wallet)) is None:
+        if time.monotonic() >= deadline:
+            raise ccxt.ExchangeNotAvailable(f"veilmarket: the wallet cannot confirm its {subject}")
+        await wallet.pause(PAUSE_SECONDS)
+    return known
+
+
+async def current_balance(wallet: Client) -> BalanceReport | None:
+    report = await wallet.balance()
+    return report if report["up_to_date"] else None
+
+
+async def last_fill(wallet: Client) -> int | None:
+    report = await wallet.fills(limit=0)
+    if report["up_to_date"]:
+        return report["last"]
+    # Any silent exchange clears that flag, but the sequencers know the fills of all of them.
+    orders = await wallet.orders(all=True)
+    if not orders["up_to_date"] or any(row["status"] == "unknown" for row in orders["orders"]):
+        return None
+    return (await wallet.fills(limit=0))["last"]
 
 
 async def fetch_balance(exchange: Base, params: Params = None) -> Structure:
     read_params(params)
     await load(exchange)
-    return structures.balance(exchange, await exchange.wallet().balance())
+    return structures.balance(exchange, await confirmed(exchange, "balance", current_balance))
 
 
 async def listed(exchange: Base, all: bool, request_id: str | None = None) -> list[Structure]:
@@ -98,7 +134,7 @@ async def latest_trades(
     exchange: Base, is_wanted: Callable[[Structure], bool], enough: int | None, since: int = 0
 ) -> list[Structure]:
     """Reads the record of fills back from its end, until it has `enough` wanted ones."""
-    last = (await exchange.wallet().fills(limit=0))["last"]
+    last = await confirmed(exchange, "trades", last_fill)
     found: list[Structure] = []
     for after in reversed(range(0, last, FILLS_IN_PAGE)):
         if enough is not None and len(found) >= enough:

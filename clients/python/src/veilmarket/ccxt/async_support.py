@@ -29,7 +29,10 @@ class veilmarket(Base, ccxt.async_support.Exchange):
     _wallet: Wallet | None = None
 
     def wallet(self) -> Wallet:
-        self._wallet = self._wallet or Wallet(*self._settings())
+        settings = self._settings()
+        self._wallet = self._wallet or Wallet(*settings)
+        # The daemon has a new token at each start.
+        self._wallet.configure(*settings)
         return self._wallet
 
     async def close(self, clean_instance_data: bool = False) -> None:

@@ -1,8 +1,9 @@
 """What the blocking and the asynchronous exchange have in common."""
 
+from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from decimal import Decimal
+from decimal import ROUND_HALF_UP, Decimal
 from typing import Any
 
 import ccxt
@@ -49,10 +50,16 @@ class Base(BaseExchange):
         super().__init__(config or {})
         # The latest time in each full page of fills that has been read, by the number before it.
         self.page_times: dict[int, int] = {}
+        # The markets of the latest orders by their ids, which spare a cancel a look-up.
+        self.order_markets: OrderedDict[str, str] = OrderedDict()
 
     def wallet(self) -> Client:
         """CCXT reads every attribute as it makes an exchange, so this cannot be a property."""
         raise NotImplementedError
+
+    async def trader(self) -> Client:
+        """The wallet, for a call whose effects the bot's streams must not miss."""
+        return self.wallet()
 
     def describe(self) -> Structure:
         description: Structure = self.deep_extend(
@@ -83,15 +90,17 @@ class Base(BaseExchange):
         return description
 
     def price_to_precision(self, symbol: str, price: Number) -> str:
+        return self.price_on_tick(symbol, positive("price", price), ROUND_HALF_UP)
+
+    def price_on_tick(self, symbol: str, price: Decimal, rounding: str) -> str:
         """The usual tick depends on the price, so a market's `precision` cannot hold it."""
         market = self.market(symbol)
         rules = market["info"]["rules"]
-        fifth_digit = Decimal(1).scaleb(positive("price", price).adjusted() - 4)
+        fifth_digit = Decimal(1).scaleb(price.adjusted() - 4)
         usual = format(min(fifth_digit, Decimal("0.01")), "f")
         tick = rules["tick"] if rules["tick"] and rules["market"] == market["id"] else usual
-        return str(
-            self.decimal_to_precision(decimal("price", price), ccxt.ROUND, tick, ccxt.TICK_SIZE)
-        )
+        ticks = (price / Decimal(tick)).to_integral_value(rounding)
+        return decimal("price, rounded to its tick,", (ticks * Decimal(tick)).normalize())
 
     def _settings(self) -> tuple[str, str, float, float]:
         self.check_required_credentials()
@@ -105,6 +114,11 @@ def positive(name: str, number: Number) -> Decimal:
     except ArithmeticError:
         pass
     raise ccxt.InvalidOrder(f"veilmarket: the {name} must be a number above zero")
+
+
+def meant(name: str, number: Number) -> Decimal:
+    """Drops the error of a float's arithmetic, as in 0.1 + 0.2, which would cost a whole tick."""
+    return positive(name, f"{number:.13g}" if isinstance(number, float) else number)
 
 
 def decimal(name: str, number: Number) -> str:

@@ -35,7 +35,7 @@ class BlockingClient(Client):
             raise silence(had_connected(error)) from error
         return result_of(response.status_code, response.content)
 
-    async def _pause(self, seconds: float) -> None:
+    async def pause(self, seconds: float) -> None:
         time.sleep(seconds)  # noqa: ASYNC251
 
 

@@ -1,9 +1,14 @@
 """The exchange for asyncio, with CCXT Pro's streaming calls."""
 
+import asyncio
+
+import ccxt
+
+from ..client import Client
 from . import async_support, structures
 from .base import Params, Structure, ccxt_errors, read_params
 from .markets import load
-from .streams import Balances, Books, Orders, Stream, Tickers, Trades
+from .streams import Balances, Books, Events, Orders, Stream, Tickers, Trades
 
 SUPPORTED = "ws watchBalance watchBidsAsks watchMyTrades watchOrderBook watchOrders watchTicker watchTickers"
 
@@ -22,6 +27,14 @@ class veilmarket(async_support.veilmarket):
             await stream.close()
         await super().close(clean_instance_data)
 
+    async def trader(self) -> Client:
+        # A task that the bot has just made for a stream must first get to start it.
+        await asyncio.sleep(0)
+        for stream in list(self._streams.values()):
+            if isinstance(stream, Events):
+                await stream.opening()
+        return self.wallet()
+
     async def _watch(
         self,
         kind: type[Stream],
@@ -31,12 +44,19 @@ class veilmarket(async_support.veilmarket):
         limit: int | None = None,
     ) -> list[Structure]:
         read_params(params)
+        if (key := (kind, *symbols)) not in self._streams:
+            self._streams[key] = kind(self, symbols)
+        stream = self._streams[key]
+        # Trades go on while the markets are loaded.
+        stream.start()
         with ccxt_errors():
-            await load(self, *symbols)
-            if (key := (kind, *symbols)) not in self._streams:
-                self._streams[key] = kind(self, symbols)
+            try:
+                await load(self, *symbols)
+            except ccxt.BadSymbol:
+                await self._streams.pop(key, stream).close()
+                raise
             while True:
-                updates = await self._streams[key].read(limit or None)
+                updates = await stream.read(limit or None)
                 if since is not None:
                     updates = structures.select(updates, None, since, None)
                 if updates:

@@ -2,14 +2,18 @@
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
 from itertools import islice
+from typing import Any
 
 import ccxt
 
+from ..errors import WalletError
+from ..schemas import Message
 from . import account, structures
 from .async_support import veilmarket
-from .base import Structure
+from .base import Structure, class_of
 
 # Past this, a stream stops reading its feed until the bot has caught up.
 UNREAD_MAX = 10_000
@@ -23,6 +27,12 @@ class Stream(ABC):
         self._has_news = asyncio.Event()
         self._was_read = asyncio.Event()
         self._task: asyncio.Task[Exception] | None = None
+
+    def start(self) -> asyncio.Task[Exception]:
+        if not self._task or self._task.done():
+            self._task = asyncio.create_task(self._run())
+            self._task.add_done_callback(lambda _: self._has_news.set())
+        return self._task
 
     @abstractmethod
     async def follow(self) -> None:
@@ -40,10 +50,7 @@ class Stream(ABC):
 
     async def read(self, limit: int | None = None) -> list[Structure]:
         """Waits for updates. They are taken only as it returns, so cancelling it loses none."""
-        if not self._task or self._task.done():
-            self._task = asyncio.create_task(self._run())
-            self._task.add_done_callback(lambda _: self._has_news.set())
-        task = self._task
+        task = self.start()
         while not self._unread:
             if task.cancelled():
                 raise ccxt.ExchangeClosedByUser("veilmarket: the exchange was closed")
@@ -89,55 +96,94 @@ class Books(Tickers):
     """A bot may watch both a ticker and its book, and each must get every change."""
 
 
-class Trades(Stream):
+class Events(Stream):
+    """A stream of what happens from the moment when its feed first opens."""
+
+    def __init__(self, exchange: veilmarket, symbols: Sequence[str]) -> None:
+        super().__init__(exchange, symbols)
+        self._opened: asyncio.Future[None] = asyncio.Future()
+
+    @asynccontextmanager
+    async def feed(self, after: int | None = None) -> AsyncIterator[AsyncIterator[Message]]:
+        async with self.exchange.wallet().feed(after=after, quiet=True) as feed:
+            if not self._opened.done():
+                self._opened.set_result(None)
+            yield feed
+
+    async def opening(self) -> None:
+        """Waits until that moment, or until the stream has failed."""
+        if self._task and not self._opened.done():
+            ends: list[asyncio.Future[Any]] = [self._opened, self._task]
+            await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+
+
+class Trades(Events):
     sequence: int | None = None
 
     async def follow(self) -> None:
-        wallet = self.exchange.wallet()
-        if self.sequence is None:
-            self.sequence = (await wallet.fills(limit=0))["last"]
-        async with wallet.feed(after=self.sequence, quiet=True) as feed:
+        async with self.feed(self.sequence) as feed:
+            # This read is slow, so it only says where to go on if the feed brings no fill.
+            if self.sequence is None:
+                self.sequence = (await self.exchange.wallet().fills(limit=0))["last"]
             async for message in feed:
                 if message["type"] == "fill":
                     self.sequence = message["sequence"]
                     await self.publish(str(self.sequence), structures.trade(self.exchange, message))
 
 
-class Orders(Stream):
+def has_ended(order: Structure) -> bool:
+    return bool(order["status"] != "open")
+
+
+def progress(order: Structure) -> tuple[bool, float]:
+    return has_ended(order), float(order["filled"])
+
+
+class Orders(Events):
     def __init__(self, exchange: veilmarket, symbols: Sequence[str]) -> None:
         super().__init__(exchange, symbols)
-        self.has_started = False
-        # How far each of the latest orders is known to have come: whether it has ended, and its fills.
-        self.progress: dict[str, tuple[bool, float]] = {}
+        # Those that the first list had as ended. Only the feed can tell that one of them is news.
+        self.past: set[str] | None = None
+        # The latest orders, as they were last published.
+        self.told: dict[str, Structure] = {}
 
     async def follow(self) -> None:
-        async with self.exchange.wallet().feed(quiet=True) as feed:
-            orders = await account.listed(self.exchange, all=True)
-            # The list has only the orders that have ended lately.
-            were_open = {id for id, (has_ended, _) in self.progress.items() if not has_ended}
-            for id in were_open - {order["id"] for order in orders}:
-                orders.append(await account.fetch_order(self.exchange, id))
-            for order in orders:
-                await self.note(order)
-            self.has_started = True
+        async with self.feed() as feed:
+            await self.catch_up()
             async for message in feed:
                 if message["type"] == "order":
                     await self.note(structures.order(self.exchange, message))
 
+    async def catch_up(self) -> None:
+        # The open ones in the list of all include quotes, which this stream does not follow.
+        orders = await account.listed(self.exchange, all=False)
+        orders += filter(has_ended, await account.listed(self.exchange, all=True))
+        if self.past is None:
+            self.past = {order["id"] for order in orders if has_ended(order)}
+        # The list has only the orders that have ended lately.
+        were_open = {id for id, order in self.told.items() if not has_ended(order)}
+        for id in were_open - {order["id"] for order in orders}:
+            try:
+                orders.append(await account.fetch_order(self.exchange, id))
+            except WalletError as error:
+                if class_of(error) is not ccxt.OrderNotFound:
+                    raise
+                # It was listed on its way, and never opened. A repeat of its call may yet open it.
+                await self.publish(id, {**self.told.pop(id), "status": "rejected"})
+        for order in orders:
+            if order["id"] in self.told or order["id"] not in self.past:
+                await self.note(order)
+
     async def note(self, order: Structure) -> None:
         """The feed can be behind the list, so only a step forward is news."""
-        has_ended = order["status"] != "open"
-        progress = (has_ended, float(order["filled"]))
-        if progress <= self.progress.get(order["id"], (False, -1)):
+        id = order["id"]
+        if id in self.told and progress(order) <= progress(self.told[id]):
             return
-        self.progress.pop(order["id"], None)
-        self.progress[order["id"]] = progress
-        if len(self.progress) > UNREAD_MAX:
-            self.progress.pop(
-                next((id for id, (ended, _) in self.progress.items() if ended), ""), None
-            )
-        if self.has_started or not has_ended:
-            await self.publish(order["id"], order)
+        self.told.pop(id, None)
+        self.told[id] = order
+        if len(self.told) > UNREAD_MAX:
+            self.told.pop(next((id for id, old in self.told.items() if has_ended(old)), ""), None)
+        await self.publish(id, dict(order))
 
 
 class Balances(Stream):

@@ -1,10 +1,13 @@
 """The wallet's answers, as CCXT's unified structures."""
 
+from bisect import bisect_right
 from collections.abc import Sequence
 from decimal import Decimal
 
 from .. import schemas
 from .base import Base, Structure
+
+ORDERS_REMEMBERED = 10_000
 
 # An order is open until the wallet knows that it has ended.
 ENDINGS = {
@@ -103,6 +106,9 @@ def balance(exchange: Base, report: schemas.BalanceReport) -> Structure:
 
 
 def order(exchange: Base, row: schemas.OrderRow) -> Structure:
+    exchange.order_markets[row["id"]] = row["market"]
+    if len(exchange.order_markets) > ORDERS_REMEMBERED:
+        exchange.order_markets.popitem(last=False)
     forces = {"FOK": row["fok"], "IOC": row["ioc"], "PO": row["post_only"], "GTC": True}
     fee = {
         "currency": row["fill_fees"]["asset"],
@@ -158,4 +164,14 @@ def select(
     chosen.sort(key=lambda item: item["timestamp"] or 0)
     if limit is None:
         return chosen
-    return chosen[max(len(chosen) - limit, 0) :] if since is None else chosen[:limit]
+    if since is None:
+        return chosen[max(len(chosen) - limit, 0) :]
+    return chosen[: page_length([item["timestamp"] or 0 for item in chosen], since, limit)]
+
+
+def page_length(times: Sequence[int], since: int, limit: int) -> int:
+    """A bot goes on from a page's last time, or just after it, so no page splits a millisecond."""
+    # Nor does the millisecond at `since` fill a page, or the bot would get that page for ever.
+    if (at_start := bisect_right(times, since)) >= limit > 1:
+        limit = at_start + 1
+    return bisect_right(times, times[limit - 1]) if 0 < limit < len(times) else limit

@@ -1,16 +1,21 @@
 """Creating, editing and cancelling orders. A `clientOrderId` is the call's request id."""
 
+from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal
+
 import ccxt
 
 from ..client import new_request_id
 from ..schemas import OrderCall, ReplaceCall
 from . import structures
-from .account import id_of
-from .base import Base, Number, Params, Structure, decimal, positive, read_params
+from .account import id_of, listed
+from .base import Base, Number, Params, Structure, decimal, meant, read_params
 from .markets import load
 
 STOPS = ("triggerPrice", "stopPrice", "stopLossPrice")
 OPTIONS = ("clientOrderId", "timeInForce", "postOnly", "slippage", "expires", "exchange", *STOPS)
+# No order trades beyond the limit that was given, and no stop fires before its price.
+LIMIT_ROUNDING = {"buy": ROUND_FLOOR, "sell": ROUND_CEILING}
+STOP_ROUNDING = {"buy": ROUND_CEILING, "sell": ROUND_FLOOR}
 
 
 async def create_order(
@@ -24,7 +29,7 @@ async def create_order(
 ) -> Structure:
     given = read_params(params, *OPTIONS)
     force = str(given.get("timeInForce", "GTC")).upper()
-    stops = {decimal(name, given[name]) for name in STOPS if name in given}
+    stops = {meant(name, given[name]) for name in STOPS if name in given}
     if side not in ("buy", "sell") or type not in ("limit", "market"):
         raise ccxt.InvalidOrder("veilmarket: an order is to buy or sell, at a limit or the market")
     if force not in ("GTC", "IOC", "FOK", "PO") or len(stops) > 1:
@@ -48,16 +53,34 @@ async def create_order(
         expires=given.get("expires"),
         exchange=given.get("exchange"),
     )
-    slippage = positive("slippage", given.get("slippage", exchange.options["defaultSlippage"]))
+    slippage = meant("slippage", given.get("slippage", exchange.options["defaultSlippage"]))
     if price is None:
-        call["slippage"] = f"{slippage * 100:f}%"
+        # The wallet takes whole millionths.
+        call["slippage"] = f"{slippage * 1_000_000 // 1 / 10_000:f}%"
     else:
         # As on other exchanges with signed orders, a market order's slippage counts from its price.
         reach = 0 if type == "limit" else slippage if side == "buy" else -slippage
-        call["price"] = exchange.price_to_precision(symbol, positive("price", price) * (1 + reach))
+        worst = meant("price", price) * (1 + reach)
+        call["price"] = exchange.price_on_tick(symbol, worst, LIMIT_ROUNDING[side])
     if stops:
-        call["stop"] = exchange.price_to_precision(symbol, stops.pop())
-    return structures.order(exchange, await exchange.wallet().place(**call))
+        stop = call["stop"] = exchange.price_on_tick(symbol, stops.pop(), STOP_ROUNDING[side])
+        if "stopLossPrice" not in given:
+            await check_trigger(exchange, call, Decimal(stop))
+    trader = await exchange.trader()
+    return structures.order(exchange, await trader.place(**call))
+
+
+async def check_trigger(exchange: Base, call: OrderCall, trigger: Decimal) -> None:
+    """In CCXT a trigger waits for a move in either direction. The wallet has only stop losses."""
+    book = await exchange.wallet().book(call["market"])
+    bid, ask = book.get("bid"), book.get("ask")
+    best, sign = (ask or bid, 1) if call["side"] == "buy" else (bid or ask, -1)
+    is_reached = best is not None and sign * Decimal(best) >= sign * trigger
+    # A repeat gets the first call's order, wherever the price has gone since.
+    if is_reached and not await listed(exchange, False, call["request_id"]):
+        raise ccxt.OrderImmediatelyFillable(
+            "veilmarket: a sale's trigger must be below the best price, and a purchase's above it"
+        )
 
 
 async def edit_order(
@@ -83,15 +106,21 @@ async def edit_order(
     if amount is not None:
         call["amount"] = exchange.amount_to_precision(symbol, decimal("amount", amount))
     if price is not None:
-        call["price"] = exchange.price_to_precision(symbol, price)
-    return structures.order(exchange, await exchange.wallet().replace(**call))
+        call["price"] = exchange.price_on_tick(symbol, meant("price", price), LIMIT_ROUNDING[side])
+    trader = await exchange.trader()
+    return structures.order(exchange, await trader.replace(**call))
 
 
 async def cancel_order(
     exchange: Base, id: str | None, symbol: str | None = None, params: Params = None
 ) -> Structure:
+    if id and symbol:
+        market = exchange.order_markets.get(id) or (await exchange.wallet().order(id))["market"]
+        if market != symbol:
+            raise ccxt.BadSymbol(f"veilmarket: that order is in {market}, so it was not cancelled")
     id = await id_of(exchange, id, read_params(params, "clientOrderId"))
-    ended = await exchange.wallet().cancel(request_id=new_request_id(), id=id)
+    trader = await exchange.trader()
+    ended = await trader.cancel(request_id=new_request_id(), id=id)
     if not ended or ended[0]["status"] != "cancelled":
         raise ccxt.OrderNotFound("veilmarket: the order had already ended in another way")
     return structures.order(exchange, ended[0])
@@ -101,7 +130,8 @@ async def cancel_all_orders(
     exchange: Base, symbol: str | None = None, params: Params = None
 ) -> list[Structure]:
     read_params(params)
-    ended = await exchange.wallet().cancel(request_id=new_request_id(), all=True, market=symbol)
+    trader = await exchange.trader()
+    ended = await trader.cancel(request_id=new_request_id(), all=True, market=symbol)
     return [structures.order(exchange, row) for row in ended]
 
 

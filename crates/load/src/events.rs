@@ -21,6 +21,8 @@ pub(crate) enum Event {
         sent: Option<Duration>,
         answer: Result<Receipt, Reason>,
     },
+    /// A taker met a quote that was shown for another trade. Its answer follows.
+    Strayed { turn: Turn, made: Trade },
     /// A trade was undone through no fault of its own, and is being signed again.
     Replanned,
     /// One of a trader's splits or merges got a receipt.

@@ -184,7 +184,8 @@ impl<'a> Run<'a> {
         let model = Model::new(purses.len(), &workload.funding, workload.fee_tokens, payer, rollup);
         let settled =
             Settled::new(status.finalized.rollup.batches, self.rollup.genesis().block_time());
-        let mut recorder = Recorder::new(self.out.clone(), model, settled)?;
+        let mut recorder =
+            Recorder::new(self.out.clone(), workload.traders.clone(), model, settled)?;
         if matches!(way, Way::Matched(_)) {
             recorder.count_fills();
         }

@@ -14,6 +14,10 @@ pub(crate) const PATIENCE: Duration = Duration::from_mins(5);
 
 pub(crate) const NEVER_ENDED: &str = "an order had not ended when the run gave up";
 pub(crate) const ONE_SIDED: &str = "only one of a fill's two traders ever heard of it";
+pub(crate) const UNEQUAL: &str = "the two sides of a fill differ, or its fee was not the taker's";
+pub(crate) const BEYOND_LIMIT: &str = "a fill was not within its taker's order";
+pub(crate) const STALE: &str =
+    "a quote filled at a price that it never had, or was known to have left";
 
 /// Why one try at a trade has not made it.
 pub(crate) enum Setback {

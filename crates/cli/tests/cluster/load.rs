@@ -75,6 +75,7 @@ fn a_trace_through_two_exchanges_makes_exactly_its_trades() {
     let counts = ["offered", "final", "recovered_exactly"];
     assert_eq!(counts.map(|field| summary[field].as_u64().unwrap()), [302, 302, 7], "{summary}");
     assert!(summary["quoting"]["later_fills"].as_u64() > Some(0), "{summary}");
+    assert_eq!(summary["quoting"]["strayed"], 0, "{summary}");
 }
 
 #[test]

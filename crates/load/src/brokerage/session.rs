@@ -39,6 +39,8 @@ pub struct Session {
     pub desk: Desk,
     /// The fills that the desk has checked. It runs for as long as any are left here.
     pub fills: Vec<Fill>,
+    /// If this is set, it gets the fills of quotes instead.
+    pub on_quote_fill: Option<Box<dyn Fn(Fill) + Send>>,
     /// These are sent at the end of the desk's turn, in order.
     pub outbox: Vec<Letter>,
     pub(super) errands: Errands,
@@ -115,6 +117,7 @@ impl Session {
         Self {
             desk,
             fills: Vec::new(),
+            on_quote_fill: None,
             outbox: Vec::new(),
             errands: Errands::new(office.courier.clone(), trader),
             guest: Guest {
@@ -300,7 +303,10 @@ impl Session {
             Report::Outcome { call, outcome, .. } => {
                 self.callers.remove(&call.0).map(|caller| caller.send(outcome));
             }
-            Report::Fill(fill) => self.fills.push(*fill),
+            Report::Fill(fill) => match &self.on_quote_fill {
+                Some(take) if fill.quote.is_some() => take(*fill),
+                _ => self.fills.push(*fill),
+            },
             _ => {}
         }
     }

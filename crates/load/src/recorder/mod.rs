@@ -18,7 +18,7 @@ use self::pause::Pause;
 use crate::checks::{Model, Settled, Verdict};
 use crate::events::{Event, Quoted, Reason, Received, Turn};
 use crate::report::milliseconds;
-use crate::report::{OutDir, Row, RowWriter, Summary, Waits};
+use crate::report::{FilledAs, OutDir, Row, RowWriter, Summary, Waits};
 use crate::workload::Trade;
 use crate::{Phase, Progress};
 
@@ -34,6 +34,8 @@ const NEVER_ANSWERED: &str = "a trade still had no answer when the run gave up";
 pub(crate) struct Recorder {
     out: OutDir,
     writer: RowWriter,
+    /// The number by which reports name each trader.
+    names: Vec<u64>,
     model: Model,
     settled: Settled,
     /// The trades that are not written yet, the first of which has the turn `written`.
@@ -56,10 +58,11 @@ pub(crate) struct Recorder {
 }
 
 impl Recorder {
-    pub fn new(out: OutDir, model: Model, settled: Settled) -> io::Result<Self> {
+    pub fn new(out: OutDir, names: Vec<u64>, model: Model, settled: Settled) -> io::Result<Self> {
         Ok(Self {
             writer: RowWriter::create(&out)?,
             out,
+            names,
             model,
             settled,
             open: VecDeque::new(),
@@ -126,12 +129,14 @@ impl Recorder {
                         due: trade.due,
                         sent: None,
                         answer: None,
+                        filled_as: None,
                         finalized: None,
                     };
                     self.open.push_back((trade, row));
                 }
             }
             Event::Answered { turn, sent, answer } => self.answered(turn, sent, at, answer),
+            Event::Strayed { turn, made } => self.strayed(turn, made),
             Event::Replanned => self.summary.replans += 1,
             Event::Moved { trader, receipt } => {
                 self.model.own_action(trader, &receipt);
@@ -176,6 +181,14 @@ impl Recorder {
         quoting.fills += u64::from(filled.is_some());
         quoting.later_fills += u64::from(filled == Some(true));
         wait.into_iter().for_each(|wait| self.requotes.add(wait));
+    }
+
+    fn strayed(&mut self, turn: Turn, made: Trade) {
+        let (trade, row) = &mut self.open[(turn - self.written) as usize];
+        *trade = made;
+        let maker = self.names[made.maker.trader as usize];
+        row.filled_as = Some(FilledAs { maker, taker_amount: made.taker.amount });
+        self.summary.quoting.get_or_insert_default().strayed += 1;
     }
 
     fn answered(

@@ -15,8 +15,16 @@ pub(crate) struct Row {
     pub sent: Option<Duration>,
     /// `None` until the trade is answered.
     pub answer: Option<(Duration, Result<Receipt, Reason>)>,
+    pub filled_as: Option<FilledAs>,
     /// When the ledger was seen to have kept its receipt.
     pub finalized: Option<Duration>,
+}
+
+/// The terms of a trade whose taker met a quote that was shown for another.
+#[derive(Clone, Copy, Serialize)]
+pub(crate) struct FilledAs {
+    pub maker: u64,
+    pub taker_amount: u64,
 }
 
 #[derive(Serialize)]
@@ -30,6 +38,8 @@ pub(super) struct Line {
     kind: Option<&'static str>,
     receipt: Option<String>,
     final_ms: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    filled_as: Option<FilledAs>,
 }
 
 impl From<&Row> for Line {
@@ -53,6 +63,7 @@ impl From<&Row> for Line {
             kind,
             receipt,
             final_ms: row.finalized.map(milliseconds),
+            filled_as: row.filled_as,
         }
     }
 }

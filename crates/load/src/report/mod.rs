@@ -15,7 +15,7 @@ use veil_disk::durable;
 use veil_wallet::Phrase;
 
 use self::history::Line;
-pub(crate) use self::history::{Row, milliseconds};
+pub(crate) use self::history::{FilledAs, Row, milliseconds};
 use self::series::Second;
 pub use self::summary::{Matching, Quoting, Summary};
 pub use self::tally::Percentiles;

@@ -70,6 +70,9 @@ pub struct Quoting {
     pub fills: u64,
     /// Those of them that were not their quote's first.
     pub later_fills: u64,
+    /// Trades whose takers met a quote that was shown for another.
+    #[serde(default)]
+    pub strayed: u64,
     /// From sending a batch of requotes to its answer.
     pub requote_ms: Percentiles,
 }
@@ -126,9 +129,14 @@ impl fmt::Display for Summary {
             self.receipt_ms, self.longest_pause_ms
         )?;
         writeln!(f, "send lag   {} ms, which is the part spent in this tool", self.send_lag_ms)?;
-        if let Some(Quoting { signed, repriced, fills, later_fills, requote_ms }) = &self.quoting {
+        if let Some(Quoting { signed, repriced, fills, later_fills, strayed, requote_ms }) =
+            &self.quoting
+        {
             writeln!(f, "quotes     {signed} signed, {repriced} repriced; {requote_ms} ms")?;
             writeln!(f, "           {fills} partial fills, {later_fills} after a quote's first")?;
+            if *strayed > 0 {
+                writeln!(f, "           {strayed} takers met another trade's quote")?;
+            }
         }
         self.book.iter().try_for_each(|book| book.fmt(f))?;
         writeln!(f, "final      {} s", self.final_s)?;

@@ -40,7 +40,8 @@ fn run(behaviour: Behaviour, workload: Workload) -> Outcome {
     let dir = tempfile::tempdir().unwrap();
     let model = Model::new(traders, &workload.funding, FEE_TOKENS, Payer::Both, (*rollup).clone());
     let settled = Settled::new(0, rollup.genesis().block_time());
-    let recorder = Recorder::new(OutDir::create(dir.path()).unwrap(), model, settled).unwrap();
+    let out = OutDir::create(dir.path()).unwrap();
+    let recorder = Recorder::new(out, workload.traders.clone(), model, settled).unwrap();
     let floor = Floor {
         operator: operator.clone(),
         way: Way::Swaps,

@@ -9,11 +9,8 @@ use veil_market::{Market, Rate, Side};
 use veil_protocol::Slot;
 
 use super::ladder::Ladder;
+use crate::setback::{BEYOND_LIMIT, STALE, UNEQUAL};
 use crate::workload::{Trade, Trader};
-
-const UNEQUAL: &str = "the two sides of a fill differ, or its fee was not the taker's";
-const BEYOND_LIMIT: &str = "a fill was not within its taker's order";
-const STALE: &str = "a quote filled at a price that it never had, or was known to have left";
 
 /// What one desk knows of a fill.
 pub(super) enum Half {

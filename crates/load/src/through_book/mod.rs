@@ -119,7 +119,7 @@ impl Venue for ThroughBook {
     async fn attempt(
         self: &Arc<Self>,
         _: Turn,
-        trade: &Trade,
+        trade: &mut Trade,
         first_sent: &mut Option<Duration>,
     ) -> Result<Receipt, Reason> {
         let brokerage = &self.books.brokerage;

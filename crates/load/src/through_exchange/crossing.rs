@@ -5,8 +5,10 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use futures::FutureExt;
+use futures::future::BoxFuture;
 use tokio::time::timeout;
-use veil_desk::{Fill, Limit, Outcome, Placement, Status, Summary, Wish};
+use veil_desk::{Effect, Fill, Limit, Outcome, Placement, Status, Summary, Wish};
 use veil_market::{Kind, OrderId, Side, ToExchange};
 use veil_protocol::Receipt;
 
@@ -14,16 +16,23 @@ use super::quote::{Quote, Sale};
 use super::state::ThroughExchange;
 use crate::brokerage::{Letter, Session, new_request_id};
 use crate::events::{Event, Quoted, Reason};
-use crate::setback::{ONE_SIDED, PATIENCE, Setback, order_of};
+use crate::setback::{BEYOND_LIMIT, ONE_SIDED, PATIENCE, STALE, Setback, UNEQUAL, order_of};
+use crate::workload::Trader;
 
-const OTHER_FILL: &str =
-    "a fill was not the trade that was ordered, or its fee was not the taker's";
+/// The fill that a taker got. It may be of a quote that was shown for another trade.
+pub(super) struct Deal {
+    pub receipt: Receipt,
+    pub maker: Trader,
+    pub paid: u64,
+}
 
 #[derive(Default)]
 struct Met {
     was_shown: bool,
     /// An exchange lets cancels overtake orders, so these wait for the taker's outcome.
     cancels: Vec<Letter>,
+    /// That of the call that moves the quote back, if it was moved.
+    retreat: Option<BoxFuture<'static, Outcome>>,
 }
 
 impl ThroughExchange {
@@ -33,7 +42,8 @@ impl ThroughExchange {
         sale: Sale,
         quote: Arc<Quote>,
         first_sent: &mut Option<Duration>,
-    ) -> Result<Receipt, Setback> {
+    ) -> Result<Deal, Setback> {
+        let number = self.offers.lock().begin_taker();
         let request_id = new_request_id();
         let first_call = request_id.clone();
         let placing = self.brokerage.work(sale.taker, move |session| {
@@ -44,7 +54,7 @@ impl ThroughExchange {
         let mut outcome = pin!(outcome);
         let outcome = tokio::select! {
             outcome = &mut outcome => outcome,
-            open = open => self.deliver(sale, quote, open, outcome, first_sent).await,
+            open = open => self.deliver(sale, number, quote, open, outcome, first_sent).await,
         };
         let outcome = match outcome {
             Outcome::Unknown => {
@@ -52,27 +62,35 @@ impl ThroughExchange {
             }
             known => known,
         };
-        let order = order_of(outcome, sale.taker, sale.paid)?;
-        match order.traded.fills {
-            0 => Err(Setback::Other(Reason::Undone)),
-            _ => self.check(&sale, order.id).await,
-        }
+        let deal = match order_of(outcome, sale.taker, sale.paid) {
+            Ok(order) if order.traded.fills == 0 => Err(Setback::Other(Reason::Undone)),
+            Ok(order) => self.check(&sale, number, order.id).await,
+            Err(setback) => Err(setback),
+        };
+        self.offers.lock().end_taker(number);
+        deal
     }
 
     /// Has the maker's desk send the taker's `open`, and waits for the taker's `outcome`.
     async fn deliver(
         self: &Arc<Self>,
         sale: Sale,
+        number: u64,
         quote: Arc<Quote>,
         open: Letter,
         outcome: impl Future<Output = Outcome>,
         first_sent: &mut Option<Duration>,
     ) -> Outcome {
         let id = quote.id;
-        let meeting =
-            self.brokerage.work(sale.maker, move |session| meet(session, &quote, &sale, open));
+        self.offers.lock().note_shown(number, sale);
+        let sold = self.sold.clone();
+        let meeting = self.brokerage.work(sale.maker, move |session| {
+            session.on_quote_fill = Some(Box::new(move |fill| sold.report(sale.maker, fill)));
+            meet(session, &quote, &sale, open)
+        });
         self.keep_quoting(&sale);
-        let Met { was_shown, cancels } = meeting.await;
+        let Met { was_shown, cancels, retreat } = meeting.await;
+        tokio::spawn(self.clone().follow_retreat(number, retreat));
         first_sent.get_or_insert_with(|| self.pit.events.start.elapsed());
         let repriced = 2 * u64::from(was_shown);
         self.pit.events.send(Event::Quoted(Quoted { repriced, ..Quoted::default() }));
@@ -88,29 +106,45 @@ impl ThroughExchange {
         outcome
     }
 
-    /// Each desk has checked its own leg against the receipt. This checks that they are the `sale`.
-    async fn check(&self, sale: &Sale, purchase: OrderId) -> Result<Receipt, Setback> {
+    /// A quote that is not known to have left its price may trade there for good.
+    async fn follow_retreat(self: Arc<Self>, number: u64, retreat: Option<BoxFuture<'_, Outcome>>) {
+        let has_left = match retreat {
+            Some(outcome) => {
+                matches!(outcome.await, Outcome::Done(Effect::Quotes(parts)) if parts != [Outcome::Unknown])
+            }
+            None => true,
+        };
+        if has_left {
+            self.offers.lock().note_left(number);
+        }
+    }
+
+    /// Each desk has checked its own leg against the receipt. This checks that the two agree, and
+    /// keep to what the taker ordered and the maker quoted.
+    async fn check(&self, sale: &Sale, number: u64, purchase: OrderId) -> Result<Deal, Setback> {
         let takers = self.brokerage.work(sale.taker, move |session| {
             Vec::from_iter(session.fills.extract_if(.., |fill| fill.order == Some(purchase)))
         });
-        let Ok([takers]) = <[Fill; 1]>::try_from(takers.await) else {
-            return Err(self.broken(OTHER_FILL));
+        let Ok([Fill { gave: paid, got, fee, receipt: Some(receipt), .. }]) =
+            <[Fill; 1]>::try_from(takers.await)
+        else {
+            return Err(self.broken(BEYOND_LIMIT));
         };
-        let receipt = takers.receipt.ok_or_else(|| self.broken(OTHER_FILL))?;
-        let fee = self.pit.rollup.fee_of(&receipt).units().unsigned_abs();
-        // This comes first, as the maker would never hear of a fill that met another's quote.
-        if (takers.gave, takers.got, takers.fee) != (sale.paid, sale.sold, fee) {
-            return Err(self.broken(OTHER_FILL));
+        if (got, paid.asset) != (sale.sold, sale.paid.asset) || paid.amount > sale.paid.amount {
+            return Err(self.broken(BEYOND_LIMIT));
         }
-        let promise = receipt.promise.clone();
-        let makers = self.brokerage.until(sale.maker, move |session| {
-            let is_promised = |receipt: &Receipt| receipt.promise == promise;
-            let is_same = |fill: &Fill| fill.receipt.as_ref().is_some_and(is_promised);
-            Some(session.fills.swap_remove(session.fills.iter().position(is_same)?))
-        });
-        let makers = timeout(PATIENCE, makers).await.map_err(|_| self.broken(ONE_SIDED))?;
-        let is_exact = (makers.gave, makers.got, makers.fee) == (sale.sold, sale.paid, 0);
-        if is_exact { Ok(receipt) } else { Err(self.broken(OTHER_FILL)) }
+        let Ok(Ok((maker, makers))) = timeout(PATIENCE, self.sold.claim(&receipt)).await else {
+            return Err(self.broken(ONE_SIDED));
+        };
+        let due_fee = self.pit.rollup.fee_of(&receipt).units().unsigned_abs();
+        if (makers.gave, makers.got, makers.fee, fee) != (got, paid, 0, due_fee) {
+            return Err(self.broken(UNEQUAL));
+        }
+        let is_as_planned = (maker, paid) == (sale.maker, sale.paid);
+        if !is_as_planned && !self.offers.lock().explain(number, maker, &makers) {
+            return Err(self.broken(STALE));
+        }
+        Ok(Deal { receipt, maker, paid: paid.amount })
     }
 }
 
@@ -133,22 +167,24 @@ fn purchase(sale: &Sale) -> Wish {
 /// At the maker's desk, sends the taker's `open` between two changes of the `quote`. The second takes
 /// away what this trade has claimed, and so cancels a quote that has nothing else.
 ///
-/// The desk never rests between the two, so whatever it repeats later is out of any taker's reach. An
-/// `Open` that is repeated by itself therefore fills nothing, and its trade is tried again.
+/// The desk never rests between the two, so whatever it repeats later is out of any taker's reach. A
+/// trade whose `Open` finds no quote is tried again.
 fn meet(session: &mut Session, quote: &Quote, sale: &Sale, open: Letter) -> Met {
     let show = |session: &mut Session, terms| {
-        drop(session.call(new_request_id(), Wish::Quotes(vec![(quote.terms.name.clone(), terms)])));
+        let change = Wish::Quotes(vec![(quote.terms.name.clone(), terms)]);
+        let outcome = session.call(new_request_id(), change);
         session.poll();
+        outcome
     };
     let is_at_price = |letter: &Letter| matches!(letter.message, ToExchange::Set(set) if set.price == sale.price && set.total > 0);
     let mut met = Met::default();
     if let Some(left) = quote.left(&session.desk).filter(|left| *left >= sale.sold.amount) {
         let earlier = session.outbox.len();
-        show(session, Some(quote.terms.at(left, sale)));
+        drop(show(session, Some(quote.terms.at(left, sale))));
         met.was_shown = session.outbox[earlier..].iter().any(is_at_price);
         session.outbox.push(open);
         let after_open = session.outbox.len();
-        show(session, quote.away(1000));
+        met.retreat = Some(show(session, quote.away(1000)).boxed());
         let is_request = |letter: &mut Letter| matches!(letter.message, ToExchange::Request(_));
         met.cancels = session.outbox.extract_if(after_open.., is_request).collect();
     } else {

@@ -11,6 +11,7 @@ use veil_desk::{Effect, Input, Outcome, Wish};
 use veil_market::{Market, Rate};
 use veil_protocol::Slot;
 
+use super::crossing::Deal;
 use super::markets::Spread;
 use super::quote::{Quote, Sale, Stand, Terms};
 use super::state::{Book, ThroughExchange};
@@ -24,7 +25,7 @@ use crate::workload::Trader;
 const FIRST_SHARE: u32 = 6;
 const GREATEST_SHARE: u32 = 3;
 
-type Made = Result<veil_protocol::Receipt, Setback>;
+type Made = Result<Deal, Setback>;
 
 impl ThroughExchange {
     pub(super) async fn make(self: &Arc<Self>, sale: Sale, sent: &mut Option<Duration>) -> Made {
@@ -134,9 +135,9 @@ impl ThroughExchange {
         };
         let unclaimed = quote.unclaimed.load(Ordering::Relaxed);
         let is_later = unclaimed + sale.sold.amount < quote.terms.size;
-        let receipt = self.cross(sale, quote, sent).await?;
+        let deal = self.cross(sale, quote, sent).await?;
         self.pit.events.send(Event::Quoted(Quoted { filled: Some(is_later), ..Quoted::default() }));
-        Ok(receipt)
+        Ok(deal)
     }
 
     /// Gives the `stand` a quote, on which `sale` has the first claim.

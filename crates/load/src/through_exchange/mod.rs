@@ -2,14 +2,17 @@
 //!
 //! Quotes stand outside the prices that trade. For each trade, three messages in a row move its
 //! maker's quote to the trade's price, place the taker's order, and move the quote back. So the
-//! exchange's own matching makes exactly the workload's trades, and the model that checks direct swaps
-//! checks these too. Each trader's own desk makes its messages, and checks its fills.
+//! exchange's own matching makes the workload's trades, and the model that checks direct swaps checks
+//! these too. `offers.rs` says when a taker meets another trade's quote instead. Each trader's own desk
+//! makes its messages, and checks its fills.
 
 mod crossing;
 mod making;
 mod markets;
+mod offers;
 mod quote;
 mod requoting;
+mod sold;
 mod state;
 
 use std::sync::Arc;
@@ -20,10 +23,11 @@ use tokio::time::timeout;
 use veil_desk::Input;
 use veil_protocol::{Fee, Receipt};
 
+use self::crossing::Deal;
 use self::quote::Sale;
 pub(crate) use self::state::ThroughExchange;
 use crate::events::{Reason, Turn};
-use crate::setback::{NEVER_ENDED, PATIENCE, Setback};
+use crate::setback::{NEVER_ENDED, ONE_SIDED, PATIENCE, Setback};
 use crate::trading::Venue;
 use crate::workload::Trade;
 
@@ -31,7 +35,7 @@ impl Venue for ThroughExchange {
     async fn attempt(
         self: &Arc<Self>,
         _: Turn,
-        trade: &Trade,
+        trade: &mut Trade,
         first_sent: &mut Option<Duration>,
     ) -> Result<Receipt, Reason> {
         let swap = self.pit.swap(trade);
@@ -41,7 +45,11 @@ impl Venue for ThroughExchange {
         let made = self.make(sale, first_sent).await;
         self.brokerage.report_moves(&self.pit.events);
         match made {
-            Ok(receipt) => Ok(receipt),
+            Ok(Deal { receipt, maker, paid }) => {
+                trade.maker.trader = maker;
+                trade.taker.amount = paid;
+                Ok(receipt)
+            }
             Err(Setback::Other(reason)) => Err(reason),
             // This waits for other trades, so it comes only once this one holds nothing.
             Err(Setback::Short(trader, funds)) => {
@@ -60,6 +68,9 @@ impl Venue for ThroughExchange {
         };
         if timeout(PATIENCE, closing).await.is_err() {
             self.broken(NEVER_ENDED);
+        }
+        if self.sold.has_unclaimed() {
+            self.broken(ONE_SIDED);
         }
         self.brokerage.report_moves(&self.pit.events);
     }

@@ -8,7 +8,9 @@ use rand::seq::IteratorRandom;
 use veil_market::{Market, OrderId};
 
 use super::markets::Markets;
+use super::offers::Offers;
 use super::quote::Stand;
+use super::sold::Sold;
 use crate::brokerage::Brokerage;
 use crate::events::{Event, Reason};
 use crate::setback::Setback;
@@ -25,6 +27,8 @@ pub(crate) struct ThroughExchange {
     pub(super) brokerage: Brokerage,
     pub(super) markets: Markets,
     pub(super) makers: Makers,
+    pub(super) offers: Mutex<Offers>,
+    pub(super) sold: Arc<Sold>,
     pub(super) signed_requotes: Option<f64>,
 }
 
@@ -62,7 +66,15 @@ impl ThroughExchange {
     ) -> Self {
         let roles = std::iter::repeat_with(Mutex::default).take(traders).collect();
         let makers = Makers { roles, books: RwLock::default() };
-        Self { pit, brokerage, markets: Markets::default(), makers, signed_requotes }
+        Self {
+            pit,
+            brokerage,
+            markets: Markets::default(),
+            makers,
+            offers: Mutex::default(),
+            sold: Arc::default(),
+            signed_requotes,
+        }
     }
 
     pub(super) fn broken(&self, promise: &str) -> Setback {

@@ -35,9 +35,10 @@ impl<O: Operator> Venue for Direct<O> {
     async fn attempt(
         self: &Arc<Self>,
         turn: Turn,
-        trade @ Trade { maker, taker, .. }: &Trade,
+        trade: &mut Trade,
         first_sent: &mut Option<Duration>,
     ) -> Result<Receipt, Reason> {
+        let trade @ Trade { maker, taker, .. } = &*trade;
         let signer = self.signers.acquire().await;
         // Without this, a free thread would always find a permit, and no trade would ever wait for one.
         tokio::task::yield_now().await;

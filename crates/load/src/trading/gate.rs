@@ -24,8 +24,9 @@ pub(super) enum Release {
 
 #[derive(Default)]
 pub(super) struct Gate {
-    /// Funding and receipted income, less every payment that is set aside and not refused.
-    available: HashMap<Account, u128>,
+    /// Funding and receipted income, less every payment that is set aside and not refused. It is
+    /// below zero if one trade has taken what was set aside for another.
+    available: HashMap<Account, i128>,
     /// The income of trades that have no answer yet, and what held trades may give back.
     expected: BTreeSet<(Account, Turn)>,
     /// The payments that are not set aside yet.
@@ -61,6 +62,15 @@ impl Gate {
         self.credit(paid[1], trade.taker.amount);
         let changed = self.stop_expecting(turn, trade);
         self.release(changed)
+    }
+
+    /// Takes in a trade that was `made` in place of the one that was sent.
+    pub fn strayed(&mut self, turn: Turn, sent: &Trade, made: &Trade) -> Vec<Release> {
+        for (side, payee) in [made.maker, made.taker].iter().zip(payees(made)) {
+            self.debit(side);
+            self.credit(payee, side.amount);
+        }
+        self.answered(turn, sent, false)
     }
 
     /// Looks again at the first trade queued on each of the `changed` accounts.
@@ -100,15 +110,15 @@ impl Gate {
     }
 
     fn can_pay(&self, side: &Side) -> bool {
-        self.available.get(&account_of(side)).copied().unwrap_or(0) >= u128::from(side.amount)
+        self.available.get(&account_of(side)).copied().unwrap_or(0) >= i128::from(side.amount)
     }
 
     fn credit(&mut self, account: Account, amount: u64) {
-        *self.available.entry(account).or_default() += u128::from(amount);
+        *self.available.entry(account).or_default() += i128::from(amount);
     }
 
     fn debit(&mut self, side: &Side) {
-        *self.available.entry(account_of(side)).or_default() -= u128::from(side.amount);
+        *self.available.entry(account_of(side)).or_default() -= i128::from(side.amount);
     }
 
     /// Returns the trade's four accounts.
@@ -172,6 +182,18 @@ mod tests {
         assert_eq!(gate.arrive(0, pays), [Send(0, pays)]);
         assert_eq!(gate.arrive(1, spends), []);
         assert_eq!(gate.answered(0, &pays, true), [Send(1, spends)]);
+    }
+
+    #[test]
+    fn a_trade_that_met_another_maker_spends_that_makers_funds() {
+        let (mut gate, shares, sent) = (gate(), sale(0, 1, 5), sale(0, 2, 5));
+        gate.arrive(0, shares);
+        gate.answered(0, &shares, true);
+        gate.arrive(1, sent);
+        assert_eq!(gate.strayed(1, &sent, &sale(1, 2, 5)), []);
+        assert_eq!(gate.arrive(2, sale(1, 3, 1)), [Overdrawn(2)]);
+        assert_eq!(gate.arrive(3, sent), [Send(3, sent)]);
+        assert_eq!(gate.arrive(4, sale(2, 3, 5)), [Send(4, sale(2, 3, 5))]);
     }
 
     #[test]

@@ -67,7 +67,8 @@ impl<V: Venue> Sender<V> {
         self.events.send(Event::Answered { turn, sent: None, answer: Err(reason) });
     }
 
-    async fn see_through(self: Arc<Self>, turn: Turn, trade: Trade) {
+    async fn see_through(self: Arc<Self>, turn: Turn, planned: Trade) {
+        let mut trade = planned;
         let began = Instant::now();
         let mut pauses = ExponentialBuilder::new()
             .with_min_delay(REPLAN_PAUSE_MIN)
@@ -77,7 +78,7 @@ impl<V: Venue> Sender<V> {
         let mut sent = None;
         let mut permit = None;
         let answer = loop {
-            match self.venue.attempt(turn, &trade, &mut sent).await {
+            match self.venue.attempt(turn, &mut trade, &mut sent).await {
                 Err(reason) if deserves_replan(&reason) && began.elapsed() < REPLAN_PATIENCE => {
                     drop(permit.take());
                     sleep(pauses.next().unwrap_or(REPLAN_PAUSE_MAX)).await;
@@ -91,8 +92,15 @@ impl<V: Venue> Sender<V> {
             }
         };
         let receipted = answer.is_ok();
+        let has_strayed = trade != planned;
+        if has_strayed {
+            self.events.send(Event::Strayed { turn, made: trade });
+        }
         self.events.send(Event::Answered { turn, sent, answer });
-        let released = self.gate.lock().answered(turn, &trade, receipted);
+        let released = match has_strayed {
+            true => self.gate.lock().strayed(turn, &planned, &trade),
+            false => self.gate.lock().answered(turn, &trade, receipted),
+        };
         self.dispatch(released);
     }
 }

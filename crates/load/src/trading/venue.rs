@@ -32,10 +32,11 @@ pub(crate) trait Venue: Send + Sync + 'static {
     fn open(self: &Arc<Self>) {}
 
     /// Tries once, and sets `first_sent` as the trade first leaves. After an error it has not happened.
+    /// With a receipt, `trade` is left as it was made.
     fn attempt(
         self: &Arc<Self>,
         turn: Turn,
-        trade: &Trade,
+        trade: &mut Trade,
         first_sent: &mut Option<Duration>,
     ) -> impl Future<Output = Result<Receipt, Reason>> + Send;
 

@@ -1,6 +1,6 @@
 //! The book's state, and what its caller reads of it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -13,7 +13,7 @@ use veil_protocol::PublicKey;
 use crate::heard::Heard;
 use crate::order::Order;
 use crate::queue::{Absence, Listing, Queue, Rank};
-use crate::term::{Leadership, Pending};
+use crate::term::{Leadership, Pending, Unanswered};
 use crate::trader::Trader;
 
 /// What a leader may have in flight before the sequencers have said.
@@ -81,6 +81,7 @@ pub struct Book {
     pub(crate) alarms: BTreeSet<(Time, Alarm)>,
     pub(crate) last_rank: Rank,
     pub(crate) last_turn: u64,
+    pub(crate) unanswered: BTreeMap<RowId, Unanswered>,
 
     /// The orders whose facts have changed since their stages were worked out.
     pub(crate) marked: Vec<RowId>,
@@ -116,6 +117,7 @@ impl Book {
             alarms: BTreeSet::new(),
             last_rank: Rank::logged(0),
             last_turn: 0,
+            unanswered: BTreeMap::new(),
             marked: Vec::new(),
             unmatched: BTreeSet::new(),
             blocked: BTreeSet::new(),

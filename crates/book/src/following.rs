@@ -79,6 +79,7 @@ impl Book {
         for event in &entry.events {
             self.apply(event);
         }
+        self.answer_judged_sets();
         self.heard.forget(entry.moment.time);
         self.unmatched.append(&mut self.blocked);
         self.run();
@@ -119,6 +120,7 @@ impl Book {
             }
             Event::Answer(_) | Event::Moved { .. } => {}
             Event::Traded(trade) => {
+                self.count_before_set(trade);
                 self.count(&trade.maker);
                 self.count(&trade.taker);
             }
@@ -305,6 +307,8 @@ impl Book {
         let is_stale = |order: &&Order| order.ending.is_some() && !order.is_cancelled;
         let stale = in_rank_order(self.tended_orders().filter(is_stale));
         self.change_all(stale, |order| order.ending = None);
+        // Its owner states a quote again to each new term.
+        self.unanswered.clear();
         if continues {
             return;
         }

@@ -1,11 +1,12 @@
 //! Quotes, whose prices and totals only the leader knows.
 
-use veil_market::{FromExchange, LimitOrder, OffBook, OrderId, RowId, Set, Setting};
+use veil_market::{FromExchange, LimitOrder, OffBook, OrderId, RowId, Set, Setting, Trade};
 use veil_protocol::PublicKey;
 
 use crate::book::Book;
 use crate::order::{Order, Statement};
 use crate::queue::Listing;
+use crate::term::Unanswered;
 
 impl Book {
     /// States a quote of the signed-in `trader`. A refused `Set` still takes the old price away.
@@ -18,16 +19,66 @@ impl Book {
             Some(_) if set.revision == 0 => Err(OffBook::BeyondLimit),
             // A later revision has the last word, and its own result.
             Some(order) if set.revision < order.revision => return,
-            Some(order) if set.revision == order.revision => order.off_book.map_or(Ok(()), Err),
+            Some(order) if set.revision == order.revision => {
+                if self.unanswered.contains_key(&id) {
+                    return;
+                }
+                order.off_book.map_or(Ok(()), Err)
+            }
             Some(order) => {
                 let result = self.check_statement(order, &set);
+                let leadership = self.leadership.as_ref().filter(|_| order.has_fills_in_flight());
+                let fills = leadership.map_or(Vec::new(), |led| led.unjudged_fills_of(id));
                 self.state(id, &set, result);
+                if !fills.is_empty() {
+                    self.unanswered.insert(id, Unanswered { trader, set, result, fills });
+                    return;
+                }
                 result
             }
             None => Err(OffBook::NoSuchQuote),
         };
-        let filled = self.orders.get(&id).map_or(0, |order| order.filled_at_revision);
+        self.answer_set(trader, set, result);
+    }
+
+    /// Counts a logged `trade` for its maker's latest `Set`, if it was matched before that came.
+    /// The maker must not have counted it yet.
+    pub(crate) fn count_before_set(&mut self, Trade { maker, taker, .. }: &Trade) {
+        if self.unanswered.is_empty() {
+            return;
+        }
+        let [id, taker] = [maker, taker].map(|fill| RowId::of(&fill.trader, fill.id));
+        if let Some(Unanswered { fills, .. }) = self.unanswered.get_mut(&id)
+            && let Some(at) = fills.iter().position(|(_, earlier)| *earlier == taker)
+            && let Some(order) = self.orders.get_mut(&id)
+        {
+            fills.remove(at);
+            order.filled_at_revision += maker.after.filled.saturating_sub(order.logged.size);
+        }
+    }
+
+    /// Answers each `Set` whose earlier matches have been judged.
+    pub(crate) fn answer_judged_sets(&mut self) {
+        let Some(leadership) = &self.leadership else { return };
+        let judged = self.unanswered.extract_if(.., |_, Unanswered { fills, .. }| {
+            fills.retain(|(number, _)| leadership.awaits_match(*number));
+            fills.is_empty()
+        });
+        for (id, Unanswered { trader, set, result, .. }) in Vec::from_iter(judged) {
+            self.answer_set(trader, set, result);
+            let off_book = self.orders.get(&id).and_then(|order| order.off_book);
+            if let Some(reason) = off_book.filter(|_| result.is_ok()) {
+                self.answer_set(trader, set, Err(reason));
+            }
+        }
+    }
+
+    fn answer_set(&mut self, trader: PublicKey, set: Set, result: Result<(), OffBook>) {
         let Set { id, term, revision, .. } = set;
+        let (filled, result) = match self.orders.get(&RowId::of(&trader, id)) {
+            Some(order) => (order.filled_at_revision, result),
+            None => (0, Err(OffBook::NoSuchQuote)),
+        };
         self.notices.push((trader, FromExchange::Stated { id, term, revision, filled, result }));
     }
 
@@ -44,7 +95,9 @@ impl Book {
         order.statement = None;
         order.off_book = Some(reason);
         self.marked.push(id);
-        if let Some(leadership) = &self.leadership {
+        if let Some(leadership) = &self.leadership
+            && !self.unanswered.contains_key(&id)
+        {
             let notice = FromExchange::Stated {
                 id: order.ticket.id,
                 term: leadership.term,
@@ -99,7 +152,7 @@ impl Book {
             let statement = Statement { price: set.price, total: set.total, until: set.until };
             order.rank = kept.map_or(last_rank, |(_, rank)| rank);
             order.revision = set.revision;
-            order.filled_at_revision = (order.logged + order.reserved + order.speculated).size;
+            order.filled_at_revision = order.logged.size;
             order.off_book = result.err();
             order.setting = Some(Setting { price: set.price, total: set.total });
             order.statement =

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use veil_market::{Command, Pair, RowId, Term, Time};
+use veil_market::{Command, OffBook, Pair, RowId, Set, Term, Time};
 use veil_protocol::{PublicKey, TicketHash};
 
 use crate::order::Usage;
@@ -30,6 +30,16 @@ pub struct Reservation {
     pub makers: Vec<(RowId, Usage)>,
     /// Whether the taker was unconfirmed.
     pub is_speculative: bool,
+}
+
+/// A `Set` whose answer waits until the log has judged the quote's earlier matches. Its owner adds
+/// to the total whatever the answer calls traded, so that must not count a match which may fail.
+pub struct Unanswered {
+    pub trader: PublicKey,
+    pub set: Set,
+    pub result: Result<(), OffBook>,
+    /// For each of those fills, the number of its command and its taker.
+    pub fills: Vec<(u64, RowId)>,
 }
 
 pub struct Leadership {
@@ -96,6 +106,24 @@ impl Leadership {
 
     pub fn pending_mut(&mut self, number: u64) -> Option<&mut Pending> {
         self.pending.get_mut(number.checked_sub(self.judged)? as usize)
+    }
+
+    /// For each fill in flight of this `maker`, the number of its command and its taker.
+    pub fn unjudged_fills_of(&self, maker: RowId) -> Vec<(u64, RowId)> {
+        let mut fills = Vec::new();
+        for (number, pending) in (self.judged..).zip(&self.pending) {
+            if let Pending::Match(Reservation { taker, makers, .. }) = pending {
+                fills
+                    .extend(makers.iter().filter(|(id, _)| *id == maker).map(|_| (number, *taker)));
+            }
+        }
+        fills
+    }
+
+    /// Whether the command with this `number` is a match that the log may still take.
+    pub fn awaits_match(&self, number: u64) -> bool {
+        let pending = number.checked_sub(self.judged).and_then(|at| self.pending.get(at as usize));
+        matches!(pending, Some(Pending::Match(_)))
     }
 
     /// Stops counting a command, whose verdict no longer matters.

@@ -70,6 +70,7 @@ pub enum FromExchange {
         term: Term,
         revision: u64,
         /// The base units that the row had traded when the `Set` came. Its owner may not know of them all.
+        /// Only logged fills count, so the answer waits until the log has judged the earlier matches.
         filled: u64,
         result: Result<(), OffBook>,
     },

@@ -1,7 +1,7 @@
 use std::time::Duration;
 
 use veil_market::Side::{Buy, Sell};
-use veil_market::{Ask, Decline, OffBook, OrderId, Set, Ticket, ToExchange};
+use veil_market::{Ask, Decline, FromExchange, OffBook, OrderId, Set, Ticket, ToExchange};
 
 use super::scene::{Scene, rate, trader};
 
@@ -33,6 +33,25 @@ fn a_total_counts_the_fills_that_its_owner_has_not_heard_of() {
     scene.set(1, 2, 11, 4);
     scene.place(scene.taker(3, Buy, 9, 11));
     assert_eq!(scene.log.trades, [(1, 2, 3, 30), (1, 3, 1, 11)]);
+}
+
+#[test]
+fn the_answer_to_a_setting_counts_only_the_earlier_matches_that_the_log_has_taken() {
+    let mut scene = quoted();
+    scene.log.false_orders.insert(OrderId(3), Decline::NoSuchNote);
+    scene.open(scene.taker(2, Buy, 1, 10));
+    scene.open(scene.taker(3, Buy, 3, 10));
+    scene.notices.clear();
+    scene.set(1, 2, 11, 20);
+    scene.open(scene.taker(4, Buy, 2, 11));
+    assert_eq!(scene.stated(1), None);
+    scene.settle();
+    assert_eq!(scene.log.trades, [(1, 2, 1, 10), (1, 4, 2, 22)]);
+    let counts = scene.notices.iter().filter_map(|notice| match notice {
+        FromExchange::Stated { filled, .. } => Some(*filled),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(counts), [1]);
 }
 
 #[test]

@@ -8,7 +8,8 @@ use tokio::sync::mpsc;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 use veil_api::trading::{Event, Guest, Link, Member, Traders};
 use veil_market::{
-    ExchangeId, FromExchange, GUARD_LIFETIME, OffBook, OrderId, Rate, Set, Term, Time, ToExchange,
+    Era, ExchangeId, FromExchange, GUARD_LIFETIME, OffBook, OrderId, Rate, Set, Term, Time,
+    ToExchange,
 };
 
 use super::grant::{Grant, MandateError};
@@ -69,6 +70,9 @@ struct Quote {
     /// `None` until an exchange has said what the quote has traded.
     filled_at_set: Option<u64>,
     filled: Option<u64>,
+    /// The total after the last fill that it has heard of. Only a break can take that back.
+    receipted: u64,
+    era: Option<Era>,
     revision: u64,
     /// The first revision of the latest setting. Results of earlier ones are out of date.
     first_revision: u64,
@@ -229,6 +233,8 @@ impl Quote {
             amount: 0,
             filled_at_set: None,
             filled: None,
+            receipted: 0,
+            era: None,
             revision: 0,
             first_revision: 0,
             result: None,
@@ -268,12 +274,22 @@ impl Quote {
 
     fn hear(&mut self, message: FromExchange) {
         match message {
-            FromExchange::Fill(fill, _) => self.filled = self.filled.max(Some(fill.after.filled)),
-            FromExchange::Stated { revision, filled, result, .. } => {
+            FromExchange::Fill(fill, _) => {
+                self.receipted = self.receipted.max(fill.after.filled);
+                self.filled = self.filled.max(Some(self.receipted));
+            }
+            FromExchange::Stated { term, revision, filled, result, .. } => {
                 self.answered = Instant::now();
+                if self.era.replace(term.era).is_some_and(|era| era != term.era) {
+                    self.receipted = 0;
+                }
                 // An exchange that has no such quote knows nothing of its fills either.
                 if result != Err(OffBook::NoSuchQuote) || self.filled.is_none() {
+                    // The answer leaves out the fills that came after its `Set`.
+                    let filled = filled.max(self.receipted);
                     self.filled = Some(filled);
+                    // A fill that has come to nothing must not be offered on top of the amount.
+                    self.filled_at_set = self.filled_at_set.min(self.filled);
                 }
                 // The answer to an earlier revision leaves this as it is.
                 if revision >= self.revision {

@@ -65,6 +65,7 @@ mod pace;
 mod permit;
 mod planner;
 mod pool;
+mod prices;
 mod record;
 
 pub use call::{
@@ -74,7 +75,7 @@ pub use call::{
 };
 pub use checked::Checked;
 pub use conference::{Briefing, Holding, Holdings, Sighting, Spend, UnmadeLeg};
-pub use desk::{Desk, PRICES_MAX};
+pub use desk::Desk;
 pub use exact::ExactLeg;
 pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};
 pub use mark::{Mark, RequestTag};
@@ -83,4 +84,5 @@ pub use names::{Exposure, Tag, order_id, place_again_id, trader_key};
 pub use order::Run;
 pub use permit::{Charge, Forbidden, MarketPermit, Meter, Permit};
 pub use pool::slot_for;
+pub use prices::PRICES_MAX;
 pub use record::{Fact, History, Past, Record, Subject, Undo};

@@ -153,7 +153,13 @@ fn only_the_sequencers_can_say_that_there_is_no_such_order() {
     cluster.json("cluster stop gateway-1");
     let message = bob.fails(&format!("orders {ended}"), "have not answered");
     assert!(!message.contains("no such order"), "{message}");
-    assert_eq!(alice.json(&format!("orders {open}"))["status"], "open");
+    // The folder still has the order, but cannot know whether it has traded.
+    let known = alice.json(&format!("orders {open}"));
+    assert_eq!([&known["id"], &known["status"]], [open.as_str(), "unknown"]);
+    cluster.json("cluster start gateway-0");
+    eventually("the open order", || {
+        (alice.json(&format!("orders {open}"))["status"] == "open").then_some(())
+    });
 }
 
 #[test]

@@ -17,13 +17,13 @@ impl Desk {
         self.take_found_fills(&mut order);
         // Nobody is left to state an earlier start's quote, or to finish placing its order.
         let is_earlier_quote = order.is_foreign_quote() && order.is_quote_of(self.folder);
-        self.quotes.extend(
-            order
-                .name
-                .clone()
-                .filter(|name| is_earlier_quote && !self.quotes.contains_key(name))
-                .map(|name| (name, id)),
-        );
+        // Only this folder's records give a name, even if a move has given the folder a new number.
+        if let Some(name) = order.name.clone()
+            && let Some(other) = self.quotes.insert(name, id).and_then(|id| self.orders.stir(id))
+        {
+            other.work.followed_by = Some(id);
+            order.work.follows = Some(other.id);
+        }
         order.is_cancelled |= is_earlier_quote;
         if order.row.is_none() && !order.work.is_own && !order.is_given_up() {
             order.abandon();

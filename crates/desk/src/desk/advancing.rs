@@ -30,7 +30,9 @@ impl Desk {
             if is_caught_up && order.work.attempt.is_none() && self.now >= order.work.cools_until {
                 self.notes.release(Holder::Order(id));
             }
-            if self.advance(&mut order, is_caught_up) == Life::Over {
+            if self.advance(&mut order, is_caught_up) == Life::Over
+                && self.predecessor_of(&order).is_none()
+            {
                 self.retire(&mut order);
                 continue;
             }
@@ -38,10 +40,14 @@ impl Desk {
                 self.answer_if_placed(&mut order);
             }
             self.chase_sight(&mut order);
+            let deadline = order.setting_deadline();
             let work = &mut order.work;
             let alarms = [work.cools_until, work.gives_up, work.rests_at];
-            let alarms =
-                alarms.into_iter().chain(work.sight.awaited_until).filter(|time| *time > self.now);
+            let alarms = alarms
+                .into_iter()
+                .chain(work.sight.awaited_until)
+                .chain(deadline)
+                .filter(|time| *time > self.now);
             let wake = alarms.chain(work.chases.end_pass()).min();
             self.orders.set_wake(&mut order, wake);
             self.report_order(&mut order, None);
@@ -50,6 +56,10 @@ impl Desk {
     }
 
     fn advance(&mut self, order: &mut Order, is_caught_up: bool) -> Life {
+        if !order.is_given_up() {
+            order.make_up_for_fills();
+            self.keep_within_volume(order);
+        }
         match order.end {
             None => {}
             Some(end) if !end.is_last => {
@@ -58,11 +68,15 @@ impl Desk {
             }
             Some(_) if !is_caught_up => return Life::GoesOn,
             Some(_) if self.is_to_go_on(order) => order.go_on_paying(),
+            Some(_) if order.has_outlasted_row() => order.go_on_quoting(),
             Some(_) => return Life::Over,
         }
+        // A setting must not reach the book after its deadline, whatever it has been waiting for.
+        let is_late = order.setting_deadline().is_some_and(|deadline| self.now >= deadline);
+        if is_late && order.row.is_some() && !order.is_given_up() {
+            order.withdraw(Failure::Deadline);
+        }
         if !order.is_given_up() {
-            order.make_up_for_fills();
-            self.keep_within_volume(order);
             self.keep_lifetime(order);
             if order.work.attempt.is_some() {
                 self.chase_attempt(order);
@@ -129,7 +143,16 @@ impl Desk {
         // A break may have lost the row of a ticket that has traded, and only a round finds that.
         let is_other_era = self.clock.moment().is_some_and(|moment| moment.era != order.wanted.era);
         let may_have_traded = order.work.signings > 0 && is_other_era && self.search.is_under_way();
-        let has_waited_enough = order.work.is_absent || (is_late && !order.has_opened);
+        // Only the log can rule out that another folder has done what this one would refuse.
+        let needs_log = !order.has_random_id()
+            && order.work.failure.as_ref().is_some_and(Failure::is_refusal)
+            && order
+                .work
+                .callers
+                .iter()
+                .any(|caller| self.calls.pending.contains_key(&caller.call));
+        let has_waited_enough =
+            order.work.is_absent || (is_late && !order.has_opened && !needs_log);
         if has_waited_enough && !may_have_traded {
             // No other folder could use a random id.
             let is_to_bar = order.work.is_absent && !order.has_opened && !order.has_random_id();
@@ -157,6 +180,12 @@ impl Desk {
             .or(is_late.then_some(Failure::Deadline));
         if let Some(failure) = failure.filter(|_| order.has_outgrown_row()) {
             return order.withdraw(failure);
+        }
+        // A quote that has traded its whole amount leaves nothing to sign under a guard.
+        let is_sold_out = order.work.quote.is_some() && !order.is_being_set() && order.left() == 0;
+        if is_sold_out && order.may_escape_guard() {
+            order.is_cancelled = true;
+            return;
         }
         self.queue_if_wanting(order);
         if order.work.is_in_doubt {

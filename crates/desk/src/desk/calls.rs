@@ -132,8 +132,13 @@ impl Desk {
                 true
             }
             Wish::Timer { after_ms } if self.moment_to_decide().is_some() => {
-                let due = after_ms
-                    .map(|after| self.clock.at(call.arrived) + Duration::from_millis(after));
+                // A call that a later one has overtaken only repeats that one.
+                if call.arrived >= self.calls.timer.0 {
+                    self.calls.timer = (call.arrived, *after_ms);
+                }
+                let (arrived, after_ms) = self.calls.timer;
+                let due =
+                    after_ms.map(|after| self.clock.at(arrived) + Duration::from_millis(after));
                 self.calls.timer_span = Duration::from_millis(after_ms.unwrap_or(0));
                 self.set_timer(due, call.id);
                 true

@@ -93,7 +93,8 @@ impl Desk {
     pub(super) fn cancel_quotes(&mut self, call: &Call, market: Option<Pair>) {
         self.stop(Stopped::Quotes, market, call.arrived);
         let mut ids = self.orders.in_market(market);
-        ids.retain(|id| self.orders.get(*id).is_some_and(|order| order.is_quote_of(self.folder)));
+        let is_own = |order: &Order| order.name.is_some() || order.is_quote_of(self.folder);
+        ids.retain(|id| self.orders.get(*id).is_some_and(is_own));
         self.shape(call.id, Shape::CancelQuotes, ids.len());
         if ids.is_empty() {
             self.conclude(call.id);

@@ -214,6 +214,9 @@ impl Desk {
         if let Some(order) = self.orders.stir(tag.id()) {
             self.journal.turn_to_run(tag, &mut order.run, run);
             count_fill(&mut order.traded, &mut order.run, fill, run);
+            if let Some(quote) = &mut order.work.quote {
+                quote.count(fill, order.wanted.order.side);
+            }
             order.has_opened = true;
             order.look_again(self.now);
             // Its owner may have set it again since the last look.

@@ -16,8 +16,6 @@ use crate::pace::{Chase, Pace};
 
 /// A guard outlasts three lost renewals.
 const GUARD_RENEWAL: Duration = Duration::from_secs(1);
-/// The most markets whose prices one exchange can make the desk keep.
-pub const PRICES_MAX: usize = 1 << 20;
 
 impl Desk {
     /// The host may have found the `signer` of the message.
@@ -56,10 +54,8 @@ impl Desk {
             FromExchange::Seen(id, setting) => self.take_sight(stream.exchange, id, setting),
             FromExchange::Prices(pair, prices) => {
                 let link = self.links.entry(stream.exchange).or_default();
-                let is_leader = link.leader.is_none_or(|leader| leader == stream.member);
-                if is_leader && (link.prices.len() < PRICES_MAX || link.prices.contains_key(&pair))
-                {
-                    link.prices.insert(pair, prices);
+                if link.leader.is_none_or(|leader| leader == stream.member) {
+                    link.prices.show(pair, prices, self.now);
                 }
             }
         }
@@ -71,7 +67,7 @@ impl Desk {
             return;
         };
         link.leader = None;
-        link.prices.clear();
+        link.prices.lose_leader();
         self.speak_again(exchange);
     }
 
@@ -119,7 +115,7 @@ impl Desk {
 
     /// Whether each order from before cancel on disconnect was turned on has been signed anew under it.
     pub fn is_guarded(&self) -> bool {
-        !self.orders.iter().any(Order::lacks_guard)
+        !self.orders.iter().any(Order::may_escape_guard)
     }
 
     pub(super) fn keep_guard(&mut self) {
@@ -159,7 +155,7 @@ impl Desk {
             return;
         }
         if link.leader.is_some_and(|leader| leader != stream.member) {
-            link.prices.clear();
+            link.prices.lose_leader();
         }
         if link.term.replace(term) != Some(term) {
             link.is_rationed = false;
@@ -167,6 +163,7 @@ impl Desk {
         }
         link.leader = Some(stream.member);
         link.since = self.now;
+        link.prices.find_leader(self.now);
         self.guard = self.guard.map(|(guard, _)| (guard, self.now));
         self.errands.values_mut().for_each(|errand| errand.pace = Pace::default());
         self.search.lookups.values_mut().for_each(|lookup| lookup.pace = Pace::default());
@@ -183,16 +180,12 @@ impl Desk {
             order.work.is_own || order.is_given_up() || order.work.sight.awaited_until.is_some()
         });
         for id in Vec::from_iter(unsettled.map(|order| order.id)) {
-            let work = &mut self.orders.stir(id).expect("it was just listed").work;
+            let order = self.orders.stir(id).expect("it was just listed");
             for chase in [Chase::Open, Chase::Cancel, Chase::Set] {
-                work.chases.restart(chase);
+                order.work.chases.restart(chase);
             }
-            if let Some(quote) = &mut work.quote {
-                // A `Set` without a result may have stood, so no later fill has overtaken it.
-                if quote.sent.take().is_some() {
-                    quote.filled_at_set.get_or_insert(0);
-                }
-                quote.is_acknowledged = false;
+            if let Some(quote) = &mut order.work.quote {
+                quote.lose_leader(order.traded.filled(order.wanted.order.side));
             }
         }
     }

@@ -3,9 +3,9 @@
 //!
 //! | Files | Do |
 //! |---|---|
-//! | `calls`, `placing`, `quoting`, `cancelling`, `permitting` | Turn calls into orders and wishes |
+//! | `calls`, `placing`, `slippage`, `quoting`, `cancelling`, `permitting` | Turn calls into orders and wishes |
 //! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
-//! | `advancing`, `outcomes`, `accounting` | Take an order's next step, answer its calls, and index it |
+//! | `advancing`, `stating`, `outcomes`, `accounting` | Take an order's next step, state it if it is a quote, answer its calls, and index it |
 //! | `waiting`, `funding`, `replacing`, `signing`, `chores` | Queue for a note, choose one, sign on it, and make moves |
 //! | `requests`, `searching`, `looking` | Ask the log, the gateways and the exchanges until they answer |
 //! | `taking_back` | Undo the actions of broken receipts |
@@ -31,7 +31,9 @@ mod replacing;
 mod requests;
 mod searching;
 mod signing;
+mod slippage;
 mod state;
+mod stating;
 mod taking_back;
 mod waiting;
 
@@ -43,7 +45,6 @@ use rand::{RngExt, SeedableRng};
 use veil_market::ToExchange;
 
 use self::following::News;
-pub use self::links::PRICES_MAX;
 pub use self::state::Desk;
 use self::state::{Calls, Search};
 use crate::clock::Clock;

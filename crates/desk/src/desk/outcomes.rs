@@ -22,7 +22,7 @@ impl Desk {
         let is_due = |caller: &mut Caller| match caller.awaits {
             Awaits::Placed(tag) if order.row.is_some() && order.request_tag != Some(tag) => true,
             Awaits::Placed(_) => is_quiet && has_entered,
-            Awaits::Stated => is_quiet && is_stated,
+            Awaits::Stated | Awaits::Superseded => is_quiet && is_stated,
             Awaits::Ended => false,
         };
         let mut callers = std::mem::take(&mut order.work.callers);
@@ -63,7 +63,7 @@ impl Desk {
                 run: order.run,
                 seen: order.seen.time,
                 refusal: refusal.clone(),
-                withdrawn: unsettled.map(|quote| quote.request).zip(order.work.failure.clone()),
+                withdrawn: unsettled.map(|quote| quote.request).zip(order.setting_failure()),
                 may_go_on: order.has_run_out_of_fees(),
                 signed_on: std::mem::take(&mut order.signed_on),
             };
@@ -74,11 +74,18 @@ impl Desk {
         if let Some(name) = name.filter(|name| self.quotes.get(*name) == Some(&order.id)) {
             self.quotes.remove(name);
         }
+        if let Some(next) = order.work.followed_by {
+            self.orders.stir(next);
+        }
         for caller in std::mem::take(&mut order.work.callers) {
             let failure = order.work.failure.clone();
             let outcome = match (caller.awaits, failure, &refusal) {
-                (_, Some(failure), _) if has_failed => Outcome::Failed(failure),
-                (Awaits::Stated, Some(failure), _) => Outcome::Failed(failure),
+                (awaits, Some(failure), _) if has_failed && awaits != Awaits::Superseded => {
+                    Outcome::Failed(failure)
+                }
+                (Awaits::Stated, ..) if let Some(failure) = order.setting_failure() => {
+                    Outcome::Failed(failure)
+                }
                 (Awaits::Placed(_) | Awaits::Stated, _, Some(reason)) => {
                     Outcome::Refused(reason.clone())
                 }
@@ -105,6 +112,7 @@ impl Desk {
         }
         if let Some(pending) = self.calls.pending.get_mut(&caller.call) {
             pending.is_repeat |= matches!(outcome, Outcome::Refused(Failure::Abandoned));
+            outcome = pending.failures.remove(&caller.part).map_or(outcome, Outcome::Failed);
         }
         self.answer_part(caller.call, caller.part, outcome);
     }

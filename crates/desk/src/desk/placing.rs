@@ -3,13 +3,14 @@
 use std::time::Duration;
 
 use veil_market::{
-    Ask, BadTicket, ExchangeId, Flaw, Kind, LimitOrder, Moment, OrderId, Pair, Prices, Rate, Side,
+    Ask, BadTicket, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
     TICKET_LIFETIME, Ticket,
 };
 use veil_protocol::{Asset, RulesVersion};
 
 use super::calls::patience_of;
 use super::signing::FILLS_USUAL;
+use super::slippage::{best, slipped};
 use super::state::{Desk, Stopped};
 use crate::call::{Call, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Wish};
 use crate::names::{Tag, order_id, request_tag};
@@ -18,9 +19,6 @@ use crate::planner::Need;
 
 /// How long the signature of an immediate order stays good.
 const IMMEDIATE_LIFETIME: Duration = Duration::from_mins(2);
-/// An exchange sends its prices this soon after it says that it leads.
-const PRICES_TIME: Duration = Duration::from_millis(250);
-const MILLION: u128 = 1_000_000;
 
 impl Desk {
     /// The moment as of which a call can be decided now, if one can.
@@ -218,23 +216,9 @@ impl Desk {
             Limit::Slippage(_) if !place.is_immediate() => {
                 return Some(Err(Failure::Contradictory));
             }
-            Limit::Slippage(millionths) => {
-                if self.are_prices_delayed(exchange)
-                    && !self.has_fresh_prices(exchange, market.pair(), call.arrived)
-                {
-                    return None;
-                }
-                let shown =
-                    self.prices(market, Some(exchange)).and_then(|prices| best(prices, side));
-                let link = self.links.get(&exchange).filter(|link| link.leader.is_some());
-                let may_come = link.is_none_or(|link| self.now < link.since + PRICES_TIME);
-                if shown.is_none() && may_come && self.now < call.arrived + patience_of(call) / 2 {
-                    return None;
-                }
-                shown
-                    .ok_or(Failure::NoPrice)
-                    .and_then(|shown| slipped(shown, side, size, millionths))
-            }
+            Limit::Slippage(millionths) => self
+                .price_at_arrival(call, exchange, market, side)?
+                .and_then(|shown| slipped(shown, side, size, millionths)),
         };
 
         let lifetime = if place.is_immediate() {
@@ -307,23 +291,4 @@ impl Desk {
         order.work.replacing = Some(Replacing { order: old.id, keeps_size: size.is_none() });
         order
     }
-}
-
-/// The best price that an order on `side` could take.
-fn best(prices: Prices, side: Side) -> Option<Rate> {
-    if side == Side::Buy { prices.ask } else { prices.bid }
-}
-
-/// The price at which `size` is worth so many `millionths` more or less than at `shown`. The total is
-/// rounded for the owner, but never so that it misses the shown price.
-fn slipped(shown: Rate, side: Side, size: u64, millionths: u32) -> Result<Rate, Failure> {
-    let value = shown.value(size, side.opposite());
-    let slack =
-        shown.value(size, Side::Buy).min(u64::MAX.into()) * u128::from(millionths) / MILLION;
-    let total = if side == Side::Buy {
-        value.saturating_add(slack)
-    } else {
-        value.saturating_sub(slack).max(1)
-    };
-    Rate::new(total, size.into()).ok_or(Flaw::TotalOutOfRange.into())
 }

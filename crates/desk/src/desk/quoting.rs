@@ -3,25 +3,23 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use veil_market::{
-    Kind, LimitOrder, Misfit, Moment, OffBook, OrderId, Rate, Set, Side, Term, ToExchange,
-};
+use veil_market::{Kind, LimitOrder, Moment, OrderId, TICKET_LIFETIME};
 
 use super::state::{Desk, Shape, Stopped};
+use super::stating::backs_away;
 use crate::call::{
-    Call, Effect, FILLS_MAX, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX,
+    Call, CallId, Effect, FILLS_MAX, Failure, Outcome, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX,
     QUOTE_NAME_BYTES_MAX, Quote, Wish,
 };
 use crate::names::{Tag, quote_tag};
-use crate::order::{Awaits, Caller, Order, Statement, Stating, give_and_get, plain_ticket};
-use crate::pace::Chase;
+use crate::order::{Awaits, Caller, Order, Stating, give_and_get, plain_ticket};
 use crate::planner::Need;
 use crate::record::{Fact, Subject};
 
-/// A quote gets a new id after this many signatures, well before its salts run out.
-const SIGNINGS_MAX: u16 = 60_000;
-/// A setting waits this long for fills that overtook it. The log may refuse them.
-const FILLS_PATIENCE: Duration = Duration::from_secs(2);
+/// A quote gets a new id after this many signatures, well before its generations run out.
+const SIGNINGS_MAX: u16 = 30_000;
+/// The times of names that are no longer in use are dropped in batches of about this many.
+const NAMES_SLACK: usize = 1024;
 
 impl Desk {
     /// Returns `false` if the call has to wait.
@@ -48,6 +46,11 @@ impl Desk {
         });
         let mut begun = vec![(None, None); changes.len()];
         for (part, (name, quote)) in changes.iter().copied() {
+            if !self.is_latest_change(name, call.arrived) {
+                begun[part] = (self.quotes.get(name).copied(), quote.map(|_| Failure::Cancelled));
+                self.await_successor(call.id, part, begun[part].clone());
+                continue;
+            }
             let is_repeated = changes.iter().filter(|(_, (other, _))| other == name).count() > 1;
             let is_named_well = !is_repeated && (1..=QUOTE_NAME_BYTES_MAX).contains(&name.len());
             let caller = Caller { call: call.id, part, awaits: Awaits::Stated };
@@ -58,13 +61,12 @@ impl Desk {
             begun[part] = (self.quotes.get(name).copied(), set.clone().and_then(Result::err));
             match (set, self.quotes.get(name).copied()) {
                 (Some(Ok(())), _) => {}
-                (Some(Err(failure)), None) => {
-                    self.answer_part(call.id, part, Outcome::Failed(failure))
-                }
-                (Some(Err(failure)), Some(old)) => {
-                    let old = self.orders.stir(old).expect("a name's order has not ended");
-                    old.withdraw(failure);
-                    old.work.callers.push(caller);
+                (Some(Err(_)), old) => {
+                    let old = old.and_then(|id| self.orders.stir(id));
+                    if let Some(old) = old.filter(|old| !old.is_cancelled) {
+                        old.withdraw(Failure::Cancelled);
+                    }
+                    self.await_successor(call.id, part, begun[part].clone());
                 }
                 (None, None) => self.answer_part(call.id, part, Outcome::Done(Effect::Nothing)),
                 (None, Some(old)) => self.cancel(old, call.id, part),
@@ -76,6 +78,39 @@ impl Desk {
             self.journal.put(Subject::Call(id), Fact::Quoting { request_tag, changes: begun });
         }
         true
+    }
+
+    /// Notes a change of `name`, unless one that `arrived` later has reached the desk first.
+    fn is_latest_change(&mut self, name: &str, arrived: Duration) -> bool {
+        let calls = &mut self.calls;
+        if calls.changed.len() > 2 * calls.changed_kept + NAMES_SLACK {
+            // A call that is older than this is past its deadline, so it can place nothing.
+            calls.changed.retain(|name, latest| {
+                self.quotes.contains_key(name) || self.now < *latest + TICKET_LIFETIME
+            });
+            calls.changed_kept = calls.changed.len();
+        }
+        if name.len() > QUOTE_NAME_BYTES_MAX {
+            return true;
+        }
+        let latest = calls.changed.entry(name.to_owned()).or_default();
+        *latest = arrived.max(*latest);
+        *latest == arrived
+    }
+
+    /// Answers a change that sets nothing, once no earlier setting of its name's order can trade.
+    fn await_successor(
+        &mut self,
+        call: CallId,
+        part: usize,
+        (id, failure): (Option<OrderId>, Option<Failure>),
+    ) {
+        let Some(order) = id.and_then(|id| self.orders.stir(id)) else {
+            let outcome = failure.map_or(Outcome::Done(Effect::Nothing), Outcome::Failed);
+            return self.answer_part(call, part, outcome);
+        };
+        order.work.callers.push(Caller { call, part, awaits: Awaits::Superseded });
+        self.pending(call).failures.extend(failure.map(|failure| (part, failure)));
     }
 
     /// Finds out how an earlier call's changes have ended. It changes nothing, as that could undo a
@@ -94,18 +129,24 @@ impl Desk {
         let request = pending.request;
         self.shape(call.id, Shape::Quotes, changes.len());
         for (part, ((id, failure), (_, quote))) in begun.into_iter().zip(changes).enumerate() {
+            if quote.is_none() || failure.is_some() {
+                self.await_successor(call.id, part, (id, failure));
+                continue;
+            }
             if let Some(order) = id.and_then(|id| self.orders.stir(id)) {
-                let awaits = if quote.is_some() { Awaits::Stated } else { Awaits::Ended };
-                failure.into_iter().for_each(|failure| order.withdraw(failure));
+                let is_latest = order.work.quote.as_ref().is_none_or(|it| it.request == request);
+                let awaits = if is_latest || !order.has_opened {
+                    Awaits::Stated
+                } else {
+                    Awaits::Superseded
+                };
                 order.work.callers.push(Caller { call: call.id, part, awaits });
                 continue;
             }
             let past = id.and_then(|id| self.journal.past(id));
             let withdrawn = past.as_ref().and_then(|past| past.withdrawn.clone());
-            let failure =
-                failure.or(withdrawn.and_then(|(its, why)| (its == request).then_some(why)));
+            let failure = withdrawn.and_then(|(its, why)| (its == request).then_some(why));
             let outcome = match (failure, past) {
-                _ if quote.is_none() => Outcome::Done(Effect::Nothing),
                 (None, Some(past)) => past.outcome(),
                 (failure, _) => Outcome::Failed(failure.unwrap_or(Failure::Deadline)),
             };
@@ -175,10 +216,11 @@ impl Desk {
         let mut order = match old.filter(|_| goes_on).and_then(|id| self.orders.take(id)) {
             Some(order) => order,
             None => {
+                let id = Tag::of(OrderId(self.rng.random())).id();
                 if let Some(old) = old.and_then(|id| self.orders.stir(id)) {
                     old.is_cancelled = true;
+                    old.work.followed_by = Some(id);
                 }
-                let id = Tag::of(OrderId(self.rng.random())).id();
                 let mut order = Box::new(Order::new(plain_ticket(self.trader.public(), id, terms)));
                 order.wanted.request_tag = quote_tag(self.folder, id);
                 order.work.follows = old;
@@ -195,13 +237,24 @@ impl Desk {
         order.wanted.exchange = exchange;
         order.wanted.deadline = start + lifetime;
         let before = order.work.quote.take();
+        // The setting before may have traded, so a failure of this one is not also its failure.
+        if before.as_ref().is_some_and(|before| before.offered_in.is_some()) {
+            let waiting = order.work.callers.iter_mut().filter(|it| it.awaits == Awaits::Stated);
+            waiting.for_each(|caller| caller.awaits = Awaits::Superseded);
+        }
+        let last_price = before.as_ref().and_then(|before| before.last_price);
         order.work.quote = Some(Stating {
             price,
             request: self.calls.pending[&call.id].request,
             amount: size,
+            deadline: self.calls.pending[&call.id].deadline,
+            offered_in: None,
             filled_at_set: None,
+            old_price: last_price,
+            traded_max: 0,
             lifetime,
-            last_price: before.as_ref().and_then(|before| before.last_price),
+            last_price,
+            is_off_book: before.as_ref().is_none_or(|before| before.is_off_book),
             lasts_until: start + lifetime / 2,
             revision: before.map_or(0, |before| before.revision),
             sent: None,
@@ -216,113 +269,4 @@ impl Desk {
         self.orders.stir(id);
         Ok(())
     }
-
-    /// A setting that is held up must still leave half of its lifetime.
-    pub(super) fn keep_lifetime(&self, order: &mut Order) {
-        let Some(quote) = order.work.quote.as_mut().filter(|quote| !quote.is_settled) else {
-            return;
-        };
-        let now = self.clock.at(self.now);
-        quote.lasts_until = now + quote.lifetime / 2;
-        order.wanted.deadline = now + quote.lifetime;
-        order.wanted.order.expiry = self.expiry(quote.lifetime);
-    }
-
-    /// Tells the leader where the quote is to stand. A row that does not allow the price, or is being
-    /// cancelled, is taken off the book meanwhile.
-    pub(super) fn state_quote(&mut self, order: &mut Order) {
-        let (Some(row), Some((_, term))) = (order.open_row(), self.leader(order.wanted.exchange))
-        else {
-            return;
-        };
-        let Some(quote) = order.work.quote.as_ref().filter(|_| !row.is_suspended) else { return };
-        let signed = row.ticket.order;
-        // One that has traded its total keeps that, so that other devices can tell.
-        let stands = signed.improved_to(quote.price).is_some() && !order.is_cancelled;
-        let total =
-            order.wanted.order.size.saturating_sub(order.work.filled_before).min(signed.size);
-        let (price, total) = if stands { (quote.price, total) } else { (signed.price, 0) };
-        let statement = Statement { row: order.log_id(), term, price, total };
-        // The quote that it follows under its name must have gone first.
-        let follows = order
-            .work
-            .follows
-            .filter(|old| self.orders.get(*old).is_some_and(|old| old.end.is_none()));
-        let until = row.ticket.deadline.min(order.wanted.deadline);
-        let has_outgrown = order.has_outgrown_row();
-        let lacks_fills = quote.filled_at_set > Some(order.traded.filled(signed.side));
-        let must_wait =
-            follows.is_some() || (lacks_fills && self.now < order.work.arrived + FILLS_PATIENCE);
-
-        let quote = order.work.quote.as_mut().expect("it was just read");
-        if quote.sent.replace(statement) != Some(statement) {
-            quote.revision += 1;
-            quote.is_acknowledged = false;
-            order.work.chases.restart(Chase::Set);
-        }
-        quote.is_settled |= quote.is_acknowledged && !has_outgrown && !must_wait;
-        let revision = quote.revision;
-        let is_acknowledged = quote.is_acknowledged;
-        let is_due = (!is_acknowledged || must_wait)
-            && order.work.chases.take(Chase::Set, self.now).is_some();
-        if is_due && !is_acknowledged {
-            let set = Set { id: statement.row, term, revision, price, total, until };
-            let before = quote.last_price.replace(price);
-            if total == 0 || before.is_some_and(|before| backs_away(signed.side, before, price)) {
-                self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
-            } else {
-                self.advancing.push((order.wanted.exchange, set));
-            }
-        }
-    }
-
-    pub(super) fn take_stated(
-        &mut self,
-        id: OrderId,
-        term: Term,
-        revision: u64,
-        filled: u64,
-        result: Result<(), OffBook>,
-    ) {
-        let Some(order) = self.orders.stir_by_log_id(id) else {
-            return;
-        };
-        let has_outgrown = order.has_outgrown_row();
-        let Some(quote) = order.work.quote.as_mut().filter(|quote| quote.revision == revision)
-        else {
-            return;
-        };
-        let Some(sent) = quote.sent.filter(|sent| (sent.row, sent.term) == (id, term)) else {
-            return;
-        };
-        if !quote.is_settled {
-            quote.filled_at_set.get_or_insert(order.work.filled_before.saturating_add(filled));
-        }
-        if result.is_ok() {
-            // An exchange says in no other way that a quote rests, and the desk would ask the log.
-            order.work.rests_at = order.work.rests_at.min(self.now);
-        }
-        let was_overtaken = sent.total < filled.saturating_add(quote.amount);
-        match result {
-            // The row has ended or has been replaced, or this leader has not heard of it yet.
-            Err(OffBook::NoSuchQuote) => order.work.is_in_doubt = true,
-            // Its fills have used up the total, or the next row will have what this one lacks.
-            Err(OffBook::TooSmall) if quote.is_acknowledged || has_outgrown || was_overtaken => {
-                quote.is_acknowledged = true
-            }
-            // A halt ends no quote that stood before it. The next revision is sent after a pause.
-            Err(OffBook::Misfit(Misfit::Halted)) if quote.is_settled && sent.total > 0 => {
-                quote.revision += 1;
-                quote.is_acknowledged = false;
-            }
-            Err(reason) if sent.total > 0 && !order.is_cancelled => {
-                order.withdraw(reason.into());
-            }
-            _ => quote.is_acknowledged = true,
-        }
-    }
-}
-
-fn backs_away(side: Side, from: Rate, to: Rate) -> bool {
-    if side == Side::Buy { to < from } else { to > from }
 }

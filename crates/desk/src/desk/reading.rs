@@ -54,6 +54,12 @@ impl Desk {
         self.orders.get(id).map(Order::summary).or_else(past)
     }
 
+    /// Whether the order is open, and neither suspended nor being cancelled. A quote may be off the book.
+    pub fn has_live_row(&self, id: OrderId) -> bool {
+        let order = self.orders.get(id).filter(|order| !order.is_cancelled);
+        order.and_then(Order::open_row).is_some_and(|row| !row.is_suspended)
+    }
+
     /// Whether this folder has had a call whose request id gives `id`.
     pub fn has_call(&self, id: OrderId) -> bool {
         self.order(id).is_some() || self.journal.get(Subject::Call(id)).is_some()
@@ -69,16 +75,26 @@ impl Desk {
             .then_some(Summary { has_opened: true, ..unknown })
     }
 
+    /// A name comes more than once while an order that had it before has yet to end.
     pub fn quotes(&self) -> impl Iterator<Item = (&str, Summary)> {
-        self.quotes.iter().filter_map(|(name, id)| Some((name.as_str(), self.order(*id)?)))
+        self.quotes.iter().flat_map(|(name, id)| {
+            std::iter::successors(self.orders.get(*id), |order| self.predecessor_of(order))
+                .map(|order| (name.as_str(), order.summary()))
+        })
+    }
+
+    /// Whether a call waits that may yet place the order `id`.
+    pub fn is_undecided(&self, id: OrderId) -> bool {
+        let mut waiting =
+            self.calls.undecided.iter().filter_map(|call| self.calls.pending.get(&call.id));
+        waiting.any(|pending| pending.places && pending.request == id)
     }
 
     /// The best prices at `exchange`, or at the market's home. `None` while that is out of reach.
     pub fn prices(&self, market: Market, exchange: Option<ExchangeId>) -> Option<Prices> {
         let link =
             self.links.get(&exchange.or_else(|| self.chain.directory.home(market.pair()))?)?;
-        let prices =
-            link.leader.map(|_| link.prices.get(&market.pair()).copied().unwrap_or_default())?;
+        let prices = link.leader.map(|_| link.prices.latest(market.pair()))?;
         Some(if market == market.pair().market() { prices } else { prices.inverse() })
     }
 

@@ -6,14 +6,13 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use veil_market::{
-    ExchangeId, GuardId, OrderId, Pair, Prices, Set, SignedMoment, SignedRequest, Term, Time,
-    ToExchange,
+    ExchangeId, GuardId, OrderId, Pair, Set, SignedMoment, SignedRequest, Term, Time, ToExchange,
 };
 use veil_protocol::{
     Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Receipt, Seed, SigningKey,
 };
 
-use crate::call::{Call, CallId, LoanId, Outcome};
+use crate::call::{Call, CallId, Failure, LoanId, Outcome};
 use crate::clock::Clock;
 use crate::io::{Chain, Output, Stream};
 use crate::notes::Notes;
@@ -22,6 +21,7 @@ use crate::pace::Pace;
 use crate::permit::Permit;
 use crate::planner::{Need, Planner};
 use crate::pool::{Key, Use};
+use crate::prices::ShownPrices;
 use crate::record::Journal;
 
 /// One owner's orders and notes. The crate's own page says how to drive it.
@@ -67,7 +67,7 @@ pub(super) struct Link {
     pub since: Duration,
     /// When its leader was last told that the guard is present.
     pub guarded: Option<Duration>,
-    pub prices: BTreeMap<Pair, Prices>,
+    pub prices: ShownPrices,
     /// Its leader has said that those may be old.
     pub is_rationed: bool,
     /// The markets whose prices it has been asked for in this term.
@@ -98,6 +98,12 @@ pub(super) struct Calls {
     pub swept: Time,
     /// The silence that the latest call for a timer allows.
     pub timer_span: Duration,
+    /// When that call arrived, and the milliseconds that it asked for.
+    pub timer: (Duration, Option<u64>),
+    /// When the latest change of each quote's name arrived, even if that was a cancel.
+    pub changed: BTreeMap<String, Duration>,
+    /// How many of those were left when the old ones were last dropped.
+    pub changed_kept: usize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -124,6 +130,8 @@ pub(super) struct Pending {
     pub shape: Shape,
     pub parts: Vec<Option<Outcome>>,
     pub missing: usize,
+    /// The parts that have failed, and whose answers wait for an old quote to go.
+    pub failures: BTreeMap<usize, Failure>,
     /// The notes that a hard cancel has yet to spend.
     pub doomed: Vec<Key>,
 }
@@ -263,6 +271,7 @@ impl Pending {
             shape: Shape::One,
             parts: vec![None],
             missing: 1,
+            failures: BTreeMap::new(),
             doomed: Vec::new(),
         }
     }

@@ -6,8 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, Ticket, Time};
 use veil_protocol::{Asset, PublicKey, Salt};
 
+use super::stating::{Statement, Stating};
 use super::tickets::{LIMITED, NONCE_BITS, generation_of, plain_ticket, root_of};
-use super::work::{Position, Statement, Stating, Version, Work};
+use super::work::{Position, Version, Work};
 use crate::call::{Failure, Fill, Status, Summary, Traded};
 use crate::names::quote_tag;
 
@@ -181,6 +182,50 @@ impl Order {
         !self.is_cancelled && self.open_row().is_some_and(is_unguarded)
     }
 
+    /// Whether a row that it has, or may yet get, would not end with the guard that it is to name.
+    /// A suspended row may be resumed, and a cancel that the log has not confirmed may be lost.
+    pub fn may_escape_guard(&self) -> bool {
+        let signed = self.work.attempt.as_ref().map(|attempt| &attempt.open.ticket);
+        let mut tickets = self.open_row().map(|row| &row.ticket).into_iter().chain(signed);
+        tickets.any(|ticket| {
+            let ends_with_earlier_guard = self.is_cancelled && ticket.guard.is_some();
+            ticket.guard != self.wanted.guard && !ends_with_earlier_guard
+        })
+    }
+
+    /// Whether it is a quote whose latest call has yet to stand as it asked.
+    pub fn is_being_set(&self) -> bool {
+        self.setting_deadline().is_some()
+    }
+
+    /// The deadline of that call.
+    pub fn setting_deadline(&self) -> Option<Duration> {
+        self.work.quote.as_ref().filter(|quote| !quote.is_settled).map(|quote| quote.deadline)
+    }
+
+    /// Whether its row has run out while a setting that wants more was on its way.
+    pub fn has_outlasted_row(&self) -> bool {
+        use Cause::{BelowLeast, Dust, Expired, Filled, Indivisible, OutOfSteps};
+        let cause = self.end.filter(|end| !end.was_barred).and_then(|end| end.cause);
+        matches!(cause, Some(Filled | Expired | OutOfSteps | Dust | Indivisible | BelowLeast))
+            && self.is_being_set()
+            && !self.is_given_up()
+            && self.left() > 0
+            && self.fills_left() != Some(0)
+    }
+
+    /// Why the latest setting of a quote that has ended was not done. One that has traded was.
+    pub fn setting_failure(&self) -> Option<Failure> {
+        let quote = self.work.quote.as_ref()?;
+        let has_traded = quote.share_of(self.traded.filled(self.wanted.order.side)) > 0;
+        let was_cut_short = self.has_opened && quote.offered_in.is_none();
+        let failure =
+            self.work.failure.clone().or_else(|| {
+                was_cut_short.then(|| self.refusal.clone().unwrap_or(Failure::Cancelled))
+            });
+        failure.filter(|_| !has_traded)
+    }
+
     /// Whether the desk is having the log end it or bar its id.
     pub fn is_given_up(&self) -> bool {
         self.is_cancelled || self.refusal.is_some()
@@ -303,13 +348,16 @@ impl Order {
         let quote = self.work.quote.as_ref();
         let is_standing = |quote: &Stating| {
             let is_this_row = |sent: Statement| sent.row == self.log_id() && sent.total > 0;
-            quote.is_acknowledged && quote.sent.is_some_and(is_this_row) && self.left() > 0
+            quote.is_acknowledged && quote.sent.is_some_and(is_this_row)
         };
         let status = match self.open_row() {
             None => Status::Unknown,
             Some(_) if self.is_cancelled => Status::Unknown,
             Some(row) if row.is_suspended => Status::Suspended,
-            Some(_) if quote.is_some_and(|quote| !is_standing(quote)) => Status::OffBook,
+            Some(_) if quote.is_some_and(|quote| quote.is_off_book || self.left() == 0) => {
+                Status::OffBook
+            }
+            Some(_) if quote.is_some_and(|quote| !is_standing(quote)) => Status::Unknown,
             Some(_) => self.work.sight.status.unwrap_or(Status::Open),
         };
         let price = quote.map_or(self.wanted.order.price, |quote| quote.price);

@@ -1,12 +1,14 @@
 //! One order: what its owner wants, what the log has said of it, and what is under way.
 
 mod facts;
+mod stating;
 mod tickets;
 mod transitions;
 mod work;
 
 pub use facts::Run;
 pub(crate) use facts::{Order, count_fill, uncount_fill};
+pub(crate) use stating::{Statement, Stating};
 pub(crate) use tickets::{generation_of, give_and_get, plain_ticket, root_of};
 pub(crate) use transitions::Remedy;
-pub(crate) use work::{Attempt, Awaits, Caller, Position, Replacing, Sight, Statement, Stating};
+pub(crate) use work::{Attempt, Awaits, Caller, Position, Replacing, Sight};

@@ -266,7 +266,8 @@ impl Order {
             return;
         };
         let terms = &mut self.wanted.order;
-        let earlier = self.traded.filled(terms.side).min(quote.filled_at_set.unwrap_or(0));
+        let filled = self.traded.filled(terms.side);
+        let earlier = filled - quote.share_of(filled);
         terms.size = terms.size.max(earlier.saturating_add(quote.amount));
     }
 
@@ -283,6 +284,13 @@ impl Order {
         self.wanted.stop = None;
         self.work.pays = true;
         self.work.replacing = None;
+        self.work.is_absent = false;
+    }
+
+    /// Its row has run out, and what its setting still wants is to be signed as a new one.
+    pub fn go_on_quoting(&mut self) {
+        self.leave_row();
+        self.work.failure = None;
         self.work.is_absent = false;
     }
 

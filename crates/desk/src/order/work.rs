@@ -4,9 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Cause, Era, Open, OrderId, Pair, Rate, Setting, Term, Time};
+use veil_market::{Cause, Era, Open, OrderId, Pair, Setting, Time};
 use veil_protocol::{PublicKey, Salt, Slot, TicketHash};
 
+use super::stating::Stating;
 use crate::call::{CallId, Failure, Status, Summary};
 use crate::pace::Chases;
 use crate::permit::Charge;
@@ -66,8 +67,10 @@ pub(crate) struct Work {
     pub callers: Vec<Caller>,
     pub quote: Option<Stating>,
     pub sight: Sight,
-    /// The quote that had its name before.
+    /// The quotes that had its name before and after it. It stays until the first has gone, so the
+    /// name leads to every order that may trade under it.
     pub follows: Option<OrderId>,
+    pub followed_by: Option<OrderId>,
     pub charge: Option<Charge>,
     pub listing: Listing,
 }
@@ -144,35 +147,7 @@ pub(crate) enum Awaits {
     /// It has filled, rests or has ended. The call's terms have this tag.
     Placed(u32),
     Stated,
+    /// It has ended, or stands as a later call has asked.
+    Superseded,
     Ended,
-}
-
-/// What a quote's owner wants on the book, and what its exchange has been told.
-#[derive(Clone)]
-pub(crate) struct Stating {
-    pub price: Rate,
-    /// The id that the request id of its latest call gives.
-    pub request: OrderId,
-    /// How much that call wants open.
-    pub amount: u64,
-    /// What it had traded when that call's first `Set` came, by the exchange's word.
-    pub filled_at_set: Option<u64>,
-    pub lifetime: Duration,
-    /// The row must last until then, or else be signed again.
-    pub lasts_until: Time,
-    pub revision: u64,
-    pub sent: Option<Statement>,
-    /// The price of its latest `Set`, even if that was for an earlier call.
-    pub last_price: Option<Rate>,
-    pub is_acknowledged: bool,
-    /// It has stood as its latest call asked.
-    pub is_settled: bool,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Statement {
-    pub row: OrderId,
-    pub term: Term,
-    pub price: Rate,
-    pub total: u64,
 }

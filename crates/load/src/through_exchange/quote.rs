@@ -3,7 +3,7 @@
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use veil_desk::{Desk, Status};
+use veil_desk::Desk;
 use veil_market::{Kind, LimitOrder, Market, OrderId, Rate, Side};
 use veil_protocol::Slot;
 use veil_wallet::Swap;
@@ -159,7 +159,7 @@ impl Quote {
     pub fn left(&self, desk: &Desk) -> Option<u64> {
         let order = desk.order(self.id)?;
         let left = self.total.saturating_sub(order.traded.filled(Side::Sell));
-        (matches!(order.status, Status::Open | Status::OffBook) && left > 0).then_some(left)
+        (desk.has_live_row(self.id) && left > 0).then_some(left)
     }
 }
 

@@ -134,6 +134,28 @@ impl World {
         request_id: &str,
         wish: Wish,
     ) -> CallId {
+        self.make_call(self.now, permit, device, request_id, wish)
+    }
+
+    /// Gives the desk a call that has lain unread since it `arrived`.
+    pub fn call_as_of(
+        &mut self,
+        arrived: Duration,
+        device: Device,
+        request_id: &str,
+        wish: Wish,
+    ) -> CallId {
+        self.make_call(arrived, None, device, request_id, wish)
+    }
+
+    fn make_call(
+        &mut self,
+        arrived: Duration,
+        permit: Option<Permit>,
+        device: Device,
+        request_id: &str,
+        wish: Wish,
+    ) -> CallId {
         let id = CallId(self.next_number());
         let order = (self.trader_of(device).key, self.order_id(device, request_id));
         let is_immediate = matches!(wish, Wish::Place(place) if place.is_immediate());
@@ -146,14 +168,14 @@ impl World {
             places: matches!(wish, Wish::Place(_) | Wish::Replace { .. }),
             cancels: matches!(wish, Wish::Cancel { .. } | Wish::Sweep { .. }),
         };
-        let deadline = self.now + Duration::from_secs(if is_immediate { 2 } else { 10 });
+        let deadline = arrived + Duration::from_secs(if is_immediate { 2 } else { 10 });
         trace(self.now, || Some(format!("{device:?} {id:?} {}: {}", order.1, show_wish(&wish))));
         self.testimony.see_call(&asked);
-        self.calls.insert(id, Made { device, asked, arrived: self.now, deadline, answered: None });
+        self.calls.insert(id, Made { device, asked, arrived, deadline, answered: None });
         let call = Call {
             id,
             request_id: request_id.into(),
-            arrived: self.now,
+            arrived,
             patience: None,
             origin: veil_desk::Origin::Here,
             wish,

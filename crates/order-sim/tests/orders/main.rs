@@ -1,5 +1,6 @@
 //! Scripted scenarios and random seeds, on real desks, books and the order table.
 
+mod arrivals;
 mod bugs;
 mod faults;
 mod funding;
@@ -11,5 +12,6 @@ mod placing;
 mod quotes;
 mod scene;
 mod seeds;
+mod settings;
 mod switches;
 mod taking_back;

@@ -74,7 +74,7 @@ fn quotes_are_stated_again_after_a_failover_with_what_is_left() {
     place(&mut world, bob, "before", immediate(Buy, 1, 2000));
     world.stop_member(world.leader(world.home(ETH_USDC)));
     world.run(ms(5));
-    assert_eq!(status(&world, alice, &stated), Status::OffBook);
+    assert_eq!(status(&world, alice, &stated), Status::Unknown);
     world.run(ms(300));
     assert_eq!(status(&world, alice, &stated), Status::Open);
     assert_eq!(

@@ -206,3 +206,25 @@ fn the_rerun_of_a_killed_sweep_lists_the_order_that_has_ended_meanwhile() {
     assert_eq!(swept(world.ask(alice, "all", all)).len(), 1);
     world.settle();
 }
+
+#[test]
+fn a_guard_does_not_count_while_an_order_that_lacks_it_is_on_its_way() {
+    let (mut world, alice, _) = scene();
+    place(&mut world, alice, "ready", immediate(Buy, 1, 1));
+    world.call(alice, "ask", Wish::Place(limit(Sell, 1, 2000)));
+    world.run(ms(0));
+    world.input(alice, Input::Guard(true));
+    assert!(world.open_orders(alice).is_empty() && !world.desk(alice).is_guarded());
+    world.run(ms(500));
+    assert!(world.open_orders(alice).len() == 1 && world.desk(alice).is_guarded());
+}
+
+#[test]
+fn a_quote_that_has_sold_out_keeps_no_guard_from_starting() {
+    let (mut world, alice, bob) = scene();
+    world.ask(alice, "ask", set([("ask", Some(quote(Sell, 1, 2000)))]));
+    assert_eq!(place(&mut world, bob, "take", immediate(Buy, 1, 2000)).status, FILLED);
+    world.input(alice, Input::Guard(true));
+    world.run(ms(500));
+    assert!(world.desk(alice).is_guarded());
+}

@@ -46,7 +46,8 @@ struct Waiting {
 
 enum Awaited {
     Present(Present),
-    Round(u64),
+    /// The end of a round, and the decision of any call that may place this order.
+    Round(u64, Option<OrderId>),
     /// Any search that the desk has begun by itself.
     Search,
     /// A briefing waits for the search, which finds fills with their receipts.
@@ -203,7 +204,7 @@ impl Clerk {
             Question::CatchUp(order) if self.relies_on_pushes(order) => Awaited::Search,
             Question::CatchUp(order) => {
                 order.into_iter().for_each(|id| self.engine.desk.ask_about(id));
-                Awaited::Round(self.engine.desk.search_again())
+                Awaited::Round(self.engine.desk.search_again(), order)
             }
             Question::Present(present) => Awaited::Present(present),
             Question::Past(_) => unreachable!("the host reads the archive on another thread"),
@@ -271,8 +272,13 @@ impl Clerk {
             Awaited::Present(present) => {
                 self.read(present, is_late).map_or(Step::Wait(awaited), Step::Done)
             }
-            Awaited::Round(round) if gives_up || engine.desk.has_ended_round(round) => {
-                Step::Done(Ok(Reply::Yes(engine.desk.has_ended_round(round))))
+            Awaited::Round(round, order) => {
+                let is_known = engine.desk.has_ended_round(round)
+                    && !order.is_some_and(|id| engine.desk.is_undecided(id));
+                match is_known || gives_up {
+                    true => Step::Done(Ok(Reply::Yes(is_known))),
+                    false => Step::Wait(awaited),
+                }
             }
             Awaited::Search if gives_up || engine.desk.has_searched() => {
                 Step::Done(Ok(Reply::Yes(engine.desk.has_searched())))

@@ -222,7 +222,8 @@ impl Start {
     }
 
     /// A start cancels the quotes that have its number. So a command has none of the daemon's, and
-    /// nor has a copy of the folder.
+    /// nor has a copy of the folder. A move can look like a copy, so a daemon also cancels the
+    /// quotes that its records name.
     fn folder(&self) -> Result<u64, VaultError> {
         let place = self.vault.dir().metadata()?.ino();
         let named = (self.vault.phrase(), self.vault.identity(), place, self.role == Role::Daemon);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use veil_desk::{Balance, Failure, Meter, Summary};
+use veil_desk::{Balance, Failure, Meter, Status, Summary};
 use veil_market::{ExchangeId, Listing, Market, OrderId, Prices, Rules};
 
 use super::error::TradeError;
@@ -38,12 +38,17 @@ impl Trader {
         })
     }
 
-    /// One order, with its fills.
+    /// One order, with its fills. Unless it has ended, it is unknown while the sequencers do not answer.
     pub async fn order(&self, name: &OrderName) -> Result<Order, Error> {
         let is_caught_up = ask!(self, Question::CatchUp(name.whole()) => Yes)?;
         let summary = self.summary(self.order_named(name).await?).await?;
         match summary {
-            Some(summary) if summary.terms.is_some() => self.with_fills(&summary).await,
+            Some(mut summary) if summary.terms.is_some() => {
+                if !is_caught_up && !matches!(summary.status, Status::Ended(_)) {
+                    summary.status = Status::Unknown;
+                }
+                self.with_fills(&summary).await
+            }
             Some(summary) if summary.has_opened && is_caught_up => {
                 Err(TradeError::Forgotten(summary.id).into())
             }

@@ -1,0 +1,131 @@
+//! Tells a quote's exchange where it is to stand, and takes the answers.
+
+use std::time::Duration;
+
+use veil_market::{Misfit, OffBook, OrderId, Rate, Set, Side, Term, ToExchange};
+
+use super::state::Desk;
+use crate::order::{Order, Statement};
+use crate::pace::Chase;
+
+/// A setting waits this long for the fills that its exchange says have overtaken it.
+const FILLS_PATIENCE: Duration = Duration::from_secs(2);
+
+impl Desk {
+    /// A setting that is held up must still leave half of its lifetime.
+    pub(super) fn keep_lifetime(&self, order: &mut Order) {
+        let Some(quote) = order.work.quote.as_mut().filter(|quote| !quote.is_settled) else {
+            return;
+        };
+        let now = self.clock.at(self.now);
+        quote.lasts_until = now + quote.lifetime / 2;
+        order.wanted.deadline = now + quote.lifetime;
+        order.wanted.order.expiry = self.expiry(quote.lifetime);
+    }
+
+    /// Tells the leader where the quote is to stand. A row that does not allow the price, or is being
+    /// cancelled, is taken off the book meanwhile.
+    pub(super) fn state_quote(&mut self, order: &mut Order) {
+        let (Some(row), Some((_, term))) = (order.open_row(), self.leader(order.wanted.exchange))
+        else {
+            return;
+        };
+        let Some(quote) = order.work.quote.as_ref().filter(|_| !row.is_suspended) else { return };
+        let signed = row.ticket.order;
+        // One that has traded its total keeps that, so that other devices can tell.
+        let stands = signed.improved_to(quote.price).is_some() && !order.is_cancelled;
+        let total =
+            order.wanted.order.size.saturating_sub(order.work.filled_before).min(signed.size);
+        let (price, total) = if stands { (quote.price, total) } else { (signed.price, 0) };
+        let statement = Statement { row: order.log_id(), term, price, total };
+        let until = row.ticket.deadline.min(order.wanted.deadline);
+        let has_outgrown = order.has_outgrown_row();
+        let lacks_fills = quote.filled_at_set > Some(order.traded.filled(signed.side));
+        let must_wait = self.predecessor_of(order).is_some()
+            || (lacks_fills && self.now < order.work.arrived + FILLS_PATIENCE);
+
+        let quote = order.work.quote.as_mut().expect("it was just read");
+        if quote.sent.replace(statement) != Some(statement) {
+            quote.revision += 1;
+            quote.is_acknowledged = false;
+            if total > 0 {
+                quote.offered_in.get_or_insert(quote.revision);
+                quote.is_off_book = false;
+            }
+            order.work.chases.restart(Chase::Set);
+        }
+        quote.is_settled |= quote.is_acknowledged && !has_outgrown && !must_wait;
+        let revision = quote.revision;
+        let is_acknowledged = quote.is_acknowledged;
+        let is_due = (!is_acknowledged || must_wait)
+            && order.work.chases.take(Chase::Set, self.now).is_some();
+        if is_due && !is_acknowledged {
+            let set = Set { id: statement.row, term, revision, price, total, until };
+            let before = quote.last_price.replace(price);
+            if total == 0 || before.is_some_and(|before| backs_away(signed.side, before, price)) {
+                self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
+            } else {
+                self.advancing.push((order.wanted.exchange, set));
+            }
+        }
+    }
+
+    /// The quote that had the name of `order` before, unless that has gone.
+    pub(super) fn predecessor_of(&self, order: &Order) -> Option<&Order> {
+        self.orders.get(order.work.follows?)
+    }
+
+    pub(super) fn take_stated(
+        &mut self,
+        id: OrderId,
+        term: Term,
+        revision: u64,
+        filled: u64,
+        result: Result<(), OffBook>,
+    ) {
+        let Some(order) = self.orders.stir_by_log_id(id) else {
+            return;
+        };
+        let has_outgrown = order.has_outgrown_row();
+        let is_its_row = order.row.as_ref().is_some_and(|row| row.ticket.id == id);
+        let Some(quote) = order.work.quote.as_mut() else { return };
+        // The answer to any later `Set` counts this setting's own fills too.
+        if !quote.is_settled && is_its_row && quote.offered_in == Some(revision) {
+            let earlier = order.work.filled_before.saturating_add(filled);
+            quote.filled_at_set = quote.filled_at_set.max(Some(earlier));
+        }
+        let is_latest =
+            |sent: &Statement| (sent.row, sent.term, quote.revision) == (id, term, revision);
+        let Some(sent) = quote.sent.filter(is_latest) else { return };
+        quote.filled_at_set.get_or_insert(0);
+        // The same `Set` is sent again to a leader that does not know the row, and may then stand.
+        quote.is_off_book =
+            sent.total == 0 || result.is_err_and(|reason| reason != OffBook::NoSuchQuote);
+        if result.is_ok() {
+            // An exchange says in no other way that a quote rests, and the desk would ask the log.
+            order.work.rests_at = order.work.rests_at.min(self.now);
+        }
+        let was_overtaken = sent.total < filled.saturating_add(quote.amount);
+        match result {
+            // The row has ended or has been replaced, or this leader has not heard of it yet.
+            Err(OffBook::NoSuchQuote) => order.work.is_in_doubt = true,
+            // Its fills have used up the total, or the next row will have what this one lacks.
+            Err(OffBook::TooSmall) if quote.is_acknowledged || has_outgrown || was_overtaken => {
+                quote.is_acknowledged = true
+            }
+            // A halt ends no quote that stood before it. The next revision is sent after a pause.
+            Err(OffBook::Misfit(Misfit::Halted)) if quote.is_settled && sent.total > 0 => {
+                quote.revision += 1;
+                quote.is_acknowledged = false;
+            }
+            Err(reason) if sent.total > 0 && !order.is_cancelled => {
+                order.withdraw(reason.into());
+            }
+            _ => quote.is_acknowledged = true,
+        }
+    }
+}
+
+pub(super) fn backs_away(side: Side, from: Rate, to: Rate) -> bool {
+    if side == Side::Buy { to < from } else { to > from }
+}

@@ -1,0 +1,124 @@
+//! A quote's setting trades at most its amount, and its outcome says what has happened.
+
+use veil_desk::{Failure, Outcome, Quote, Status, Wish};
+use veil_market::Side::{Buy, Sell};
+use veil_order_sim::wishes::*;
+use veil_order_sim::{Device, World};
+
+use crate::scene::*;
+
+fn asking(tokens: u64, at: u64) -> Wish {
+    set([("ask", Some(Quote { limit: price(1000), ..quote(Sell, tokens, at) }))])
+}
+
+fn bought(world: &mut World, taker: Device, request_id: &str, tokens: u64) -> u64 {
+    place(world, taker, request_id, immediate(Buy, tokens, 2100)).traded.got.amount / UNIT
+}
+
+/// Two devices of the taker send orders on one note, so the log declines the larger once.
+#[test]
+fn a_match_that_the_log_declines_adds_nothing_to_the_next_setting() {
+    for steps in 0..40 {
+        let (mut world, alice, bob) = scene();
+        world.set_sync_time(alice, ms(0));
+        bought(&mut world, bob, "ready", 1);
+        let phone = world.restore_phrase(bob);
+        world.ask(alice, "first", asking(10, 2000));
+        world.run(ms(500));
+        world.call(bob, "small", Wish::Place(immediate(Buy, 1, 2100)));
+        world.call(phone, "large", Wish::Place(immediate(Buy, 9, 2100)));
+        (0..steps).for_each(|_| world.step());
+        world.call(alice, "second", asking(2, 2001));
+        for call in 0..12 {
+            world.run(ms(30));
+            bought(&mut world, bob, &call.to_string(), 1);
+        }
+        let fills = world.fills(alice).iter().filter(|it| it.got.amount == 2001 * it.gave.amount);
+        assert_eq!(
+            fills.map(|fill| fill.gave.amount).sum::<u64>(),
+            2 * UNIT,
+            "after {steps} steps"
+        );
+    }
+}
+
+/// The larger ask needs a merge, which waits for the gateways.
+fn enlarging() -> (World, Device, Device, veil_desk::CallId) {
+    let (mut world, alice, bob) = scene();
+    world.deposit(alice, &[(ETH, 100 * UNIT)]);
+    bought(&mut world, bob, "ready", 1);
+    world.ask(alice, "small", asking(1, 2050));
+    world.set_gateways_up(false);
+    let setting = world.call(alice, "large", asking(150, 2000));
+    world.run(ms(50));
+    (world, alice, bob, setting)
+}
+
+#[test]
+fn a_setting_that_is_given_up_is_done_just_if_it_has_traded() {
+    for trades in [false, true] {
+        let (mut world, alice, bob, setting) = enlarging();
+        if trades {
+            assert_eq!(bought(&mut world, bob, "take", 1), 1);
+        }
+        let outcome = &parts(world.wait(setting))[0];
+        match trades {
+            true => assert_eq!(done(outcome).status, CANCELLED),
+            false => assert_eq!(failure(outcome), Failure::Deadline),
+        }
+        assert!(world.open_orders(alice).is_empty());
+    }
+}
+
+#[test]
+fn a_setting_whose_old_row_is_bought_up_gets_a_new_one_for_the_rest() {
+    let (mut world, _, bob, setting) = enlarging();
+    let early = bought(&mut world, bob, "early", 20);
+    assert!((1..20).contains(&early));
+    world.set_gateways_up(true);
+    assert_eq!(done(&parts(world.wait(setting))[0]).status, Status::Open);
+    assert_eq!(early + bought(&mut world, bob, "late", 200), 150);
+    world.settle();
+}
+
+#[test]
+fn a_setting_that_has_traded_does_not_fail_with_the_one_after_it() {
+    let (mut world, alice, bob, setting) = enlarging();
+    assert_eq!(bought(&mut world, bob, "take", 1), 1);
+    assert_eq!(failure(&parts(world.ask(alice, "huge", asking(900, 2000)))[0]), Failure::NoFunds);
+    done(&parts(world.wait(setting))[0]);
+}
+
+#[test]
+fn a_setting_never_reaches_the_book_after_its_deadline() {
+    let (mut world, alice, bob) = scene();
+    world.ask(alice, "first", asking(1, 2050));
+    let exchange = world.home(ETH_USDC);
+    world.set_exchange_up(exchange, false);
+    assert!(parts(world.ask(alice, "late", asking(1, 2000))) == [Outcome::Unknown]);
+    world.set_exchange_up(exchange, true);
+    assert_eq!(failure(&parts(world.ask(alice, "late", asking(1, 2000)))[0]), Failure::Deadline);
+    world.run(ms(2000));
+    assert_eq!(bought(&mut world, bob, "take", 1), 0);
+    world.settle();
+}
+
+#[test]
+fn no_change_of_a_name_has_an_outcome_while_an_order_that_had_it_can_trade() {
+    let (mut world, alice, _) = scene();
+    let first = done(&parts(world.ask(alice, "ask", asking(1, 2000)))[0]);
+    world.set_online(alice, false);
+    world.run(ms(10));
+    assert_eq!(status(&world, alice, &first), Status::Unknown);
+    let changes = [Some(quote(Buy, 1, 1900)), Some(quote(Sell, 1, 2010)), None];
+    let wishes = changes.map(|change| set([("ask", change)]));
+    let calls = [0, 1, 2].map(|at| world.call(alice, &at.to_string(), wishes[at].clone()));
+    for call in calls {
+        assert!(parts(world.wait(call)) == [Outcome::Unknown]);
+    }
+    assert!(world.desk(alice).quotes().any(|(_, quote)| quote.id == first.id));
+    world.set_online(alice, true);
+    assert!(matches!(parts(world.ask(alice, "2", wishes[2].clone()))[0], Outcome::Done(_)));
+    assert!(world.open_orders(alice).is_empty());
+    world.settle();
+}

@@ -475,10 +475,12 @@ export interface components {
             all?: boolean;
             /** @description Also spend the orders' notes, for a fee. */
             hard?: boolean;
-            /** @description Give this or `all`. */
+            /** @description Give this, `placed_as` or `all`. */
             id?: string | null;
             /** @description With `all`, only those in this market. */
             market?: string | null;
+            /** @description The request id of the call that placed the order. If none has yet, none ever will. */
+            placed_as?: string | null;
             request_id: string;
         };
         Cancelled: {
@@ -1267,6 +1269,7 @@ export interface components {
         };
         /** @description Whatever stood under the name before is gone, even if this is refused. */
         QuoteResult: {
+            code?: components["schemas"]["ErrorCode"] | null;
             /** @description The order's id, if one was placed. */
             id?: string | null;
             /** @description Why it was refused. */

@@ -20,6 +20,7 @@ class CancelCall(TypedDict):
     hard: NotRequired[bool]
     id: NotRequired[str | None]
     market: NotRequired[str | None]
+    placed_as: NotRequired[str | None]
     request_id: str
 
 
@@ -163,6 +164,7 @@ class PricesRow(TypedDict):
 
 
 class QuoteResult(TypedDict):
+    code: NotRequired[ErrorCode | None]
     id: NotRequired[str | None]
     message: NotRequired[str | None]
     name: str
@@ -823,6 +825,7 @@ class FillsReport(TypedDict):
 
 class HistoryReport(TypedDict):
     history: list[HistoryRow]
+    up_to_date: bool
 
 
 class BatchCall(TypedDict):

@@ -5,7 +5,7 @@ from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal
 import ccxt
 
 from ..client import new_request_id
-from ..schemas import OrderCall, ReplaceCall
+from ..schemas import CancelCall, OrderCall, ReplaceCall
 from . import structures
 from .account import id_of, listed
 from .base import Base, Number, Params, Structure, decimal, meant, read_params
@@ -118,9 +118,15 @@ async def cancel_order(
         market = exchange.order_markets.get(id) or (await exchange.wallet().order(id))["market"]
         if market != symbol:
             raise ccxt.BadSymbol(f"veilmarket: that order is in {market}, so it was not cancelled")
-    id = await id_of(exchange, id, read_params(params, "clientOrderId"))
+    options = read_params(params, "clientOrderId")
+    call = CancelCall(request_id=new_request_id())
+    if not id and "clientOrderId" in options:
+        # A look-up would miss an order that is still on its way.
+        call["placed_as"] = str(options["clientOrderId"])
+    else:
+        call["id"] = await id_of(exchange, id, options)
     trader = await exchange.trader()
-    ended = await trader.cancel(request_id=new_request_id(), id=id)
+    ended = await trader.cancel(**call)
     if not ended or ended[0]["status"] != "cancelled":
         raise ccxt.OrderNotFound("veilmarket: the order had already ended in another way")
     return structures.order(exchange, ended[0])

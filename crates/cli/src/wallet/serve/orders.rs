@@ -63,8 +63,10 @@ pub struct ReplaceCall {
 #[serde(deny_unknown_fields)]
 pub struct CancelCall {
     request_id: String,
-    /// Give this or `all`.
+    /// Give this, `placed_as` or `all`.
     id: Option<String>,
+    /// The request id of the call that placed the order. If none has yet, none ever will.
+    placed_as: Option<String>,
     /// Every order and quote.
     #[serde(default)]
     all: bool,
@@ -120,14 +122,23 @@ pub async fn cancel(
     Arrived(trader): Arrived,
     Body(call): Body<CancelCall>,
 ) -> Answer<Done<Cancelled>> {
-    if call.id.is_some() == call.all {
+    if call.placed_as.is_some() && (call.id.is_some() || call.all) {
+        return Err(anyhow!("`placed_as` goes with neither `id` nor `all`").into());
+    }
+    if call.placed_as.is_none() && call.id.is_some() == call.all {
         return Err(anyhow!("give either `id` or `all`").into());
     }
     if call.market.is_some() && (call.hard || !call.all) {
         return Err(anyhow!("`market` goes with `all`, and not with `hard`").into());
     }
     let id = request_id(&call.request_id)?;
-    let order = call.id.map(|id| id.parse()).transpose().map_err(anyhow::Error::msg)?;
+    let order = match call.placed_as {
+        Some(placed_as) => {
+            let placed_as: RequestId = placed_as.parse().context("placed_as")?;
+            Some(trader.order_id(placed_as.as_str())?.into())
+        }
+        None => call.id.map(|id| id.parse()).transpose().map_err(anyhow::Error::msg)?,
+    };
     let market = call.market.map(|market| trader.rollup().market(&market));
     let cancel = Cancel { order, market: market.transpose().context("market")?, hard: call.hard };
     let outcome = trader.cancel(&cancel, Some(&id)).await;

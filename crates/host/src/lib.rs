@@ -16,7 +16,7 @@ mod workers;
 pub use connecting::{connect, listen};
 pub use schedule::run_promptly;
 pub use socket::{Accept, Listener, Socket};
-pub use tcp::TcpState;
+pub use tcp::{TcpState, has_unread};
 pub use thread::{Thread, blocking, give_way, thread, threads};
 pub use workers::Workers;
 

@@ -44,3 +44,11 @@ impl TcpState {
         Self::default()
     }
 }
+
+/// Whether the socket holds anything that its process has yet to read, which may be its end.
+#[allow(unsafe_code, reason = "the caller has only the socket's number")]
+pub fn has_unread(fd: RawFd) -> bool {
+    let mut asked = libc::pollfd { fd, events: libc::POLLIN, revents: 0 };
+    // SAFETY: the kernel reads and writes only the one struct that it is given.
+    unsafe { libc::poll(&mut asked, 1, 0) != 0 }
+}

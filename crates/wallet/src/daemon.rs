@@ -200,6 +200,7 @@ impl Daemon {
 
     /// Returns once the orders that the daemon has sent so far are covered too. A failure ends none of them.
     pub async fn cancel_on_disconnect(&self) -> Result<CancelOnDisconnect, Error> {
+        self.shared.notice_lapse();
         self.shared.sessions.lock().open += 1;
         let session = CancelOnDisconnect(self.shared.clone());
         self.shared.keep_guard(&mut self.shared.sessions.lock());
@@ -208,9 +209,11 @@ impl Daemon {
         Ok(session)
     }
 
-    /// Gives the connection of a program that has just died the time to close, so that its server
-    /// drops the last calls that it sent.
+    /// Ends the sessions that have fallen silent, as a daemon that has just woken must before it
+    /// takes a call. It then gives the connection of a program that has just died the time to
+    /// close, so that its server drops the last calls that it sent.
     pub async fn outwait_the_dead(&self) {
+        self.shared.notice_lapse();
         let lapsed = self.shared.sessions.lock().lapsed;
         if lapsed.is_some_and(|lapsed| lapsed.elapsed() < LAST_CALLS) {
             sleep(GUARD_POLL).await;
@@ -221,6 +224,8 @@ impl Daemon {
 impl CancelOnDisconnect {
     /// The program has just been heard from. After a lapse, that guards what it sends from now on.
     pub fn renew(&self) {
+        // What it has said may have lain unread, and must not hide a silence that came after it.
+        self.0.notice_lapse();
         let mut sessions = self.0.sessions.lock();
         sessions.lapsed = None;
         sessions.is_granted = true;

@@ -9,21 +9,25 @@ use axum::extract::State;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{self, CloseFrame, WebSocket, WebSocketUpgrade, close_code};
 use axum::response::Response;
+use futures::stream::SplitSink;
+use futures::{SinkExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::{self, error::RecvError};
-use tokio::time::{Instant, MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval, timeout};
 use utoipa::{IntoParams, ToSchema};
-use veil_market::{ExchangeId, GUARD_LIFETIME, Market, Pair, Prices};
+use veil_market::{ExchangeId, Market, Pair, Prices};
 use veil_protocol::Height;
 use veil_wallet::trader::{News, Reach};
-use veil_wallet::{CancelOnDisconnect, Daemon, Notice, Rollup};
+use veil_wallet::{Daemon, Notice, Rollup};
 
 use super::access::TOKEN_SCHEME;
 use super::answers::{Problem, Problems, Query};
+use super::connections::Caller;
 use super::fills::{NumberedFill, check_after};
 use super::limits::Limited;
 use super::quotes::QuoteRow;
 use super::routing::UsualExchange;
+use super::sessions::Session;
 use crate::wallet::markets::PricesRow;
 use crate::wallet::order_rows::OrderRow;
 
@@ -37,6 +41,8 @@ const PING_EVERY: Duration = Duration::from_millis(500);
 const REPLAYED_AT_ONCE: usize = 256;
 /// A client whose connection takes nothing for this long counts as gone.
 const WRITE_PATIENCE: Duration = Duration::from_secs(10);
+
+type Writer = SplitSink<WebSocket, ws::Message>;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -103,7 +109,7 @@ struct Feed {
     last_fill: u64,
     /// Those up to this one come from the record, and later ones from the news.
     last_past_fill: u64,
-    session: Option<CancelOnDisconnect>,
+    sends_pings: bool,
     limited: Option<Limited>,
 }
 
@@ -116,6 +122,7 @@ pub async fn open(
     State(daemon): State<Daemon>,
     Extension(notices): Extension<Notices>,
     Extension(usual): Extension<UsualExchange>,
+    Extension(caller): Extension<Caller>,
     limited: Option<Extension<Limited>>,
     Query(wanted): Query<Subscription>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
@@ -139,7 +146,7 @@ pub async fn open(
         first.push(Message::Prices(PricesRow::new(&rollup, market, prices)));
     }
     let session =
-        if wanted.cancel_on_disconnect { Some(daemon.cancel_on_disconnect().await?) } else { None };
+        if wanted.cancel_on_disconnect { Some(caller.open_session(&daemon).await?) } else { None };
     let feed = Feed {
         daemon,
         news,
@@ -149,29 +156,51 @@ pub async fn open(
         quiet: wanted.quiet,
         last_fill,
         last_past_fill,
-        session,
+        sends_pings: session.is_some(),
         limited,
     };
     let upgrade = upgrade.protocols([TOKEN_SCHEME]);
     let upgrade = upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX);
-    Ok(upgrade.max_write_buffer_size(UNWRITTEN_BYTES_MAX).on_upgrade(async move |mut socket| {
-        if let Ok(reason) = feed.run(&mut socket, first).await {
-            // Many libraries hide why a connection was closed.
-            let _ = tell(&mut socket, &Message::Notice { message: reason.into() }).await;
-            let frame = CloseFrame { code: close_code::AGAIN, reason: reason.into() };
-            let _ = send(&mut socket, ws::Message::Close(Some(frame))).await;
-        }
-    }))
+    let upgrade = upgrade.max_write_buffer_size(UNWRITTEN_BYTES_MAX);
+    Ok(upgrade.on_upgrade(|socket| feed.serve(socket, session, first)))
 }
 
 impl Feed {
+    /// It reads while it writes, as calls wait until a session's messages have been read.
+    async fn serve(self, socket: WebSocket, session: Option<Session>, first: Vec<Message>) {
+        let (mut writer, mut reader) = socket.split();
+        let listen = async {
+            match session {
+                Some(session) => session.keep(&mut reader).await?,
+                None => loop {
+                    reader.next().await.context("it is closed")??;
+                },
+            }
+            Ok("no pong came in time, so the session has ended")
+        };
+        let ended = tokio::select! {
+            biased;
+            ended = listen => ended,
+            ended = self.run(&mut writer, first) => ended,
+        };
+        if let Ok(reason) = ended {
+            // Many libraries hide why a connection was closed.
+            let _ = tell(&mut writer, &Message::Notice { message: reason.into() }).await;
+            let frame = CloseFrame { code: close_code::AGAIN, reason: reason.into() };
+            let _ = send(&mut writer, ws::Message::Close(Some(frame))).await;
+        } else {
+            // A client that has closed the feed waits for the reply to that.
+            let _ = timeout(WRITE_PATIENCE, writer.close()).await;
+        }
+    }
+
     /// Ends with the connection, or with the reason to close it.
     async fn run(
         mut self,
-        socket: &mut WebSocket,
+        socket: &mut Writer,
         mut unsent: Vec<Message>,
     ) -> anyhow::Result<&'static str> {
-        let (mut pings, mut heard) = (interval(PING_EVERY), Instant::now());
+        let mut pings = interval(PING_EVERY);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
             if self.limited.as_ref().is_some_and(Limited::is_revoked) {
@@ -184,17 +213,8 @@ impl Feed {
                 (self.daemon.trader().rollup(), self.last_fill >= self.last_past_fill);
             let next = tokio::select! {
                 biased;
-                _ = pings.tick(), if self.session.is_some() => {
-                    if heard.elapsed() >= GUARD_LIFETIME {
-                        return Ok("no pong came in time, so the session has ended");
-                    }
+                _ = pings.tick(), if self.sends_pings => {
                     send(socket, ws::Message::Ping(Default::default())).await?;
-                    Ok(Vec::new())
-                }
-                message = socket.recv() => {
-                    message.context("it is closed")??;
-                    heard = Instant::now();
-                    self.session.iter().for_each(CancelOnDisconnect::renew);
                     Ok(Vec::new())
                 }
                 notice = self.notices.recv() => notice.map(|message| vec![Message::Notice { message }]),
@@ -259,11 +279,11 @@ fn status(reach: &Reach, chosen: Option<ExchangeId>) -> Vec<Message> {
         .collect()
 }
 
-async fn tell(socket: &mut WebSocket, message: &Message) -> anyhow::Result<()> {
+async fn tell(socket: &mut Writer, message: &Message) -> anyhow::Result<()> {
     send(socket, ws::Message::text(serde_json::to_string(message)?)).await
 }
 
-async fn send(socket: &mut WebSocket, message: ws::Message) -> anyhow::Result<()> {
+async fn send(socket: &mut Writer, message: ws::Message) -> anyhow::Result<()> {
     Ok(timeout(WRITE_PATIENCE, socket.send(message)).await??)
 }
 

@@ -15,6 +15,7 @@ mod page;
 mod quotes;
 mod reading;
 mod routing;
+mod sessions;
 
 use std::convert::Infallible;
 use std::net::SocketAddr;

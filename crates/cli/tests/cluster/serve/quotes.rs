@@ -275,11 +275,17 @@ fn repeating_a_call_that_timed_out_leaves_a_newer_quote_and_says_what_happened()
     cluster.signal("exchange-0", "STOP");
     assert_eq!(daemon.call("POST /quotes", &call).0, 504);
     cluster.signal("exchange-0", "CONT");
-    await_book(&taker, "none 102");
+    // The setting has missed its deadline, so it ends its quote.
+    let old = format!("/orders/{}", id.as_str().unwrap());
+    eventually("the quote's end", || (daemon.get(&old)["status"] == "cancelled").then_some(()));
+    await_book(&taker, "none none");
 
     daemon.set(&[ask(103)]);
-    let again = &daemon.done("POST /quotes", call)["results"][0];
-    assert_eq!((&again["outcome"], &again["id"]), (&"done".into(), &id));
+    let again = daemon.done("POST /quotes", call);
+    assert_eq!(
+        json!([again["repeated"], again["results"][0]["outcome"]]),
+        json!([true, "refused"])
+    );
     assert_eq!(book(&taker).unwrap(), "none 103");
 }
 

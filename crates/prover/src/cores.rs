@@ -86,10 +86,11 @@ impl Cores {
 }
 
 /// How many times slower to call a job with this `share` of a core. The deadline's slack is for
-/// faults, so it absorbs less of the slowness as that grows, and none from twice what it bears.
+/// faults, so it absorbs less of the slowness as that grows. A very slow prover gets only small
+/// batches, whose groups take about as long again.
 fn slowness(share: f64) -> f64 {
     let real = share.recip();
-    (real / SLOWNESS_BORNE).powi(2).min(real).min(SLOWNESS_MAX)
+    (real / SLOWNESS_BORNE).powi(2).min(2.0 * real).min(SLOWNESS_MAX)
 }
 
 fn jobs_for(cores: f64) -> usize {
@@ -124,7 +125,7 @@ mod tests {
             cores.cost_of(Duration::from_secs(30)).as_secs()
         };
         let windows = [(1, 1, 8), (1, 1, 4), (1, 1, 1), (1, 2, 1), (1, 0, 0), (60, 1, 1)];
-        assert_eq!(windows.map(after), [30, 30, 240, 480, 30, 30]);
+        assert_eq!(windows.map(after), [30, 30, 480, 960, 30, 30]);
     }
 
     #[test]
@@ -135,6 +136,6 @@ mod tests {
             [30, 0].map(|top_up| cores.cost_of(Duration::from_secs(top_up)).as_secs())
         };
         let costs = [0.125, 1.0, 0.125, 0.125].map(after);
-        assert_eq!(costs, [[240, 120], [30, 0], [30, 0], [240, 120]]);
+        assert_eq!(costs, [[480, 240], [30, 0], [30, 0], [480, 240]]);
     }
 }

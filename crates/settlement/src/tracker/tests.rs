@@ -171,7 +171,8 @@ fn a_new_pool_counts_for_no_less_after_its_first_proof_while_the_others_are_on_s
         }
         tracker.outlook(now).pool.trusted_slots
     }));
-    assert_eq!([1, 2, 23, 24].map(|second| trusted[second]), [4, 4, 4, 1]);
+    // At the first proof's pace, a full batch needs 18 s.
+    assert_eq!([1, 2, 27, 28].map(|second| trusted[second]), [4, 4, 4, 1]);
 }
 
 /// As after an outage, with provers that share too few cores.

@@ -39,7 +39,7 @@ pub enum Command {
     },
     /// [`Self::Submit`], with the leader's draw.
     DrawnSubmit(Vec<Transaction>, Luck),
-    /// The format level that the cluster was created with, if that is not the first.
+    /// A format level that the cluster was created with, or that its chain's rules need.
     FormatLevel(u32),
 }
 

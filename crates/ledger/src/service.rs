@@ -15,6 +15,7 @@ use veil_api::ledger::{
 use veil_chain::{Hash, encode};
 use veil_protocol::{AccountId, Encoded, Genesis, Height, Nullifier};
 use veil_replication::Replica;
+use veil_rpc::release::{SECOND_LEVEL, format_level};
 
 use crate::gateways::Gateways;
 use crate::group_time::own_unix_ms;
@@ -203,7 +204,7 @@ impl ledger_server::Ledger for Service {
         }
         self.room.admit(&transactions)?;
         if transactions.iter().any(|sent| sent.call().starts_sixth_rules())
-            && self.reads.current_view().await?.format_level < veil_rpc::release::SECOND_LEVEL
+            && self.reads.current_view().await?.format_level < SECOND_LEVEL
         {
             return Err(Status::invalid_argument(
                 "the sixth rules need format level 2; run `veil cluster raise-formats` first",
@@ -421,9 +422,12 @@ impl ledger_server::Ledger for Service {
             return self.peers.forward(leader, tell).await;
         }
         self.releases.hear(told.newest_level, Instant::now());
-        let logged = self.reads.current_view().await?.format_level;
+        let view = self.reads.current_view().await?;
+        let logged = view.format_level;
+        // An imported export can have the sixth rules, and has no level.
+        let needed = if view.status.charter.version().has_pins() { SECOND_LEVEL } else { logged };
         // A new cluster has its level only in its folders. Later nodes and backups need it in the log.
-        let level = logged.max(veil_rpc::release::format_level());
+        let level = logged.max(needed).max(format_level());
         if level > logged {
             self.releases.ensure_all_know(level, Instant::now())?;
             self.propose(Command::FormatLevel(level)).await?;

@@ -489,6 +489,7 @@ test("an old call waits for Repeat, and is forgotten in all tabs at once", async
   await button("Forget it", "#outcomes .alert:has(b:text-is('908'))").click();
   await other.locator("#outcomes .alert", { hasText: /908Another tab/ }).waitFor();
   assert.equal(await other.locator("[data-key='repeat 908']").count(), 0);
+  await page.locator("[data-key='repeat 908']").waitFor({ state: "detached" });
   await settle();
   await button("Repeat").click();
   await shows("#outcomes", /909.*The order is open/);
@@ -526,6 +527,18 @@ test("what a wallet that is cut off cannot know is not shown as zero", async () 
   });
   await shows("#balances tr", /^T043–$/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("later notices do not push an invoice out", async () => {
+  await dismissAll();
+  for (const amount of ["71", "72", "73", "74", "75"]) {
+    await settle();
+    await fillInDialog("Request", amount);
+    await button("Make invoice").click();
+    await shows("#outcomes .good", `Request ${amount} USDC`);
+  }
+  assert.equal(await page.locator("#outcomes pre").count(), 5);
+  await dismissAll();
 });
 
 /** @param {string} wallet */

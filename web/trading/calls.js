@@ -150,7 +150,10 @@ export function forget(id) {
 }
 
 function resume() {
-  for (const { id } of openCalls()) void withLock(id, () => persist(id));
+  for (const { id, doubt, repeatUntil } of openCalls()) {
+    // If no doubt is saved, its first attempt may still be under way in another tab.
+    if (!doubt || Date.now() < repeatUntil) void withLock(id, () => persist(id));
+  }
   changed();
 }
 

@@ -28,7 +28,9 @@ function save() {
  */
 export function tell(key, outcome) {
   outcomes.set(key, outcome);
-  for (const old of [...outcomes.keys()].slice(0, -KEPT_MAX)) outcomes.delete(old);
+  // The page has an invoice nowhere else, so only its owner dismisses it.
+  const passing = [...outcomes].filter(([, { text }]) => !text);
+  for (const [old] of passing.slice(0, -KEPT_MAX)) outcomes.delete(old);
   if (outcome.tone === "good" && !outcome.text) setTimeout(() => dismiss(key), GOOD_NEWS_MS);
   save();
 }

@@ -94,7 +94,11 @@ export function paintStatus() {
   document.body.className = state.link;
   show("freshness", [new Text(LINKS[state.link])]);
   show("alerts", alerts());
-  show("outcomes", [...[...outcomes].map(outcome), ...openCalls().map(openCall)].map(keyed));
+  // The latest come first, as a long list scrolls.
+  show(
+    "outcomes",
+    [...openCalls().map(openCall), ...[...outcomes].reverse().map(outcome)].map(keyed),
+  );
   byId("desk").hidden = state.link === "locked";
   for (const part of all("#order-card, [data-opens]"))
     part.hidden = Boolean(state.balance?.watch_only);

@@ -36,6 +36,9 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 |---|---|---|---|---|
 | [order-table](order-table.md) | Who owns an order? | A table in the sequencers' log | Measured | |
 | [order-book](order-book.md) | When does an exchange match? | At once, if no verdict can change the result | Partly | |
+| [absences](absences.md) | What happens when the best order is briefly off the book? | Takers and stops wait for it, within bounds | Reasoned | |
+| [fills-of-a-setting](fills-of-a-setting.md) | Which setting does a quote's fill belong to? | The answer to a setting waits for the earlier matches | Reasoned | |
+| [table-levels](table-levels.md) | How do the table's rules change in a rolling upgrade? | The format level is an input in the log | Reasoned | |
 | [order-desk](order-desk.md) | How does a wallet run all its orders and notes? | One engine, without I/O | Partly | |
 | [table-in-the-sequencers](table-in-the-sequencers.md) | How does the table run in a sequencer? | On the core's thread, with a second copy for snapshots | Reasoned | |
 | [diskless-exchange](diskless-exchange.md) | What is left of an exchange's node? | A book that follows the log | Reasoned | |
@@ -141,6 +144,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter took the usual course. It was taken out again | Partly | [order-desk](order-desk.md) |
 | [market-rules](market-rules.md) | What stops dust and a book filled for free? | Ticks, least values and shorter chains | Reasoned | |
 | [payments](payments.md) | How is someone paid in private? | Invoices, under keys that every device watches | Reasoned | |
+| [paying-once](paying-once.md) | What keeps two folders from paying one request twice? | Both need a note or a nonce that its id determines | Reasoned | |
 | [view-keys](view-keys.md) | What is less than the whole phrase? | View keys, and mandates as certificates | Reasoned | |
 | [limited-tokens](limited-tokens.md) | Where are a token's limits enforced? | In the desk | Reasoned | |
 | [trading-page](trading-page.md) | Where does the trading page run? | In the wallet's daemon, on its public API | Reasoned | |

@@ -5,8 +5,9 @@ use std::io;
 use std::path::PathBuf;
 use std::time::Duration;
 
-use tokio::sync::mpsc;
+use tokio::sync::{mpsc, watch};
 use veil_protocol::RollupState;
+use veil_replication::Leadership;
 
 use crate::archive::{Archive, Flaw};
 use crate::index::Index;
@@ -20,8 +21,11 @@ pub async fn keep_up(
     dir: PathBuf,
     genesis: &RollupState,
     shared: &Shared,
+    mut leadership: watch::Receiver<Leadership>,
     flaws: mpsc::Sender<Flaw>,
 ) -> Infallible {
+    // Until then, the archive may be one that the group has given up.
+    drop(leadership.wait_for(|it| it.ready).await);
     let mut views = shared.views.subscribe();
     loop {
         let archive = views.borrow_and_update().as_ref().map(|view| view.archive.clone());

@@ -163,7 +163,7 @@ pub async fn run_with(
             }
             () = archive::mend_flaws(&replica, flaws) => Ok(()),
             never = mover.run(&replica, archive_files) => match never {},
-            never = indexing::keep_up(index_dir, &genesis.state, &shared, report_flaw) => match never {},
+            never = indexing::keep_up(index_dir, &genesis.state, &shared, replica.leadership(), report_flaw) => match never {},
             never = saving::after_blocks(&replica, &shared) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers, || replica.voters(), set_lacking) => match never {},
             error = replica.failed() => Err(error.into()),

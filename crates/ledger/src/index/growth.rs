@@ -18,7 +18,8 @@ const FILE: &str = "tallies-v2";
 const BATCHES_A_STEP: u64 = 32;
 
 impl Index {
-    /// Keeps at most `sound` of the stored tallies, and none that is torn or past the archive's end.
+    /// Keeps at most `sound` of the stored tallies, and none that is torn, past the archive's end or of
+    /// another history.
     pub fn open(
         dir: &Path,
         genesis: &RollupState,
@@ -33,17 +34,28 @@ impl Index {
                 opened => break opened?,
             }
         };
-        let (genesis, damaged_from) = (Arc::new(Tally::at(genesis)), Arc::new(u64::MAX.into()));
         let index = Self {
             archive,
-            genesis,
+            genesis: Arc::new(Tally::at(genesis)),
             tallies,
             inbox: Arc::default(),
             movements: Arc::default(),
-            damaged_from,
+            damaged_from: Arc::new(u64::MAX.into()),
         };
+        if index.is_of_another_history()? {
+            return Self::open(dir, genesis, index.archive, 0);
+        }
         index.read_owners()?;
         Ok(index)
+    }
+
+    /// The archive may have been discarded and fetched anew since the tallies were stored.
+    fn is_of_another_history(&self) -> io::Result<bool> {
+        let Some(last) = self.batches().checked_sub(1) else { return Ok(false) };
+        let (batch, root) = self.archive.scan_batch(last)?;
+        let agrees =
+            |tally: Tally| (tally.last_batch, tally.nullifier_root) == (batch.digest(), root);
+        Ok(!self.after(last + 1).is_ok_and(agrees))
     }
 
     /// The batches before the first whose tally has been found damaged.

@@ -162,6 +162,9 @@ impl Chores {
         // The heights keep an election from starting the wait again.
         let blocks = if open.actions.is_empty() { 0 } else { state.height - open.height };
         let age = (now - since).max(block_time * blocks.saturating_sub(1));
+        // No trade is taken until a fence has followed this batch, so waiting would not fill it.
+        let outlook =
+            outlook.filter(|_| open.actions.is_empty() || open.height >= state.lineage.fence);
         let wait = outlook.map(|it| it.seal_wait(open.actions.len(), !state.inbox.is_empty()));
         if !is_on_beat || age + block_time / 2 < wait.unwrap_or(block_time) {
             return None;

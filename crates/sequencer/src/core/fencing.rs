@@ -52,7 +52,9 @@ impl Fencing {
         let (known, present) = (&ordering.state().lineage.builders, sound.filter_map(|it| it.name));
         self.answered.retain(|it| known.contains(it));
         self.answered.extend(present);
-        if ordering.state().height > first_height {
+        // A leader hears of its successor's receipts and batches before it hears that it is deposed.
+        let has_sound_leader = surroundings.is_unbroken && surroundings.leading.is_none();
+        if ordering.state().height > first_height || has_sound_leader {
             self.is_contested = false;
             self.has_noticed_loss = false;
         } else if surroundings.leading.is_some() {

@@ -190,6 +190,20 @@ fn a_lost_receipt_from_above_the_ledgers_head_shows_that_the_ledger_went_back_to
 }
 
 #[test]
+fn a_leader_that_is_shown_its_successors_receipt_notices_no_loss_once_it_has_stepped_down() {
+    let (mut world, _) = World::settled();
+    let position = world.core.ordering().state().notes;
+    world.restart();
+    world.surroundings.is_unbroken = true;
+    world.surroundings.testimony.latest = Some(ShownReceipt { height: 5, position });
+    world.hear(&[1, 2]);
+    assert!(world.core.admission.has_noticed_loss());
+    world.surroundings.leading = None;
+    world.wait(TICK);
+    assert!(!world.core.admission.has_noticed_loss());
+}
+
+#[test]
 fn a_log_that_has_displaced_a_receipt_decides_nothing_but_seals_what_it_has_promised() {
     let (mut world, chain) = World::settled();
     world.send(0, 0, &chain);

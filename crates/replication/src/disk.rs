@@ -25,6 +25,8 @@ use crate::{Config, Error, Inspector, StateMachine, record};
 const AMENDED: &str = "amended";
 /// The ballot with which this disk was last trusted. It is no promise, and gives no trust.
 const TRUSTED: &str = "trusted";
+/// Exists from when a running member has [diverged](crate::divergence) until its data is discarded.
+const GIVEN_UP: &str = "given-up";
 
 /// What is wrong with a data directory.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +89,9 @@ impl Disk {
             tracing::warn!(%error, "the data is damaged, and will be copied from the other members");
             Ok(Err(damage))
         };
+        if self.dir.join(GIVEN_UP).try_exists()? {
+            return damaged(Damage::State, damage("the group has gone on without it"));
+        }
         let seated = match record::read::<Seat>(&self.dir.join(SEAT)) {
             Ok(seat) => seat.is_some(),
             Err(error) => return damaged(Damage::State, error),
@@ -194,6 +199,8 @@ impl Disk {
             self.machine.restore(None).await?;
         }
         self.set_amended(false).await?;
+        let mark = self.dir.join(GIVEN_UP);
+        blocking(move || durable::remove(&mark)).await?;
         self.use_log(self.read_log(false).await?).await
     }
 
@@ -228,6 +235,11 @@ impl Disk {
     pub fn next_reign(&self, member: usize) -> Ballot {
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         next_reign(self.extent().ballot.unwrap_or_default(), member, unix_time)
+    }
+
+    pub async fn mark_given_up(&self) -> io::Result<()> {
+        let path = self.dir.join(GIVEN_UP);
+        blocking(move || durable::write(&path, &[])).await
     }
 
     pub async fn note_trusted(&self, ballot: Ballot) -> io::Result<()> {

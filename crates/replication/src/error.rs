@@ -30,6 +30,9 @@ pub enum Error {
     /// Another machine may have voted in its place meanwhile, so it must rejoin as at any start.
     #[error("this member has moved away and back, so it must rejoin its group")]
     MovedBack,
+    /// It kept running while another disk was trusted. Its next start copies the group's data.
+    #[error("the group has given up this member's data, so it must rejoin")]
+    GivenUp,
     #[error("storage failed: {0}; free or repair the disk, then start the node again")]
     Storage(Arc<io::Error>),
     #[error("replication stopped: {0}; fix that, then start the node again")]

@@ -99,6 +99,7 @@ impl<'a> Join<'a> {
         disk.promise(floor.ballot).await?;
         self.regroup(&floor).await?;
         self.node.standing.lock().floor = Some(floor.last);
+        self.node.standing.lock().joined_reign = reign_of(floor.ballot.term);
         // Before the first vote, or a power cut just after founding would look like lost disks.
         self.reach(floor.last).await?;
 

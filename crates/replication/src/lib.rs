@@ -54,6 +54,7 @@ mod claim;
 mod compaction;
 mod config;
 mod disk;
+mod divergence;
 mod era;
 mod error;
 mod files;

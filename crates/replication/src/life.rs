@@ -27,7 +27,9 @@ use crate::roster::Roster;
 use crate::succession::Succession;
 use crate::survey::{Condition, reign_of};
 use crate::tenancy::Tenancy;
-use crate::{Config, EntryShortener, Error, Leadership, compaction, peers, resizing, takeover};
+use crate::{
+    Config, EntryShortener, Error, Leadership, compaction, divergence, peers, resizing, takeover,
+};
 
 /// How long a stopping replica waits for the machine, a snapshot and the log.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -50,6 +52,7 @@ impl Life {
             biased;
             () = self.dropped.cancelled() => Ok(()),
             replaced = node.roster.replaced(self.config.own_url().address()) => Err(replaced),
+            error = divergence::noticed(&node) => Err(error),
             outcome = self.work(&node, damage, queued) => outcome,
             never = ask_around_while_leaderless(&node) => match never {},
             never = keep_calling_the_leader(&node) => match never {},
@@ -102,10 +105,12 @@ impl Life {
             is_surveying: true.into(),
             resizing: Default::default(),
             leaving: self.leaving.clone(),
+            diverged: Default::default(),
             standing: Mutex::new(Standing {
                 condition,
                 floor: None,
                 trusted_ballot: None,
+                joined_reign: 0,
                 waiting_for,
                 is_unbroken: false,
                 has_gone_back: false,

@@ -54,6 +54,8 @@ pub(crate) struct Node {
     pub resizing: tokio::sync::Mutex<()>,
     /// Cancelled when the member begins to stop in order.
     pub leaving: CancellationToken,
+    /// See [`crate::divergence`].
+    pub diverged: CancellationToken,
     pub standing: Mutex<Standing>,
     pub leadership: watch::Sender<Leadership>,
     /// Raft learns it only at the end of each run of entries, which may be long.
@@ -72,6 +74,8 @@ pub(crate) struct Standing {
     /// Begins the reign of a trusted disk. It is promised only with a floor, so trust that no majority has
     /// acted on has no effect.
     pub trusted_ballot: Option<Ballot>,
+    /// The reign that its survey found.
+    pub joined_reign: u64,
     pub waiting_for: Option<String>,
     pub is_unbroken: bool,
     /// See [`crate::Replica::has_gone_back`].

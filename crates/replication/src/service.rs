@@ -26,7 +26,7 @@ use crate::wire::{
     Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Part, Piece,
     SurveyReply, SurveyRequest, VoteReply, VoteRequest,
 };
-use crate::{append, resizing, tail, takeover, trust};
+use crate::{append, divergence, resizing, tail, takeover, trust};
 
 type Answer = Result<Response<Frame>, Status>;
 
@@ -192,7 +192,9 @@ impl Replication for Service {
     }
 
     async fn heartbeat(&self, request: Request<Frame>) -> Answer {
-        let heartbeat = self.open::<Append>(&request)?.expand(None).await;
+        let heartbeat: Append = self.open(&request)?;
+        divergence::check_log(&self.node, heartbeat.ballot, heartbeat.positions())?;
+        let heartbeat = heartbeat.expand(None).await;
         let heartbeat = heartbeat.ok_or_else(|| Status::invalid_argument("not a heartbeat"))?;
         let mut results = pin!(self.raft()?.stream_append(stream::iter([heartbeat])));
         let result = results.next().await.ok_or_else(|| unavailable("stopping"))?;
@@ -255,6 +257,7 @@ impl Replication for Service {
     async fn offer_snapshot(&self, request: Request<Frame>) -> Answer {
         let manifest: Manifest = self.open(&request)?;
         self.raft()?;
+        divergence::check_snapshot(&self.node, manifest.last)?;
         tracing::info!(index = manifest.last.index, "receiving a snapshot");
         let mut slot = self.transfer.clone().lock_owned().await;
         let snapshots = self.node.disk.snapshots.clone();

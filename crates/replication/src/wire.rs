@@ -79,7 +79,7 @@ pub(crate) struct Part {
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Append {
-    ballot: Ballot,
+    pub ballot: Ballot,
     previous: Option<Position>,
     committed: Option<Position>,
     entries: Vec<(Position, Sent)>,
@@ -112,6 +112,11 @@ impl Append {
             committed: request.leader_commit.map(Into::into),
             entries: entries.collect(),
         }
+    }
+
+    /// The entries of the leader's log that it names.
+    pub fn positions(&self) -> impl Iterator<Item = Position> {
+        self.entries.iter().map(|(at, _)| *at).chain(self.previous).chain(self.committed)
     }
 
     /// `None` if a short command cannot be expanded.

@@ -154,7 +154,7 @@ impl Command {
             config.clone().run(stop).await
         };
         let mut outcome = run().await;
-        while outcome.as_ref().is_err_and(has_moved_back) && !shutdown.is_cancelled() {
+        while outcome.as_ref().is_err_and(must_rejoin) && !shutdown.is_cancelled() {
             outcome = run().await;
         }
         if let Err(error) = &outcome
@@ -190,11 +190,15 @@ fn memo_dir() -> Option<PathBuf> {
     None
 }
 
-/// A replica that learns that a move of its own was undone must rejoin its group as at any start.
-fn has_moved_back(error: &anyhow::Error) -> bool {
-    use veil_replication::Error::MovedBack;
-    matches!(error.downcast_ref(), Some(veil_ledger::Error::Replication(MovedBack)))
-        || matches!(error.downcast_ref(), Some(veil_sequencer::Error::Replication(MovedBack)))
+/// A replica that learns that a move of its own was undone, or that its data was given up, must rejoin
+/// its group as at any start.
+fn must_rejoin(error: &anyhow::Error) -> bool {
+    use veil_replication::Error::{GivenUp, MovedBack};
+    matches!(error.downcast_ref(), Some(veil_ledger::Error::Replication(MovedBack | GivenUp)))
+        || matches!(
+            error.downcast_ref(),
+            Some(veil_sequencer::Error::Replication(MovedBack | GivenUp))
+        )
 }
 
 impl NodeConfig {

@@ -12,6 +12,7 @@ use tokio_stream::wrappers::WatchStream;
 use tonic::{Status, Streaming};
 
 use crate::applier::Raft;
+use crate::divergence;
 use crate::node::Node;
 use crate::roster::Caller;
 use crate::types::Types;
@@ -71,6 +72,7 @@ impl Receiver {
             sleep(UNAPPLIED_PAUSE).await;
         }
         let append: Append = self.assemble().await?.open().ok()?;
+        divergence::check_log(&self.node, append.ballot, append.positions()).ok()?;
         let Some(request) = append.expand(self.node.shortener.as_deref()).await else {
             let _ = self.cannot_expand.send(());
             return None;

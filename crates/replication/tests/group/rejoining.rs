@@ -256,6 +256,41 @@ fn a_disk_that_was_given_up_for_a_vouched_one_undoes_nothing_when_it_returns() {
 /// The stale member was trusted at its last start, and has the old setting too. It now starts beside
 /// an emptied member, before the only one that holds the latest commands.
 #[test]
+fn a_member_that_was_cut_off_while_an_older_disk_was_trusted_gives_up_its_state() {
+    let with_snapshots =
+        Tuning { snapshot_every_bytes: 20_000, log_bytes_max: 1, ..Tuning::default() };
+    for (tuning, later) in
+        [(Tuning::default(), 5), (Tuning::default(), 500), (with_snapshots, 5000)]
+    {
+        let mut group = Group::plan(3, tuning);
+        let (cables, mut client) = (Cables::lay(&mut group), Client::new(100));
+        let [stale, emptied, absent] = [0, 1, 2];
+        group.start_all();
+        client.write(&group, 10);
+        client.check(&group);
+        group.kill(stale);
+        for number in 1_000_000..1_000_050 {
+            let propose = || block_on(group.replica(group.roles().0).propose(command(number, 100)));
+            eventually("a command that will be given up", || propose().ok());
+        }
+        eventually("a read", || block_on(group.replica(absent).read_barrier()).ok());
+        cables.pass_only(move |from, to| from != absent && to != absent);
+        restart_with(Fault::Wiped, &mut group, emptied);
+        group.start_trusted(stale);
+        client.write(&group, later);
+
+        cables.heal();
+        let error = eventually("it to stop", || {
+            futures::FutureExt::now_or_never(group.replica(absent).failed())
+        });
+        assert!(matches!(error, veil_replication::Error::GivenUp), "{error}");
+        group.kill(absent);
+        group.start_all();
+        client.check(&group);
+    }
+}
+
+#[test]
 fn trust_in_a_disk_ends_with_the_start_that_it_was_given_to() {
     let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(100));
     let [stale, holder, emptied] = [0, 1, 2];

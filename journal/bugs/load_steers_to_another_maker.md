@@ -24,6 +24,7 @@ and the maker must not have been told that it had left before the taker's order 
 
 Preventing such fills would take one trade at a time in each market, which is [far too slow](../load-through-desks.md).
 
-**Test.** `tests/repro/load_steers_to_another_maker.py` plays the first fault. The test of a trace with no fault requires that no trade strays.
+**Test.** `tests/repro/load_steers_to_another_maker.py` plays the first fault, and fails on 0.5.0. Its pause must fall after the makers have restated their quotes and before the exchange starts to match.
+That succeeded in 10 of 13 loads, so it plays up to eight, checks each, and fails if no taker strays. The test of a trace with no fault requires that no trade strays.
 
 **Cost.** After a fault, a trace's traders may end with other balances than its rows add up to. Each trade costs the tool one more task and a few locks, which was not measured.

@@ -10,7 +10,7 @@ from collections import Counter
 from fleet import *
 
 MAKERS, TAKERS, SIZE, FUNDS = 4, 300, 1000, 10**9
-ROUNDS_MAX = 4
+ROUNDS_MAX = 8
 # Prices fall, so each names its trade, and every later quote is within a waiting taker's limit.
 TRADES = [
     (row * 1000 // TAKERS, row % MAKERS, MAKERS + row % TAKERS, 1_000_000 - row)

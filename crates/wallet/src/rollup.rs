@@ -24,7 +24,7 @@ pub struct Rollup {
     terms: Arc<ArcSwap<Terms>>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 struct Terms {
     charter: Arc<Charter>,
     fee: Fee,
@@ -116,6 +116,20 @@ impl Rollup {
         let tokens = self.genesis.tokens.iter().chain(&charter.listed).cloned().collect();
         let terms = Arc::new(ArcSwap::from_pointee(Terms::at(charter, height, settled)));
         Self { tokens, terms, ..self }
+    }
+
+    /// The same chain, but with the fee that it had at `height`.
+    pub(crate) fn with_fee_at(&self, height: Height) -> Self {
+        let terms =
+            Terms { fee: self.charter().fee_at(height), ..Terms::clone(&self.terms.load()) };
+        Self { terms: Arc::new(ArcSwap::from_pointee(terms)), ..self.clone() }
+    }
+
+    /// The highest flat fee that the chain has had or announced.
+    pub(crate) fn highest_fee(&self) -> Fee {
+        let charter = self.charter();
+        let higher = |one, other| std::cmp::max_by_key(one, other, |fee: &Fee| fee.units());
+        charter.fee_changes.iter().map(|&(_, fee)| fee).fold(charter.genesis_rules.fee, higher)
     }
 
     /// Takes up the fee and the keys in `status`. A program that runs for long calls this for each block.

@@ -16,7 +16,7 @@ use crate::{OwnedNote, totals};
 
 /// A slow operator can put the demands off by this, beside the deadline of a receipt.
 const WITHDRAWING_PATIENCE: Duration = Duration::from_secs(60);
-/// An operator that says for longer that a part of it is down does not count as working.
+/// An operator that is silent for longer, or says that a part of it is down, does not count as working.
 const OUTAGE_PATIENCE: Duration = Duration::from_secs(10);
 /// Funds that are shown again during so many waits are another device's, which no wait can keep off them.
 const WAITS_MAX: usize = 3;
@@ -77,20 +77,25 @@ impl Wallet {
 
     /// Showing notes to everyone cannot be undone, so a refusal that passes is no reason for it.
     async fn outwait_refusals(&mut self, hidings: &mut usize) -> Result<View, Error> {
-        let (mut refused_at, mut was_silent) = (None, false);
+        let mut down_since: Option<Instant> = None;
         loop {
-            match self.withdraw_everything(hidings).await {
-                // The wallet's own link may have been down, which the ledger's answer to a second try rules out.
-                Err(Error::OperatorDown(_) | Error::Unknown | Error::Blocked) if !was_silent => {
-                    was_silent = true;
-                }
-                Err(error)
-                    if may_pass(&error, refused_at.get_or_insert_with(Instant::now).elapsed()) =>
-                {
-                    self.wait_for(Goal::AnotherTry).await?;
-                }
-                result => return result,
+            let paid =
+                |wallet: &Self| wallet.intent().cost.moves.len() + wallet.intent().payments.len();
+            let receipts_before = paid(self);
+            let error = match self.withdraw_everything(hidings).await {
+                Ok(view) => return Ok(view),
+                Err(error) if !may_pass(&error, Duration::ZERO) => return Err(error),
+                Err(error) => error,
+            };
+            // Each outage is timed by itself. A receipt, or a refusal for mere load, ends one.
+            let is_outage = !may_pass(&error, Duration::MAX);
+            let since =
+                down_since.filter(|_| paid(self) == receipts_before).unwrap_or_else(Instant::now);
+            if !may_pass(&error, since.elapsed()) {
+                return Err(error);
             }
+            down_since = is_outage.then_some(since);
+            self.wait_for(Goal::AnotherTry).await?;
         }
     }
 
@@ -161,7 +166,9 @@ fn may_pass(error: &Error, tried_for: Duration) -> bool {
     match error {
         Error::Unproven(cause) => may_pass(cause, tried_for),
         Error::SpentElsewhere | Error::Withdrawing => true,
-        Error::DepositArriving => tried_for < OUTAGE_PATIENCE,
+        Error::DepositArriving | Error::OperatorDown(_) | Error::Unknown | Error::Blocked => {
+            tried_for < OUTAGE_PATIENCE
+        }
         Error::Refused(Refusal::Unavailable { cause, .. }) => match cause {
             Overloaded | RateLimited | ProvingBacklog | PostingBacklog => true,
             WindingDown => false,
@@ -176,7 +183,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn load_is_outwaited_an_outage_only_briefly_and_a_dead_operator_not_at_all() {
+    fn load_is_outwaited_and_an_outage_or_silence_only_briefly() {
         let refused =
             |cause: Unavailable| Error::Refused(cause.retry_after(Duration::from_secs(1)));
         let tries = |error| [0, 30].map(|seconds| may_pass(&error, Duration::from_secs(seconds)));
@@ -184,6 +191,6 @@ mod tests {
         assert_eq!(tries(Error::Unproven(refused(Unavailable::Overloaded).into())), [true, true]);
         assert_eq!(tries(refused(Unavailable::NoProvers)), [true, false]);
         assert_eq!(tries(refused(Unavailable::WindingDown)), [false, false]);
-        assert_eq!(tries(Error::OperatorDown(String::new())), [false, false]);
+        assert_eq!(tries(Error::OperatorDown(String::new())), [true, false]);
     }
 }

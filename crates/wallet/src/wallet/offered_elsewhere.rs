@@ -90,6 +90,8 @@ impl Wallet {
             None => split.height.min(view.height()).saturating_sub(1),
         };
         self.running.iter_mut().for_each(|running| running.repeated = true);
-        self.sign_offer(view, split.note.clone(), request, (expiry, Some(until)))
+        // The note holds only its share of the fee of that time.
+        let rollup = self.rollup().with_fee_at(split.height);
+        self.sign_offer(view, &rollup, split.note.clone(), request, (expiry, Some(until)))
     }
 }

@@ -110,7 +110,8 @@ impl Wallet {
         if self.intent().cost.moves.len() == earlier_moves {
             self.date_offer(note.nullifier())?;
         }
-        let offer = self.sign_offer(&view, note, request, (expiry, until))?;
+        let rollup = self.connection.rollup.clone();
+        let offer = self.sign_offer(&view, &rollup, note, request, (expiry, until))?;
         self.begin_afresh();
         self.state.exposures.show(offer.nullifier);
         Ok(offer)
@@ -118,7 +119,9 @@ impl Wallet {
 
     /// Whether an offer may stand on `note` with no mark. Every device's `revoke` spends such notes.
     pub(super) fn is_too_poor_to_mark(&self, note: &OwnedNote) -> bool {
-        let for_a_move = self.rollup().fee() + self.rollup().maker_fee().units().unsigned_abs();
+        // The offer may have been made before the fee fell.
+        let fee = self.rollup().highest_fee();
+        let for_a_move = (fee.units() + fee.halves()[0].units()).unsigned_abs();
         let [fees, others @ ..] = note.balances.slots();
         fees.amount < for_a_move && others.iter().any(|slot| slot.amount > 0)
     }
@@ -168,6 +171,7 @@ impl Wallet {
     pub(super) fn sign_offer(
         &mut self,
         view: &View,
+        rollup: &Rollup,
         note: OwnedNote,
         request: &OfferRequest,
         (expiry, until): (Height, Option<u64>),
@@ -176,10 +180,10 @@ impl Wallet {
             until.zip(view.now()).and_then(|(until, now)| Some((until, Lapse::new(until, now)?)));
         let (key, (until, lapse)) = (note.key(), timed.unzip());
         let mut purse = Purse::new(self.seed.clone(), [note]);
-        let drafted = purse.draft_lapsing_offer(self.rollup(), request.swap, expiry, lapse)?.then.1;
+        let drafted = purse.draft_lapsing_offer(rollup, request.swap, expiry, lapse)?.then.1;
         let salt = drafted.leg.salt();
         let timing = drafted.timing.map(|timing| Timing { until, ..timing });
-        let offer = Offer { timing, ..drafted }.seal(self.rollup())?;
+        let offer = Offer { timing, ..drafted }.seal(rollup)?;
         self.state.signatures.add_leg(key, salt, expiry);
         self.loans.open();
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });

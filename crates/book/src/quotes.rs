@@ -16,6 +16,8 @@ impl Book {
             Some(order) if !order.ticket.is_quote || order.ending.is_some() => {
                 Err(OffBook::NoSuchQuote)
             }
+            // A delegate does not hear of a suspension, and would take its price for a standing one.
+            Some(order) if order.is_suspended && set.total > 0 => Err(OffBook::NoSuchQuote),
             Some(_) if set.revision == 0 => Err(OffBook::BeyondLimit),
             // A later revision has the last word, and its own result.
             Some(order) if set.revision < order.revision => return,

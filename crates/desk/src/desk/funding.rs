@@ -175,7 +175,9 @@ impl Desk {
         let can_spare = |slot: Slot| {
             let is_its_own = slot.asset == asset && slot.amount <= amount.saturating_mul(room);
             let elsewhere = self.notes.pool.sum(Use::Free, slot.asset) - u128::from(slot.amount);
-            is_its_own || (slot.asset != Asset::FEE && 2 * elsewhere >= self.available(slot.asset))
+            // Nothing replaces a mandate's row.
+            let can_come_out = slot.asset != Asset::FEE && !order.is_foreign_quote();
+            is_its_own || (can_come_out && 2 * elsewhere >= self.available(slot.asset))
         };
         let fitting = planner.to_rest_on(&need, can_spare);
         if let Some(note) = fitting.filter(|_| need.fees == 0) {

@@ -30,7 +30,12 @@ impl Desk {
         callers.retain(|caller| self.calls.pending.contains_key(&caller.call));
         order.work.callers = callers;
         for caller in due {
-            let outcome = Outcome::Done(Effect::Order(Box::new(order.summary())));
+            let mut summary = order.summary();
+            // A mandate's file is made from these terms, so they must not be its delegate's setting.
+            if order.is_foreign_quote() && matches!(caller.awaits, Awaits::Placed(_)) {
+                summary.terms = Some((order.wanted.exchange, order.wanted.order));
+            }
+            let outcome = Outcome::Done(Effect::Order(Box::new(summary)));
             self.answer_caller(caller, order, outcome);
         }
     }

@@ -3,13 +3,15 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, Ticket, Time};
+use veil_market::{
+    Cause, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, TICKET_LIFETIME, Ticket, Time,
+};
 use veil_protocol::{Asset, PublicKey, Salt};
 
 use super::stating::{Statement, Stating};
 use super::tickets::{LIMITED, NONCE_BITS, generation_of, plain_ticket, root_of};
 use super::work::{Position, Version, Work};
-use crate::call::{Failure, Fill, Status, Summary, Traded};
+use crate::call::{Failure, Fill, QUOTE_LIFETIME_MAX, Status, Summary, Traded};
 use crate::names::quote_tag;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -282,6 +284,14 @@ impl Order {
         self.wanted.is_quote && self.request_id.is_none()
     }
 
+    /// Whether it is known to be a mandate's quote. Another device can tell only by a life that is
+    /// too long for a named quote.
+    fn is_mandate(&self) -> bool {
+        let Ticket { is_quote, as_of, deadline, .. } = self.wanted;
+        let is_lasting = deadline > as_of + QUOTE_LIFETIME_MAX + TICKET_LIFETIME;
+        is_quote && self.name.is_none() && (self.request_id.is_some() || is_lasting)
+    }
+
     /// Whether it is a quote that any start of this `folder` has signed.
     pub fn is_quote_of(&self, folder: u64) -> bool {
         self.wanted.is_quote && self.wanted.request_tag == quote_tag(folder, self.id)
@@ -350,7 +360,7 @@ impl Order {
             let is_this_row = |sent: Statement| sent.row == self.log_id() && sent.total > 0;
             quote.is_acknowledged && quote.sent.is_some_and(is_this_row)
         };
-        let status = match self.open_row() {
+        let mut status = match self.open_row() {
             None => Status::Unknown,
             Some(_) if self.is_cancelled => Status::Unknown,
             Some(row) if row.is_suspended => Status::Suspended,
@@ -363,9 +373,15 @@ impl Order {
         let price = quote.map_or(self.wanted.order.price, |quote| quote.price);
         let mut terms = LimitOrder { price, ..self.wanted.order };
         if let Some((row, setting)) = self.row.as_ref().zip(self.work.sight.setting) {
-            terms.price = setting.price;
-            terms.size = self.traded_before(row).saturating_add(setting.total);
-            terms.size = terms.size.max(self.traded.filled(terms.side));
+            let total = self.traded_before(row).saturating_add(setting.total);
+            let filled = self.traded.filled(terms.side);
+            if total > filled || !self.is_mandate() {
+                terms.price = setting.price;
+                terms.size = total.max(filled);
+            } else if status == Status::Open {
+                // Its delegate can offer the rest at any time, so it must not pass for filled.
+                status = Status::OffBook;
+            }
         }
         Summary {
             id: self.id,

@@ -208,7 +208,10 @@ impl Trader {
             return Err(TradeError::NotPlaced(cause).into());
         }
         if is_untold && called.is_repeat {
+            // A mandate keeps the terms that it was signed for.
+            let signed = summary.terms.filter(|_| summary.quote_limit.is_some());
             summary = self.summary(summary.id).await?.unwrap_or(summary);
+            summary.terms = signed.or(summary.terms);
         }
         self.with_fills(&summary).await
     }

@@ -1,4 +1,4 @@
-"""Sums up the two queues of `.ci/run`: where the time went, and last of all what failed.
+"""Sums up the queues of `.ci/run`: where the time went, and last of all what failed.
 
 It fails unless every test and script ran exactly once, so that no filter can leave one out.
 """

@@ -68,3 +68,11 @@ Of the rest, `veil` compiles for 237 s as a program after 219 s as a library, an
 ## Not done
 
 No test has moved to the simulator yet, so about 470 still depend on the wall clock.
+
+## The pinned tests run alone
+
+Seed 222 failed `ServiceReturns` in a full run, as its provers were still working off the burst. Their logs showed 9.5 CPU-seconds for a batch of 592 actions, where an earlier run's had 5.6 for 578.
+Pinning kept other pinned tests off a schedule's cores, but not the rest of the queue, and the `busy` scripts outweigh a schedule's nodes. A full machine also slows every thread, whatever its priority.
+
+So `.ci/run` now plays the pinned tests in a queue of their own. Each has the same cores, seed and limits as before. This gives those tests easier conditions than they had by accident, and it makes the run longer.
+The schedule that is starved on purpose still covers a cluster that is short of CPU.

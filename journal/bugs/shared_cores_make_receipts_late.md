@@ -11,6 +11,7 @@ The cost that it claims is at least that of a real proof times its slowness.
 **What failed.** The first version kept the old rule of claiming half of the slowness, on the ground that the deadline has that much slack. With a tenth of a core it still gave 1,138 receipts, and all were late.
 Claiming the whole slowness gave about 620 receipts, of which 420 and 616 were late in two runs on a busy machine. The prover's log showed why: its batches were small, and each one's group took over half as long again.
 The claim now reaches the whole slowness at a quarter of a core, and twice that at an eighth.
+The probe first compared CPU time with the clock. A test whose clocks run eight times too fast then never took a trade, so it now reads the scheduler's times of running and waiting.
 
 **Tests.** `tests/repro/shared_cores_make_receipts_late.py`, and `an_idle_prover_beside_other_work_claims_a_higher_cost_even_with_no_top_up`. On 0.5.0 the script's load had not ended after 400 s.
 The costs that `a_prover_with_a_small_share_of_a_core_claims_a_higher_cost` expects are four times what they were.

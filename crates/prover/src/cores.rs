@@ -51,7 +51,7 @@ impl Cores {
     /// The cost to claim for a proof of this `cpu_time`. So a share of a core counts within seconds, and not
     /// only when the first proofs come in.
     pub fn cost_of(&self, cpu_time: Duration) -> Duration {
-        // One probe may have met a pause, so the better of two counts.
+        // One probe may have met a short burst, so the better of two counts.
         let share = self.share.or(self.probed.into_iter().flatten().reduce(f64::max));
         match share.map(slowness).filter(|slowness| *slowness > 1.0) {
             Some(slowness) => cpu_time.max(REAL_PROVING).mul_f64(slowness),

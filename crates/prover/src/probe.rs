@@ -23,19 +23,21 @@ pub(crate) async fn repeat(worker: &Worker, mut pause: Duration) {
 
 /// Returns the time until the next probe is due.
 pub(crate) async fn once(worker: &Worker) -> Duration {
-    // A prover that cannot start a thread gets no share at all.
-    let is_slow = worker.needs_probe() && worker.note_probe(share().await.unwrap_or(0.0));
+    let is_slow = worker.needs_probe() && share().await.is_some_and(|it| worker.note_probe(it));
     if is_slow { PAUSE_WHILE_SLOW } else { PAUSE }
 }
 
 async fn share() -> Option<f64> {
-    let (tell, share) = tokio::sync::oneshot::channel();
-    let hashing = async move {
+    let hashing = async {
         veil_host::give_way();
-        let (start, meter) = (Instant::now(), Meter::start());
-        let _ = meter.top_up(Duration::MAX, || (start.elapsed() < LENGTH).then_some(()).ok_or(()));
-        let _ = tell.send(meter.used().div_duration_f64(start.elapsed()));
+        let start = Instant::now();
+        let carry_on = || (start.elapsed() < LENGTH).then_some(()).ok_or(());
+        let _ = Meter::start().top_up(Duration::MAX, carry_on);
+        // The scheduler's own figures leave out pauses, which say nothing of other work.
+        let times = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+        let mut times = times.split(' ').map(|nanoseconds| nanoseconds.parse::<f64>().ok());
+        let (ran, waited) = (times.next()??, times.next()??);
+        (ran > 0.0).then(|| ran / (ran + waited))
     };
-    veil_host::thread("probe", hashing).ok()?;
-    share.await.ok()
+    veil_host::thread("probe", hashing).ok()?.await.ok()?
 }

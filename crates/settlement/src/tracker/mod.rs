@@ -157,7 +157,9 @@ impl Tracker {
         if is_idle && !self.rhythm.is_behind() {
             start.extend(self.start_trial(*worker));
         }
-        let abandon = working.iter().copied().filter(|id| self.is_moot(*worker, id)).collect();
+        let called_off = self.call_off_trial(*worker);
+        let moot = working.iter().copied().filter(|id| self.is_moot(*worker, id));
+        let abandon = moot.chain(called_off).collect();
         Instructions { start, abandon, deliver }
     }
 
@@ -303,6 +305,19 @@ impl Tracker {
         let provable = self.batches.iter().filter(|(number, _)| self.needs_witness(**number));
         let trial = provable.map(|(_, it)| it.built).min_by_key(|built| built.work)?.id;
         self.dispatcher.provers.update(worker, |prover| prover.trial = Some(trial));
+        Some(trial)
+    }
+
+    /// A worker that is short of cores may share them with the proofs that are waited for.
+    fn call_off_trial(&mut self, worker: WorkerId) -> Option<JobId> {
+        let prover = self.dispatcher.provers.get(worker)?;
+        let trial =
+            prover.trial.filter(|_| prover.is_short_of_cores() && !prover.is_trial_called_off)?;
+        let first = self.dispatcher.batches.get(&trial).and_then(|job| job.leases.first());
+        if first.is_some_and(|lease| lease.worker == worker) {
+            return None;
+        }
+        self.dispatcher.provers.update(worker, |prover| prover.is_trial_called_off = true);
         Some(trial)
     }
 

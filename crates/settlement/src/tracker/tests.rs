@@ -156,6 +156,23 @@ fn no_prover_is_given_a_trial_while_settlement_is_behind() {
 }
 
 #[test]
+fn provers_that_are_short_of_cores_leave_a_batch_to_its_first_holder() {
+    let now = Instant::now();
+    let mut tracker = idle_tracker(now, 128 << 20);
+    let id = build(&mut tracker, now, 0, 400);
+    for worker in [1, 2] {
+        assert_eq!(tracker.check_in(now, &idle_report(worker), true).start, [id]);
+    }
+    let abandoned = [1, 2].map(|worker| {
+        let mut report = Report { working: [id].into(), ..idle_report(worker) };
+        assert_eq!(tracker.check_in(now, &report, true).abandon, []);
+        report.claims.proof_cost = Duration::from_secs(60);
+        tracker.check_in(now, &report, true).abandon
+    });
+    assert_eq!(abandoned, [vec![], vec![id]]);
+}
+
+#[test]
 fn a_new_pool_counts_for_no_less_after_its_first_proof_while_the_others_are_on_schedule() {
     let start = Instant::now();
     let mut tracker = idle_tracker(start, 128 << 20);

@@ -21,12 +21,26 @@ The 62 bugs that were known at commit beddc04 have files named `known-N`, except
 | 59 | [The quick fault schedules failed on a machine that was short of CPU](known-54-starved-fault-schedules.md) |
 | 62 | [Rows of a history had wrong times](known-12-times-of-rows.md) |
 
+These scripts of open bugs have no file of their own either:
+
+| Script | File |
+|---|---|
+| `ended_order_has_no_terms.py` | [Reading a forgotten order blamed a request id](forgotten_order_reused_id.md) |
+| `false_exchange_learns_key.py` | [A false exchange can learn a trader's key at another](known-38-false-exchange-learns-key.md) |
+| `forgotten_fill_misdated.py` | [Rows of a history had wrong times](known-12-times-of-rows.md) |
+| `mandate_keeps_old_price.py` | [A mandate's old price trades after a line that cannot be parsed](mandate_bad_line_keeps_price.md) |
+| `one_gateway_keeps_leader.py` | [A leader whose links to the gateways lost many packets kept the lead](leader_loses_packets_to_gateways.md) |
+| `wallet_cannot_know.py` | [A copied folder made an order or an offer again under a used request id](copied_folder_orders_again.md) |
+| `wallet_state_grows.py` | [A busy wallet's memory had no bound](known-45-busy-wallet-grows.md) |
+
 ## All bugs
 
 These are in the order of their files' names.
 
 - [Resends that nobody waited for kept new trades off a slow link](abandoned_resends_fill_link.md)
+- [A maker that was offline is paid for only one broken fill](absent_maker_not_compensated.md)
 - [An interrupted `cluster add` could not be run again](add_cannot_be_rerun.md)
+- [`cluster add` deleted the files of a node whose data it could not read](add_deletes_unreadable_node.md)
 - [Adding replicas removed two that were running](add_removes_unlisted_members.md)
 - [Preparing the move of every member began the chain again](all_moves_prepared.md)
 - [A flipped bit in the ledger's archive was copied until no sound replica was left](archive_damage_copied.md)
@@ -34,8 +48,11 @@ These are in the order of their files' names.
 - [The 97th rotation of the authority stopped the cluster for good](authority_rotated_too_often.md)
 - [A deposit was shown as available before an order could use it](available_before_taken_in.md)
 - [Restored sequencers gave receipts under a batch number that a builder held](backup_behind_builder.md)
+- [A backup went on under a bare mount point](backup_disk_unmounted.md)
 - [A backup could be forged, confirmed guesses, and copied damage](backup_forged_or_damaged.md)
 - [A backup of the sequencers lifted a later halt for a time](backup_lifts_halt.md)
+- [A backup left out the settings in a folder that it could not enter](backup_omits_unreadable_folder.md)
+- [A backup during a restore kept that from finishing](backup_strands_restore.md)
 - [One restored sequencer undid a rebuild](backup_undoes_rebuild.md)
 - [`balance` cancelled the order that another folder had placed under the same request id](balance_cancels_standbys_order.md)
 - [After one lost order, another folder was `refused` and the request then traded](barred_id_refuses_standby.md)
@@ -44,6 +61,7 @@ These are in the order of their files' names.
 - [Sequencers on an old backup emptied the book](behind_sequencers_end_orders.md)
 - [A daemon's book lacked a quote that had just been confirmed](book_lags_a_quote.md)
 - [A daemon that was paused for under half a second passed the fence](briefly_paused_daemon.md)
+- [A broken fill vanishes from its wallet](broken_fill_vanishes.md)
 - [A transfer that was broken off made the leader keep all its log](broken_off_transfer_keeps_log.md)
 - [A burst through exchanges stops all fills](burst_stops_fills.md)
 - [With a short exit delay, plain load froze the rollup](busy_freeze.md)
@@ -60,10 +78,20 @@ These are in the order of their files' names.
 - [A cancel took over an immediate order's request id](cancel_takes_immediates_id.md)
 - [A cancel waited for the wallet's hung disk](cancel_waits_for_hung_disk.md)
 - [A few cancels froze the daemon while the wallet's disk hung](cancels_hang_daemon.md)
+- [The asyncio CCXT class kept its first token](ccxt_async_keeps_old_token.md)
+- [A cancel by `clientOrderId` missed an order that was waiting](ccxt_cancel_misses_waiting_order.md)
+- [The CCXT client gave stale balances and trades as current](ccxt_hides_stale_reads.md)
+- [One exchange's outage stops CCXT bots in every market](ccxt_needs_every_exchange.md)
+- [`watch_orders` listed a quote and never told of its end](ccxt_quote_never_ends.md)
+- [The CCXT client rounded a price past its limit](ccxt_slippage_rounded_up.md)
+- [CCXT's streams missed an order that was sent as they started](ccxt_stream_misses_first_trade.md)
+- [A CCXT trigger order traded at once](ccxt_trigger_trades_at_once.md)
+- [`watch_orders` failed for good after an order that never opened](ccxt_watch_orders_stuck.md)
 - [`challenge` tied a note to the account that had deposited](challenge_names_depositor.md)
 - [`cluster status --check` passes while an exchange that has lost the ledger refuses every order](check_misses_exchange_without_ledger.md)
 - [`cluster status --check` passed while an exchange's only gateway lacked its key](check_misses_keyless_gateway.md)
 - [`cluster status --check` passed while an exchange reached no gateway](check_misses_stranded_exchange.md)
+- [`status --check` passes with no exchange](check_passes_without_exchange.md)
 - [A claimed exit had an earlier claim's time](claim_time.md)
 - [The Python client said that a call had not taken effect when it could not know](client_denies_sent_call.md)
 - [A sequencer's wrong clock moved the times of orders and fills ahead for good](clock_ahead_at_break.md)
@@ -74,21 +102,31 @@ These are in the order of their files' names.
 - [An offer under one request id was taken twice, from a folder and its copy](copied_offer_on_second_note.md)
 - [After a crash, a daemon for another exchange left the old quotes standing](crash_leftover_on_other_exchange.md)
 - [A crashed daemon's quote arrived after the restart, and stood unlisted](crashed_quote_lands_late.md)
+- [A crash during a `replace` loses both orders](crashed_replace_loses_order.md)
 - [A batch that was given up could break later receipts](cut_off_builder_overtakes.md)
+- [A daemon that was cut off called a sold order open](cut_off_order_called_current.md)
 - [A daemon took another exchange at the same address for its own](daemon_changes_exchange.md)
 - [A daemon that had lost only the ledger signed quotes that had expired](daemon_checks_heights.md)
 - [A failed write to standard error left a daemon deaf to fills](daemon_deaf_after_full_disk.md)
+- [A daemon lists a fill that a restore has undone](daemon_keeps_undone_fill.md)
+- [A daemon refuses to spend a payment that it has just received](daemon_refuses_paid_funds.md)
+- [The daemon ignores an expiry, and misnames three causes](daemon_small_slips.md)
 - [A daemon that was given its exchange's URLs never followed the members when they moved](daemon_stays_at_moved_members.md)
 - [One flipped bit on the leading sequencer ruined a sound follower](damage_spreads.md)
 - [A sequencer did not mend a damaged batch file](damaged_batch_file.md)
 - [A leader could begin to encrypt with a damaged data key](damaged_data_key.md)
+- [One damaged follower stops all backups](damaged_follower_stops_backups.md)
 - [A damaged leader kept a group of five from catching up](damaged_snapshot_source.md)
+- [A damaged cache file blocked a cancel](damaged_terms_block_cancel.md)
 - [`quote` left a bot wrong about its prices](delegate_misleads_bot.md)
 - [`DELETE /quotes` succeeded while a crashed daemon's quote stood](delete_misses_leftover_quotes.md)
 - [Idle HTTP connections used up a replica's file descriptors](descriptors_used_up.md)
+- [Settled requests were called refused after a freeze](done_order_refused_after_freeze.md)
 - [A dropped transfer was called done a day later](dropped_transfer_a_day_later.md)
 - [A payment of nothing made a wallet name its fresh account](dusted_account.md)
+- [A wallet that was upgraded before its cluster sold twice](early_wallet_upgrade_sells_twice.md)
 - [A request id placed its order again after a rise of the fee or `revoke --all`](ended_order_placed_again.md)
+- [An enlarged quote ended as filled](enlarged_quote_ends_as_filled.md)
 - [A cancel went to another exchange at a reused address](exchange_address_reused.md)
 - [An exchange could hide a quote's fill from a running daemon](exchange_hides_quote_fill.md)
 - [An exchange's leader that had lost the ledger kept the lead, and refused every order after a change of fee](exchange_leader_without_ledger.md)
@@ -97,23 +135,35 @@ These are in the order of their files' names.
 - [`balance` counted an exit twice](exit_counted_twice.md)
 - [`exit --wait` reported twice the funds after a freeze](exit_demands_twice.md)
 - [`exit` showed notes to everyone though the operator worked](exit_forced_by_blip.md)
+- [Another device's bot made an exit public](exit_forced_by_other_device.md)
+- [A pause of seven seconds made an exit public](exit_forced_by_short_pause.md)
 - [An exit did not revoke the successors of some moves](exit_misses_unmade_move.md)
 - [A passing refusal made `exit` show every note](exit_outwaits_refusal.md)
 - [`exit` withdrew from a note that an exchange had seen](exit_pays_from_shown_note.md)
 - [A rerun of `exit` did nothing](exit_rerun.md)
 - [The test of killed exits waited on the wrong device](exit_test_waited_on_wrong_device.md)
 - [An expected failure could hide a lost receipt](expected_failure_hides_loss.md)
+- [An expired mandate heard a later order's fills](expired_mandate_hears_fills.md)
+- [An order expires before the time that it shows](expiry_shown_too_late.md)
 - [An export that was cut within its genesis was not called invalid](export_cut_in_genesis.md)
+- [A restore with an export accepts old keys](export_hides_old_key.md)
+- [A restore with an export left the sixth rules at format level 1](export_restore_declines_orders.md)
+- [A new leader traded past quotes whose makers were slow](failover_passes_slow_maker.md)
 - [An exchange made a sale of 1 ETH sell 1.9](false_out_of_links.md)
 - [An exchange made one quote sell again and again](false_refill.md)
+- [A feed keeps the price of a market's former home](feed_keeps_old_home_price.md)
 - [On a slow link a builder never got a batch](feed_livelock_slow_link.md)
+- [A fence waited for a batch that no trade could fill](fence_waits_for_open_batch.md)
 - [An order that was lost four times traded again from another folder](fifth_attempt_orders_twice.md)
 - [A fill was announced after its sync had failed](fill_announced_after_failed_sync.md)
 - [After a rebuild, a real fill never reached the record](fill_lost_after_rebuild.md)
 - [Another device's filled order was shown as lost](filled_order_shown_lost.md)
 - [One flipped bit deleted a daemon's later fills](fills_cut_after_bit_flip.md)
 - [Final trades stayed in the sequencers' logs](final_trades_stay_on_disk.md)
+- [A healthy cluster refused trades just after its first proof](first_proof_shrinks_pool.md)
 - [Five replicas stopped with a healthy majority](five_stop_with_a_majority.md)
+- [A flickering bid held back others' stops](flickering_bid_holds_stops.md)
+- [A flipped bit in the wallet's archive hides a fill](flipped_key_hides_fill.md)
 - [One client could saturate a cluster](flood_refuses_other_clients.md)
 - [Two folders placed one request's order twice, or one said `refused` and the other placed it](folders_disagree_on_order.md)
 - [Followers called a note unspent after the leader had named the loss of its receipt](follower_answers_after_displaced_receipt.md)
@@ -125,8 +175,13 @@ These are in the order of their files' names.
 - [A leader whose text log blocked was never replaced](frozen_disk_keeps_leader.md)
 - [Sequencers wait for ever for a fence on a frozen rollup](frozen_fence_never_ends.md)
 - [At 4,096 quotes, one new name failed the whole call](full_board_keeps_old_quotes.md)
+- [A full disk showed an order's funds as available](full_disk_frees_ordered_funds.md)
+- [A full disk blocked a resize in silence](full_folder_stops_resize.md)
+- [A daemon refuses to spend a deposit that it called usable](funded_daemon_refuses_order.md)
 - [A gateway that had seen lost final blocks let trading go on](gateway_misses_lost_blocks.md)
 - [A gateway's restart during a `replace` lost the order](gateway_outage_loses_replaced_order.md)
+- [A ledger replica serves cold parts of a history that was given up](given_up_cold_parts_served.md)
+- [A ledger replica kept the index of a chain that was given up](given_up_ledger_keeps_index.md)
 - [A new governor voided the revocations of an unfinished move](governor_replaced_during_move.md)
 - [81 small orders locked a whole wallet](grid_locks_wallet.md)
 - [Under cancel on disconnect, a refused `/replace` lost the old order](guarded_replace_loses_order.md)
@@ -147,7 +202,10 @@ These are in the order of their files' names.
 - [A hard cancel of another device's order spent the note that its exchange named](hard_cancel_trusts_note.md)
 - [A hard cancel left its orders on the book while the ledger was silent](hard_cancel_waits_for_ledger.md)
 - [One client's copies of a write all but stopped a ledger with slow links](hedged_writes_clog_ledger.md)
+- [A short cut during a rolling restart ended every order](hiccup_in_restart_ends_orders.md)
+- [At the highest fee, one order burns hundreds of fees](high_fee_burns_funds.md)
 - [One ledger replica's hung cold disk held up deposits](hung_cold_disk_stops_deposits.md)
+- [A hung disk drops a cancel that shares its call with a setting](hung_disk_drops_mixed_cancel.md)
 - [Receipts went on while a disk hung that their batches needed](hung_disk_gets_receipts.md)
 - [A leader whose nullifier index hung kept the lead](hung_index_disk_keeps_leader.md)
 - [A hung disk under the leader's keys stopped all trading](hung_keys_disk_stops_trading.md)
@@ -155,12 +213,21 @@ These are in the order of their files' names.
 - [A cancel that named its market in the wrong place cancelled every market](ignored_input.md)
 - [An interrupted immediate order traded twice](immediate_trades_twice.md)
 - [One flipped bit made immediate orders' request ids trade again](immediates_cut_after_bit_flip.md)
+- [An import into a ledger's founder outranks later disks](import_after_growth_voids_disks.md)
+- [A ledger that was resized crashes after an import](import_after_resize_crashes.md)
 - [An interrupted offer that another folder had finished was made a second time](interrupted_offer_taken_twice.md)
+- [A node starts on a folder that a killed restore left](interrupted_restore_unmarked.md)
+- [`pay` refuses a whole invoice in an ordinary mail](invoice_in_saved_mail.md)
+- [Two invoices can share a key](invoice_keys_shared.md)
+- [A ledger replica with no vote stopped trades](joining_ledger_stops_trades.md)
 - [`--json` printed nothing for a mistyped account, and left out what stayed behind](json_gaps.md)
 - [A flipped bit in a key file's version kept a sequencer down](key_file_version_flipped.md)
 - [A missing key file was made anew, and one that an editor had saved was refused](key_files_as_found.md)
+- [A follower without the receipt key signs with an old one](keyless_follower_signs_receipts.md)
 - [A command that was killed as it printed stayed unfinished for ever](killed_as_it_prints.md)
+- [A killed fill-or-kill order was shown as filled](killed_fok_shown_filled.md)
 - [A killed hard cancel reran as refused, though it took effect](killed_hard_cancel_refused.md)
+- [A `replace` stays unknown after a crash](killed_replace_stays_unknown.md)
 - [One stolen machine can void the receipts in flight](known-2-one-machine-holds-both-keys.md)
 - [After an upgrade, the operator's key alone could fork an idle chain](known-3-idle-fork.md)
 - [Losing most of a group's disks loses receipts](known-4-most-disks-lost.md)
@@ -212,13 +279,18 @@ These are in the order of their files' names.
 - [The quick fault schedules failed on a machine that was short of CPU](known-54-starved-fault-schedules.md)
 - [A wiped sequencer filled its cache's disk while it caught up](known-60-cache-disk-fills.md)
 - [Six of 10,000 simulator seeds failed](known-61-simulator-seeds.md)
+- [One flipped bit in a list of known nodes stranded a gateway](known_nodes_unchecked.md)
 - [A gateway could take the time out of an offer](lapsed_offer.md)
 - [A taker pays a move for an offer that only the clock has ended](lapsed_offer_costs_taker.md)
+- [Removing a sequencer removed the last builder](last_builder_removed_with_sequencer.md)
 - [A restored wallet called late actions final](late_after_restore.md)
+- [A wait for a larger bond is reported as a backlog](late_batch_waits_for_bond.md)
 - [A rollback that was noticed late lifted a halt](late_gateway_lifts_halt.md)
 - [A market order traded late, far outside its slippage](late_market_order.md)
 - [A late replacement from another device gets one fill](late_replacement_fills_once.md)
+- [A late copy of a sweep fired a stop](late_sweep_fires_stop.md)
 - [Constant reorganizations made receipts late](late_under_reorgs.md)
+- [Batches of orders time out in a wallet with little FEE](later_batch_times_out.md)
 - [An exchange can spot the fills of a note's later quotes](later_quotes_can_be_spotted.md)
 - [A leader that lost its large packets kept the lead](leader_loses_large_packets.md)
 - [A leader whose links to the gateways lost many packets kept the lead](leader_loses_packets_to_gateways.md)
@@ -230,17 +302,31 @@ These are in the order of their files' names.
 - [A restored ledger went unnoticed, and receipts were given that could not settle](ledger_backup_forgotten.md)
 - [A ledger leader that alone was short of disk refused every post](ledger_leader_short_of_disk.md)
 - [A daemon that restarted with another exchange's URL forgot its quotes](leftover_on_unnamed_exchange.md)
+- [One trader's lists failed other clients' reads](lists_fail_other_readers.md)
+- [A mandate that could still trade was called filled](live_mandate_called_filled.md)
+- [A quote that could trade was called off the book](live_quote_called_off_book.md)
 - [The load's idle clients did not finish connecting](load_crowd_waits_for_old_leader.md)
 - [A load run with many traders never closed](load_leaves_unguarded_quote.md)
 - [A load through an exchange never traded again after its lease lapsed](load_never_renews_lease.md)
 - [A steered trade filled on other terms](load_steers_to_another_maker.md)
 - [A lone prover that slowed to a fifth made receipts late](lone_prover_slows.md)
+- [Hundreds of moves on a slow link block a wallet](long_flight_blocks_wallet.md)
 - [A restored long history counted a claim twice](long_history_claim.md)
+- [A gateway forgot a receipt that it had looked up](looked_up_receipt_forgotten.md)
 - [On a short disk, a look-up that spanned three windows was never answered](lookups_never_answered.md)
+- [A missing file of a final batch stopped its sequencer](lost_final_batch_stops_sequencer.md)
 - [The wallet missed the loss of a block that it had called final](lost_final_blocks.md)
+- [A lost request file paid its id again](lost_request_file_pays_again.md)
+- [A setting that no exchange had is called done](lost_setting_called_done.md)
 - [In a market with a lot, four small trades ended a large quote](lot_ends_large_quote.md)
 - [The sample maker stopped quoting when its exchange was removed](maker_outlives_exchange.md)
 - [A malformed write was told to try again](malformed_write_called_unavailable.md)
+- [A mandate's old price trades after a line that cannot be parsed](mandate_bad_line_keeps_price.md)
+- [`quote` printed a total that went back](mandate_filled_goes_back.md)
+- [`quote` misses a mandate's last fill](mandate_last_fill_untold.md)
+- [A mandate does not follow a member that has moved](mandate_misses_moved_member.md)
+- [A mandate's line for 1 ETH sold 11](mandate_oversells_after_failover.md)
+- [A cancelled mandate opened again](mandate_placed_again.md)
 - [The test of mandates waited for the wrong quote](mandate_test_hears_wrong_quote.md)
 - [Another device's fills lack their order once many orders have traded](many_orders_unnamed.md)
 - [An old ledger log replayed into other blocks](marked_key.md)
@@ -251,24 +337,41 @@ These are in the order of their files' names.
 - [Sequencers that all went back to a backup ignored their memos](memos-show-backup.md)
 - [A second device took a merge for a trade](merge_seen_as_trade.md)
 - [A sequencer showed the ledger's counts as zero while it did not know them](metrics_zero_when_unknown.md)
+- [Moving a lone ledger replica while newcomers copied it founded a new chain](move_during_growth_founds_chain.md)
+- [A quote outlived a restart in a moved folder](moved_folder_leaves_quotes.md)
+- [A replica that never starts after its move pages nobody](moved_replica_pages_nobody.md)
+- [Moving the sequencers' leader suspended every order](moving_leader_suspends_orders.md)
 - [Under a name with only an IPv6 address, nodes ran and could not be reached](name_with_only_ipv6.md)
 - [After a rebuild, `/fills` never became `up_to_date`](never_up_to_date_after_rebuild.md)
 - [A young backup went unnoticed soon after the receipt key was replaced](new_key_hides_backup.md)
+- [A new least value ends a resting order](new_least_ends_resting_order.md)
+- [After a new tick, a change of leader ends a quote](new_tick_ends_quote_at_failover.md)
+- [A restarted voter waited for ever behind a newcomer's longer log](newcomer_ahead_stops_group.md)
 - [A replica that once could not start a thread never took a snapshot again](no_snapshots_after_thread_limit.md)
+- [An order's odd rest locks its proceeds](odd_rest_locks_proceeds.md)
 - [A restart invented a fill of a cancelled quote](offer_as_fill.md)
 - [An interrupted offer's rerun shared its note with a later order](offer_shares_orders_note.md)
+- [Fills that were found on the ledger never get their receipts](offline_fills_lack_receipts.md)
 - [A crashed daemon's quotes stood for 10 s into its restart](old_calls_delay_crash_cancel.md)
 - [A replaced data key went on reading an exchange's disk](old_data_key_reads_on.md)
 - [On an idle chain, a replaced data key went on reading the sequencers' disks](old_data_key_reads_sequencer.md)
+- [An old copy of the cluster's directory lifts a halt](old_directory_lifts_halt.md)
 - [A sequencer on a given-up disk fed a builder, and a later receipt was broken](old_disk_feeds_builder.md)
 - [After an upgrade from 0.3.0, `/fills` lacked the earlier fills](old_fills_unnumbered.md)
+- [A cluster from before a new data key overwrote the backup](old_key_overwrites_backup.md)
 - [Replaced receipt keys could take the whole bond](old_keys_drain.md)
 - [Another folder placed an order again under a request id from before the upgrade](old_request_id_placed_again.md)
 - [Before an upgrade, sequencers ignored proof of a lost receipt](old_rules_ignore_lost_receipt.md)
+- [Sequencers on old disks overwrote the only backup](old_sequencers_overwrite_backup.md)
+- [An older setting undid a newer one](older_setting_wins.md)
 - [Copying an exchange's members one at a time ended every order](one_at_a_time_copies_end_orders.md)
+- [One order that cannot be funded holds up the others](one_call_blocks_others.md)
 - [One member on a copy ended every order](one_copy_ends_orders.md)
+- [One trader can fill an exchange's share of the order table](one_trader_fills_table.md)
+- [`replace` says that an open order has ended](open_order_called_ended.md)
 - [Seeds of the order path's simulation that failed](order-seeds-fail.md)
 - [An order traded after its exchange's gateway had called the match spent, invalid or expired](order_ended_by_lying_gateway.md)
+- [An order with no limit on fills ends after 64](order_ends_after_64_fills.md)
 - [An immediate order was `refused` on the word of its exchange's gateway, and traded](order_refused_by_lying_gateway.md)
 - [After an orderly stop, a daemon on another exchange could not cancel while the old one was down](orderly_stop_needs_old_exchange.md)
 - [One member's wrong clock expired resting orders](orders_expire_on_failover.md)
@@ -278,19 +381,35 @@ These are in the order of their files' names.
 - [Another device's command can end an order that has just been placed](other_device_ends_new_order.md)
 - [A command ended another device's offer or order, and did not say so](other_devices_note_spent_silently.md)
 - [A folder said what it could not know of another's orders](other_folders_orders.md)
+- [A finally spent note settled again after the ledger and the sequencer went back together](other_gateway_spends_final_note.md)
 - [Another folder's smaller payment passed for a part of this one](other_terms_taken_for_part.md)
+- [Two overlapping exports replaced a good file with a broken one](overlapping_exports_ruin_file.md)
 - [A member that had just voted could depose the leader that it elected](overtaken_election.md)
 - [`own_account` was false between the trader's own accounts](own_account_column.md)
+- [The page's advice made a deposit twice](page_advice_pays_twice.md)
+- [The page showed nothing as available during an outage](page_available_zero.md)
 - [Visitors behind a proxy used up the health check's allowance](page_behind_proxy.md)
 - [The page had a verdict and a list of nodes of its own](page_differs_from_status.md)
+- [Later notices pushed an invoice off the page](page_drops_invoice.md)
+- [The page's market order traded at twice the price that it showed](page_late_market_order.md)
 - [A stranger's markets could stop everyone's trading page](page_lists_every_market.md)
+- [The page lost clicks while a list changed](page_loses_clicks.md)
+- [The page bought ten for 0 010](page_misreads_numbers.md)
 - [The web page called moved replicas down](page_misses_moves.md)
 - [After a node was removed, the page named the wrong one as down](page_names_wrong_node.md)
+- [The page showed another wallet's invoice](page_shows_other_wallet.md)
+- [The page called a stop open that had traded](page_stop_trades_unsaid.md)
+- [A second tab sent a withdrawal whose first outcome was unknown](page_tabs_share_no_calls.md)
+- [A watching wallet's page offered every way to spend](page_watch_only_spends.md)
 - [With no builder, the web page said that no receipt was overdue](page_with_no_builder.md)
 - [Resends that fell due together held up receipts in a slow log](parked_resends_fill_log.md)
 - [Two folders that ran one request at once made two orders, or refused one that stood](paused_folder_orders_twice.md)
 - [A paused gateway got a refused action a receipt after a rebuild](paused_gateway_revives_refused.md)
 - [A new payee that had traded once could not withdraw](payee_cannot_withdraw.md)
+- [A signature for 25 USDC settled as 198,025](payment_drains_note.md)
+- [The two sides of a payment show different times](payment_times_differ.md)
+- [A pipelined order passes a cancel of all](pipelined_call_passes_cancel.md)
+- [`--place-again` drops an order's limit on fills](place_again_drops_fill_limit.md)
 - [`orders --place-again` brought back an order that another device had cancelled](place_again_revives_cancelled.md)
 - [A planted defect could be no defect](planted_deposit_leaves_no_trace.md)
 - [A copied folder repeated an offer that had no FEE for a move](poor_offer_made_again.md)
@@ -305,36 +424,63 @@ These are in the order of their files' names.
 - [A prover that held over 16,384 proofs was never heard again](prover_with_too_many_proofs.md)
 - [Provers never learned of a revocation](provers_miss_revocations.md)
 - [An order that another device put back stayed `cancelled` after it filled](put_back_order_shown_cancelled.md)
+- [A builder's last post breaks a receipt after a quick restore](quick_restore_breaks_receipt.md)
 - [A restart left a busy maker's quiet quotes on the book](quiet_quote_survives_crash.md)
 - [A starting daemon refused its first quotes as cancelled](quote_at_start.md)
 - [A quote ended early when its market's rules changed](quote_ends_on_new_rules.md)
+- [A quote filled at its limit](quote_fills_at_its_limit.md)
+- [Quotes ignore the lot](quote_ignores_lot.md)
+- [A quote shows a limit that was not signed](quote_limit_not_signed.md)
 - [A quote was done on a note that a command had spent](quote_on_note_spent_by_command.md)
 - [A quote was done on a note that the daemon had spent](quote_on_spent_note.md)
+- [A quote that was set to 1 ETH sold 11 after the sequencers' leader hung](quote_oversells_after_failover.md)
+- [A quote ended after 32,768 settings](quote_runs_out_of_rows.md)
+- [A setting that timed out traded 20 s later](quote_set_after_deadline.md)
+- [A quote that was set to 2 ETH sold 11](quote_trades_over_its_amount.md)
 - [Quotes held up to 76 times their size](quotes_lock_funds.md)
 - [A refused `replace` lost the old order if another device spent meanwhile](raced_replace_loses_order.md)
+- [Raising the best bid fired a sell stop](raised_bid_fires_stop.md)
+- [A reader's idle connections block the owner's cancel](reader_uses_up_files.md)
+- [An orderly reboot in a group of five waits for two stopped members](reboot_in_five_waits.md)
 - [A restart soon after a rebuild counted sound sequencers as lost](rebuild_half_applied.md)
 - [A post that waited in the ledger's pool overtook a rebuild](rebuild_overtaken_by_pool.md)
 - [`cluster rebuild` started nodes without `--yes`](rebuild_starts_nodes.md)
 - [`cluster rebuild` did not return while a gateway or an exchange was down](rebuild_waits_for_dead_gateway.md)
 - [`cluster rebuild` failed with one disk left, and advised what had just been done](rebuild_with_one_disk_left.md)
 - [A broken receipt was given the block of another batch](receipt_block_drifts.md)
+- [Sequencers gave receipts, and then let the rollup freeze](receipts_just_before_freeze.md)
 - [A quote that had moved was put back at its old price, or its old limit](refill_at_old_price.md)
 - [A quote whose fourth fill fell into a change of leader was not put back](refill_lost_in_failover.md)
 - [The daemon put a quote back after `cancel --all`](refill_undoes_cancel.md)
+- [A step that is filled twice shows the difference](refilled_step_shows_amounts.md)
 - [A refunded deposit was called tradable](refunded_deposit.md)
 - [A refused action got a receipt after a rebuild](refusal_after_rebuild.md)
+- [A resend that was refused for good settled after a restore](refusal_lost_with_young_backup.md)
+- [A client with no funds fills the ledger's memory](refusals_fill_ledger_memory.md)
 - [The ledger keeps refused transactions with no bound](refusals_have_no_bound.md)
 - [A feed that was refused cancelled the daemon's earlier orders](refused_feed_cancels_orders.md)
 - [A wait for pieces never ended](refused_piece_never_resent.md)
+- [A setting was refused although it had traded](refused_quote_trades.md)
 - [A refused `replace` ended the old order](refused_replace.md)
+- [A refused `replace` ends the old order](refused_replace_ends_order.md)
+- [A quote sold after its setting was refused and its cancel was done](refused_setting_leaves_old_quote.md)
+- [A refused transfer is paid after a restore](refused_transfer_paid_after_restore.md)
 - [A gateway refused a settled action under an old log's charter](refused_under_old_charter.md)
+- [Another folder paid a refused request](refused_withdrawal_paid_by_standby.md)
 - [A member that died as a candidate waited for a dead one](rejoining_as_a_candidate.md)
+- [A node that was removed after a restore kept its access](removal_ignored_after_restore.md)
+- [`cluster remove` left only a replica whose disk hung](remove_leaves_lagging_voter.md)
+- [The rerun of `cluster remove` leaves an exchange in the log](remove_rerun_keeps_exchange.md)
+- [A refused removal had already shrunk the ledger](remove_stops_half_done.md)
 - [A poster that was removed or cut off stopped its successor's groups](removed_builder_keeps_provers.md)
+- [A removed exchange pages when another takes its address](removed_exchange_pages.md)
 - [A gateway that stays away can empty an intact book at the exchange's start](removed_gateway_empties_book.md)
 - [A removed gateway stayed connected after a failed rotation](removed_gateway_stays.md)
 - [An exchange went on calling a removed gateway after `rotate-key authority`](removed_gateway_under_new_authority.md)
 - [A setting that had sold was `refused` at a daemon that had restarted on another exchange](repeat_asks_other_exchange.md)
 - [After a crash, the repeat of a quotes call is `unknown` while an exchange that was never used is down](repeat_needs_unused_exchange.md)
+- [A repeated cancel of all ends later orders](repeated_cancel_all_sweeps_again.md)
+- [A repeated request wrote a mandate with other terms](repeated_mandate_has_other_terms.md)
 - [A quote whose call was repeated was never put back](repeated_quote_not_refilled.md)
 - [`replace` cut `--fills 1000` to 256](replace_cuts_fills.md)
 - [`replace` dropped an order's `--fills`](replace_exceeds_fills.md)
@@ -345,6 +491,7 @@ These are in the order of their files' names.
 - [A replica that was replaced at its own address kept its certificate](replace_same_address.md)
 - [A dishonest exchange chose the terms that a second device's `replace` signed](replace_signs_exchanges_price.md)
 - [An exchange could show a second device one order in place of another](replace_takes_other_orders_terms.md)
+- [Replacing a triggered stop makes it wait again](replace_undoes_trigger.md)
 - [A `replace` that needed the old note could lose both orders](replace_with_move.md)
 - [An order that another device replaced stayed `cancelled` on the one that placed it](replaced_order_shown_cancelled.md)
 - [The feed never told that `replace` ended a quote](replaced_quote_not_told.md)
@@ -362,17 +509,32 @@ These are in the order of their files' names.
 - [A second `add` added more replicas, a refused `remove` was half done, and a restart suspended every order](resizing-reruns.md)
 - [An orderly restart of the leader ended leases](restart_ends_leases.md)
 - [A restart during the wait for a silent gateway revived a cancelled order](restart_in_doubt_revives_order.md)
+- [One crash during a rolling restart stopped a healthy majority](restart_needs_first_witness.md)
 - [With a builder down, a rolling restart of the sequencers stopped trading](restart_with_dead_builder.md)
 - [A young backup went unnoticed if the gateways restarted too](restarted_gateway_misses_backup.md)
+- [A restore's check passed with keys that the chain had replaced](restore_accepts_old_keys.md)
+- [A restore onto new hosts drops the markets' homes](restore_drops_homes.md)
 - [The first trials of backups and restores found seven faults](restore_first_trials.md)
+- [A restore left old keys in the nodes' folders](restore_keeps_old_node_keys.md)
+- [Restored sequencers lacked the operator's key](restore_lacks_operator_key.md)
+- [After a restore, a wallet cannot challenge its broken receipts](restore_locks_up_receipts.md)
+- [A restore gives one token's rules to another](restore_moves_rules_to_other_token.md)
+- [A halted market trades during a restore](restore_trades_in_halted_market.md)
 - [A restore wrote any path that its backup named](restore_writes_any_path.md)
 - [A restored folder showed a wrong balance as up to date](restored_maker_misses_fills.md)
 - [A restored folder showed too large an amount](restored_order_too_large.md)
+- [A restored folder lists a fill from the other side](restored_rows_swap_side.md)
+- [Resuming orders fired a stop](resume_fires_stops.md)
+- [A cancelled order traded after a restore that the memos could have shown](resume_ignores_memos.md)
 - [Parts stayed on a retired cold disk](retired_disk_keeps_parts.md)
 - [Other gateways were not told of a receipt that was first given to a resend](retry_receipt_not_spread.md)
+- [A device that catches up gives trades wrong times](returning_device_misdates_trades.md)
+- [Wallets stopped when old ledger machines became gateways](reused_ledger_host_stops_wallets.md)
 - [`revoke` passed over an offer that could still be taken](revoke_after_clock_jump.md)
 - [A lying gateway made `revoke --all` leave an offer open](revoke_all_believes_gateway.md)
 - [A parked note stopped `revoke --all`](revoke_all_parked.md)
+- [A revocation stayed done after its receipt was broken](revoke_done_after_broken_receipt.md)
+- [A revocation missed an offer after a fall of the fee](revoke_misses_offer_after_fee_fall.md)
 - [Another device's `revoke` missed an offer of nearly all FEE](revoke_misses_offer_of_all_fee.md)
 - [Another device's `revoke` missed the offer of a wallet with no FEE](revoke_misses_unmarked_offer.md)
 - [A rival spend was answered with the other's receipt](rival_receipt.md)
@@ -381,6 +543,8 @@ These are in the order of their files' names.
 - [A failed copy of the markets' rules was never tried again](rules_copy_not_retried.md)
 - [A market's rules kept wrong decimals if they were set just after `list-token`](rules_keep_wrong_decimals.md)
 - [`balance` called a running `fund` interrupted](running_called_interrupted.md)
+- [One lost answer from S3 was blamed on another writer](s3_backup_blames_another_writer.md)
+- [A backup to S3 never finishes on a slow link](s3_backup_on_slow_uplink.md)
 - [An upgrade would have hidden one note in 16 million](salts_from_before_ladders.md)
 - [An operator could put a trader's note where the phrase did not find it](same_action.md)
 - [Two folders paid one request id after a reorg](same_id_twice_after_reorg.md)
@@ -388,22 +552,34 @@ These are in the order of their files' names.
 - [A second folder shrank an order that had been signed again](second-folder-shrinks-order.md)
 - [A deposit vanished from another device's `balance`](second_device_balance.md)
 - [Fills on a second exchange never reached the record](second_exchange_fills.md)
+- [A second exit floods the inbox, and fails](second_exit_floods.md)
 - [Opening a feed hid a price change from other feeds](second_feed_hides_price.md)
 - [A leading sequencer that alone had lost a link kept the lead](sequencer_leader_cut_off.md)
 - [A repeated setting was `done` though it never took effect](setting_taken_for_old_quote.md)
+- [Other work on the provers' cores made every receipt late](shared_cores_make_receipts_late.md)
 - [Moving bid and ask past each other could lose the bid](shift_meets_own_quote.md)
+- [The repeat of a request with a short id fails](short_id_repeat_refused.md)
 - [A shown price could not be traded](shown_price.md)
 - [Trading stayed shut after a builder's long stall](shut_after_builder_stall.md)
 - [A prover that hung during a job shut trading for 50 blocks](shut_after_prover_hang.md)
 - [A prover that hangs twice in one job shuts trading for 50 blocks](shut_after_two_prover_hangs.md)
 - [A standby placed a request's order again while the first exchange was down](silent_exchange_orders_twice.md)
 - [Restoring a site failed, or rewrote final blocks that an export still had](site_restore.md)
+- [A market order with 0.5% slippage sold 25% lower](slippage_from_later_price.md)
 - [A young backup went unnoticed while the gateway that could show it was away](slow_gateway_misses_backup.md)
 - [With slow links on every ledger replica, receipts settle late](slow_ledger_links_stall.md)
 - [Admission did not count the link to the ledger](slow_link_to_ledger.md)
 - [A move that waits for a slow disk leaves a quote less than half of its `expires`](slow_move_shortens_quote.md)
 - [Small blocks made receipts late](small_blocks.md)
+- [A small cut of the fee blocks open offers](small_fee_cut_blocks_offers.md)
+- [A small rise of the fee leaves offers open](small_fee_rise_keeps_offers.md)
+- [A mandate for 0.01 ETH held 2.7 ETH](small_mandate_locks_funds.md)
+- [A sold-out quote kept cancel on disconnect from starting](sold_quote_blocks_guard.md)
+- [A setting that sold out was refused](sold_setting_called_refused.md)
+- [A member that was once paused ended a connected trader's orders](stale_guard_ends_orders.md)
 - [A starting sequencer's old height ended resting orders](stale_height_ends_orders.md)
+- [Two folders paid one transfer from different accounts](standby_transfers_twice.md)
+- [Two folders paid one withdrawal twice](standby_withdraws_twice.md)
 - [An order that a standby had placed and ended on another exchange was placed again](standbys_ended_order_placed_again.md)
 - [One small call in each block stopped settlement](starved_pieces.md)
 - [A wallet that had lost its state file paid a request again](state_file_lost.md)
@@ -415,29 +591,48 @@ These are in the order of their files' names.
 - [A builder could spoil a batch for the next one in line](stolen_builder_spoils_batch.md)
 - [A stolen mandate could pin its quote's price](stolen_mandate_pins_price.md)
 - [A stolen prover with valid proofs could make receipts late](stolen_prover_holds_jobs.md)
+- [A stop ends partly filled, with fees to spare](stop_runs_out_of_fees.md)
 - [The simulator did not name a lost receipt if the cluster then stopped](stopped_run_is_not_judged.md)
+- [A stranded builder posts a lost batch after all](stranded_builder_posts_again.md)
+- [One trader used up the room for marks](stranger_fills_marks.md)
+- [A client with no funds deposes an exchange's leader](stranger_moves_the_lead.md)
 - [A stranger made a request id pay twice after a reorg](stranger_resends_dropped_payment.md)
 - [A survivor's finished move was called unfinished](survivor_called_unmoved.md)
+- [`quote` showed a price for a suspended mandate](suspended_mandate_called_open.md)
+- [A suspended order outlived cancel on disconnect](suspended_order_escapes_guard.md)
+- [A taken offer was called refused after a rise of the fee](taken_offer_refused_after_fee_rise.md)
 - [An order that crossed was signed without fees, and a failing exchange then ended it](taker_signed_without_fees.md)
+- [A taker passed an order that was being replaced](taker_skips_replaced_order.md)
 - [A test's feed ended by itself](test_feed_ends_on_a_signal.md)
 - [A thread of a node could die alone](thread_dies_alone.md)
+- [A read that timed out ended the Python feed silently](timed_read_ends_feed.md)
+- [A timer fires early after an outage](timer_fires_early.md)
 - [An order on its way outlived `/cancel-after`](timer_misses_order_on_its_way.md)
 - [`/cancel-after` left the orders on a second exchange](timer_skips_second_exchange.md)
 - [`/cancel-after` was done for a timer that had already fired](timer_spent_on_arrival.md)
+- [One tiny bid ended every sale in its market](tiny_bid_blocks_sellers.md)
+- [A token is checked too late, and only once](token_small_slips.md)
+- [A power cut and a flipped bit silently dropped a lone replica's final blocks](torn_tail_hides_damage.md)
 - [An exchange's leader kept the lead though only traders could not reach it](traders_cannot_reach_leader.md)
+- [Paging trades by time lost most of them](trades_paging.md)
+- [Trials made a starved cluster's receipts late](trials_starve_first_proof.md)
+- [A triggered stop became the maker at a new leader](triggered_stop_becomes_maker.md)
 - [A trim ended a quote for good in a halt or after a new tick](trim_ends_quote.md)
 - [Each trim gave a quote its whole `fills` again](trim_exceeds_fills.md)
 - [A quote that was being trimmed came back after a cancel](trim_undoes_cancel.md)
 - [A forgotten `trust_disk` lost receipts when one disk failed](trust_disk_left_on.md)
 - [After `trust_disk`, one old disk undid all that was confirmed since](trust_disk_old_disk_returns.md)
 - [One flipped bit turned revocation off](trust_file_unchecked.md)
+- [A `trust-disk` that had ended still ended all orders](trust_outlasts_restart.md)
 - [A hung disk could hold every network thread](trust_read_in_poll.md)
 - [A folder was told that someone else had paid, when its own phrase had](twin_payment_called_anothers.md)
+- [A payment that the phrase had made was called refused](twin_payment_refused.md)
 - [Two devices' equal transfers became one](twin_transfers.md)
 - [Two members on backups, beside one that had hung, revived a cancelled order](two_backups_and_lagging_member.md)
 - [Two daemons both called quotes on the same funds done](two_exchanges_one_phrase.md)
 - [Preparing two moves stopped a group, and preparing all of them began the chain again](two_moves_prepared.md)
 - [Two devices replaced one order, and neither order was left](two_replaces_lose_order.md)
+- [A replacement that another folder had done was called refused](unasked_replace_called_refused.md)
 - [A replica took its group for unbroken before it had the group's log](unbroken_before_catching_up.md)
 - [History called an unpaid exit final](unclaimed_exit_final.md)
 - [Waiting exits had no time](undated_rows.md)
@@ -449,12 +644,19 @@ These are in the order of their files' names.
 - [An exchange closed a connection that had about 4,500 unread cancels](unread_cancels_close_stream.md)
 - [A quote moved before its call was saved, so the repeat sold again](unsaved_move_sells_twice.md)
 - [A folder cannot name an order that it never saw open](unseen_order_unnamed.md)
+- [Ledger replicas that were added and not started stopped wallets](unstarted_ledgers_stop_wallets.md)
+- [A power cut just after a restore lost a receipt with all sequencers](unsynced_restore.md)
 - [`cluster up` hung on an old cluster with a maker](up_waits_for_maker.md)
 - [Sequencers that an earlier release had rebuilt did not start after the upgrade](upgrade_after_rebuild.md)
 - [Unreleased changes kept the data of beddc04 from opening](upgrade_from_beddc04.md)
 - [After an upgrade, history listed deposits after what spent them](upgraded_history_order.md)
+- [An order of 0.4.0 loses its fees](upgraded_order_loses_fees.md)
+- [A pasted view key leaks to the shell](view_key_terminal.md)
+- [A view key adopted strangers' accounts](viewer_adopts_strangers.md)
+- [A view key gives some old rows a wrong time](viewer_misdates_old_rows.md)
 - [A command that waited for a stalled daemon placed its order after a cancel of all](waiting_command_outlives_cancel.md)
 - [A waiting withdrawal kept all of a wallet's funds from other commands](waiting_withdrawal_holds_all.md)
+- [A waking daemon placed an order after its feed had closed](waking_daemon_passes_closed_feed.md)
 - [Wallets that beddc04 saved did not open](wallet_layout_without_version.md)
 - [Four small wrong answers of wallet commands](wallet_reports_what_it_did.md)
 - [Three small faults of wallet commands](wallet_says_too_much_or_little.md)
@@ -464,6 +666,8 @@ These are in the order of their files' names.
 - [`--without` let a move cost a group its majority](without_stops_healthy_member.md)
 - [A daemon that had been frozen said `up_to_date` before it had caught up](woken_daemon_says_up_to_date.md)
 - [A daemon that woke showed an old price](woken_daemon_shows_old_price.md)
+- [A replica that hung through a `trust-disk` kept its state under the new log](woken_ledger_forks_chain.md)
 - [A prover escaped its bar by taking a new name](wrong_proof_under_new_name.md)
 - [Sequencers on a young backup took trades though they had lost receipts](young_backup_lacks_receipt.md)
 - [An offer that named the zero nullifier was taken, and then called someone else's](zero_offer.md)
+- [A zeroed page in the archive panics every command](zeroed_page_panics_wallet.md)

@@ -1,0 +1,9 @@
+# A daemon refuses to spend a deposit that it called usable
+
+A model found it on real processes, in 0.5.0. Open, and no fix has been tried.
+
+**How it showed.** After a gateway's restart, `/fund` succeeded, and the next order was refused for lack of funds.
+
+**Cause, traced by reading.** The call returns without telling the desk of the deposit. It relies on the catch-up at each block, which had missed it.
+
+**Test.** `tests/repro/funded_daemon_refuses_order.py`, which is expected to fail.

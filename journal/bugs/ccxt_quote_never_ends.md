@@ -8,6 +8,6 @@ A model found it on real processes, in 0.5.0.
 
 **Fix.** It takes its open orders from the list that has no quotes. The API does not mark a quote that has ended, so one may still be told as an ended order after a reconnection.
 
-**Test.** `tests/repro/ccxt_quote_never_ends.py` and `tests/repro/watched_quote_stays_open.py`.
+**Test.** `tests/repro/ccxt_quote_never_ends.py`.
 
 **Cost.** Each connection reads two lists.

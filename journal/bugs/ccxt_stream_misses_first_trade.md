@@ -8,6 +8,6 @@ A model found it on real processes, in 0.5.0.
 
 **Fix.** A stream starts when its feed opens, which it does first, and publishes all that the feed brings. The bot's own orders, edits and cancels wait for that moment.
 
-**Test.** `tests/repro/ccxt_stream_misses_first_trade.py` and `tests/repro/watch_misses_first_order.py`.
+**Test.** `tests/repro/ccxt_stream_misses_first_trade.py`.
 
 **Cost.** A call that is made while a stream first starts waits for one handshake.

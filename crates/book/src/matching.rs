@@ -79,9 +79,24 @@ impl Book {
         let Some(queue) = self.queues.get_mut(&pair) else { return false };
         let Some(&first) = queue.waiting.values().next() else { return false };
         queue.is_overdue = false;
-        let has_moved = self.serve(pair, first, first);
+        let has_moved = self.serve(pair, first, first) || self.serve_hurried(pair);
         if !has_moved {
             self.blocked.insert(pair);
+        }
+        has_moved
+    }
+
+    /// Lets the hurried orders pass a line that stands still. Returns whether any did.
+    fn serve_hurried(&mut self, pair: Pair) -> bool {
+        if !std::mem::take(&mut self.queue_of(pair).has_stalled) {
+            return false;
+        }
+        let mut has_moved = false;
+        for id in Vec::from_iter(self.queues[&pair].waiting.values().copied()) {
+            if self.is_hurried(&self.orders[&id]) {
+                has_moved |= self.serve(pair, id, id);
+                self.stage_marked();
+            }
         }
         has_moved
     }

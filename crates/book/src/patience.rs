@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use veil_market::{Pair, RowId, Time};
+use veil_protocol::Fee;
 
 use crate::book::{Alarm, Book};
 use crate::order::Order;
@@ -53,8 +54,19 @@ impl Book {
             self.charge_stops(pair, last_tick);
             self.unmatched.insert(pair);
         }
+        for pair in &self.blocked {
+            self.queues.get_mut(pair).into_iter().for_each(|queue| queue.has_stalled = true);
+        }
         self.unmatched.append(&mut self.blocked);
         self.keep_ticking();
+    }
+
+    /// Whether an order with no fees must enter now, even out of turn. It can take nothing from anyone.
+    /// Its desk soon reports it as open, and would then no longer sign it again if it turned out to cross.
+    pub(crate) fn is_hurried(&self, order: &Order) -> bool {
+        order.ticket.max_fee == Fee::ZERO
+            && order.is_confirmed()
+            && order.staged_at + SHORT_WAIT <= self.watch.reading
     }
 
     /// Whether the market's `first` waiting order has waited all that it may.

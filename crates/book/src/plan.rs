@@ -85,8 +85,9 @@ impl View {
 impl Book {
     /// The taker's plan, if no verdict that is still to come can change it.
     pub(crate) fn certain_plan(&self, taker: &Order) -> Option<Plan> {
-        let waits =
-            taker.ticket.order.kind != Kind::PostOnly && self.hindrance(taker.pair()).is_none();
+        let waits = taker.ticket.order.kind != Kind::PostOnly
+            && self.hindrance(taker.pair()).is_none()
+            && !self.is_hurried(taker);
         let walk = |view| self.walk(taker, view, waits);
         let plan = match taker.unconfirmed {
             // Only an order that enters again can find a match ahead of it that may be false.

@@ -114,6 +114,8 @@ pub struct Queue {
     pub long_wait: Option<Duration>,
     /// Whether the first waiting order still waits for an absent one, and is out of patience.
     pub is_overdue: bool,
+    /// Whether its line has stood still at a tick, and has not been searched for hurried orders since.
+    pub has_stalled: bool,
     pub stops: [BTreeSet<Listing>; 2],
     /// The prices that were last given out.
     pub shown: Prices,
@@ -160,6 +162,7 @@ impl Queue {
             absent: Default::default(),
             long_wait: None,
             is_overdue: false,
+            has_stalled: false,
             stops: Default::default(),
             shown: Prices::default(),
             is_unshown: false,

@@ -224,6 +224,23 @@ fn no_taker_waits_for_a_price_that_only_flashed_up() {
 }
 
 #[test]
+fn an_order_with_no_fees_enters_soon_even_behind_a_taker_that_waits() {
+    for (is_behind, price) in [(false, 10), (true, 10), (true, 50)] {
+        let mut scene = market(quote);
+        scene.elect(1);
+        if is_behind {
+            scene.place(scene.taker(TAKER, Buy, 1, 99));
+        }
+        let bid = scene.limit(80, Buy, 1, price);
+        scene.place(Ticket { fee_budget: 0, max_fee: Fee::ZERO, ..bid });
+        pass(&mut scene, 250);
+        assert_eq!(scene.rested().contains(&(80, 0)), price == 10);
+        assert_eq!(scene.cause(80), (price == 50).then_some(Cause::WouldTake));
+        assert_eq!(paid_by(&scene, TAKER), None);
+    }
+}
+
+#[test]
 fn a_leaders_own_pause_uses_up_nobodys_time() {
     let mut scene = market(quote);
     scene.elect(1);

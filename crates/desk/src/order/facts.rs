@@ -209,7 +209,11 @@ impl Order {
     pub fn has_outlasted_row(&self) -> bool {
         use Cause::{BelowLeast, Dust, Expired, Filled, Indivisible, OutOfSteps};
         let cause = self.end.filter(|end| !end.was_barred).and_then(|end| end.cause);
-        matches!(cause, Some(Filled | Expired | OutOfSteps | Dust | Indivisible | BelowLeast))
+        // An exchange ends a row that was stated too late to its new leader.
+        let was_late = cause == Some(Cause::Disconnected) && self.wanted.guard.is_none();
+        let has_run_out =
+            matches!(cause, Some(Filled | Expired | OutOfSteps | Dust | Indivisible | BelowLeast));
+        (has_run_out || was_late)
             && self.is_being_set()
             && !self.is_given_up()
             && self.left() > 0

@@ -73,12 +73,13 @@ impl Book {
     pub(crate) fn is_out_of_patience(&mut self, pair: Pair, first: RowId) -> bool {
         let now = self.watch.reading;
         let order = &self.orders[&first];
-        if now < self.watch.restating_until.max(order.staged_at + SHORT_WAIT) {
+        let due = self.watch.restating_until.max(order.staged_at + SHORT_WAIT);
+        if now < due {
             return false;
         }
         let queue = self.queue_of(pair);
         queue.long_wait.take_if(|began| *began + LONG_WAIT_PERIOD <= now);
-        queue.is_overdue = *queue.long_wait.get_or_insert(now) + LONG_WAIT <= now;
+        queue.is_overdue = due.min(*queue.long_wait.get_or_insert(now)) + LONG_WAIT <= now;
         queue.is_overdue
     }
 

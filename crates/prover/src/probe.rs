@@ -23,7 +23,9 @@ pub(crate) async fn repeat(worker: &Worker, mut pause: Duration) {
 
 /// Returns the time until the next probe is due.
 pub(crate) async fn once(worker: &Worker) -> Duration {
-    let is_slow = worker.needs_probe() && share().await.is_some_and(|it| worker.note_probe(it));
+    // A simulator's clock stands still while a thread computes.
+    let is_due = worker.needs_probe() && !veil_host::is_simulated();
+    let is_slow = is_due && share().await.is_some_and(|it| worker.note_probe(it));
     if is_slow { PAUSE_WHILE_SLOW } else { PAUSE }
 }
 

@@ -61,6 +61,7 @@ These are in the order of their files' names.
 - [Sequencers on an old backup emptied the book](behind_sequencers_end_orders.md)
 - [A daemon's book lacked a quote that had just been confirmed](book_lags_a_quote.md)
 - [A daemon that was paused for under half a second passed the fence](briefly_paused_daemon.md)
+- [A refused withdrawal is paid after a rebuild](broken_bar_is_paid.md)
 - [A broken fill vanishes from its wallet](broken_fill_vanishes.md)
 - [A transfer that was broken off made the leader keep all its log](broken_off_transfer_keeps_log.md)
 - [A burst through exchanges stops all fills](burst_stops_fills.md)
@@ -360,6 +361,7 @@ These are in the order of their files' names.
 - [After an upgrade from 0.3.0, `/fills` lacked the earlier fills](old_fills_unnumbered.md)
 - [A cluster from before a new data key overwrote the backup](old_key_overwrites_backup.md)
 - [Replaced receipt keys could take the whole bond](old_keys_drain.md)
+- [A refusal by 0.5.0 binds only its own folder](old_refusal_binds_one_folder.md)
 - [Another folder placed an order again under a request id from before the upgrade](old_request_id_placed_again.md)
 - [Before an upgrade, sequencers ignored proof of a lost receipt](old_rules_ignore_lost_receipt.md)
 - [Sequencers on old disks overwrote the only backup](old_sequencers_overwrite_backup.md)
@@ -369,6 +371,7 @@ These are in the order of their files' names.
 - [One member on a copy ended every order](one_copy_ends_orders.md)
 - [One trader can fill an exchange's share of the order table](one_trader_fills_table.md)
 - [`replace` says that an open order has ended](open_order_called_ended.md)
+- [An order was reported as open, and then ended while it waited to enter](open_order_dies_in_line.md)
 - [Seeds of the order path's simulation that failed](order-seeds-fail.md)
 - [An order traded after its exchange's gateway had called the match spent, invalid or expired](order_ended_by_lying_gateway.md)
 - [An order with no limit on fills ends after 64](order_ends_after_64_fills.md)
@@ -554,7 +557,9 @@ These are in the order of their files' names.
 - [Fills on a second exchange never reached the record](second_exchange_fills.md)
 - [A second exit floods the inbox, and fails](second_exit_floods.md)
 - [Opening a feed hid a price change from other feeds](second_feed_hides_price.md)
+- [A second restart makes sequencers forget a restore](second_restart_forgets_restore.md)
 - [A leading sequencer that alone had lost a link kept the lead](sequencer_leader_cut_off.md)
+- [A new setting was lost when its daemon was late for a new leader](setting_after_outage_is_lost.md)
 - [A repeated setting was `done` though it never took effect](setting_taken_for_old_quote.md)
 - [Other work on the provers' cores made every receipt late](shared_cores_make_receipts_late.md)
 - [Moving bid and ask past each other could lose the bid](shift_meets_own_quote.md)
@@ -651,6 +656,7 @@ These are in the order of their files' names.
 - [Unreleased changes kept the data of beddc04 from opening](upgrade_from_beddc04.md)
 - [After an upgrade, history listed deposits after what spent them](upgraded_history_order.md)
 - [An order of 0.4.0 loses its fees](upgraded_order_loses_fees.md)
+- [A withdrawal that 0.5.0 left unknown is still paid twice](upgraded_standby_withdraws_twice.md)
 - [A pasted view key leaks to the shell](view_key_terminal.md)
 - [A view key adopted strangers' accounts](viewer_adopts_strangers.md)
 - [A view key gives some old rows a wrong time](viewer_misdates_old_rows.md)

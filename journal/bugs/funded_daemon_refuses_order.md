@@ -1,6 +1,6 @@
 # A daemon refuses to spend a deposit that it called usable
 
-A model found it on real processes, in 0.5.0. Open, and no fix has been tried.
+A model found it on real processes, in 0.5.0. Open. A fix that tells the desk was drafted, and has not been merged.
 
 **How it showed.** After a gateway's restart, `/fund` succeeded, and the next order was refused for lack of funds.
 

@@ -11,3 +11,5 @@
 **Tests.** The script.
 
 **What remains.** A disk that has hung for under 10 s does not make the command refuse.
+
+**What the first version broke.** A model found that the command no longer counted a newcomer that lacked only its vote, and so refused a removal that would give it one. It counts again.

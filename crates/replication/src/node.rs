@@ -22,6 +22,7 @@ use crate::peers::Peer;
 use crate::proposal::Proposer;
 use crate::roster::Roster;
 use crate::silence::Silence;
+use crate::status::A_VOTE;
 use crate::survey::{Condition, Report};
 use crate::types::{Ballot, Position, Types};
 use crate::wire::Frame;
@@ -214,9 +215,7 @@ impl Node {
         let logged = self.membership();
         let voters = if logged.outgoing.is_empty() { logged.voters } else { logged.outgoing };
         if !voters.has(self.config.member) {
-            return Some(
-                "a vote, which new members get in pairs; start the others that were added".into(),
-            );
+            return Some(A_VOTE.into());
         }
         self.ailment()
     }

@@ -10,6 +10,8 @@ use crate::wire::Frame;
 use crate::wire::proto::replication_client::ReplicationClient;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
+pub(crate) const A_VOTE: &str =
+    "a vote, which new members get in pairs; start the others that were added";
 
 /// Who leads, as far as this replica knows.
 #[derive(
@@ -59,6 +61,11 @@ impl Status {
     /// Whether the replica votes and keeps up now, which is what its `/ready` says.
     pub fn is_ready(&self) -> bool {
         self.clone().readiness().is_ok()
+    }
+
+    /// Whether it is ready, or lacks only its vote.
+    pub fn could_vote(&self) -> bool {
+        self.leadership.ready && self.waiting_for.as_deref().is_none_or(|need| need == A_VOTE)
     }
 
     pub(crate) fn readiness(self) -> Result<(), String> {

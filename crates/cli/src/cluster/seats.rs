@@ -143,7 +143,7 @@ pub(super) async fn ensure_majority(rest: &ClusterDir, role: Role) -> anyhow::Re
     loop {
         let statuses =
             join_all(urls.iter().map(|url| veil_replication::status_of(url, &admin))).await;
-        let ready = statuses.iter().flatten().filter(|status| status.is_ready());
+        let ready = statuses.iter().flatten().filter(|status| status.could_vote());
         // Members that have never started do not vote.
         let voters = ready.clone().filter_map(|status| status.voters).max().unwrap_or(usize::MAX);
         let (ready, voters) = (ready.count(), voters.min(urls.len()));

@@ -170,7 +170,11 @@ impl Book {
             return;
         }
         let Some(filed @ (weight, until)) = absence.weight(self.watch.reading) else {
-            return self.change(id, |order| order.is_late = order.is_unstated_quote());
+            // A row that was signed in this term is for a call that may still be waiting.
+            let began = self.term().map(|term| term.began);
+            return self.change(id, |order| {
+                order.is_late = order.is_unstated_quote() && Some(order.ticket.as_of) < began
+            });
         };
         self.queue_of(pair).absent[side][weight as usize].insert(listing);
         self.watch.deadlines.insert((until, id));

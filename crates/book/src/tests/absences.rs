@@ -241,6 +241,15 @@ fn an_order_with_no_fees_enters_soon_even_behind_a_taker_that_waits() {
 }
 
 #[test]
+fn a_quote_that_was_signed_anew_in_this_term_may_be_stated_late() {
+    let mut scene = market(quote);
+    scene.place(replacing(1, scene.quote(2, Sell, 20, 4)));
+    pass(&mut scene, 6000);
+    scene.send(trader(1), ToExchange::Set(scene.setting(2, 1, 10, 9)));
+    assert_eq!(scene.prices()[1], Some(10));
+}
+
+#[test]
 fn a_leaders_own_pause_uses_up_nobodys_time() {
     let mut scene = market(quote);
     scene.elect(1);

@@ -85,6 +85,10 @@ impl Wallet {
         if refusal.retry_after_ms().is_some() {
             return unbarred;
         }
+        // The last fee must be left for a withdrawal that has no id.
+        if matches!(refusal, Error::NoFeeTokens | Error::FeesSetAside) {
+            return unbarred;
+        }
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
         let keys = NoteKeys::new(rollup.key_kind(), blank);
         let empty = OwnedNote::plain(keys, Nullifier(rand::random()), Balances::EMPTY);

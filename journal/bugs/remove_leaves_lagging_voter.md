@@ -12,4 +12,4 @@
 
 **What remains.** A disk that has hung for under 10 s does not make the command refuse.
 
-**What the first version broke.** A model found that the command no longer counted a newcomer that lacked only its vote, and so refused a removal that would give it one. It counts again.
+**What the first version broke.** A model found that the command no longer counted a newcomer that lacked only its vote. It counts again. As in 0.5.0, the leader still refuses to remove its last voter before the newcomer has that vote.

@@ -81,6 +81,7 @@ These are in the order of their files' names.
 - [A few cancels froze the daemon while the wallet's disk hung](cancels_hang_daemon.md)
 - [The asyncio CCXT class kept its first token](ccxt_async_keeps_old_token.md)
 - [A cancel by `clientOrderId` missed an order that was waiting](ccxt_cancel_misses_waiting_order.md)
+- [A busy CCXT bot has no balance while an unrelated exchange is down](ccxt_crowded_has_no_balance.md)
 - [The CCXT client gave stale balances and trades as current](ccxt_hides_stale_reads.md)
 - [One exchange's outage stops CCXT bots in every market](ccxt_needs_every_exchange.md)
 - [`watch_orders` listed a quote and never told of its end](ccxt_quote_never_ends.md)
@@ -284,6 +285,7 @@ These are in the order of their files' names.
 - [A gateway could take the time out of an offer](lapsed_offer.md)
 - [A taker pays a move for an offer that only the clock has ended](lapsed_offer_costs_taker.md)
 - [Removing a sequencer removed the last builder](last_builder_removed_with_sequencer.md)
+- [A refusal spent a wallet's last fee](last_fee_burnt_by_refusal.md)
 - [A restored wallet called late actions final](late_after_restore.md)
 - [A wait for a larger bond is reported as a backlog](late_batch_waits_for_bond.md)
 - [A rollback that was noticed late lifted a halt](late_gateway_lifts_halt.md)
@@ -481,6 +483,7 @@ These are in the order of their files' names.
 - [A removed gateway stayed connected after a failed rotation](removed_gateway_stays.md)
 - [An exchange went on calling a removed gateway after `rotate-key authority`](removed_gateway_under_new_authority.md)
 - [A setting that had sold was `refused` at a daemon that had restarted on another exchange](repeat_asks_other_exchange.md)
+- [A repeated transfer names a wallet's unused accounts](repeat_names_unused_accounts.md)
 - [After a crash, the repeat of a quotes call is `unknown` while an exchange that was never used is down](repeat_needs_unused_exchange.md)
 - [A repeated cancel of all ends later orders](repeated_cancel_all_sweeps_again.md)
 - [A repeated request wrote a mandate with other terms](repeated_mandate_has_other_terms.md)

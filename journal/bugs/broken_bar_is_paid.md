@@ -6,4 +6,4 @@ A model found it on real processes, as a gap in [an earlier fix](refused_withdra
 
 **Cause, traced by reading.** A saved refusal never checks that its bar stands.
 
-**Test.** The repository has none yet.
+**Test.** `tests/repro/broken_bar_is_paid.py`, which is expected to fail.

@@ -6,4 +6,4 @@ A model found it on real processes, as a gap in [an earlier fix](refused_withdra
 
 **Cause, traced by reading.** The wallet takes every saved refusal for barred, but 0.5.0 made no bars.
 
-**Test.** The repository has none yet.
+**Test.** `tests/repro/old_refusal_binds_one_folder.py`, which is expected to fail.

@@ -6,4 +6,4 @@ A model found it on real processes, as a gap in [an earlier fix](resume_ignores_
 
 **Cause, traced by reading.** The election gives the log a later term than the memo's last applied entry, so the log no longer seems to lack that entry.
 
-**Test.** The repository has none yet.
+**Test.** `tests/repro/second_restart_forgets_restore.py`, which is expected to fail.

@@ -6,4 +6,4 @@ A model found it on real processes, as a gap in [an earlier fix](standby_withdra
 
 **Cause, traced by reading.** The saved withdrawal spends no earmark, and the wallet sends it again without looking for its id.
 
-**Test.** The repository has none yet.
+**Test.** `tests/repro/upgraded_standby_withdraws_twice.py`, which is expected to fail.

@@ -153,8 +153,9 @@ impl Wallet {
                 };
                 (calls_by(Some(account)).map(with_gas), vec![account])
             } else {
-                // The accounts have changed since the shares were fixed.
-                (Err(Error::BegunElsewhere), all.clone())
+                // The accounts have changed since the shares were fixed. Searching all of them
+                // would show the replicas the unused ones.
+                (Err(Error::BegunElsewhere), Vec::new())
             };
         let calls = if register.is_barred() { Err(Error::RefusedElsewhere) } else { calls };
         let sent = self.transact_once(view, calls, &suspects).await;

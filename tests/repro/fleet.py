@@ -1,6 +1,5 @@
 """A cluster as docs/deployment.md makes it: `cluster init`, then one `veil node` for each folder, each on its own loopback address."""
 
-import contextlib
 import random
 import re
 import urllib.error
@@ -107,12 +106,7 @@ class Fleet(Cluster):
 
     def cut_power(self, *names):
         """Kills the nodes, and erases the memos that they keep in their machines' memory."""
-        files = []
-        for name in names:
-            for link in Path(f"/proc/{self.running[name].pid}/fd").glob("*"):
-                # The node may close a file meanwhile, but never its memo.
-                with contextlib.suppress(FileNotFoundError):
-                    files.append(os.readlink(link))
+        files = [it for name in names for it in open_files(self.running[name].pid)]
         memos = [it for it in files if MEMO.fullmatch(it)]
         self.kill(*names)
         for memo in memos:

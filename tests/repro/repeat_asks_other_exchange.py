@@ -11,7 +11,8 @@ CONTROL = "control" in sys.argv
 
 def crash_and_repeat(maker, taker, one, two, key):
     bot = Daemon(maker, "--exchange", one[key])
-    until(lambda: not bot.quote(ask(2100), must=False).refusals, "quote")
+    # The next price is within this limit, so it stands although the daemon hears nothing.
+    until(lambda: not bot.quote(ask(1900), must=False).refusals, "quote")
     with deaf(bot, one):
         call = bot.send("POST", "/quotes", {"request_id": key, "set": [ask(2000)]})
         until(lambda: taker("book", "ETH/USDC")["ask"] == "2000", "setting")

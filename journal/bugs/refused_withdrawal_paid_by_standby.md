@@ -9,6 +9,6 @@ A model showed it. [An earlier entry](known-8-copied-folder.md) had left it open
 **Fix.** The wallet says `refused` for a named withdrawal, offer, transfer or deposit only once it has [barred the id](../paying-once.md) where a payment would take effect. If it cannot, the outcome is
 `failed`, or `unknown` if another folder may be paying.
 
-**Tests.** `tests/repro/refused_withdrawal_paid_by_standby.py` and `refusal_binds_one_folder.py`.
+**Tests.** `tests/repro/refused_withdrawal_paid_by_standby.py` and `refused_payment_binds_one_folder.py`.
 
 **Cost.** A refused withdrawal or offer with an id pays for one move. A named withdrawal from a wallet with no FEE is now `failed`, and so is a withdrawal or an offer that meets a cause which passes.

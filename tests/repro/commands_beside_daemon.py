@@ -3,6 +3,7 @@
 import fcntl
 
 from lib import *
+from lib import signal_child
 
 
 def scenario():
@@ -17,7 +18,7 @@ def scenario():
             quoted = bot.quote(ask(2002))["results"][0]["id"]
         until(lambda: any(news["id"] == typed for news in feed.of("order")), "news of the order")
 
-        bot.child.send_signal(signal.SIGSTOP)
+        signal_child(bot.child, signal.SIGSTOP)
         try:
             ended = maker("cancel", "--all")["ended_orders"]
             check(not watcher("book", "ETH/USDC")["ask"], "an order outlasted the cancel")

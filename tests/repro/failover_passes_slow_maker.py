@@ -7,6 +7,7 @@ new leader, and for 1.5 s more. Meanwhile another trader sells with a limit of 1
 
 from concurrent.futures import ThreadPoolExecutor
 
+from lib import signal_child
 from orders_market import *
 
 
@@ -21,7 +22,7 @@ def scenario():
 
         leader = c.leader("exchange")
         if not CONTROL:
-            maker.child.send_signal(signal.SIGSTOP)
+            signal_child(maker.child, signal.SIGSTOP)
         c.kill(leader)
         if not CONTROL:
             until(lambda: book(low)[0] == "1500", "new leader", 10)

@@ -1,6 +1,7 @@
 """A served wallet retries a sync that failed, takes the second answer for success, and announces a fill that is not on its disk."""
 
 from faulty import *
+from lib import signal_child
 
 
 def scenario():
@@ -19,7 +20,7 @@ def scenario():
                 daemon.quote(ask(2000, 3))
                 time.sleep(2)
                 if not CONTROL:
-                    daemon.child.send_signal(signal.SIGSTOP)
+                    signal_child(daemon.child, signal.SIGSTOP)
                     sh("sync", "--file-system", volume.path)
                     sh("fstrim", volume.path)
                     pool.fill()

@@ -3,6 +3,7 @@
 import random
 
 from lib import *
+from lib import signal_child
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -17,7 +18,7 @@ def scenario():
         def hiccup():
             time.sleep(random.random() / 30)
             if not CONTROL:
-                watcher.child.send_signal(signal.SIGSTOP)
+                signal_child(watcher.child, signal.SIGSTOP)
                 time.sleep(0.15)
                 watcher.child.send_signal(signal.SIGCONT)
 

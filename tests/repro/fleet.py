@@ -7,6 +7,7 @@ import urllib.request
 
 import lib
 from lib import *
+from lib import signal_child
 
 OLD = os.environ.get("VEIL_OLD")
 CONTROL = "control" in sys.argv[1:]
@@ -97,7 +98,7 @@ class Fleet(Cluster):
 
     def stop(self, *names, how=signal.SIGTERM):
         for name in names:
-            self.running[name].send_signal(how)
+            signal_child(self.running[name], how)
         for name in names:
             self.running[name].wait(30)
 
@@ -114,7 +115,7 @@ class Fleet(Cluster):
 
     def signal(self, how, *names):
         for name in names:
-            self.running[name].send_signal(how)
+            signal_child(self.running[name], how)
 
     def named(self, role):
         return [name for name in self.running if name.startswith(role)]

@@ -3,6 +3,7 @@
 from datetime import datetime
 
 from lib import *
+from lib import signal_child
 
 CONTROL = sys.argv[1:] == ["control"]  # It is killed and started again instead.
 QUOTES, FROZEN_S = 40, 20
@@ -14,7 +15,7 @@ def scenario():
         daemon = Daemon(maker)
         daemon.quote(*(ask(2000, name=f"ask-{n}") for n in range(QUOTES)))
         c.accepting()
-        daemon.child.send_signal(signal.SIGKILL if CONTROL else signal.SIGSTOP)
+        signal_child(daemon.child, signal.SIGKILL if CONTROL else signal.SIGSTOP)
         if taker("buy", QUOTES, "ETH/USDC", "--price", 2000)["filled"] != str(QUOTES):
             raise Broken("the taker did not buy all")
         made_by = time.time()

@@ -1,6 +1,7 @@
 """A replica is moved while its old machine is away, which then wakes. It must stop, as docs/internals/replication.md says. In the control it wakes before its certificate is revoked."""
 
 from fleet import *
+from lib import signal_child
 
 ROLE = next((it for it in sys.argv[1:] if it in ("ledger", "exchange")), "sequencer")
 
@@ -10,7 +11,7 @@ def scenario():
         name = f"{ROLE}-0"
         c.ready(*c.running)
         old, home = c.running[name], c.home
-        old.send_signal(signal.SIGSTOP)
+        signal_child(old, signal.SIGSTOP)
         if CONTROL:
             c.leader(ROLE), c.stall(True)
         veil("cluster", "replace", "--dir", c.dir, name, c.host())

@@ -4,6 +4,7 @@ A maker's daemon is 3 s late for the new leader, so the order waits in line, sig
 `control` does not pause the maker.
 """
 
+from lib import signal_child
 from orders_market import *
 
 
@@ -14,7 +15,7 @@ def scenario():
         maker.quote(ask(2000))
         leader = c.leader("exchange")
         if not CONTROL:
-            maker.child.send_signal(signal.SIGSTOP)
+            signal_child(maker.child, signal.SIGSTOP)
         c.kill(leader)
         threading.Timer(3, maker.child.send_signal, [signal.SIGCONT]).start()
         time.sleep(0.5)

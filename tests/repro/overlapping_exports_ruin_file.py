@@ -3,6 +3,7 @@
 from contextlib import suppress
 
 from fleet import *
+from lib import signal_child
 
 
 def slow_link(url):
@@ -41,7 +42,7 @@ def scenario():
             child = subprocess.Popen(line, env=ENV, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
             c.children.append(child)
             within(15, lambda: draft.exists() and has_size(draft.stat().st_size), 0.002)
-            child.send_signal(signal.SIGSTOP)
+            signal_child(child, signal.SIGSTOP)
             return child
 
         first = export_until(lambda size: size > half)

@@ -1,6 +1,7 @@
 """One request id gives one order, also if a folder is paused in mid-call while another repeats the request."""
 
 from lib import *
+from lib import signal_child
 
 CONTROL = sys.argv[1:] == ["control"]
 
@@ -31,7 +32,7 @@ def scenario():
                     raise Broken(older.message)
             link = first.send("POST", "/orders", order)
             time.sleep(delay)
-            first.child.send_signal(signal.SIGSTOP)
+            signal_child(first.child, signal.SIGSTOP)
             # This frees another note that fits the request.
             standby.post("/cancel", id=older["id"])
             c.blocks(1)

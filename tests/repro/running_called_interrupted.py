@@ -1,6 +1,7 @@
 """`balance` runs beside a `fund` that waits for the ledger. It must call that interrupted only once it has been killed."""
 
 from lib import *
+from lib import signal_child
 
 
 def scenario():
@@ -12,7 +13,7 @@ def scenario():
             while b"waiting for" not in (line := fund.stderr.readline()):
                 if not line:
                     raise Broken("`fund` ended without waiting")
-            fund.send_signal(signal.SIGSTOP)
+            signal_child(fund, signal.SIGSTOP)
             beside = wallet("balance")
             is_accused = beside["unfinished"] or "interrupted" in beside.err
             check(not is_accused, f"a {name} `fund` is called interrupted while it runs")

@@ -3,6 +3,7 @@
 The daemon is paused for 6 s, and the call arrives just before it wakes. `control` pauses it for 2 s.
 """
 
+from lib import signal_child
 from orders_market import *
 
 
@@ -11,7 +12,7 @@ def scenario():
         maker, taker = map(Daemon, c.funded(maker="100 ETH 10 FEE", taker="90000 USDC 9 FEE"))
         maker.quote(ask(2000, limit="1900"))
         leader = c.leader("exchange")
-        maker.child.send_signal(signal.SIGSTOP)
+        signal_child(maker.child, signal.SIGSTOP)
         c.kill(leader)
         time.sleep(2 if CONTROL else 6)
         call = maker.send(

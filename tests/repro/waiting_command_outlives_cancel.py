@@ -1,5 +1,6 @@
 """A `sell` waits for its folder's stalled daemon, while another device cancels all. It must place nothing afterwards. In the control nothing is cancelled, and it rests."""
 
+from lib import signal_child
 from patient import *
 
 CONTROL = sys.argv[1:] == ["control"]
@@ -18,7 +19,7 @@ def scenario():
         (maker,) = c.funded(maker="20 ETH 5 FEE")
         phone, bot = Daemon(maker.restored("phone")), Daemon(maker)
         c.accepting()
-        bot.child.send_signal(signal.SIGSTOP)
+        signal_child(bot.child, signal.SIGSTOP)
         selling = maker.spawn("sell", 1, "ETH/USDC", "--price", 2000)
         until(lambda: is_called(maker.dir), "visit", 30, 0.02)
         if not CONTROL:

@@ -1,6 +1,7 @@
 """A daemon that has been frozen does not call its fills or quotes `up_to_date` before it has caught up."""
 
 from lib import *
+from lib import signal_child
 from taking import take
 
 
@@ -12,7 +13,7 @@ def scenario():
             bot.quote(ask(2000))
             until(lambda: (it := bot.get("/fills"))["up_to_date"] and it["last"] == turn, "record")
             if "control" not in sys.argv:
-                bot.child.send_signal(signal.SIGSTOP)
+                signal_child(bot.child, signal.SIGSTOP)
             take(taker)
             time.sleep(4)
             calls = [bot.send("GET", path) for path in (f"/fills?after={turn}", "/quotes")]

@@ -241,9 +241,23 @@ impl Trader<'_> {
     }
 }
 
+/// A process runs on until one of its threads gets a core to take the signal on, which is time
+/// enough to answer a call. So this waits for `STOP` and `KILL` to take effect.
 pub fn send_signal(pid: u64, signal: &str) {
     let kill = format!("kill -{signal} {pid}");
     assert!(Command::new("sh").args(["-c", &kill]).status().unwrap().success());
+    let sent = Instant::now();
+    while matches!(signal, "STOP" | "KILL") && can_run(pid) {
+        assert!(sent.elapsed() < PATIENCE, "{kill} had no effect");
+        std::thread::sleep(Duration::from_millis(1));
+    }
+}
+
+/// Whether any thread is running or could wake up and run.
+fn can_run(pid: u64) -> bool {
+    let threads = std::fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+    let mut states = threads.flat_map(|it| std::fs::read_to_string(it.path().join("status")));
+    states.any(|it| it.contains("State:\tR") || it.contains("State:\tS"))
 }
 
 pub fn copy_dir(from: &Path, to: &Path) {

@@ -21,11 +21,17 @@ fn resting_order(cluster: &Cluster) -> (Trader<'_>, String, Trader<'_>) {
     (alice, phrase, mallory)
 }
 
+#[track_caller]
+fn sell_to_the_owner(mallory: &Trader) {
+    let sale = mallory.json("sell 0.1 ETH/USDC --price 100");
+    assert_eq!(sale["filled"], "0.1", "{sale}");
+}
+
 /// Lets the owner demand her funds while two fills that she cannot see are on their way to the ledger.
 /// Returns once the operator has taken in every demand.
 fn outrun(owner: &Trader, mallory: &Trader) {
     for _ in 0..2 {
-        mallory.json("sell 0.1 ETH/USDC --price 100");
+        sell_to_the_owner(mallory);
     }
     let cluster = owner.cluster;
     cluster.signal("prover-0", "STOP");
@@ -95,7 +101,7 @@ fn one_round_is_enough_for_a_maker_whose_quotes_were_filled_unseen() {
     alice.await_final();
     // Only the daemon hears of these, and its next quotes reach further than the first.
     for amount in ["0.8", "0.7", "0.6"] {
-        mallory.json("sell 0.1 ETH/USDC --price 100");
+        sell_to_the_owner(&mallory);
         bid(amount);
     }
     drop(daemon);

@@ -215,13 +215,13 @@ async fn write_export(ledger: &LedgerClient, path: &Path) -> anyhow::Result<Heig
 
 async fn import(file: &Path, config: &Path, output: Output) -> anyhow::Result<()> {
     let export = BufReader::new(File::open(file).map_err(durable::at(file))?);
-    let (NodeConfig::Ledger(replica), folder) = node::load(config)? else {
+    let (NodeConfig::Ledger(mut replica), folder) = node::load(config)? else {
         bail!("{} is not a ledger replica's; name one that is", config.display());
     };
     std::env::set_current_dir(folder)?;
-    let is_alone = replica.replication.is_alone();
+    replica.replication.roster_copy = Some(node::ROSTER_COPY.into());
     let imported = veil_ledger::import(replica, export).await.context("nothing was imported")?;
-    let Imported { before, after } = imported;
+    let Imported { before, after, is_alone } = imported;
     let next_step = match is_alone {
         true => "Start it.",
         false => {

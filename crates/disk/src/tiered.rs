@@ -2,13 +2,14 @@
 //!
 //! A part is copied, linked as `moved/NAME.OFFSET` beside the file, and only then made a hole in it.
 //! The file keeps its name and its length, and whoever reads it through [`read`] sees no change.
-//! The bytes at an offset must never change, other than to be mended.
+//! The bytes at an offset must never change, other than to be mended or after [`forget_past_ends`].
 
 use std::fs::{self, File};
 use std::io;
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::RwLock;
 
 use crate::durable::{self, at};
 use crate::uncached;
@@ -17,6 +18,9 @@ const LINKS: &str = "moved";
 /// A part is about a sixteenth of what lies before it, within these limits.
 const PART_BYTES_MIN: u64 = 64 << 10;
 const PART_BYTES_MAX: u64 = 64 << 20;
+
+/// Shared by moves, so that none that began before its file was deleted can leave a link behind.
+static MOVES: RwLock<()> = RwLock::new(());
 
 /// A range of a file that is moved as one.
 pub struct Part {
@@ -84,6 +88,23 @@ pub fn moved_parts(dir: &Path) -> io::Result<Vec<(String, Part)>> {
     Ok(parts)
 }
 
+/// Deletes what was moved from past the present ends of the files in `dir`, so that other bytes can
+/// be written there. That is every part of a file that has been deleted.
+pub fn forget_past_ends(dir: &Path) -> io::Result<()> {
+    let _no_move = MOVES.write();
+    for (name, part) in moved_parts(dir)? {
+        let path = dir.join(name);
+        let length = match fs::metadata(&path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => 0,
+            file => file.map_err(at(&path))?.len(),
+        };
+        if length < part.bytes.end {
+            part.take_back(&path, length)?;
+        }
+    }
+    Ok(())
+}
+
 /// Each part that `bytes` touch, and which of them it holds.
 fn parts(path: &Path, mut bytes: Range<u64>) -> impl Iterator<Item = (Part, Range<u64>)> {
     std::iter::from_fn(move || {
@@ -149,6 +170,10 @@ impl Part {
     ///
     /// `file` may have zeros for what was moved, if it has been copied without its holes.
     pub fn move_to(&self, dir: &Path, file: &File) -> io::Result<()> {
+        let _moving = MOVES.read();
+        if file.metadata()?.nlink() == 0 {
+            return Err(at(&self.link)(io::ErrorKind::NotFound.into()));
+        }
         let (earlier, mut bytes) = (self.copy()?, vec![0; self.bytes.clone().count()]);
         if let Some(copy) = &earlier {
             File::open(copy).and_then(|it| it.read_exact_at(&mut bytes, 0)).map_err(at(copy))?;
@@ -189,6 +214,22 @@ impl Part {
         holes::punch(file, &self.bytes)
     }
 
+    /// Returns its bytes before `end` to the file at `path`, and deletes its link and its copy.
+    fn take_back(&self, path: &Path, end: u64) -> io::Result<()> {
+        let Some(copy) = self.copy()? else { return Ok(()) };
+        if end > self.bytes.start {
+            let file = File::options().write(true).open(path).map_err(at(path))?;
+            let mut bytes = vec![0; (end - self.bytes.start) as usize];
+            read(&file, path, self.bytes.start, &mut bytes)?;
+            let written = file.write_all_at(&bytes, self.bytes.start);
+            written.and_then(|()| file.sync_data()).map_err(at(path))?;
+        }
+        durable::remove(&self.link)?;
+        // Its disk may be gone. A copy with no link is used again only if it holds the right bytes.
+        let _ = durable::remove(&copy);
+        Ok(())
+    }
+
     fn link_to(&self, copy: &Path) -> io::Result<()> {
         let new_link = self.link.with_file_name("link.tmp");
         durable::create_dir(new_link.parent().expect("a link is in a directory"))?;
@@ -225,8 +266,6 @@ mod holes {
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::os::unix::fs::MetadataExt;
-
     use super::*;
 
     struct Fixture {
@@ -294,6 +333,31 @@ mod tests {
         assert!(fixture.is_whole());
         fixture.move_all(0).unwrap();
         assert!(fixture.is_whole());
+    }
+
+    #[test]
+    fn a_file_that_is_cut_can_go_on_differently_once_its_later_parts_are_forgotten() {
+        let mut fixture = Fixture::new();
+        fixture.move_all(0).unwrap();
+        fixture.file.set_len(100_000).unwrap();
+        forget_past_ends(fixture.path.parent().unwrap()).unwrap();
+        fixture.bytes[100_000..].fill(7);
+        fixture.file.write_all_at(&fixture.bytes[100_000..], 100_000).unwrap();
+        assert!(fixture.is_whole());
+        fixture.move_all(0).unwrap();
+        assert!(fixture.is_whole());
+    }
+
+    #[test]
+    fn a_deleted_file_keeps_no_part_even_if_a_mover_still_has_it_open() {
+        let fixture = Fixture::new();
+        let dir = fixture.path.parent().unwrap();
+        Part::at(&fixture.path, 65_536).move_to(&fixture.others[0], &fixture.file).unwrap();
+        fs::remove_file(&fixture.path).unwrap();
+        forget_past_ends(dir).unwrap();
+        assert!(fixture.move_all(0).is_err());
+        assert!(moved_parts(dir).unwrap().is_empty());
+        assert_eq!(fs::read_dir(&fixture.others[0]).unwrap().count(), 0);
     }
 
     #[test]

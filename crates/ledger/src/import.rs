@@ -16,6 +16,8 @@ use crate::{Config, Error, archive, group_name};
 pub struct Imported {
     pub before: Height,
     pub after: Height,
+    /// Whether it knows of no other replica, and so goes on with no order from the operator.
+    pub is_alone: bool,
 }
 
 /// Why an import changed nothing.
@@ -53,22 +55,26 @@ pub async fn import(config: Config, export: impl Read) -> Result<Imported, Impor
     let amendment = Amendment::open(&config.replication, &group, machine).await;
     let amendment = amendment.map_err(Error::from)?;
     let amend = async {
-        let imported = replay(shared.ledger.write().as_mut().ok_or_else(not_restored)?, blocks)?;
-        if imported.after > imported.before {
+        let (before, after) =
+            replay(shared.ledger.write().as_mut().ok_or_else(not_restored)?, blocks)?;
+        if after > before {
             amendment.save().await.map_err(Error::from)?;
         }
-        Ok(imported)
+        Ok(Imported { before, after, is_alone: amendment.is_alone() })
     };
     let outcome = amend.await;
     amendment.close().await;
     outcome
 }
 
-fn replay(ledger: &mut Ledger, blocks: export::Reader<impl Read>) -> Result<Imported, ImportError> {
+fn replay(
+    ledger: &mut Ledger,
+    blocks: export::Reader<impl Read>,
+) -> Result<(Height, Height), ImportError> {
     let (before, head) = (ledger.archive().height(), ledger.head().header().height);
     for block in blocks {
         ledger.import(&block?)??;
     }
     ledger.end_import(head)?;
-    Ok(Imported { before, after: ledger.archive().height() })
+    Ok((before, ledger.archive().height()))
 }

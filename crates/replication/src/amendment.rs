@@ -1,15 +1,19 @@
 //! Changing a stopped member's state from outside its log, as when history is recovered from elsewhere.
 //!
 //! The result agrees with no other member's data. So an amended member answers no survey until the
-//! operator [trusts](crate::trust_disk) its disk, which it allows only beside empty ones.
+//! operator [trusts](crate::trust_disk) its disk, which it allows only beside empty ones. One that finds
+//! itself alone when it starts needs no order.
 
 use std::io;
 use std::time::SystemTime;
 
+use veil_rpc::Stage;
+
 use crate::disk::Disk;
 use crate::growth::Growth;
 use crate::log::READ_BYTES;
-use crate::membership::{Membership, Seats};
+use crate::membership::{Membership, Seating, Seats};
+use crate::roster::Roster;
 use crate::survey::next_reign;
 use crate::types::{Lineup, Position, to_entry};
 use crate::{Config, Error, StateMachine};
@@ -21,6 +25,7 @@ pub struct Amendment {
     disk: Disk,
     member: usize,
     founders: Seats,
+    is_alone: bool,
 }
 
 impl Amendment {
@@ -31,10 +36,13 @@ impl Amendment {
         machine: impl StateMachine,
     ) -> Result<Self, Error> {
         config.check()?;
+        // The settings may be from before the group was resized.
+        let members = Roster::open(config, group).await?.members.borrow().clone();
         let amendment = Self {
             disk: Disk::lock(config, group, machine)?,
             member: config.member,
-            founders: config.founders(),
+            founders: Seats::at(&members, Stage::is_staying),
+            is_alone: Seating::of(&members).taken.len() == 1,
         };
         match amendment.replay().await {
             Ok(()) => Ok(amendment),
@@ -45,9 +53,14 @@ impl Amendment {
         }
     }
 
+    /// Whether its settings and its folder name no other member.
+    pub fn is_alone(&self) -> bool {
+        self.is_alone
+    }
+
     async fn replay(&self) -> Result<(), Error> {
         let disk = &self.disk;
-        disk.open(self.founders.len() == 1)
+        disk.open(self.is_alone)
             .await?
             .map_err(|_| Error::Damaged("its log or its snapshot".into()))?;
         let (log, end) = (disk.log()?, disk.last().index + 1);
@@ -65,14 +78,17 @@ impl Amendment {
     /// Makes the machine's state the member's own, in place of its log. It ranks above every copy of
     /// the group's earlier data.
     pub async fn save(&self) -> Result<(), Error> {
+        if !self.founders.has(self.member) {
+            return Err(Error::Removed);
+        }
         let disk = &self.disk;
         let unix_time = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let ballot = next_reign(disk.extent().ballot.unwrap_or_default(), self.member, unix_time);
         let last =
             Position { term: ballot.term, leader: self.member, index: disk.last().index + 1 };
         // First, so that no crash leaves a changed state that looks like an ordinary one.
-        // A lone member has nobody to disagree with, so it is never marked.
-        disk.set_amended(self.founders.len() > 1).await?;
+        // A member that seems alone is marked too, as its whole folder may be from before its group grew.
+        disk.set_amended(true).await?;
         disk.promise(ballot).await?;
         disk.mark_whole().await?;
         let (job, snapshots) = (disk.machine.snapshot().await?, disk.snapshots.clone());

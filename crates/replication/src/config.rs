@@ -138,11 +138,6 @@ impl Config {
         Seats::at(&self.roster(), Stage::is_staying)
     }
 
-    /// Whether these settings name no other member.
-    pub fn is_alone(&self) -> bool {
-        self.founders().len() == 1
-    }
-
     /// Notes that `member` is at `url` from now on.
     pub fn move_member(&mut self, member: usize, url: NodeUrl) {
         let old = std::mem::replace(&mut self.members[member], url);

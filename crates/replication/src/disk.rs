@@ -15,7 +15,7 @@ use crate::files::{blocking, remove_tree};
 use crate::log::{Extent, Log};
 use crate::machine_thread::MachineThread;
 use crate::membership::{Membership, Seats};
-use crate::snapshot::Snapshots;
+use crate::snapshot::{Manifest, Snapshots};
 use crate::survey::{Condition, next_reign, reign_of};
 use crate::timing::Timers;
 use crate::types::{Ballot, Lineup, Payload, Position};
@@ -120,6 +120,9 @@ impl Disk {
             return damaged(Damage::State, error);
         }
         self.claim.mark()?;
+        if seated && self.is_unused_lone_import(&log) {
+            self.set_amended(true).await?;
+        }
         self.use_log(log).await?;
         if self.dir.join(AMENDED).try_exists()? {
             return Ok(Ok(Condition::Amended));
@@ -131,6 +134,17 @@ impl Disk {
             (false, true) => Condition::Blank,
             (false, false) => Condition::Lost,
         }))
+    }
+
+    /// Release 0.5.0 did not mark an amendment whose settings named no other member. No leader makes
+    /// entries in the first term of a reign, which gives its snapshot away.
+    fn is_unused_lone_import(&self, log: &Log) -> bool {
+        self.snapshots.current().is_some_and(|snapshot| {
+            let Manifest { last, lineup, .. } = snapshot.manifest;
+            Some(last) > log.extent().last
+                && reign_of(last.term) > reign_of(last.term.saturating_sub(1))
+                && lineup.latest.members().len() == 1
+        })
     }
 
     async fn load_snapshot(&self) -> io::Result<()> {
@@ -176,6 +190,10 @@ impl Disk {
             let members = (Position::default(), Membership::of(self.founders).into());
             log.append_synced(vec![members]).await?;
         }
+        // An amendment or a received snapshot may be ahead of the log, whose next entry must follow it.
+        if let Some(last) = self.snapshots.last().filter(|last| Some(*last) > log.extent().last) {
+            log.start_after(last).await?;
+        }
         *self.log.lock() = Some(log.clone());
         log.set_membership(self.lineup().latest);
         Ok(())
@@ -216,6 +234,16 @@ impl Disk {
             return Ok(());
         }
         self.log()?.save_ballot(floor).await
+    }
+
+    /// For a member that is about to promise `ballot`. A later reign may fill the growing files
+    /// differently, so it keeps nothing of them that lies past its snapshot.
+    pub async fn prepare_for(&self, ballot: Ballot) -> io::Result<()> {
+        if reign_of(ballot.term) <= reign_of(self.extent().ballot.unwrap_or_default().term) {
+            return Ok(());
+        }
+        let snapshots = self.snapshots.clone();
+        blocking(move || snapshots.drop_tails()).await
     }
 
     /// Joins an era that another member has reached, if the log holds the command that began it.

@@ -7,7 +7,7 @@ use openraft::async_runtime::WatchReceiver;
 use tonic::Status;
 
 use crate::Error;
-use crate::node::Node;
+use crate::node::{Node, Standing};
 use crate::survey::reign_of;
 use crate::types::{Ballot, Position};
 
@@ -24,8 +24,10 @@ pub(crate) fn check_log(
 /// A snapshot does not name its entries, so only a member that joined in its reign can build on its own state.
 pub(crate) fn check_snapshot(node: &Node, last: Position) -> Result<(), Status> {
     let leader = Ballot { term: last.term, ..Ballot::default() };
-    let is_absentee = node.standing.lock().joined_reign < reign_of(last.term);
-    refuse_if(node, is_absentee && commit_before(node, leader).is_some())
+    let Standing { joined_reign, floor, .. } = *node.standing.lock();
+    // One that has yet to reach its floor may have staged part of an earlier leader's snapshot.
+    let has_state = floor.is_some() || commit_before(node, leader).is_some();
+    refuse_if(node, joined_reign < reign_of(last.term) && has_state)
 }
 
 /// Returns once a check has failed, and the next start is sure to discard the data.

@@ -53,6 +53,7 @@ impl<'a> Join<'a> {
     pub async fn start_raft(&self, mut damage: Option<Damage>) -> Result<&'a Raft, Error> {
         let Node { config, disk, growth, applied_index, .. } = self.node;
         self.listen_if_alone().await;
+        self.accept_amendment_if_alone().await?;
         let floor = loop {
             let answers = self.ask_all().await;
             // A group that stops as an era begins has its command in most logs, and applied in few.
@@ -96,6 +97,7 @@ impl<'a> Join<'a> {
         disk.log()?.note_syncs_in(self.node.memo.clone());
         disk.adopt_founders(floor.lineup.founders).await?;
         self.leave_blank(&floor).await?;
+        disk.prepare_for(floor.ballot).await?;
         disk.promise(floor.ballot).await?;
         self.regroup(&floor).await?;
         self.node.standing.lock().floor = Some(floor.last);
@@ -115,10 +117,24 @@ impl<'a> Join<'a> {
     /// A lone member whose memo does not vouch for its disk may have had its whole folder restored from
     /// before the group grew. The others then call it.
     async fn listen_if_alone(&self) {
-        let is_in_doubt = self.node.standing.lock().condition == Condition::Restarted;
+        let condition = self.node.standing.lock().condition;
+        let is_in_doubt = matches!(condition, Condition::Restarted | Condition::Amended);
         if is_in_doubt && self.node.others().is_empty() && self.node.config.roster_copy.is_some() {
             sleep(port::INTERVAL).await;
         }
+    }
+
+    /// A member that nobody has called, and whose machine remembers no other, has nobody to disagree with.
+    async fn accept_amendment_if_alone(&self) -> io::Result<()> {
+        let Node { disk, memo, roster, standing, is_surveying, .. } = self.node;
+        let _no_order_meanwhile = is_surveying.lock().await;
+        let remembered = memo.tenancy().unknown_to(&roster.members.borrow(), 0);
+        let is_amended = standing.lock().condition == Condition::Amended;
+        if is_amended && (self.node.others() | remembered).is_empty() {
+            disk.set_amended(false).await?;
+            standing.lock().condition = Condition::Restarted;
+        }
+        Ok(())
     }
 
     /// An empty member that has heard of entries must never again pass for one of a new group. After a

@@ -289,6 +289,8 @@ impl Replication for Service {
 
     async fn read_excerpt(&self, request: Request<Frame>) -> Answer {
         let excerpt = from_admin(&request).or_else(|_| self.open(&request))?;
+        // Until it has rejoined, its files may be of a history that the group has given up.
+        self.raft()?;
         let snapshots = self.node.disk.snapshots.clone();
         answer(&blocking(move || snapshots.excerpt(&excerpt)).await?)
     }

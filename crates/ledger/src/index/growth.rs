@@ -13,7 +13,9 @@ use veil_protocol::{DEADLINE_BLOCKS, Digest, Frontier, RollupState};
 use super::{Index, Tally};
 use crate::archive::{Archive, Records};
 
-const FILE: &str = "tallies-v2";
+const FILE: &str = "tallies-v3";
+/// Release 0.5.0 could grow these over another history, which their last tally does not show.
+const FORMER_FILES: [&str; 2] = ["tallies-v2.data", "tallies-v2.index"];
 /// The batches that are read at once, on every core.
 const BATCHES_A_STEP: u64 = 32;
 
@@ -27,6 +29,7 @@ impl Index {
         sound: u64,
     ) -> io::Result<Self> {
         durable::create_dir(dir)?;
+        FORMER_FILES.iter().try_for_each(|name| durable::remove(&dir.join(name)))?;
         let (mut count, mut step) = (sound.min(archive.batches()), 1);
         let tallies = loop {
             match Records::open(dir, FILE, count) {

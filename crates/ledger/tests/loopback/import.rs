@@ -63,10 +63,10 @@ async fn a_ledger_goes_on_from_an_export_whether_it_has_a_backup_or_nothing() {
     let (mut cluster, blocks) = backed_up().await;
     for backup in [Some("backup-0"), None] {
         cluster.replace("ledger-0", backup);
-        let Imported { before, after } = cluster.import(&blocks).await.unwrap();
+        let Imported { before, after, .. } = cluster.import(&blocks).await.unwrap();
         assert_eq!((before > 0, after as usize), (backup.is_some(), blocks.len()));
         let again = cluster.import(&blocks).await.unwrap();
-        assert_eq!(again, Imported { before: after, after });
+        assert_eq!(again, Imported { before: after, after, is_alone: false });
 
         cluster.replace("ledger-1", None);
         cluster.replace("ledger-2", Some("backup-2"));

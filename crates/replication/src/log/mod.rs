@@ -162,9 +162,9 @@ impl Log {
         self.write_synced(entries.into_iter().map(|(at, payload)| Record::Entry(at, payload))).await
     }
 
-    /// Drops the entries that a snapshot up to `last` stands for.
+    /// Drops every entry, as a snapshot up to `last` takes their place.
     pub async fn start_after(&self, last: Position) -> io::Result<()> {
-        self.write_synced([Record::PurgeThrough(last)]).await
+        self.write_synced([Record::TruncateAfter(Some(last)), Record::PurgeThrough(last)]).await
     }
 
     /// Returns once everything written so far is synced.

@@ -291,14 +291,20 @@ impl Snapshots {
     /// Deletes every snapshot and growing file.
     pub fn discard(&self) -> io::Result<()> {
         *self.current.lock() = None;
-        self.clear_incoming()?;
         for path in list(&self.growing_dir)? {
             if path.is_file() && !path.ends_with(owner::FILE) {
                 durable::remove(&path)?;
             }
         }
+        self.drop_tails()?;
         remove_tree(&self.root)?;
         self.load(Lineup::default())
+    }
+
+    /// Deletes what is staged or on other disks, and lies past the ends of the growing files.
+    pub fn drop_tails(&self) -> io::Result<()> {
+        self.clear_incoming()?;
+        tiered::forget_past_ends(&self.growing_dir)
     }
 
     pub fn clear_incoming(&self) -> io::Result<()> {

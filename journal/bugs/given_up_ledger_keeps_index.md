@@ -12,4 +12,4 @@
 
 **Cost.** A replica that catches up begins to index later.
 
-**What remains.** An index that 0.5.0 has already grown over another chain is not noticed. Stop that replica, and delete `archive/index`.
+**An index that 0.5.0 left.** It may already have grown over another chain, which its last tally does not show. So the index has a new version, and each replica makes it again once after the upgrade. Until then, wallets ask other replicas or read every batch.

@@ -42,6 +42,10 @@ pub struct Config {
     /// lost its disk knows only these settings, which may be from when it was alone.
     #[serde(skip)]
     pub roster_copy: Option<PathBuf>,
+    /// A file outside the data that is made once the member has caught up. With it, a group whose disks
+    /// are all empty or unmounted waits for the operator. Without, it takes itself for new.
+    #[serde(skip)]
+    pub founded_mark: Option<PathBuf>,
     /// Cancelled once the group has taken this member in, and it has caught up.
     #[serde(skip)]
     pub caught_up: CancellationToken,
@@ -103,6 +107,7 @@ impl Config {
             former_addresses,
             stages: Vec::new(),
             roster_copy: None,
+            founded_mark: None,
             member,
             former_trust_disk,
             tuning,

@@ -18,7 +18,7 @@ use crate::parting::Parting;
 use crate::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide, reign_of};
 use crate::testimony::Run;
 use crate::types::Position;
-use crate::{port, resumption, tail};
+use crate::{founding, port, resumption, tail};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// What an [amended](crate::Amendment) member waits for.
@@ -213,6 +213,9 @@ impl<'a> Join<'a> {
             sleep(RETRY_PAUSE).await;
         }
         self.node.disk.drop_abandoned_transfer().await;
+        if !self.node.was_founded {
+            founding::mark(&self.node.config).await;
+        }
         let mut standing = self.node.standing.lock();
         (standing.condition, standing.waiting_for) = (Condition::Current, None);
         self.node.leadership.send_modify(|leadership| leadership.ready = true);
@@ -266,7 +269,10 @@ impl<'a> Join<'a> {
         });
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         let floor = decide(&reports, Seating::of(&members), uptime, is_witnessed);
-        let floor = floor.or_else(|waiting| self.resumed_floor(&reports).ok_or(waiting));
+        let mut floor = floor.or_else(|waiting| self.resumed_floor(&reports).ok_or(waiting));
+        if self.node.was_founded {
+            floor = floor.and_then(|floor| founding::refuse_empty(floor, &reports));
+        }
         if let Ok(Floor { lineup, ballot, .. }) = floor {
             let is_vouched = self.node.standing.lock().condition == Condition::Vouched;
             let unknown = self.node.memo.tenancy().unknown_to(&members, reign_of(ballot.term));

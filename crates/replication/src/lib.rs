@@ -39,6 +39,7 @@
 //! | Snapshots | `growth` says when one is due, `compaction` takes it, and `snapshot` stores, sends and checks it, with the caller's `inspector` |
 //! | Rejoining | `join` drives the rule in `survey`. A majority is enough after a crash (`memo`, `resumption`), an orderly stop (`parting`, `testimony`) or the operator's order (`trust`) |
 //! | Noticing old data | `breaks` tells when the whole group may have gone back, and `tenancy` when a folder is from before the group grew |
+//! | Starting from nothing | `founding` lets that happen only once without the operator's order |
 //! | Changing members | `roster` spreads the news, `resizing` makes the log follow it, and `membership` counts majorities |
 //! | Replacing a dead leader | `takeover` does so early, and `silence` says how long to wait otherwise |
 //! | Replacing a poor leader | `succession` hands over, on the evidence of `needs`, `fitness`, `standstill`, `port` and `knocking` |
@@ -59,6 +60,7 @@ mod era;
 mod error;
 mod files;
 mod fitness;
+mod founding;
 mod growth;
 mod image;
 mod inspector;

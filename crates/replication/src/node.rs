@@ -43,6 +43,8 @@ pub(crate) struct Node {
     pub disk: Disk,
     pub roster: Arc<Roster>,
     pub memo: Arc<Memo>,
+    /// Whether an earlier run saw the group [founded](crate::founding).
+    pub was_founded: bool,
     /// One for each seat that a group can have.
     pub peers: Arc<[Arc<Peer>]>,
     pub shortener: Option<Arc<dyn EntryShortener>>,

@@ -58,10 +58,8 @@ impl Parting {
         let released =
             node.others().iter().flat_map(|seat| node.peers[seat].testimony.lock().unasked());
         let (run, released) = (node.roster.run, Vec::from_iter(released));
-        // A larger group that stops one by one must not come to depend on the last two.
-        let is_in_turn = taken.len() > 3 && !released.is_empty();
         let witnesses = announce(node, &Part { run, released }).await;
-        if witnesses.len() < taken.len() / 2 || is_in_turn {
+        if witnesses.len() < taken.len() / 2 {
             return Ok(());
         }
         node.memo.note_witnesses(witnesses)?;

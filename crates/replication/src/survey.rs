@@ -21,9 +21,9 @@ use crate::types::{Ballot, Incarnations, Lineup, Position};
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(2);
 /// A member that takes longer to answer counts as silent.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
-/// What the members of a group that has changed wait for if none has any data.
-pub const ALL_EMPTY: &str = "the group's data, as every member is empty, and some were added or moved to \
-    copy it; bring back a disk, or give up all of it by running `veil cluster trust-disk` on one member";
+/// What the members of a group that is not new wait for if none has any data.
+pub const ALL_EMPTY: &str = "the group's data, as every member is empty, though the group is not new; \
+    mount or bring back a disk, or give up all of it by running `veil cluster trust-disk` on one member";
 
 /// A member's latest candidacy, and when it first asked for a vote.
 #[derive(Default)]

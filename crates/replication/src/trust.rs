@@ -11,7 +11,8 @@ use veil_rpc::{Identity, NodeUrl};
 
 use crate::node::Node;
 use crate::status::admin_client;
-use crate::survey::{ANSWER_TIMEOUT, Condition};
+use crate::survey::{ANSWER_TIMEOUT, Condition, Report};
+use crate::types::Position;
 use crate::wire::Frame;
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(10);
@@ -29,17 +30,16 @@ pub async fn trust_disk(url: &NodeUrl, admin: &Identity) -> Result<(), Status> {
 pub(crate) async fn obey(node: &Node) -> Result<(), Status> {
     let is_surveying = node.is_surveying.lock().await;
     let condition = node.standing.lock().condition;
+    let may_be_new = node.seating().may_be_new() && !node.was_founded;
     let refusal = match condition {
         Condition::Vouched => return Ok(()),
-        Condition::Blank
-            if *is_surveying && !node.seating().may_be_new() && are_others_empty(node).await =>
-        {
+        Condition::Blank if *is_surveying && !may_be_new && are_others(node, is_unused).await => {
             return vouch(node).await;
         }
         Condition::Blank | Condition::Lost => {
             "its disk is empty, damaged or not yet refilled; name a member whose data is whole"
         }
-        Condition::Amended if !are_others_empty(node).await => {
+        Condition::Amended if !are_others(node, is_blank).await => {
             "its data was imported, and so agrees with no other member's; start every other one on \
              an empty data directory, and run this again"
         }
@@ -65,10 +65,17 @@ async fn vouch(node: &Node) -> Result<(), Status> {
     Ok(())
 }
 
-async fn are_others_empty(node: &Node) -> bool {
+fn is_blank(report: &Report) -> bool {
+    report.condition == Condition::Blank
+}
+
+/// A member that knows nothing of the group's past does not wait for the order to found it.
+fn is_unused(report: &Report) -> bool {
+    is_blank(report) || (report.has_joined() && report.last == Position::default())
+}
+
+async fn are_others(node: &Node, wanted: fn(&Report) -> bool) -> bool {
     let others = node.others().iter().map(|seat| &node.peers[seat]);
     let reports = join_all(others.map(|peer| timeout(ANSWER_TIMEOUT, peer.report()))).await;
-    reports
-        .iter()
-        .all(|reply| matches!(reply, Ok(Ok(report)) if report.condition == Condition::Blank))
+    reports.iter().all(|reply| matches!(reply, Ok(Ok(report)) if wanted(report)))
 }

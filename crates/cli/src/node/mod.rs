@@ -29,6 +29,8 @@ pub(crate) const RESTORING: &str = "restoring";
 const MEMO_DIR: &str = "/dev/shm";
 /// See [`veil_replication::Config::roster_copy`].
 pub(crate) const ROSTER_COPY: &str = "known-members";
+/// See [`veil_replication::Config::founded_mark`].
+const FOUNDED_MARK: &str = "founded";
 /// With less than this available above its reserve, a node stops keeping freed memory.
 const LOW_MEMORY_MIB: u64 = 256;
 /// The Raft library reports every election and retry, which buries what an operator can act on.
@@ -128,6 +130,10 @@ impl Command {
         if let Some(group) = config.group_mut() {
             group.memo_dir = memo_dir();
             group.roster_copy = Some(folder.join(ROSTER_COPY));
+        }
+        // Empty sequencers learn from the ledger that they are not new, and the ledger has nobody to ask.
+        if let NodeConfig::Ledger(ledger) = &mut config {
+            ledger.replication.founded_mark = Some(folder.join(FOUNDED_MARK));
         }
         let (identity, lists) = config.replica_lists();
         for urls in lists {

@@ -90,7 +90,7 @@ async fn a_lost_torn_or_damaged_index_is_made_again() {
     for batches in 0..=3 {
         truth.push(summary(&cluster.replica(0), batches).await);
     }
-    let data = cluster.ledger.configs[0].archive_dir.join("index/tallies-v2.data");
+    let data = cluster.ledger.configs[0].archive_dir.join("index/tallies-v3.data");
     let harms: [fn(&mut Vec<u8>); 3] =
         [Vec::clear, |bytes| _ = bytes.pop(), |bytes| bytes[20] ^= 1];
     for harm in harms {

@@ -84,6 +84,9 @@ struct Model {
     size: usize,
     /// Only this many of the first members restart.
     restarting: usize,
+    /// Only this many of them stop in order.
+    parting: usize,
+    has_two_machines: bool,
     /// An orderly stop chooses among this many sets of witnesses.
     witness_sets: usize,
     witnesses_min: usize,
@@ -100,6 +103,11 @@ const NO_NOTE: Note = Note {
 impl Member {
     fn notes(&mut self) -> impl Iterator<Item = &mut Note> {
         std::iter::once(&mut self.note).chain(&mut self.other_machine)
+    }
+
+    fn has_witnesses(&mut self) -> bool {
+        self.testimonies.iter().any(Option::is_some)
+            || self.notes().any(|note| !note.witnesses.is_empty())
     }
 }
 
@@ -118,7 +126,9 @@ impl Model {
                 majority.iter().find(|member| world[**member].log == Log::Whole)?;
                 next.push(commit(world, majority));
             }
-            next.extend((1..self.size).map(|witness| self.release(world, witness)));
+            next.extend((0..self.parting).flat_map(|own| {
+                (0..self.size).map(move |witness| self.release(world, own, witness))
+            }));
             for member in 0..self.restarting {
                 next.extend(self.restarts(world, member));
                 let answers = (0..1 << self.size).filter(|set| set >> member & 1 == 1);
@@ -126,9 +136,9 @@ impl Model {
             }
             // Members that never restart are alike, unless some are witnesses, so their order is of no account.
             for world in &mut next {
-                self.drop_lone_witnesses(world);
-                let is_named = world[0].notes().any(|note| !note.witnesses.is_empty());
-                if !is_named && world[0].testimonies.iter().all(Option::is_none) {
+                let parting = &mut world[..self.parting];
+                parting.iter_mut().for_each(|member| self.drop_lone_witnesses(member));
+                if !parting.iter_mut().any(Member::has_witnesses) {
                     world[self.restarting..self.size]
                         .sort_by_key(|member| (member.log, member.note.incarnations));
                 }
@@ -143,24 +153,27 @@ impl Model {
     }
 
     fn restarts(self, world: World, own: usize) -> Vec<World> {
-        let can_part = own == 0 && world[own].condition == Current;
-        let others = (Seats::first(self.size) - Seats::only(own)).subsets();
+        let can_part = own < self.parting && world[own].condition == Current;
+        // Members stop in turn, so an earlier one is no witness of a later one.
+        let others = (Seats::first(self.size) - Seats::first(own + 1)).subsets();
         let sets = others.filter(|set| can_part && set.len() >= self.witnesses_min);
         let witnesses = sets.take(self.witness_sets).chain([Seats::NONE]);
         let mut worlds = Vec::from_iter(witnesses.map(|witnesses| stop(world, own, witnesses)));
         if self.is_in_minority(own) {
             worlds = worlds.into_iter().flat_map(|world| with_any_disk(world, own)).collect();
+        }
+        if self.is_in_minority(own) && self.has_two_machines {
             worlds.extend(worlds.clone().into_iter().map(|world| change_machines(world, own)));
         }
         let starts = |world| [false, true].map(|has_rebooted| self.start(world, own, has_rebooted));
         worlds.into_iter().flat_map(starts).collect()
     }
 
-    /// The witness stops in order, and its word reaches member 0.
-    fn release(self, mut world: World, witness: usize) -> World {
-        let Some(testimony) = world[0].testimonies[witness].take() else { return world };
+    /// The witness stops in order, and its word reaches the member `own`.
+    fn release(self, mut world: World, own: usize, witness: usize) -> World {
+        let Some(testimony) = world[own].testimonies[witness].take() else { return world };
         if !testimony.was_asked || self.omitted == Omitted::WhoHasAsked {
-            for note in world[0].notes() {
+            for note in world[own].notes() {
                 if note.parted_last && note.witnesses == testimony.witnesses {
                     (note.witnesses, note.parted_last) = (Seats::NONE, false);
                 }
@@ -170,21 +183,21 @@ impl Model {
     }
 
     /// One that has lost a fellow can never speak again, so the model forgets it.
-    fn drop_lone_witnesses(self, world: &mut World) {
-        let all = world[0].testimonies;
+    fn drop_lone_witnesses(self, member: &mut Member) {
+        let all = member.testimonies;
         let is_whole = |seen: &Testimony| {
             seen.witnesses
                 .iter()
                 .all(|fellow| all[fellow].is_some_and(|other| other.witnesses == seen.witnesses))
         };
         let can_release = |seen: &Testimony| {
-            let notes = [Some(world[0].note), world[0].other_machine];
+            let notes = [Some(member.note), member.other_machine];
             notes.iter().flatten().any(|note| note.parted_last && note.witnesses == seen.witnesses)
         };
         let counts = |seen: &Testimony| {
             is_whole(seen) || can_release(seen) || self.omitted == Omitted::TheSecondWitness
         };
-        world[0].testimonies = all.map(|testimony| testimony.filter(counts));
+        member.testimonies = all.map(|testimony| testimony.filter(counts));
     }
 
     fn start(self, mut world: World, own: usize, has_rebooted: bool) -> World {
@@ -350,11 +363,17 @@ fn change_machines(mut world: World, own: usize) -> World {
     world
 }
 
-const THREE: Model =
-    Model { size: 3, restarting: 3, witness_sets: 3, witnesses_min: 1, omitted: Omitted::Nothing };
+const THREE: Model = Model {
+    size: 3,
+    restarting: 3,
+    parting: 1,
+    has_two_machines: true,
+    witness_sets: 3,
+    witnesses_min: 1,
+    omitted: Omitted::Nothing,
+};
 /// With no witnesses, a restart of one of the other three can only make members wait.
-const FIVE: Model =
-    Model { size: 5, restarting: 2, witness_sets: 0, witnesses_min: 2, omitted: Omitted::Nothing };
+const FIVE: Model = Model { size: 5, restarting: 2, witness_sets: 0, witnesses_min: 2, ..THREE };
 
 #[test]
 fn no_order_of_restarts_loses_a_commit_in_a_group_of_three() {
@@ -375,6 +394,13 @@ fn no_commit_is_lost_in_a_group_of_five_if_more_than_two_see_a_member_stop() {
         let model = Model { restarting: 1, witness_sets: 1, witnesses_min, ..FIVE };
         println!("{} states", model.explore().expect("a commit is lost"));
     }
+}
+
+#[test]
+fn no_commit_is_lost_in_a_group_of_five_if_a_witness_stops_in_order_and_names_its_own() {
+    let model = Model { parting: 2, has_two_machines: false, witness_sets: 1, ..FIVE };
+    println!("{} states", model.explore().expect("a commit is lost"));
+    assert_eq!(Model { omitted: Omitted::TheWitness, ..model }.explore(), None);
 }
 
 #[test]

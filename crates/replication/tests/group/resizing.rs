@@ -259,6 +259,24 @@ fn newcomers_that_still_copy_found_no_group_with_an_empty_founder_even_after_a_r
 }
 
 #[test]
+fn only_the_operator_founds_a_group_again_even_if_one_member_has_lost_its_mark() {
+    let mut group = Group::plan(3, Tuning::default());
+    for member in 0..2 {
+        group.configs[member].founded_mark = Some(group.disk(member).with_extension("founded"));
+    }
+    group.start_all();
+    (0..3).for_each(|member| group.kill(member));
+    (0..3).for_each(|member| group.wipe(member));
+    (0..3).for_each(|member| group.start(member).unwrap());
+    (0..2).for_each(|member| assert_waits(&group, member, "every member is empty"));
+    group.trust_disk(0).unwrap();
+    group.start_all();
+    let mut client = Client::new(100);
+    client.write(&group, 10);
+    client.check(&group);
+}
+
+#[test]
 fn only_the_operator_founds_a_group_of_empty_members_of_which_some_were_added() {
     let (mut group, _) = running(1, Tuning::default());
     let newcomers = group.add_seats(2);

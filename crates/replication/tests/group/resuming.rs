@@ -55,9 +55,13 @@ fn two_of_three_stop_in_order_and_reboot_in_turn_just_after_the_third_has_died()
 }
 
 #[test]
-fn three_of_five_stop_in_order_and_reboot_in_turn_after_the_others_have_died() {
+fn three_of_five_stop_in_order_and_reboot_in_turn_after_the_others_have_died_or_stopped() {
+    STOPS.into_iter().for_each(reboot_three_of_five_in_turn);
+}
+
+fn reboot_three_of_five_in_turn(stop_other: fn(&mut Group, usize)) {
     let (mut group, mut client) = running(5);
-    [3, 4].into_iter().for_each(|member| group.kill(member));
+    [3, 4].into_iter().for_each(|member| stop_other(&mut group, member));
     for member in 0..3 {
         stop_in_order(&mut group, member);
         group.reboot(member);
@@ -102,7 +106,7 @@ fn any_majority_goes_on_after_a_crash_of_the_whole_group() {
 
 #[test]
 fn a_majority_that_lacks_no_witness_goes_on_after_an_orderly_stop_of_the_whole_group() {
-    for (size, missing) in [(3, &[0][..]), (3, &[1]), (5, &[4]), (5, &[0, 2]), (5, &[3, 4])] {
+    for (size, missing) in [(3, &[0][..]), (3, &[1]), (5, &[4]), (5, &[0, 2]), (5, &[2, 4])] {
         go_on_after_a_full_stop(size, stop_in_order, missing);
     }
 }
@@ -155,6 +159,20 @@ fn a_member_that_stopped_in_order_resumes_only_with_its_witness() {
     group.start_all();
     client.write(&group, 10);
     client.check(&group);
+}
+
+#[test]
+fn the_first_three_of_five_that_stopped_one_by_one_need_either_of_the_last_two() {
+    for witness in [3, 4] {
+        let (mut group, mut client) = running(5);
+        (0..5).for_each(|member| stop_in_order(&mut group, member));
+        (0..3).for_each(|member| group.start(member).unwrap());
+        assert_waits(&group, 2, "members [3, 4]");
+        group.start(witness).unwrap();
+        group.wait_ready(2);
+        client.write(&group, 10);
+        client.check(&group);
+    }
 }
 
 #[test]

@@ -95,6 +95,24 @@ fn a_damaged_snapshot_a_short_growing_file_and_a_damaged_log_are_each_replaced()
 }
 
 #[test]
+fn what_had_arrived_of_a_snapshot_is_dropped_once_the_group_goes_on_from_a_trusted_disk() {
+    let (mut group, mut client) = (Group::running(3, Tuning::default()), Client::new(100));
+    client.write(&group, 10);
+    client.check(&group);
+    (0..3).for_each(|member| group.kill(member));
+    group.wipe(2);
+    let (cold, link) = (group.disk(2).join("cold"), group.disk(2).join("growing/moved/commands.0"));
+    fs::create_dir_all(link.parent().unwrap()).unwrap();
+    fs::write(&cold, [7; 65_536]).unwrap();
+    std::os::unix::fs::symlink(&cold, &link).unwrap();
+
+    group.start_trusted(0);
+    group.start_all();
+    assert!(!link.is_symlink() && !cold.exists());
+    client.check(&group);
+}
+
+#[test]
 fn members_that_start_without_their_log_or_its_snapshot_cut_nothing() {
     let (mut group, mut client) = (Group::running(3, forgetful()), Client::new(1000));
     outrun_the_log(&group, &mut client);

@@ -6,10 +6,11 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use veil_market::{
     ChainTerms, Command, Credit, ExchangeId, FromExchange, Image, MemberId, Pair, Parcel, Prices,
-    RowId, Rules, Term, Time,
+    Rate, RowId, Rules, Term, Time,
 };
 use veil_protocol::PublicKey;
 
+use crate::ended_quotes::EndedQuotes;
 use crate::heard::Heard;
 use crate::order::Order;
 use crate::queue::{Absence, Listing, Queue, Rank};
@@ -77,6 +78,9 @@ pub struct Book {
     pub(crate) absences: HashMap<RowId, Absence>,
     pub(crate) watch: Watch,
     pub(crate) heard: Heard,
+    pub(crate) ended_quotes: EndedQuotes,
+    /// The latest order to end, if its stop had been triggered. Any replacement opens next.
+    pub(crate) ended_stop: Option<(RowId, Rate)>,
     pub(crate) parked: BTreeSet<(Rank, RowId)>,
     pub(crate) alarms: BTreeSet<(Time, Alarm)>,
     pub(crate) last_rank: Rank,
@@ -113,6 +117,8 @@ impl Book {
             absences: HashMap::default(),
             watch: Watch::default(),
             heard: Heard::default(),
+            ended_quotes: EndedQuotes::default(),
+            ended_stop: None,
             parked: BTreeSet::new(),
             alarms: BTreeSet::new(),
             last_rank: Rank::logged(0),

@@ -1,5 +1,6 @@
 //! What the log says: rows, verdicts, terms and breaks.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use veil_market::{
@@ -100,6 +101,10 @@ impl Book {
         let mut rows = Vec::from_iter(&image.rows);
         rows.sort_by_cached_key(|row| row.place);
         rows.iter().for_each(|row| self.learn(row));
+        // An image does not say whether a least value is older than an order's last fill.
+        let with_least = image.rules.iter().filter(|rules| rules.least.is_some());
+        let with_least = BTreeSet::from_iter(with_least.map(|rules| rules.market.pair()));
+        self.spare_remainders(|order| with_least.contains(&order.pair()));
         // An image does not say when a stop was triggered. One with no fill may still be waiting to enter.
         for row in rows.iter().filter(|row| row.is_triggered && row.progress.fills == 0) {
             self.note_trigger(row.ticket.row_id());
@@ -113,6 +118,7 @@ impl Book {
             Event::Answer(Answer::Ended(ended)) => {
                 let id = RowId::of(&ended.trader, ended.id);
                 self.note_end(id, ended.cause);
+                self.remember_end(id);
                 self.forget(id);
             }
             Event::Answer(Answer::Declined { trader, id, ticket, reason: Decline::Overtaken }) => {
@@ -149,6 +155,8 @@ impl Book {
                 }
             }
             Event::Break => {
+                // It may have lost fills.
+                self.ended_quotes = Default::default();
                 self.step_down(false);
                 self.change_all(in_rank_order(self.orders.values().map(Box::as_ref)), |order| {
                     order.is_suspended = true
@@ -168,8 +176,11 @@ impl Book {
                 let before = self.rules.insert(pair, *rules);
                 if let Some(queue) = self.queues.get_mut(&pair) {
                     queue.rules = *rules;
-                    // What is left of an order may have become too small.
+                    // What its fills in flight leave of an order may have become too small.
                     self.marked.extend(queue.listed.iter().flatten().map(|listing| listing.id));
+                }
+                if before.and_then(|before| before.least) != rules.least {
+                    self.spare_remainders(|order| order.pair() == pair);
                 }
                 if before.is_some_and(|before| before.halted) && !rules.halted {
                     self.await_halted_quotes(pair);
@@ -208,10 +219,24 @@ impl Book {
             let now = self.watch.reading;
             self.change(id, |order| order.staged_at = now);
             if let Some(old) = row.ticket.replaces {
-                self.hand_absence_on(RowId::of(&row.ticket.trader, old), id);
+                let old = RowId::of(&row.ticket.trader, old);
+                self.hand_absence_on(old, id);
+                if row.ticket.stop.is_some_and(|stop| self.ended_stop == Some((old, stop))) {
+                    self.change(id, |order| order.inherits_trigger = true);
+                    self.tended.insert(id);
+                }
             }
         }
         self.change(id, |order| order.confirm(row));
+    }
+
+    fn remember_end(&mut self, id: RowId) {
+        let Some(order) = self.orders.get(&id) else { return };
+        let has_fired = order.is_triggered || order.inherits_trigger;
+        self.ended_stop = order.ticket.stop.filter(|_| has_fired).map(|stop| (id, stop));
+        if order.ticket.is_quote {
+            self.ended_quotes.add(id, order.logged.size);
+        }
     }
 
     /// Drops an order that has ended, or that never opened. The fills of a false taker go back to
@@ -334,7 +359,9 @@ impl Book {
         }
         self.alarms.insert((leadership.matches_from, Alarm::Markets));
         self.leadership = Some(leadership);
-        let is_due = |order: &&Order| order.ending.is_some() || order.ticket.guard.is_some();
+        let is_due = |order: &&Order| {
+            order.ending.is_some() || order.ticket.guard.is_some() || order.inherits_trigger
+        };
         self.marked.extend(in_rank_order(self.tended_orders().filter(is_due)));
         for pair in Vec::from_iter(self.queues.keys().copied()) {
             self.touch(pair);

@@ -32,6 +32,7 @@
 
 mod absences;
 mod book;
+mod ended_quotes;
 mod following;
 mod heard;
 mod matching;
@@ -41,6 +42,7 @@ mod plan;
 mod queue;
 mod quotes;
 mod requests;
+mod sparing;
 mod staging;
 mod term;
 #[cfg(test)]

@@ -75,6 +75,10 @@ pub struct Order {
     /// Whether the log has its stop as triggered, and whether that command is in flight.
     pub is_triggered: bool,
     pub is_triggering: bool,
+    /// It has the stop of the order that it replaced, which had been triggered.
+    pub inherits_trigger: bool,
+    /// Its fills from before the market's least value was last set.
+    pub spared_fills: u32,
     /// The rank that it would have if it had opened when its stop was triggered.
     pub trigger_rank: Option<Rank>,
     /// Its replacements in flight.
@@ -96,6 +100,8 @@ pub struct Order {
     pub statement: Option<Statement>,
     /// That of its last revision, even if fills have used it up.
     pub setting: Option<Setting>,
+    /// The last one that was accepted, and that offered anything.
+    pub accepted: Option<Setting>,
     /// Why its last revision does not stand.
     pub off_book: Option<OffBook>,
     /// A quote that replaces another may keep that one's rank, within this price and total.
@@ -131,6 +137,8 @@ impl Order {
             is_suspended: false,
             is_triggered: false,
             is_triggering: false,
+            inherits_trigger: false,
+            spared_fills: 0,
             trigger_rank: None,
             replacements: 0,
             held_until: Time::default(),
@@ -142,6 +150,7 @@ impl Order {
             filled_at_revision: 0,
             statement: None,
             setting: None,
+            accepted: None,
             off_book: None,
             inherited: None,
             alarm: Time::NEVER,
@@ -199,6 +208,7 @@ impl Order {
         self.revision = 0;
         self.statement = None;
         self.setting = None;
+        self.accepted = None;
         self.off_book = None;
         self.inherited = None;
     }
@@ -269,7 +279,7 @@ impl Order {
         if rest.size < rest.price.lot() && (too_small == Cause::Dust || rest.total().is_err()) {
             Some(too_small)
         } else {
-            rules.is_dust(&rest).then_some(Cause::BelowLeast)
+            (used.fills > self.spared_fills && rules.is_dust(&rest)).then_some(Cause::BelowLeast)
         }
     }
 }

@@ -115,6 +115,22 @@ impl Book {
         (plan.fills.is_empty() && !lacks_only_fees).then_some(cause)
     }
 
+    /// Whether the replacement of `old` would end on meeting an order that is still in line. Its desk
+    /// tries again once that has been served. One that could meet `old` too waits for the replacement.
+    pub(crate) fn may_meet_waiting(&self, new: &Order, old: &Order) -> bool {
+        let enters = new.has_price() && new.awaits_stop().is_none();
+        let Some(queue) = self.queues.get(&new.pair()).filter(|_| enters) else { return false };
+        queue.waiting.values().map(|id| &self.orders[id]).any(|other| {
+            let is_own = other.ticket.trader == new.ticket.trader && !new.ticket.may_self_trade;
+            let crosses = |order: &Order| order.listing().crosses(&other.listing());
+            (is_own || new.ticket.order.kind == Kind::PostOnly)
+                && !other.is_immediate()
+                && other.side() != new.side()
+                && crosses(new)
+                && !crosses(old)
+        })
+    }
+
     /// The best absent price that `taker` would trade with. Two absent orders that both wait to enter
     /// must not wait for each other.
     fn awaited_by(&self, taker: &Order) -> Option<&Listing> {

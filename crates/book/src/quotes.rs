@@ -1,6 +1,6 @@
 //! Quotes, whose prices and totals only the leader knows.
 
-use veil_market::{FromExchange, LimitOrder, OffBook, OrderId, RowId, Set, Setting, Trade};
+use veil_market::{FromExchange, LimitOrder, Misfit, OffBook, OrderId, RowId, Set, Setting, Trade};
 use veil_protocol::PublicKey;
 
 use crate::book::Book;
@@ -22,10 +22,16 @@ impl Book {
             // A later revision has the last word, and its own result.
             Some(order) if set.revision < order.revision => return,
             Some(order) if set.revision == order.revision => {
+                let result = order.off_book.map_or(Ok(()), Err);
+                self.change(id, |order| {
+                    if let Some(statement) = &mut order.statement {
+                        statement.until = statement.until.max(set.until);
+                    }
+                });
                 if self.unanswered.contains_key(&id) {
                     return;
                 }
-                order.off_book.map_or(Ok(()), Err)
+                result
             }
             Some(order) => {
                 let result = self.check_statement(order, &set);
@@ -120,10 +126,17 @@ impl Book {
             return Ok(());
         }
         let rules = self.rules(order.pair()).ok_or(OffBook::NoSuchQuote)?;
-        rules.check_price(&stated)?;
+        let is_new = !self.is_restated(order, set);
+        if is_new || rules.halted {
+            rules.check_price(&stated)?;
+        }
+        // A fill can be of any size, so only the owner knows what amount a later total stands for.
+        let is_amount = order.logged.size == 0 && order.ticket.replaces.is_none();
         if set.until <= self.now {
             Err(OffBook::Expired)
-        } else if rules.is_dust(&stated) {
+        } else if is_new && is_amount && rules.in_lots(stated.market, size) != size {
+            Err(Misfit::Lot.into())
+        } else if is_new && rules.is_dust(&stated) {
             Err(OffBook::TooSmall)
         } else if self.would_cross(order, set, Order::is_firm) {
             Err(OffBook::WouldTake)
@@ -157,6 +170,8 @@ impl Book {
             order.filled_at_revision = order.logged.size;
             order.off_book = result.err();
             order.setting = Some(Setting { price: set.price, total: set.total });
+            order.accepted =
+                order.setting.filter(|_| result.is_ok() && set.total > 0).or(order.accepted);
             order.statement =
                 (result.is_ok() && set.total > order.logged.size).then_some(statement);
         });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, LimitOrder, Open,
+    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, LimitOrder, OffBook, Open,
     Pair, REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
 };
 use veil_protocol::{PublicKey, TicketHash};
@@ -53,7 +53,18 @@ impl Book {
     /// Takes a `Set` from the delegate of one of `trader`'s mandates. A mandate may be off the book
     /// for any time, so it is never late.
     pub fn receive_delegated(&mut self, trader: PublicKey, set: Set) {
-        self.change(RowId::of(&trader, set.id), |order| order.is_late = false);
+        let Set { id, term, revision, .. } = set;
+        let row = RowId::of(&trader, id);
+        let last_total = match self.orders.get(&row) {
+            Some(order) => (order.is_suspended && set.total > 0).then_some(order.logged.size),
+            None => self.ended_quotes.filled(&row),
+        };
+        if let Some(filled) = last_total.filter(|_| self.term() == Some(term)) {
+            let result = Err(OffBook::NoSuchQuote);
+            let stated = FromExchange::Stated { id, term, revision, filled, result };
+            return self.notices.push((trader, stated));
+        }
+        self.change(row, |order| order.is_late = false);
         self.receive(trader, ToExchange::Set(set));
     }
 
@@ -143,6 +154,9 @@ impl Book {
             if self.is_wanted_now(&self.orders[&old]) {
                 return self.decline(&ticket, Decline::Overtaken);
             }
+            if self.may_meet_waiting(&order, &self.orders[&old]) {
+                return self.decline(&ticket, Decline::Contested);
+            }
             if let Some(cause) = self.reason_to_turn_away(&order) {
                 return self.decline(&ticket, Decline::TurnedAway(cause));
             }
@@ -155,10 +169,8 @@ impl Book {
     fn admit(&self, ticket: Ticket, hash: TicketHash, fills_max: u32) -> Result<Order, Decline> {
         let order =
             Order::new(ticket, hash, fills_max).map_err(|flaw| Decline::Bad(flaw.into()))?;
-        // A quote's signed price is only a limit, like that of an immediate order.
-        let kind = if ticket.is_quote { Kind::ImmediateOrCancel } else { ticket.order.kind };
         let rules = self.rules(order.pair()).ok_or(Decline::NoSuchMarket)?;
-        rules.check(&LimitOrder { kind, ..ticket.order })?;
+        self.check_ticket(&ticket, &rules)?;
         let in_flight = self.leadership.as_ref().map_or(0, |led| led.opens_in_flight);
         let must_trade_now = order.is_immediate() && ticket.stop.is_none();
         if ticket.exchange != self.exchange {

@@ -119,12 +119,21 @@ impl Book {
                 self.take_off_book(id, OffBook::TooSmall)
             }
             Some(cause) => self.close(id, cause),
+            None if self.owes_trigger(order) => self.fire(id),
             None => {
                 self.place(id, self.due_stage(order, &rules));
                 self.set_alarm(id);
                 self.announce(id);
             }
         }
+    }
+
+    /// Only the exchange hears of a trigger, so an owner may copy the stop into a replacement.
+    fn owes_trigger(&self, order: &Order) -> bool {
+        order.inherits_trigger
+            && order.awaits_stop().is_some()
+            && !order.is_suspended
+            && self.leadership.is_some()
     }
 
     fn reason_to_end(&self, order: &Order, rules: &Rules) -> Option<Cause> {

@@ -60,6 +60,8 @@ pub enum Input {
     Call(Call),
     /// A call that may do only what this permit allows.
     LimitedCall(Call, Arc<Permit>),
+    /// The permit with this id allows no more orders, not even for the calls that wait.
+    Revoke(u64),
     /// Turns cancel on disconnect on, for earlier orders too. Turning it off cancels every order that this
     /// start has signed.
     Guard(bool),

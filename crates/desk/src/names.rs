@@ -37,6 +37,11 @@ pub fn place_again_id(old: OrderId, refusals: u32) -> String {
     format!("veil/place-again/{old}/{refusals}")
 }
 
+/// The id of a note that the desk keeps about a request, beside that request's outcome.
+pub(crate) fn memo_id(request: OrderId, topic: &str) -> OrderId {
+    Tag::of(OrderId(number("veil/desk/memo", &(request, topic)))).id()
+}
+
 /// The key under which the log and every exchange know the phrase's owner.
 pub fn trader_key(seed: &Seed, chain: &ChainId) -> SigningKey {
     SigningKey::from_bytes(&hash_of("veil/desk/trader", &(seed, chain)))

@@ -76,20 +76,28 @@ pub enum Fact {
     /// `None` once it has been taken back.
     Spend(Option<Box<Undo>>),
     Moves(Vec<Receipt>),
-    /// A call has changed quotes, and some changes have no outcome yet. Each has the order that it is
-    /// about, and why it fails if that was clear at once.
+    /// A call has changed quotes, and some changes have no outcome yet.
     Quoting {
         request_tag: u32,
-        changes: Vec<(Option<OrderId>, Option<Failure>)>,
+        changes: Vec<BegunChange>,
     },
-    /// A sweep has begun to end these orders, and has no outcome yet.
-    Sweeping(Vec<OrderId>),
+    /// The orders that a request is about, such as those which a sweep has begun to end.
+    Targets(Vec<OrderId>),
     /// The base units that a permit has used.
     Volume(u128),
     /// `None` once its order has ended.
     Charge(Option<Charge>),
     Run(Run),
+    /// [`Self::Quoting`] for quotes that have traded, with the fills that each had had by then.
+    Requoting {
+        request_tag: u32,
+        changes: Vec<BegunChange>,
+        fills: Vec<u32>,
+    },
 }
+
+/// The order that a change of a quote is about, and why it fails if that was clear at once.
+pub(crate) type BegunChange = (Option<OrderId>, Option<Failure>);
 
 /// What it takes to undo one leg.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -116,7 +124,8 @@ pub struct Past {
     pub(crate) seen: Time,
     /// `None` if it opened.
     pub(crate) refusal: Option<Failure>,
-    /// The request whose setting of this quote could not stand, and why.
+    /// The request whose setting of this quote could not stand, and why. A later start does not
+    /// know the request, and puts the quote's own id here.
     pub(crate) withdrawn: Option<(OrderId, Failure)>,
     pub(crate) signed_on: Vec<PublicKey>,
     /// Another device may yet open its next generation.
@@ -128,6 +137,17 @@ impl Past {
     pub(crate) fn outcome(&self) -> Outcome {
         let done = Outcome::Done(Effect::Order(Box::new(self.summary.clone())));
         self.refusal.clone().map_or(done, Outcome::Refused)
+    }
+
+    /// That of a setting whose call was never answered, and which came after `earlier_fills`. If the
+    /// quote was withdrawn, only a fill shows that the setting stood.
+    pub(crate) fn outcome_of_setting(&self, request: OrderId, earlier_fills: u32) -> Outcome {
+        let is_untraded = self.refusal.is_none() && self.summary.traded.fills <= earlier_fills;
+        match &self.withdrawn {
+            Some((its, why)) if *its == request => Outcome::Failed(why.clone()),
+            Some(_) if is_untraded => Outcome::Failed(Failure::Abandoned),
+            _ => self.outcome(),
+        }
     }
 
     /// Whether it is from release 0.4.0 or earlier, so that the log has never spoken of it.
@@ -168,11 +188,29 @@ pub(crate) struct Journal<R> {
 }
 
 impl Fact {
+    pub(crate) fn quoting(request_tag: u32, changes: Vec<BegunChange>, fills: Vec<u32>) -> Self {
+        match fills.iter().all(|fills| *fills == 0) {
+            true => Self::Quoting { request_tag, changes },
+            false => Self::Requoting { request_tag, changes, fills },
+        }
+    }
+
+    /// What [`Self::quoting`] was given. The fills may be left out if there were none.
+    pub(crate) fn into_quoting(self) -> Option<(u32, Vec<BegunChange>, Vec<u32>)> {
+        match self {
+            Self::Quoting { request_tag, changes } => Some((request_tag, changes, Vec::new())),
+            Self::Requoting { request_tag, changes, fills } => Some((request_tag, changes, fills)),
+            _ => None,
+        }
+    }
+
     /// How many changes of a note take about as much room.
     fn weight(&self) -> usize {
         match self {
             Self::Call { outcome: Outcome::Done(Effect::Quotes(parts)), .. } => 1 + parts.len(),
-            Self::Quoting { changes, .. } => 1 + changes.len() / 64,
+            Self::Quoting { changes, .. } | Self::Requoting { changes, .. } => {
+                1 + changes.len() / 64
+            }
             _ => 1,
         }
     }

@@ -208,3 +208,22 @@ fn a_triggered_stop_is_the_taker_at_a_new_leader_too() {
         assert_eq!(scene.log.trades, [(2, 1, 1, 20)]);
     }
 }
+
+#[test]
+fn the_replacement_of_a_triggered_stop_enters_under_either_leader() {
+    for fails_over in [false, true] {
+        let mut scene = Scene::new();
+        scene.place(Ticket { stop: Some(rate(20)), ..scene.limit(1, Buy, 1, 15) });
+        scene.place(scene.maker(2, Sell, 5, 25));
+        scene.place(scene.maker(3, Sell, 5, 18));
+        let new = Ticket { stop: Some(rate(20)), ..scene.limit(9, Buy, 1, 18) };
+        scene.open(Ticket { trader: trader(1), replaces: Some(OrderId(1)), ..new });
+        scene.judge(1);
+        if fails_over {
+            scene.in_flight.clear();
+            scene.elect(1);
+        }
+        scene.settle();
+        assert_eq!(scene.log.trades, [(3, 9, 1, 18)]);
+    }
+}

@@ -294,3 +294,15 @@ fn a_replacement_that_would_end_on_arrival_leaves_the_old_order() {
         assert_eq!((scene.cause(1), scene.prices()), (None, [Some(8), Some(10)]));
     }
 }
+
+#[test]
+fn a_post_only_replacement_that_crosses_an_order_in_line_leaves_the_old_order() {
+    let mut scene = Scene::new();
+    scene.place(scene.maker(1, Sell, 1, 30));
+    scene.place(scene.maker(2, Sell, 1, 10));
+    scene.open(scene.maker(3, Sell, 1, 11));
+    scene.open(scene.limit(4, Buy, 3, 20));
+    let new = scene.maker(9, Sell, 1, 15);
+    scene.place(Ticket { trader: trader(1), replaces: Some(OrderId(1)), ..new });
+    assert_eq!((scene.cause(1), scene.prices()), (None, [Some(20), Some(30)]));
+}

@@ -9,3 +9,4 @@ mod quotes;
 mod rounding;
 mod scene;
 mod serial;
+mod sparing;

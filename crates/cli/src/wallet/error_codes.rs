@@ -145,7 +145,7 @@ impl ErrorCode {
             OrderUnknown(_) | Unconfirmed | HostSilent => Self::Timeout,
             PlacedElsewhere(_) => Self::RequestIdReused,
             ExchangeSilent(_) => Self::ExchangeUnavailable,
-            Unsaved(_) | Unreadable(_) => Self::Storage,
+            Unsaved(_) | Unreadable(_) | OnlyCancelled(_) => Self::Storage,
             _ => Self::Other,
         }
     }

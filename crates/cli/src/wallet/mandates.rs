@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use serde::{Deserialize, Serialize};
-use serde_json::{Map, Value, json};
+use serde_json::json;
 use tokio::sync::mpsc;
 use veil_disk::durable;
-use veil_market::{Kind, Side};
+use veil_market::{Kind, OrderId, Rate, Side};
 use veil_wallet::Rollup;
 use veil_wallet::mandate::{Delegate, DelegateNews, Grant, MandateError};
 use veil_wallet::trader::{Limit, OrderRequest};
@@ -57,15 +57,9 @@ pub struct Quote {
 
 /// One line of `quote`'s input.
 #[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
 struct Line {
     order: String,
-    #[serde(flatten)]
-    setting: Map<String, Value>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Setting {
     /// With no price and no amount, the quote leaves the book.
     price: Option<String>,
     amount: Option<String>,
@@ -77,7 +71,7 @@ struct QuoteRow {
     order: String,
     price: Option<String>,
     amount: String,
-    filled: String,
+    filled: Option<String>,
     reason: Option<String>,
 }
 
@@ -162,7 +156,7 @@ impl QuoteRow {
             order,
             price: price.map(|price| rollup.show_price(price, market)),
             amount: rollup.decimal(market.base, amount.unwrap_or(0)),
-            filled: rollup.decimal(market.base, news.filled),
+            filled: news.filled.map(|filled| rollup.decimal(market.base, filled)),
             reason: news.standing.err().map(|reason| reason.to_string()),
         })
     }
@@ -174,24 +168,48 @@ fn set(
     grants: &[Grant],
     line: &str,
 ) -> anyhow::Result<()> {
-    let Line { order, setting } = serde_json::from_str(line)?;
+    let line = line.trim_start_matches('\u{feff}').trim();
+    if line.is_empty() {
+        return Ok(());
+    }
+    match read_line(rollup, grants, line) {
+        Ok((quote, price, amount)) => Ok(delegate.set(quote, price, amount)?),
+        Err(error) => {
+            // A bot that meant to move its quote must not be left with the old price.
+            for grant in meant_by(grants, line) {
+                delegate.set(grant.quote(), grant.terms.price, 0)?;
+            }
+            Err(error)
+        }
+    }
+}
+
+/// The mandates whose ids a refused `line` has. One that has none may have been meant for any.
+fn meant_by<'a>(grants: &'a [Grant], line: &str) -> Vec<&'a Grant> {
+    let line = line.to_ascii_lowercase();
+    let (named, others): (Vec<_>, Vec<_>) =
+        grants.iter().partition(|grant| line.contains(&grant.quote().to_string()));
+    if named.is_empty() { others } else { named }
+}
+
+/// The quote that `line` sets, with its price and its amount.
+fn read_line(
+    rollup: &Rollup,
+    grants: &[Grant],
+    line: &str,
+) -> anyhow::Result<(OrderId, Rate, u64)> {
+    let Line { order, price, amount } = serde_json::from_str(line)?;
     let grant = grant_for(grants, &order)?;
     let market = grant.terms.market;
-    let off_book = (grant.terms.price, 0);
-    let read = || -> anyhow::Result<_> {
-        let Setting { price, amount } = serde_json::from_value(Value::Object(setting))?;
-        ensure!(price.is_some() == amount.is_some(), "give both a price and an amount, or neither");
-        let Some((price, amount)) = price.zip(amount) else { return Ok(off_book) };
-        Ok((
-            rollup.price(&price, market)?,
-            rollup.funds(&amount, rollup.symbol(market.base))?.amount,
-        ))
+    ensure!(price.is_some() == amount.is_some(), "give both a price and an amount, or neither");
+    let Some((price, amount)) = price.zip(amount) else {
+        return Ok((grant.quote(), grant.terms.price, 0));
     };
-    // A bot that meant to move its quote must not be left with the old price.
-    let wanted = read();
-    let (price, amount) = *wanted.as_ref().unwrap_or(&off_book);
-    delegate.set(grant.quote(), price, amount)?;
-    wanted.map(drop)
+    Ok((
+        grant.quote(),
+        rollup.price(&price, market)?,
+        rollup.funds(&amount, rollup.symbol(market.base))?.amount,
+    ))
 }
 
 fn grant_for<'a>(grants: &'a [Grant], order: &str) -> Result<&'a Grant, MandateError> {
@@ -207,11 +225,16 @@ fn read_grant(path: &Path, rollup: &Rollup) -> anyhow::Result<Grant> {
 fn input_lines() -> mpsc::Receiver<String> {
     let (sender, lines) = mpsc::channel(1);
     std::thread::spawn(move || {
-        let mut line = String::new();
-        while let Ok(1..) = stdin().lock().take(LINE_BYTES_MAX).read_line(&mut line) {
-            if sender.blocking_send(std::mem::take(&mut line)).is_err() {
+        let mut line = Vec::new();
+        while let Ok(1..) = stdin().lock().take(LINE_BYTES_MAX).read_until(b'\n', &mut line) {
+            if sender.blocking_send(String::from_utf8_lossy(&line).into()).is_err() {
                 return;
             }
+            // The rest of a line that is too long is no line of its own.
+            if !line.ends_with(b"\n") && stdin().lock().skip_until(b'\n').is_err() {
+                return;
+            }
+            line.clear();
         }
     });
     lines

@@ -291,6 +291,7 @@ impl From<anyhow::Error> for Failure {
                 | Error::Trade(
                     TradeError::Unconfirmed
                     | TradeError::OrderUnknown(_)
+                    | TradeError::OnlyCancelled(_)
                     | TradeError::UsedElsewhere(_),
                 ),
             ) => Verdict::Unknown,

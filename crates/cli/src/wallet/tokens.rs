@@ -60,11 +60,19 @@ impl Command {
             Self::Add { name, market, .. } => add(session, &trader, name, &market),
             Self::List => list(session, &trader).await,
             Self::Revoke { name } => {
+                let mut revoked = Vec::new();
                 trader.tokens().change(|tokens| {
-                    let revoked = tokens.extract_if(.., |token| token.name == name).count();
-                    ensure!(revoked > 0, "there is no such token; see `veil wallet token list`");
+                    revoked.extend(tokens.extract_if(.., |token| token.name == name));
+                    ensure!(
+                        !revoked.is_empty(),
+                        "there is no such token; see `veil wallet token list`"
+                    );
                     Ok(())
                 })?;
+                for token in revoked.iter().filter(|token| !token.permit.markets.is_empty()) {
+                    trader.revoke_permit(token.permit.id).await;
+                }
+                trader.release();
                 let text = "The token is revoked. `veil wallet cancel --all` ends any order that it has left.";
                 session.output.print(&json!({ "revoked": name }), text)
             }

@@ -101,7 +101,8 @@ impl Desk {
         let work = &order.work;
         let is_awaited =
             work.callers.iter().any(|caller| matches!(caller.awaits, Awaits::Placed(_)));
-        let is_entering = work.is_own && is_awaited && self.now < work.gives_up;
+        let is_entering =
+            work.is_own && (is_awaited || work.enters_by_stop) && self.now < work.gives_up;
         // A cancel goes on too, to bar the row that another device may be about to open.
         order.has_run_out_of_fees() && (is_entering || order.is_cancelled)
     }

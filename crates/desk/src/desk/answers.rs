@@ -98,6 +98,7 @@ impl Desk {
     }
 
     fn take_end(&mut self, ended: Ended, position: Position, era: Era) {
+        let now = self.now;
         let may_be_behind = self.search.is_under_way();
         let has_seen_break = ended.row.as_ref().is_some_and(|row| row.ticket.era != era);
         let may_lack_fills = has_seen_break && !self.search.has_searched_this_era();
@@ -106,6 +107,7 @@ impl Desk {
                 order.has_stood |=
                     order.wanted.stop.is_some() || ended.ended > order.wanted.open_by;
                 order.see_end(ended.cause, may_lack_fills);
+                order.renew_stop(ended.ended, now);
                 order.id
             }),
             None => self.orders.stir_by_log_id(ended.id).and_then(|order| {

@@ -78,10 +78,10 @@ impl Desk {
             } else {
                 self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
             }
-        } else if let Some(Fact::Quoting { request_tag, changes }) = earlier {
+        } else if let Some((request_tag, changes, fills)) = earlier.and_then(Fact::into_quoting) {
             if request_tag == tag {
                 self.name_call(call.id, id, tag);
-                self.rejoin_quotes(call, changes);
+                self.rejoin_quotes(call, changes, &fills);
             } else {
                 self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
             }
@@ -109,7 +109,7 @@ impl Desk {
         }
     }
 
-    /// Returns `false` if the call has to wait, and has had no effect.
+    /// Returns `false` if the call has to wait, and has placed nothing.
     fn decide(&mut self, call: &Call) -> bool {
         let is_decided = match &call.wish {
             Wish::Place(_) | Wish::Replace { .. } => self.place(call),
@@ -207,6 +207,7 @@ impl Desk {
             _ if !pending.is_decided && pending.places && !self.search.has_searched_this_era() => {
                 Outcome::Unknown
             }
+            _ if !pending.is_decided && pending.has_cancelled_ahead => Outcome::Unknown,
             _ if !pending.is_decided && pending.missing > 0 => Outcome::Failed(Failure::Deadline),
             Shape::Quotes => Outcome::Done(Effect::Quotes(parts.collect())),
             _ if pending.missing > 0 || !pending.doomed.is_empty() => Outcome::Unknown,

@@ -7,7 +7,7 @@ use veil_market::{Ask, Cause, Decline, Market, OrderId, Pair, Time};
 
 use super::state::{Desk, Pending, Shape, Stopped};
 use crate::call::{Call, CallId, Effect, Failure, Origin, Outcome, Status};
-use crate::names::Exposure;
+use crate::names::{Exposure, memo_id};
 use crate::notes::Kept;
 use crate::order::{Awaits, Caller, Order};
 use crate::pace::Chase;
@@ -41,6 +41,20 @@ impl Desk {
         order.work.callers.push(Caller { call, part, awaits: Awaits::Ended });
     }
 
+    /// The order that `request` first meant by a `short` id. If it has meant none, that becomes `found`.
+    pub fn order_meant(
+        &mut self,
+        request: OrderId,
+        short: &str,
+        found: Option<OrderId>,
+    ) -> Option<OrderId> {
+        let subject = Subject::Call(memo_id(request, short));
+        if let Some(Fact::Targets(meant)) = self.journal.get(subject) {
+            return meant.first().copied();
+        }
+        found.inspect(|id| self.journal.put(subject, Fact::Targets(vec![*id])))
+    }
+
     /// The order as another device may be about to open it again, so that a cancel can bar that.
     fn next_generation_of(&self, past: &Past) -> Order {
         let mut order = Order::undescribed(self.trader.public(), past.summary.id);
@@ -59,9 +73,15 @@ impl Desk {
     }
 
     pub(super) fn sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
-        self.stop(Stopped::All, market, call.arrived);
+        let request = self.pending(call.id).request;
+        // The log has taken an earlier run's sweep, so later orders are none of this call's business.
+        let has_swept = self.journal.get(swept_memo(request)).is_some();
+        if !has_swept {
+            self.stop(Stopped::All, market, call.arrived);
+        }
         let call = call.id;
-        let ids = self.orders_to_sweep(call, market);
+        let open = if has_swept { Vec::new() } else { self.orders.in_market(market) };
+        let ids = self.orders_to_sweep(call, open);
         self.shape(
             call,
             Shape::Sweep { market, is_hard, swept: None, ends: Vec::new() },
@@ -74,18 +94,22 @@ impl Desk {
                 order.work.chases.take(Chase::Cancel, self.now);
             }
         }
+        if has_swept {
+            return self.answer_part(call, 0, Outcome::Done(Effect::Nothing));
+        }
         self.calls.sweeps.insert(call);
+        self.calls.unswept.insert(call, request);
         self.run_errand(Ask::Sweep(market), vec![call]);
     }
 
     /// They are saved, so that the rerun of a killed call lists those that have ended meanwhile.
-    fn orders_to_sweep(&mut self, call: CallId, market: Option<Pair>) -> Vec<OrderId> {
-        let mut ids = self.orders.in_market(market);
+    fn orders_to_sweep(&mut self, call: CallId, mut ids: Vec<OrderId>) -> Vec<OrderId> {
         if let Some((name, _)) = self.pending(call).name {
-            if let Some(Fact::Sweeping(earlier)) = self.journal.get(Subject::Call(name)) {
-                ids.extend(earlier.into_iter().filter(|id| self.orders.get(*id).is_none()));
+            if let Some(Fact::Targets(earlier)) = self.journal.get(Subject::Call(name)) {
+                let open = BTreeSet::from_iter(ids.iter().copied());
+                ids.extend(earlier.into_iter().filter(|id| !open.contains(id)));
             }
-            self.journal.put(Subject::Call(name), Fact::Sweeping(ids.clone()));
+            self.journal.put(Subject::Call(name), Fact::Targets(ids.clone()));
         }
         ids
     }
@@ -158,6 +182,9 @@ impl Desk {
     }
 
     pub(super) fn note_swept(&mut self, call: CallId, at: Time, orders: u32) {
+        if let Some(request) = self.calls.unswept.remove(&call) {
+            self.journal.put(swept_memo(request), Fact::Targets(Vec::new()));
+        }
         if let Some(Pending { shape: Shape::Sweep { swept, .. }, .. }) =
             self.calls.pending.get_mut(&call)
         {
@@ -193,4 +220,8 @@ impl Desk {
         };
         self.notes.iter().filter(is_concerned).map(Kept::key).collect()
     }
+}
+
+fn swept_memo(request: OrderId) -> Subject {
+    Subject::Call(memo_id(request, "swept"))
 }

@@ -13,10 +13,10 @@ use std::time::Duration;
 use veil_market::{LimitOrder, MATCH_FILLS_MAX, OrderId};
 use veil_protocol::{Asset, Slot};
 
-use super::signing::{Draft, FILLS_USUAL, QUOTE_ROOM};
+use super::signing::{Draft, FILLS_USUAL};
 use super::state::{Desk, Waiter};
 use crate::call::Failure;
-use crate::order::{Order, Replacing, give_and_get};
+use crate::order::{Order, QUOTE_ROOM, Replacing, give_and_get};
 use crate::planner::{Move, Need, Obstacle, Patience, fee_max};
 use crate::pool::{Fitness, Key, Use};
 

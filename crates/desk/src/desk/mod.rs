@@ -100,6 +100,7 @@ impl Desk {
         match input {
             Input::Call(call) => self.take_call(call, None),
             Input::LimitedCall(call, permit) => self.take_call(call, Some(permit)),
+            Input::Revoke(permit) => self.revoke(permit),
             Input::Guard(is_on) => self.set_guard(is_on),
             Input::WithdrawGuard => self.cover_orders(None),
             Input::Exchange(stream, message) => self.hear(stream, message, None),

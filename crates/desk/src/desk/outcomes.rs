@@ -1,6 +1,6 @@
 //! Tells those who wait for an order what has become of it.
 
-use veil_market::{Cause, Decline};
+use veil_market::{Cause, Decline, OffBook};
 
 use super::state::Desk;
 use crate::call::{Effect, Failure, Outcome, Status, Summary};
@@ -19,10 +19,11 @@ impl Desk {
         let has_entered = stands && (order.has_stood || order.work.era.is_some());
         order.has_stood |= has_entered;
         let is_stated = order.work.quote.as_ref().is_some_and(|quote| quote.is_settled);
+        let is_short = self.rests_on_takers_row(order);
         let is_due = |caller: &mut Caller| match caller.awaits {
             Awaits::Placed(tag) if order.row.is_some() && order.request_tag != Some(tag) => true,
-            Awaits::Placed(_) => is_quiet && has_entered,
-            Awaits::Stated | Awaits::Superseded => is_quiet && is_stated,
+            Awaits::Placed(_) => is_quiet && has_entered && !is_short,
+            Awaits::Stated | Awaits::Superseded | Awaits::Rejoined { .. } => is_quiet && is_stated,
             Awaits::Ended => false,
         };
         let mut callers = std::mem::take(&mut order.work.callers);
@@ -48,6 +49,9 @@ impl Desk {
         self.refund(order);
         let cause = match order.end.and_then(|end| end.cause) {
             Some(Cause::Cancelled) if order.work.is_disconnected => Some(Cause::Disconnected),
+            Some(Cause::Cancelled) if order.work.failure == Some(OffBook::Expired.into()) => {
+                Some(Cause::Expired)
+            }
             cause => cause,
         };
         let summary = Summary { status: Status::Ended(cause), ..order.summary() };
@@ -61,6 +65,7 @@ impl Desk {
         }
         if !has_failed {
             let unsettled = order.work.quote.as_ref().filter(|quote| !quote.is_settled);
+            let is_orphan = order.name.is_some() && order.work.quote.is_none();
             let past = Past {
                 summary: summary.clone(),
                 request_tag: order.request_tag.filter(|_| order.has_opened || order.work.is_own),
@@ -68,7 +73,10 @@ impl Desk {
                 run: order.run,
                 seen: order.seen.time,
                 refusal: refusal.clone(),
-                withdrawn: unsettled.map(|quote| quote.request).zip(order.setting_failure()),
+                withdrawn: unsettled
+                    .map(|quote| quote.request)
+                    .zip(order.setting_failure())
+                    .or(is_orphan.then_some((order.id, Failure::Abandoned))),
                 may_go_on: order.has_run_out_of_fees(),
                 signed_on: std::mem::take(&mut order.signed_on),
             };
@@ -85,6 +93,11 @@ impl Desk {
         for caller in std::mem::take(&mut order.work.callers) {
             let failure = order.work.failure.clone();
             let outcome = match (caller.awaits, failure, &refusal) {
+                (Awaits::Rejoined { request, earlier_fills }, ..)
+                    if let Some(past) = self.journal.past(order.id) =>
+                {
+                    past.outcome_of_setting(request, earlier_fills)
+                }
                 (awaits, Some(failure), _) if has_failed && awaits != Awaits::Superseded => {
                     Outcome::Failed(failure)
                 }

@@ -7,7 +7,7 @@ use veil_market::LimitOrder;
 
 use super::state::Desk;
 use crate::call::CallId;
-use crate::order::Order;
+use crate::order::{Awaits, Caller, Order};
 use crate::permit::{Charge, Forbidden, Meter};
 use crate::record::{Fact, Subject};
 
@@ -27,7 +27,35 @@ impl Desk {
         call: CallId,
         terms: &LimitOrder,
     ) -> Result<Option<Charge>, Forbidden> {
-        self.calls.pending[&call].permit.as_ref().map_or(Ok(None), |permit| permit.check(terms))
+        match &self.calls.pending[&call].permit {
+            Some(permit) if self.calls.revoked.contains(&permit.id) => Err(Forbidden::Call),
+            Some(permit) => permit.check(terms),
+            None => Ok(None),
+        }
+    }
+
+    /// Gives up whatever the calls under `permit` have yet to place.
+    pub(super) fn revoke(&mut self, permit: u64) {
+        self.calls.revoked.insert(permit);
+        let is_its_own = |caller: &Caller| {
+            let pending = self.calls.pending.get(&caller.call);
+            matches!(caller.awaits, Awaits::Placed(_) | Awaits::Stated)
+                && pending.is_some_and(|pending| pending.is_under(permit) && !pending.is_repeat)
+        };
+        let awaited = self.orders.iter().filter(|order| order.work.callers.iter().any(is_its_own));
+        for id in Vec::from_iter(awaited.map(|order| order.id)) {
+            let order = self.orders.stir(id).expect("it was just listed");
+            if order.is_being_set() {
+                order.withdraw(Forbidden::Call.into());
+            } else if order.row.is_none() && !order.is_given_up() {
+                order.refuse(Forbidden::Call.into());
+            }
+        }
+    }
+
+    /// Whether a call under `permit` has no outcome yet.
+    pub fn has_calls_under(&self, permit: u64) -> bool {
+        self.calls.pending.values().any(|pending| pending.is_under(permit))
     }
 
     /// Checks a new order against its call's permit, and charges it.

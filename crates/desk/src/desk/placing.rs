@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use veil_market::{
-    Ask, BadTicket, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
+    Ask, BadTicket, Cause, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
     TICKET_LIFETIME, Ticket,
 };
 use veil_protocol::{Asset, RulesVersion};
@@ -12,13 +12,16 @@ use super::calls::patience_of;
 use super::signing::FILLS_USUAL;
 use super::slippage::{best, slipped};
 use super::state::{Desk, Stopped};
-use crate::call::{Call, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Wish};
+use crate::call::{Call, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Status, Wish};
 use crate::names::{Tag, order_id, request_tag};
 use crate::order::{Awaits, Caller, Order, Replacing, give_and_get, plain_ticket};
+use crate::permit::Forbidden;
 use crate::planner::Need;
 
 /// How long the signature of an immediate order stays good.
 const IMMEDIATE_LIFETIME: Duration = Duration::from_mins(2);
+/// An exchange stops matching an order this long before its deadline.
+const MATCHING_MARGIN: Duration = Duration::from_millis(100);
 
 impl Desk {
     /// The moment as of which a call can be decided now, if one can.
@@ -103,8 +106,12 @@ impl Desk {
         self.take_on(&mut order, call, moment);
         let stopped = self.check_switches(call, Stopped::All, order.wanted.order.market).err();
         order.work.failure = stopped.or(order.work.failure);
-        if order.is_immediate() {
-            order.wanted.deadline = self.clock.at(call.arrived + patience_of(call));
+        if let Wish::Place(place) = call.wish
+            && place.is_immediate()
+        {
+            let lifetime = Duration::from_millis(place.lifetime_ms).min(TICKET_LIFETIME);
+            let span = patience_of(call).min(lifetime + MATCHING_MARGIN);
+            order.wanted.deadline = self.clock.at(call.arrived + span);
         }
         let (found, _) = self.journal.found(Tag::of(id));
         if found.fills > 0 && matches!(call.wish, Wish::Place(place) if place.sells_all) {
@@ -118,6 +125,12 @@ impl Desk {
             return Some(Err(Failure::OtherTerms));
         }
         if order.work.failure.is_some() || found.fills > 0 {
+            // A refusal would use the request id up. A market order that fails has no price to check.
+            let forbidden = self.check_permit(call.id, &terms).err();
+            let forbidden = forbidden.filter(|why| *why != Forbidden::Price || !order.is_at_market);
+            if let Some(why) = forbidden.filter(|_| order.is_described && found.fills == 0) {
+                return Some(Err(why.into()));
+            }
             order.work.failure.get_or_insert(Failure::Deadline);
             return Some(Ok(order));
         }
@@ -259,6 +272,25 @@ impl Desk {
         rules.map_or(all, |rules| rules.in_lots(place.market, all))
     }
 
+    /// The order that an earlier run of the call would have placed. The log soon forgets its terms.
+    fn replacement_of_ended(
+        &self,
+        id: OrderId,
+        old: OrderId,
+        price: Option<Rate>,
+        size: Option<u64>,
+    ) -> Option<Order> {
+        let old = self.journal.past(old)?.summary;
+        let was_replaced = matches!(old.status, Status::Ended(None | Some(Cause::Replaced)));
+        let (exchange, was) = old.terms.filter(|_| was_replaced)?;
+        let terms = LimitOrder {
+            price: price.unwrap_or(was.price),
+            size: size.unwrap_or(was.size.saturating_sub(old.traded.filled(was.side))),
+            ..was
+        };
+        Some(Order::new(Ticket { exchange, ..plain_ticket(self.trader.public(), id, terms) }))
+    }
+
     fn order_to_replace(
         &self,
         id: OrderId,
@@ -269,7 +301,9 @@ impl Desk {
         let is_replaceable =
             |old: &&Order| old.is_described && !old.wanted.is_quote && !old.is_immediate();
         let Some(old) = self.orders.get(old).filter(is_replaceable) else {
-            let mut order = Order::undescribed(self.trader.public(), id);
+            let mut order = self
+                .replacement_of_ended(id, old, price, size)
+                .unwrap_or_else(|| Order::undescribed(self.trader.public(), id));
             let is_quote = self.orders.get(old).is_some_and(|old| old.wanted.is_quote);
             order.work.failure =
                 Some(if is_quote { Failure::ReplacesQuote } else { Failure::NothingToReplace });

@@ -14,7 +14,7 @@ use crate::call::{
 use crate::names::{Tag, quote_tag};
 use crate::order::{Awaits, Caller, Order, Stating, give_and_get, plain_ticket};
 use crate::planner::Need;
-use crate::record::{Fact, Subject};
+use crate::record::{BegunChange, Fact, Subject};
 
 /// A quote gets a new id after this many signatures, well before its generations run out.
 const SIGNINGS_MAX: u16 = 30_000;
@@ -33,6 +33,7 @@ impl Desk {
             changes.iter().all(|(_, quote)| quote.is_none()) && self.calls.undecided.is_empty();
         let moment = self.moment_to_decide().filter(|_| !self.must_wait(None));
         if moment.is_none() && !only_cancels {
+            self.cancel_ahead(call, changes);
             return false;
         }
         self.shape(call.id, Shape::Quotes, changes.len());
@@ -75,9 +76,24 @@ impl Desk {
         if let Some((id, request_tag)) =
             self.calls.pending.get(&call.id).and_then(|pending| pending.name)
         {
-            self.journal.put(Subject::Call(id), Fact::Quoting { request_tag, changes: begun });
+            let orders = begun.iter().map(|(id, _)| id.and_then(|id| self.orders.get(id)));
+            let fills = orders.map(|order| order.map_or(0, |order| order.traded.fills)).collect();
+            self.journal.put(Subject::Call(id), Fact::quoting(request_tag, begun, fills));
         }
         true
+    }
+
+    /// Ends the quotes that a call cancels, while its settings have to wait.
+    fn cancel_ahead(&mut self, call: &Call, changes: &[(String, Option<Quote>)]) {
+        for (name, _) in changes.iter().filter(|(_, quote)| quote.is_none()) {
+            let is_latest = self.calls.changed.get(name) <= Some(&call.arrived);
+            let standing = self.named_quote(name).filter(|order| is_latest && !order.is_cancelled);
+            if let Some(order) = standing.map(|order| order.id).and_then(|id| self.orders.stir(id))
+            {
+                order.is_cancelled = true;
+                self.pending(call.id).has_cancelled_ahead = true;
+            }
+        }
     }
 
     /// Notes a change of `name`, unless one that `arrived` later has reached the desk first.
@@ -99,12 +115,7 @@ impl Desk {
     }
 
     /// Answers a change that sets nothing, once no earlier setting of its name's order can trade.
-    fn await_successor(
-        &mut self,
-        call: CallId,
-        part: usize,
-        (id, failure): (Option<OrderId>, Option<Failure>),
-    ) {
+    fn await_successor(&mut self, call: CallId, part: usize, (id, failure): BegunChange) {
         let Some(order) = id.and_then(|id| self.orders.stir(id)) else {
             let outcome = failure.map_or(Outcome::Done(Effect::Nothing), Outcome::Failed);
             return self.answer_part(call, part, outcome);
@@ -115,11 +126,7 @@ impl Desk {
 
     /// Finds out how an earlier call's changes have ended. It changes nothing, as that could undo a
     /// later call or trade an amount twice.
-    pub(super) fn rejoin_quotes(
-        &mut self,
-        call: &Call,
-        begun: Vec<(Option<OrderId>, Option<Failure>)>,
-    ) {
+    pub(super) fn rejoin_quotes(&mut self, call: &Call, begun: Vec<BegunChange>, fills: &[u32]) {
         let Wish::Quotes(changes) = &call.wish else {
             return self.finish(call.id, Outcome::Failed(Failure::OtherTerms));
         };
@@ -133,23 +140,21 @@ impl Desk {
                 self.await_successor(call.id, part, (id, failure));
                 continue;
             }
+            let earlier_fills = fills.get(part).copied().unwrap_or(0);
             if let Some(order) = id.and_then(|id| self.orders.stir(id)) {
-                let is_latest = order.work.quote.as_ref().is_none_or(|it| it.request == request);
+                let is_latest = order.work.quote.as_ref().is_some_and(|it| it.request == request);
                 let awaits = if is_latest || !order.has_opened {
                     Awaits::Stated
                 } else {
-                    Awaits::Superseded
+                    Awaits::Rejoined { request, earlier_fills }
                 };
                 order.work.callers.push(Caller { call: call.id, part, awaits });
                 continue;
             }
             let past = id.and_then(|id| self.journal.past(id));
-            let withdrawn = past.as_ref().and_then(|past| past.withdrawn.clone());
-            let failure = withdrawn.and_then(|(its, why)| (its == request).then_some(why));
-            let outcome = match (failure, past) {
-                (None, Some(past)) => past.outcome(),
-                (failure, _) => Outcome::Failed(failure.unwrap_or(Failure::Deadline)),
-            };
+            let outcome = past.map_or(Outcome::Failed(Failure::Deadline), |past| {
+                past.outcome_of_setting(request, earlier_fills)
+            });
             self.answer_part(call.id, part, outcome);
         }
     }
@@ -190,7 +195,10 @@ impl Desk {
             expiry: self.expiry(lifetime),
         };
         terms.total()?;
-        terms.improved_to(price).ok_or(Failure::BadLimit)?.total()?;
+        let setting = terms.improved_to(price).ok_or(Failure::BadLimit)?;
+        setting.total()?;
+        let rules = self.chain.rules.iter().find(|rules| rules.market.pair() == market.pair());
+        rules.map_or(Ok(()), |rules| rules.check_setting(&setting))?;
         let exchange = self.route(market.pair(), quote.exchange)?;
         let new_charge = self.check_permit(call.id, &terms)?;
         let (funds, _) = give_and_get(&terms, size);
@@ -258,6 +266,8 @@ impl Desk {
             lasts_until: start + lifetime / 2,
             revision: before.map_or(0, |before| before.revision),
             sent: None,
+            short_set: None,
+            is_extended: false,
             is_acknowledged: false,
             is_settled: false,
         });

@@ -4,12 +4,12 @@
 //! proceeds or a quote's room: the replacement's move splits them off.
 
 use veil_market::{LimitOrder, OrderId, Side};
-use veil_protocol::{Asset, Slot};
+use veil_protocol::{Asset, STEP_LIMIT, Slot};
 
-use super::signing::{Draft, QUOTE_ROOM};
+use super::signing::Draft;
 use super::state::Desk;
 use crate::notes::Kept;
-use crate::order::{Order, give_and_get};
+use crate::order::{Order, QUOTE_ROOM, give_and_get};
 use crate::planner::{Move, Need, Obstacle, Patience};
 use crate::pool::{Key, Use, held};
 
@@ -52,7 +52,19 @@ impl Desk {
         let is_low = row.last_step < kept.step() + STEPS_LOW
             && !order.awaits_stop()
             && order.fills_max.is_none();
-        (kept.is_worn() || is_low) && self.can_replace_unasked(order)
+        (kept.is_worn() || is_low || self.rests_on_takers_row(order))
+            && self.can_replace_unasked(order)
+    }
+
+    /// Whether an order that is being placed has taken what it can, on a row that bounds its fees by
+    /// having few steps. Its fills as a maker would use those up, perhaps while its wallet is closed.
+    pub(super) fn rests_on_takers_row(&self, order: &Order) -> bool {
+        order.work.is_own
+            && self.now < order.work.gives_up
+            && order.fills_max.is_none()
+            && order.row_fills() > 0
+            && order.rests(self.now)
+            && order.open_row().is_some_and(|row| row.last_step < STEP_LIMIT - 1)
     }
 
     /// Takes some of `asset` back from the resting order that can spare the most.

@@ -18,8 +18,6 @@ use crate::pool::{Key, held, slot_for};
 
 /// The fills that an order which may take pays for, unless it says otherwise.
 pub(super) const FILLS_USUAL: u64 = 64;
-/// A quote's note holds up to this many times its amount, or every fill would need a move as well.
-pub(super) const QUOTE_ROOM: u64 = 4;
 /// How long the next generation of an open order has to open.
 const RENEWAL_TIME: Duration = Duration::from_secs(2);
 

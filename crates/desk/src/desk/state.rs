@@ -87,6 +87,10 @@ pub(super) struct Calls {
     /// The pending calls whose outcomes will be remembered, by the ids of their requests.
     pub named: BTreeMap<OrderId, CallId>,
     pub sweeps: BTreeSet<CallId>,
+    /// The request of each sweep that the log has yet to take, even if its call has timed out.
+    pub unswept: BTreeMap<CallId, OrderId>,
+    /// The permits that their owner has revoked during this start.
+    pub revoked: BTreeSet<u64>,
     /// They wait for the clock, a price or an earlier sweep, and have had no effect.
     pub undecided: VecDeque<Call>,
     /// The one that is getting a note just now, and so pays for the moves that are signed.
@@ -123,6 +127,8 @@ pub(super) struct Pending {
     pub last_deadline: Duration,
     pub places: bool,
     pub is_decided: bool,
+    /// It has cancelled quotes while its settings waited.
+    pub has_cancelled_ahead: bool,
     pub is_repeat: bool,
     pub name: Option<(OrderId, u32)>,
     /// Later calls with the same request id.
@@ -255,6 +261,10 @@ impl Search {
 }
 
 impl Pending {
+    pub fn is_under(&self, permit: u64) -> bool {
+        self.permit.as_ref().is_some_and(|its| its.id == permit)
+    }
+
     pub fn new(request: OrderId, deadline: Duration) -> Self {
         Self {
             request,
@@ -265,6 +275,7 @@ impl Pending {
             last_deadline: deadline,
             places: false,
             is_decided: false,
+            has_cancelled_ahead: false,
             is_repeat: false,
             name: None,
             twins: Vec::new(),

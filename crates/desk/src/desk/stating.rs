@@ -60,13 +60,22 @@ impl Desk {
         let is_due = (!is_acknowledged || must_wait)
             && order.work.chases.take(Chase::Set, self.now).is_some();
         if is_due && !is_acknowledged {
+            let deadline = self.clock.at(quote.deadline);
+            let is_short = !quote.is_settled && total > 0 && deadline < until;
+            let until = if is_short { deadline } else { until };
             let set = Set { id: statement.row, term, revision, price, total, until };
+            quote.short_set = is_short.then_some(set);
+            quote.is_extended = false;
             let before = quote.last_price.replace(price);
             if total == 0 || before.is_some_and(|before| backs_away(signed.side, before, price)) {
                 self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
             } else {
                 self.advancing.push((order.wanted.exchange, set));
             }
+        } else if let Some(set) = quote.short_set.filter(|_| quote.is_settled && is_acknowledged)
+            && !std::mem::replace(&mut quote.is_extended, true)
+        {
+            self.tell_leader(order.wanted.exchange, ToExchange::Set(Set { until, ..set }));
         }
     }
 
@@ -115,6 +124,11 @@ impl Desk {
             }
             // A halt ends no quote that stood before it. The next revision is sent after a pause.
             Err(OffBook::Misfit(Misfit::Halted)) if quote.is_settled && sent.total > 0 => {
+                quote.revision += 1;
+                quote.is_acknowledged = false;
+            }
+            // The repeat that extends it came late, or its exchange is of a release that ignores those.
+            Err(OffBook::Expired) if quote.short_set.is_some() => {
                 quote.revision += 1;
                 quote.is_acknowledged = false;
             }

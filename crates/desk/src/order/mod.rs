@@ -7,7 +7,7 @@ mod transitions;
 mod work;
 
 pub use facts::Run;
-pub(crate) use facts::{Order, count_fill, uncount_fill};
+pub(crate) use facts::{Order, QUOTE_ROOM, count_fill, uncount_fill};
 pub(crate) use stating::{Statement, Stating};
 pub(crate) use tickets::{generation_of, give_and_get, plain_ticket, root_of};
 pub(crate) use transitions::Remedy;

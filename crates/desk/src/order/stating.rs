@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use veil_market::{OrderId, Rate, Side, Term, Time};
+use veil_market::{OrderId, Rate, Set, Side, Term, Time};
 
 use crate::call::Fill;
 
@@ -28,6 +28,10 @@ pub(crate) struct Stating {
     pub lasts_until: Time,
     pub revision: u64,
     pub sent: Option<Statement>,
+    /// The latest `Set`, if it ends at its call's deadline. One that is held up must not stand later.
+    pub short_set: Option<Set>,
+    /// Whether that has been repeated with the quote's own end.
+    pub is_extended: bool,
     /// The price of its latest `Set`, even if that was for an earlier call.
     pub last_price: Option<Rate>,
     pub is_acknowledged: bool,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use veil_market::{Cause, Decline, Ended, Moment, OrderId, Row};
+use veil_market::{Cause, Decline, Ended, Moment, OrderId, Row, Time};
 use veil_protocol::{PublicKey, Refusal, TicketHash};
 
 use super::facts::{End, Order};
@@ -14,6 +14,8 @@ use crate::call::Failure;
 const ENTRY_TIME: Duration = Duration::from_secs(1);
 /// After a decline, an order waits this long for news of its notes before it tries others.
 const COOLING: Duration = Duration::from_millis(50);
+/// How long the rest of a triggered stop has to open, after each row that runs out of fees.
+const STOP_RENEWAL_TIME: Duration = Duration::from_secs(10);
 /// Another device's quote is unknown if its exchange says nothing of it for this long.
 const LOOK_TIME: Duration = Duration::from_secs(1);
 
@@ -109,6 +111,20 @@ impl Order {
         // Whoever placed it may have gone on with another row.
         if !self.work.was_opened_here && self.has_run_out_of_fees() {
             self.end = self.end.map(|end| End { is_last: false, ..end });
+        }
+    }
+
+    /// Gives a stop the time for another row, if its last one `ended` then for lack of fees.
+    pub fn renew_stop(&mut self, ended: Time, now: Duration) {
+        let is_stop = self.wanted.stop.is_some() || self.work.enters_by_stop;
+        let has_filled = self.row.as_ref().is_some_and(|row| row.progress.fills > 0);
+        if is_stop && has_filled && self.work.is_own && self.has_run_out_of_fees() {
+            // Any sweep since that end must stop the next row.
+            self.wanted.as_of = ended - Duration::from_micros(1);
+            self.wanted.open_by = ended + STOP_RENEWAL_TIME;
+            self.wanted.era = self.work.era.unwrap_or(self.wanted.era);
+            self.work.gives_up = now + STOP_RENEWAL_TIME;
+            self.work.enters_by_stop = true;
         }
     }
 
@@ -217,6 +233,8 @@ impl Order {
         self.work.is_in_doubt |= self.row.is_some() && reason == Decline::OtherEra;
         match reason {
             Decline::NoteHeld => return Some(Remedy::ListRows),
+            // Another device may have given the old order its next row.
+            Decline::NothingToReplace if !self.has_opened => return Some(Remedy::ListRows),
             Decline::NoSuchNote
             | Decline::Overtaken
             | Decline::Contested

@@ -32,6 +32,8 @@ pub(crate) struct Work {
     pub gives_up: Duration,
     /// It signs nothing before this, and keeps the notes that it last tried.
     pub cools_until: Duration,
+    /// Its stop has been triggered, so it enters although no call waits for it.
+    pub enters_by_stop: bool,
     /// Whether it is signed to take, and so to pay fees.
     pub pays: bool,
     /// The limit on its fills when its latest ticket was signed.
@@ -149,5 +151,10 @@ pub(crate) enum Awaits {
     Stated,
     /// It has ended, or stands as a later call has asked.
     Superseded,
+    /// The same, for the repeat of a setting that came after `earlier_fills`.
+    Rejoined {
+        request: OrderId,
+        earlier_fills: u32,
+    },
     Ended,
 }

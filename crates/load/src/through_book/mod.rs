@@ -67,7 +67,7 @@ impl ThroughBook {
             kind: Kind::ImmediateOrCancel,
             is_fill_or_kill: false,
             stop: None,
-            lifetime_ms: 0,
+            lifetime_ms: 60_000,
             fills: None,
             exchange: None,
         }

@@ -158,7 +158,7 @@ fn purchase(sale: &Sale) -> Wish {
         kind: Kind::ImmediateOrCancel,
         is_fill_or_kill: true,
         stop: None,
-        lifetime_ms: 0,
+        lifetime_ms: 60_000,
         fills: Some(1),
         exchange: None,
     })

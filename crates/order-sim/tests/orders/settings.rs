@@ -122,3 +122,84 @@ fn no_change_of_a_name_has_an_outcome_while_an_order_that_had_it_can_trade() {
     assert!(world.open_orders(alice).is_empty());
     world.settle();
 }
+
+#[test]
+fn a_setting_that_a_crash_left_unanswered_is_done_just_if_it_has_traded() {
+    for (trades, pause) in [(false, 0), (false, 1000), (true, 0), (true, 1000)] {
+        let (mut world, alice, bob) = scene();
+        world.deposit(alice, &[(ETH, 100 * UNIT)]);
+        world.ask(alice, "small", asking(1, 2050));
+        assert_eq!(bought(&mut world, bob, "earlier", 1), 1);
+        world.run(ms(50));
+        world.set_gateways_up(false);
+        world.call(alice, "large", asking(150, 2000));
+        world.run(ms(50));
+        if trades {
+            assert_eq!(bought(&mut world, bob, "take", 1), 1);
+        }
+        world.crash(alice);
+        world.set_gateways_up(true);
+        world.start(alice);
+        world.run(ms(pause));
+        let outcome = &parts(world.ask(alice, "large", asking(150, 2000)))[0];
+        assert_eq!(matches!(outcome, Outcome::Done(_)), trades, "after {pause} ms");
+    }
+}
+
+#[test]
+fn a_tighter_limit_is_signed() {
+    let (mut world, alice, _) = scene();
+    world.ask(alice, "wide", asking(1, 2000));
+    let tight = Quote { limit: price(2000), ..quote(Sell, 1, 2000) };
+    let id = done(&parts(world.ask(alice, "tight", set([("ask", Some(tight))])))[0]).id;
+    let other = world.restore_phrase(alice);
+    world.run(ms(500));
+    assert!(world.desk(other).order(id).unwrap().quote_limit == Some(price(2000)));
+}
+
+#[test]
+fn a_smaller_amount_leaves_at_most_four_times_as_much_signed() {
+    let (mut world, alice, _) = scene();
+    world.ask(alice, "large", asking(10, 2000));
+    let id = done(&parts(world.ask(alice, "small", asking(1, 2000)))[0]).id;
+    world.set_exchange_up(world.home(ETH_USDC), false);
+    let other = world.restore_phrase(alice);
+    world.run(ms(500));
+    let (_, signed) = world.desk(other).order(id).unwrap().terms.unwrap();
+    assert_eq!(signed.size, 4 * UNIT);
+}
+
+#[test]
+fn a_setting_outlasts_its_calls_deadline_only_if_its_desk_has_heard_that_it_stands() {
+    let mut unheard = 0;
+    for steps in 0..30 {
+        let (mut world, alice, bob) = scene();
+        world.ask(alice, "first", asking(1, 2200));
+        world.run(ms(50));
+        let setting = world.call(alice, "second", asking(1, 2000));
+        (0..steps).for_each(|_| world.step());
+        let is_done = world.answer(setting).is_some();
+        world.crash(alice);
+        world.run(ms(100));
+        let has_stood = ask(&world, bob) == Some(price(2000));
+        world.run(ms(10_000));
+        let stands = ask(&world, bob) == Some(price(2000));
+        assert!(stands || !is_done, "after {steps} steps");
+        unheard += usize::from(has_stood && !stands);
+    }
+    assert!(unheard > 0);
+}
+
+#[test]
+fn a_cancel_does_not_wait_with_the_settings_of_its_call() {
+    let (mut world, alice, bob) = scene();
+    world.ask(alice, "first", asking(1, 2000));
+    world.set_sequencers_up(false);
+    world.run(ms(6000));
+    let mixed = set([("ask", None), ("bid", Some(quote(Buy, 1, 1900)))]);
+    assert!(world.ask(alice, "mixed", mixed).outcome == Outcome::Unknown);
+    world.set_sequencers_up(true);
+    world.run(ms(1000));
+    assert_eq!(bought(&mut world, bob, "take", 1), 0);
+    world.settle();
+}

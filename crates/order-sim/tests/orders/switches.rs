@@ -228,3 +228,44 @@ fn a_quote_that_has_sold_out_keeps_no_guard_from_starting() {
     world.run(ms(500));
     assert!(world.desk(alice).is_guarded());
 }
+
+#[test]
+fn the_repeat_of_a_sweep_that_timed_out_and_took_effect_ends_no_later_order() {
+    let (mut world, alice, _) = scene();
+    let earlier = place(&mut world, alice, "earlier", limit(Sell, 1, 2000));
+    world.set_online(alice, false);
+    assert!(world.ask(alice, "all", CANCEL_ALL).outcome == Outcome::Unknown);
+    world.set_online(alice, true);
+    world.run(ms(2000));
+    let later = place(&mut world, alice, "later", limit(Sell, 1, 2000));
+    world.crash(alice);
+    world.start(alice);
+    assert!(swept(world.ask(alice, "all", CANCEL_ALL)).iter().map(|it| it.id).eq([earlier.id]));
+    assert!(world.open_orders(alice).into_keys().eq([later.id]));
+}
+
+#[test]
+fn a_stop_that_runs_out_of_fees_goes_on_unless_a_sweep_has_come_between_its_rows() {
+    for sweeps in [false, true] {
+        let (mut world, maker, _) = scene();
+        let holder = world.trader(&[(FEE, UNIT), (ETH, 200 * UNIT)]);
+        let other = world.restore_phrase(holder);
+        let best = place(&mut world, maker, "best", limit(Buy, 1, 2000));
+        for call in 0..140 {
+            place(&mut world, maker, &call.to_string(), limit(Buy, 1, 1890));
+        }
+        let stop = Placement { stop: Some(price(1900)), ..limit(Sell, 140, 1800) };
+        let stop = place(&mut world, holder, "stop", stop);
+        world.run(ms(70_000));
+        world.set_online(holder, false);
+        world.ask(maker, "dip", cancel(best.id));
+        world.run(ms(500));
+        if sweeps {
+            world.ask(other, "all", CANCEL_ALL);
+        }
+        world.set_online(holder, true);
+        world.run(ms(3000));
+        assert_eq!(status(&world, holder, &stop) == FILLED, !sweeps);
+        world.settle();
+    }
+}

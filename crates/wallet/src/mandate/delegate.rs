@@ -1,15 +1,16 @@
 //! States quotes under mandates, and states them again each second and to each new leader.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
-use tokio::time::{Interval, MissedTickBehavior, interval};
+use tokio::task::JoinSet;
+use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 use veil_api::trading::{Event, Guest, Link, Member, Traders};
 use veil_market::{
-    Era, ExchangeId, FromExchange, GUARD_LIFETIME, OffBook, OrderId, Rate, Set, Term, Time,
-    ToExchange,
+    Era, FromExchange, GUARD_LIFETIME, LimitOrder, Listing, OffBook, OrderId, Rate, Set, Term,
+    Time, ToExchange,
 };
 
 use super::grant::{Grant, MandateError};
@@ -17,12 +18,19 @@ use crate::Connection;
 use crate::trader::fetch_listing;
 
 const RENEWAL: Duration = Duration::from_secs(1);
+const LISTING_PERIOD: Duration = Duration::from_secs(2);
 const EVENTS_MAX: usize = 1024;
 
 /// Its quotes leave the book four seconds after [`Self::next`] was last awaited.
 pub struct Delegate {
     quotes: Vec<Quote>,
-    members: Vec<MemberLink>,
+    connection: Connection,
+    listing: Arc<Listing>,
+    next_listing: JoinSet<Option<Arc<Listing>>>,
+    /// Each link has a number of its own, so that none is taken for an earlier one.
+    members: BTreeMap<usize, MemberLink>,
+    links_opened: usize,
+    sender: mpsc::Sender<(usize, Event)>,
     events: mpsc::Receiver<(usize, Event)>,
     /// The log's latest time, and when it was heard.
     clock: Option<(Time, Instant)>,
@@ -37,8 +45,9 @@ pub struct DelegateNews {
     pub quote: OrderId,
     /// Its price and the base units that are open, `None` if nothing is to be, or why it cannot stand.
     pub standing: Result<Option<(Rate, u64)>, NotStanding>,
-    /// The base units that it has traded in all.
-    pub filled: u64,
+    /// The base units that it has traded in all. `None` if it has ended unheard, and the exchange
+    /// does not say.
+    pub filled: Option<u64>,
 }
 
 /// Why a quote does not stand as it was set.
@@ -56,7 +65,7 @@ pub enum NotStanding {
 }
 
 struct MemberLink {
-    exchange: ExchangeId,
+    member: Member,
     link: Link,
     term: Option<Term>,
 }
@@ -72,6 +81,9 @@ struct Quote {
     filled: Option<u64>,
     /// The total after the last fill that it has heard of. Only a break can take that back.
     receipted: u64,
+    /// The link and the term that have told of every fill so far.
+    informant: Option<(usize, Term)>,
+    has_missed_fills: bool,
     era: Option<Era>,
     revision: u64,
     /// The first revision of the latest setting. Results of earlier ones are out of date.
@@ -91,24 +103,11 @@ impl Delegate {
             return Err(MandateError::Twice);
         }
         let listing = fetch_listing(connection).await.ok_or(MandateError::NoExchange)?;
-        let authority = connection.authority().ok_or(MandateError::NoExchange)?;
-        let traders = Traders {
-            chain: *connection.rollup().chain(),
-            keys: Arc::new([]),
-            watch_prices: false,
-        };
-        let (sender, events) = mpsc::channel(EVENTS_MAX);
-        let mut members = Vec::new();
-        for exchange in BTreeSet::from_iter(grants.iter().map(|grant| grant.exchange)) {
-            let listed = Member::all(&listing.directory, exchange, authority);
-            if listed.is_empty() {
-                return Err(MandateError::NoExchange);
-            }
-            for member in listed {
-                let link = Link::open(member, traders.clone(), members.len(), sender.clone());
-                members.push(MemberLink { exchange, link, term: None });
-            }
+        let is_listed = |grant: &Grant| listing.directory.exchanges.contains_key(&grant.exchange);
+        if connection.authority().is_none() || !grants.iter().all(is_listed) {
+            return Err(MandateError::NoExchange);
         }
+        let (sender, events) = mpsc::channel(EVENTS_MAX);
         let quotes = grants
             .into_iter()
             .enumerate()
@@ -116,7 +115,21 @@ impl Delegate {
             .collect();
         let mut renewals = interval(RENEWAL);
         renewals.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        Ok(Self { quotes, members, events, clock: None, renewals, news: VecDeque::new() })
+        let mut delegate = Self {
+            quotes,
+            connection: connection.clone(),
+            listing,
+            next_listing: JoinSet::new(),
+            members: BTreeMap::new(),
+            links_opened: 0,
+            sender,
+            events,
+            clock: None,
+            renewals,
+            news: VecDeque::new(),
+        };
+        delegate.follow_listing();
+        Ok(delegate)
     }
 
     /// Puts `amount` base units of a quote at `price`, or as many as its mandate has left. Zero takes
@@ -125,13 +138,19 @@ impl Delegate {
         let number = self.quotes.iter().position(|quote| quote.grant.quote() == id);
         let number = number.ok_or(MandateError::NoSuchQuote)?;
         let quote = &mut self.quotes[number];
-        let is_allowed = quote.grant.terms.improved_to(price).is_some();
-        match is_allowed {
-            true => quote.set(price, amount),
-            false => quote.set(quote.price, 0),
+        let terms = LimitOrder { size: amount, ..quote.grant.terms };
+        let rules = self.listing.rules.iter().find(|it| it.market.pair() == terms.market.pair());
+        let checked = match (terms.improved_to(price), rules.filter(|_| amount > 0)) {
+            (None, _) => Err(MandateError::BeyondLimit),
+            (Some(setting), Some(rules)) => rules.check_setting(&setting).map_err(Into::into),
+            (Some(_), None) => Ok(()),
+        };
+        match checked {
+            Ok(()) => quote.set(price, amount),
+            Err(_) => quote.set(quote.price, 0),
         }
         self.state(number);
-        is_allowed.then_some(()).ok_or(MandateError::BeyondLimit)
+        checked
     }
 
     /// Waits for a quote to change. It is safe to drop the future.
@@ -142,6 +161,12 @@ impl Delegate {
             }
             tokio::select! {
                 Some((member, event)) = self.events.recv() => self.hear(member, event),
+                Some(fetched) = self.next_listing.join_next() => {
+                    if let Ok(Some(listing)) = fetched {
+                        self.listing = listing;
+                    }
+                    self.follow_listing();
+                }
                 _ = self.renewals.tick() => {
                     self.state_all();
                     self.news.extend(self.quotes.iter_mut().filter_map(Quote::take_news));
@@ -155,31 +180,61 @@ impl Delegate {
         self.quotes.iter_mut().for_each(|quote| quote.set(quote.price, 0));
         self.state_all();
         drop(self.events);
-        futures::future::join_all(self.members.into_iter().map(|member| member.link.close())).await;
+        futures::future::join_all(self.members.into_values().map(|member| member.link.close()))
+            .await;
+    }
+
+    /// Keeps links to the listed members, and asks for the next listing.
+    fn follow_listing(&mut self) {
+        let connection = self.connection.clone();
+        self.next_listing.spawn(async move {
+            sleep(LISTING_PERIOD).await;
+            fetch_listing(&connection).await
+        });
+        let Some(authority) = self.connection.authority() else { return };
+        let exchanges = BTreeSet::from_iter(self.quotes.iter().map(|quote| quote.grant.exchange));
+        let members_of = |exchange| Member::all(&self.listing.directory, exchange, authority);
+        let listed = Vec::from_iter(exchanges.into_iter().flat_map(members_of));
+        // A leader stays until it stops, as it may still have a price to take away.
+        self.members.retain(|_, link| link.term.is_some() || listed.contains(&link.member));
+        let chain = *self.connection.rollup().chain();
+        for member in listed {
+            if self.members.values().all(|link| link.member != member) {
+                self.links_opened += 1;
+                let traders = Traders { chain, keys: Arc::new([]), watch_prices: false };
+                let link =
+                    Link::open(member.clone(), traders, self.links_opened, self.sender.clone());
+                self.members.insert(self.links_opened, MemberLink { member, link, term: None });
+            }
+        }
     }
 
     fn hear(&mut self, member: usize, event: Event) {
+        let Some(link) = self.members.get_mut(&member) else { return };
         let Event::Heard(heard) = event else {
-            self.members[member].term = None;
+            link.term = None;
+            for quote in &mut self.quotes {
+                quote.informant.take_if(|(link, _)| *link == member);
+            }
             return;
         };
-        let before = (self.members[member].term, self.clock.is_some());
+        let before = (link.term, self.clock.is_some());
         for news in heard.news {
             match news {
-                FromExchange::Leading(term) => self.members[member].term = term,
+                FromExchange::Leading(term) => link.term = term,
                 FromExchange::Clock(signed) => {
                     self.clock = Some((signed.moment.time, Instant::now()))
                 }
                 _ => {}
             }
         }
-        if before != (self.members[member].term, self.clock.is_some()) {
+        if before != (link.term, self.clock.is_some()) {
             self.state_all();
         }
         for (number, message) in heard.items {
             let quote = &mut self.quotes[number];
             let was_waiting = quote.filled_at_set.is_none() && quote.amount > 0;
-            quote.hear(message);
+            quote.hear(member, message);
             if was_waiting {
                 quote.set(quote.price, quote.amount);
                 self.state(number);
@@ -195,7 +250,8 @@ impl Delegate {
 
     fn state(&mut self, number: usize) {
         let quote = &mut self.quotes[number];
-        let members = self.members.iter().filter(|member| member.exchange == quote.grant.exchange);
+        let members =
+            self.members.values().filter(|link| link.member.exchange == quote.grant.exchange);
         let Some(MemberLink { link, term: Some(term), .. }) =
             members.max_by_key(|member| member.term)
         else {
@@ -234,6 +290,8 @@ impl Quote {
             filled_at_set: None,
             filled: None,
             receipted: 0,
+            informant: None,
+            has_missed_fills: false,
             era: None,
             revision: 0,
             first_revision: 0,
@@ -255,6 +313,9 @@ impl Quote {
 
     /// No exchange answers for a mandate that has ended.
     fn expire(&mut self) {
+        if self.result != Some(Err(OffBook::NoSuchQuote)) {
+            self.has_missed_fills = self.informant.is_none();
+        }
         self.filled.get_or_insert(0);
         self.result = Some(Err(OffBook::NoSuchQuote));
         self.answered = Instant::now();
@@ -272,7 +333,7 @@ impl Quote {
         filled.map_or(0, |filled| filled.saturating_add(self.amount).min(self.grant.terms.size))
     }
 
-    fn hear(&mut self, message: FromExchange) {
+    fn hear(&mut self, link: usize, message: FromExchange) {
         match message {
             FromExchange::Fill(fill, _) => {
                 self.receipted = self.receipted.max(fill.after.filled);
@@ -283,8 +344,13 @@ impl Quote {
                 if self.era.replace(term.era).is_some_and(|era| era != term.era) {
                     self.receipted = 0;
                 }
-                // An exchange that has no such quote knows nothing of its fills either.
-                if result != Err(OffBook::NoSuchQuote) || self.filled.is_none() {
+                // An exchange that has forgotten an ended quote says that it has traded nothing.
+                let is_told = result != Err(OffBook::NoSuchQuote) || filled > 0;
+                if is_told {
+                    self.informant = Some((link, term));
+                }
+                self.has_missed_fills = self.informant != Some((link, term));
+                if is_told || self.filled.is_none() {
                     // The answer leaves out the fills that came after its `Set`.
                     let filled = filled.max(self.receipted);
                     self.filled = Some(filled);
@@ -315,6 +381,7 @@ impl Quote {
             false => Err(NotStanding::Unanswered),
         };
         let standing = result.map(|()| (open > 0).then_some((self.price, open)));
+        let filled = (!self.has_missed_fills || filled == self.grant.terms.size).then_some(filled);
         let news = DelegateNews { quote: self.grant.quote(), standing, filled };
         (self.told.replace(news) != Some(news)).then_some(news)
     }

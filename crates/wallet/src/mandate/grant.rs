@@ -40,6 +40,8 @@ pub enum MandateError {
     NoSuchQuote,
     #[error("the price is beyond the one that the owner signed")]
     BeyondLimit,
+    #[error(transparent)]
+    Misfit(#[from] veil_market::OffBook),
 }
 
 #[derive(Serialize, Deserialize)]

@@ -52,6 +52,8 @@ enum Awaited {
     Search,
     /// A briefing waits for the search, which finds fills with their receipts.
     Conference(Option<Box<Briefing>>),
+    /// The outcomes of the calls under this permit.
+    CallsUnder(u64),
     /// The reply is for when this entry is on the disk.
     Sync(u64, Reply),
 }
@@ -126,6 +128,11 @@ impl Clerk {
             }
             Event::Listed(listing) => {
                 engine.routes.has_asked = true;
+                if let Some((old, new)) = engine.routes.listing.as_ref().zip(listing.as_ref())
+                    && old.directory != new.directory
+                {
+                    engine.exchanges.follow_homes(&old.directory, &new.directory);
+                }
                 engine.routes.listing = listing.or(engine.routes.listing.take());
                 engine.reroute();
             }
@@ -206,6 +213,14 @@ impl Clerk {
                 order.into_iter().for_each(|id| self.engine.desk.ask_about(id));
                 Awaited::Round(self.engine.desk.search_again(), order)
             }
+            Question::Revoke(permit) => {
+                self.engine.handle(Input::Revoke(permit));
+                Awaited::CallsUnder(permit)
+            }
+            Question::Meant { request, short, found } => {
+                let meant = self.engine.desk.order_meant(request, &short, found);
+                return drop(reply.send(Ok(Reply::Meant(meant))));
+            }
             Question::Present(present) => Awaited::Present(present),
             Question::Past(_) => unreachable!("the host reads the archive on another thread"),
         };
@@ -279,6 +294,9 @@ impl Clerk {
                     true => Step::Done(Ok(Reply::Yes(is_known))),
                     false => Step::Wait(awaited),
                 }
+            }
+            Awaited::CallsUnder(permit) if !engine.desk.has_calls_under(permit) => {
+                Step::Done(Ok(Reply::Yes(true)))
             }
             Awaited::Search if gives_up || engine.desk.has_searched() => {
                 Step::Done(Ok(Reply::Yes(engine.desk.has_searched())))

@@ -383,7 +383,7 @@ impl Archive {
 impl Fleeting {
     fn of(fact: &Fact) -> Option<Self> {
         match fact {
-            Fact::Quoting { .. } => Some(Self::Quotes),
+            Fact::Quoting { .. } | Fact::Requoting { .. } => Some(Self::Quotes),
             Fact::Spend(..) => Some(Self::Undo),
             _ => None,
         }

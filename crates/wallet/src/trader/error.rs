@@ -49,6 +49,8 @@ pub enum TradeError {
         "order {0} has ended, and the sequencers no longer have its terms; ask the folder that placed it"
     )]
     Forgotten(OrderId),
+    #[error("the call's cancels have been sent, but the wallet cannot save its settings: {0}")]
+    OnlyCancelled(String),
 }
 
 impl TradeError {

@@ -1,13 +1,13 @@
 //! A link to every member of every exchange, and what their leaders show.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use tokio::runtime::Handle;
 use tokio::sync::{mpsc, watch};
 use veil_api::trading::{Event, Heard, Link, Member, Rejection, Traders};
 use veil_desk::{Input, Stream};
-use veil_market::{ExchangeId, FromExchange, Pair, Prices, Term, ToExchange};
+use veil_market::{Directory, ExchangeId, FromExchange, Pair, Prices, Term, ToExchange};
 
 use super::checking::{Said, check};
 use crate::Connection;
@@ -160,6 +160,16 @@ impl Exchanges {
     pub fn prices(&self, exchange: ExchangeId) -> Option<&BTreeMap<Pair, Prices>> {
         let is_current = Instant::now() >= self.backlog_until;
         self.leader(exchange).filter(|_| is_current).map(|(_, lead)| &lead.prices)
+    }
+
+    /// Announces the prices of each market whose home is another in `new` than in `old`.
+    pub fn follow_homes(&mut self, old: &Directory, new: &Directory) {
+        for pair in BTreeSet::from_iter(self.shown.values().flat_map(BTreeMap::keys).copied()) {
+            if let Some(home) = new.home(pair).filter(|home| old.home(pair) != Some(*home)) {
+                let prices = self.shown.get(&home).and_then(|shown| shown.get(&pair));
+                self.changed.push((home, pair, prices.copied().unwrap_or_default()));
+            }
+        }
     }
 
     /// Whether the last try to reach each of its members has failed.

@@ -37,6 +37,7 @@ pub struct Trader {
     pub(super) shared: Arc<Shared>,
     arrival: Option<Arrival>,
     given: Option<Instant>,
+    earliest: Option<Instant>,
     pub(super) patience: Option<Duration>,
     pub(super) permit: Option<Arc<Permit>>,
 }
@@ -93,7 +94,14 @@ impl Trader {
             seat: Mutex::default(),
             finding: tokio::sync::Mutex::default(),
         };
-        Self { shared: shared.into(), arrival: None, given: None, patience: None, permit: None }
+        Self {
+            shared: shared.into(),
+            arrival: None,
+            given: None,
+            earliest: None,
+            patience: None,
+            permit: None,
+        }
     }
 
     /// A clone for a call that reached this machine when it `arrived`, from a program that has been
@@ -101,6 +109,12 @@ impl Trader {
     /// later cancel of all, nor after that program's session has ended.
     pub fn for_call(&self, arrived: Instant, connected: Instant) -> Self {
         Self { arrival: Some(Arrival { at: arrived, connected, is_visit: false }), ..self.clone() }
+    }
+
+    /// The same call, if it may have arrived as early as `earliest`. Orders then count from that
+    /// time, while cancels keep the later one.
+    pub fn waiting_since(self, earliest: Instant) -> Self {
+        Self { earliest: Some(earliest), ..self }
     }
 
     /// A clone for a command that was `given` then. However long it has waited for a daemon since, it
@@ -188,7 +202,10 @@ impl Trader {
         }
         let connected = self.given.unwrap_or_else(Instant::now);
         let seat = self.seat_for(&question).await?;
-        let arrival = self.arrival.unwrap_or(Arrival { connected, ..Arrival::now() });
+        let mut arrival = self.arrival.unwrap_or(Arrival { connected, ..Arrival::now() });
+        if let Some(at) = self.earliest.filter(|_| !question.is_urgent()) {
+            arrival = Arrival { at, connected: arrival.connected.min(at), ..arrival };
+        }
         let replied = seat.ask(question.clone(), arrival).await;
         if !matches!((&seat, &replied), (Seat::Elsewhere(_), Err(TradeError::HostSilent))) {
             return Ok(replied);

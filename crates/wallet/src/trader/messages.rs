@@ -33,6 +33,14 @@ pub(super) enum Question {
     CatchUp(Option<OrderId>),
     Present(Present),
     Past(Past),
+    /// Revokes the permit with this id, and waits for the outcomes of its calls.
+    Revoke(u64),
+    /// As [`veil_desk::Desk::order_meant`].
+    Meant {
+        request: OrderId,
+        short: String,
+        found: Option<OrderId>,
+    },
 }
 
 /// The desk's memory answers these.
@@ -83,6 +91,7 @@ pub(super) enum Reply {
     Fills(Vec<Fill>),
     Spends(Vec<Spend>),
     OrderFills(Vec<OrderFill>),
+    Meant(Option<OrderId>),
 }
 
 /// How a call has ended.
@@ -140,8 +149,8 @@ impl Question {
             }
             Self::Call { wish, .. } => !matches!(wish, Wish::Reserve),
             Self::Present(Present::Pulse | Present::VolumeUsed(_)) => false,
-            Self::CatchUp(_) | Self::Present(_) => true,
-            Self::Confer { .. } | Self::Import(..) | Self::Past(_) => false,
+            Self::CatchUp(_) | Self::Present(_) | Self::Meant { .. } => true,
+            Self::Confer { .. } | Self::Import(..) | Self::Past(_) | Self::Revoke(_) => false,
         }
     }
 
@@ -152,15 +161,15 @@ impl Question {
 
     /// Whether a desk that saves nothing must not take it.
     pub fn needs_disk(&self) -> bool {
-        matches!(self, Self::Call { .. } | Self::Import(..)) && !self.is_urgent()
+        matches!(self, Self::Call { .. } | Self::Import(..) | Self::Revoke(_)) && !self.is_urgent()
     }
 
     /// How long after its arrival the desk answers at the latest.
     pub fn patience(&self) -> Duration {
         Duration::from_millis(match self {
             Self::Call { patience_ms, .. } | Self::Confer { patience_ms, .. } => *patience_ms,
-            Self::Import(..) | Self::Past(_) => 30_000,
-            Self::CatchUp(_) | Self::Present(_) => 3000,
+            Self::Import(..) | Self::Past(_) | Self::Revoke(_) => 30_000,
+            Self::CatchUp(_) | Self::Present(_) | Self::Meant { .. } => 3000,
         })
     }
 }

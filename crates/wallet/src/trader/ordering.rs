@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use veil_desk::{Effect, Failure, Outcome as Ending, Status, Summary, Wish, order_id};
 use veil_market::{Cause, OrderId, Side, Time};
 use veil_protocol::Seed;
@@ -42,7 +42,7 @@ impl Trader {
     /// Swaps an order for a new one, or else leaves it as it is.
     pub async fn replace(&self, request: ReplaceRequest, id: Option<&RequestId>) -> Outcome<Order> {
         let mut outcome = self.open("replace", request.wish(), id).await;
-        if matches!(outcome.result, Ok(_) | Err(Error::Trade(TradeError::NotPlaced(_)))) {
+        if outcome.result.is_ok() {
             outcome.ended_orders.push(request.order);
         }
         outcome
@@ -53,7 +53,7 @@ impl Trader {
         self.hurry().await;
         let order = match &cancel.order {
             None => None,
-            Some(name) => match self.order_named(name).await {
+            Some(name) => match self.order_meant(name, id).await {
                 Ok(order) => Some(order),
                 Err(error) => return self.unstarted(error, "cancel", id),
             },
@@ -106,6 +106,16 @@ impl Trader {
         match self.call(None, wish).await?.outcome {
             Ending::Done(_) => Ok(()),
             other => Err(error_of(&other)),
+        }
+    }
+
+    /// Returns once no call that was made under the `permit` with this id can place anything more.
+    pub async fn revoke_permit(&self, permit: u64) {
+        // A daemon that does not answer still places nothing after a call's deadline.
+        let last_deadline = Instant::now() + Wish::Reserve.patience(None);
+        let told = timeout_at(last_deadline, self.ask(Question::Revoke(permit))).await;
+        if !matches!(told, Ok(Ok(_))) {
+            sleep_until(last_deadline).await;
         }
     }
 
@@ -179,9 +189,10 @@ impl Trader {
             Err(error) => return self.unstarted(error, verb, id),
         };
         let request_id = run.request_id.clone().unwrap_or_else(random_name);
+        let replaces = matches!(wish, Wish::Replace { .. });
         let outcome = match self.call(Some(&request_id), wish).await {
             Ok(called) => {
-                let placed = self.placed(&called, &request_id, id.is_none()).await;
+                let placed = self.placed(&called, &request_id, id.is_none(), replaces).await;
                 self.outcome(&called, placed)
             }
             Err(error) => undone(error, run.may_be_rerun),
@@ -195,16 +206,18 @@ impl Trader {
         called: &Called,
         request_id: &str,
         is_untold: bool,
+        replaces: bool,
     ) -> Result<Order, Error> {
         let mut summary = match &called.outcome {
             Ending::Done(Effect::Order(summary)) => Summary::clone(summary),
             Ending::Unknown => Err(TradeError::OrderUnknown(self.order_id(request_id)?))?,
             other => Err(error_of(other))?,
         };
-        if called.is_repeat && summary.was_left_before_taking() {
+        // A replacement that has opened has ended the old order, so it is done however it ends.
+        if called.is_repeat && summary.was_left_before_taking() && !replaces {
             return Err(TradeError::Desk(Failure::Abandoned).into());
         }
-        if let Some(cause) = turned_away(&summary) {
+        if let Some(cause) = turned_away(&summary).filter(|_| !replaces) {
             return Err(TradeError::NotPlaced(cause).into());
         }
         if is_untold && called.is_repeat {

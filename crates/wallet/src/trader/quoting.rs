@@ -49,8 +49,9 @@ pub struct Quoted {
 impl Trader {
     /// Makes up to 64 `changes`, each under a name of its own, and each done or refused by itself.
     ///
-    /// A call with the id of an earlier one only reports that one's results. After [`Error::Unknown`],
-    /// call again with the same id. After any other error, this call has done nothing.
+    /// A call with the id of an earlier one only reports that one's results. After [`Error::Unknown`]
+    /// or [`TradeError::OnlyCancelled`], call again with the same id. After any other error, this call
+    /// has done nothing.
     pub async fn requote(&self, id: &RequestId, changes: Vec<Requote>) -> Result<Quoted, Error> {
         if changes.is_empty() {
             return Err(TradeError::Desk(Failure::TooManyQuotes).into());
@@ -63,7 +64,18 @@ impl Trader {
         if let Some(quoted) = self.quoted_before_upgrade(id, &changes).await? {
             return Ok(quoted);
         }
-        let called = self.call(Some(id.as_str()), Wish::Quotes(changes)).await?;
+        let cancels = Vec::from_iter(changes.iter().filter(|(_, quote)| quote.is_none()).cloned());
+        let called = match self.call(Some(id.as_str()), Wish::Quotes(changes)).await {
+            Err(Error::Trade(TradeError::Unsaved(cause))) if !cancels.is_empty() => {
+                // A cancel needs no disk, but a repeat must not undo a later call.
+                let has_call = Present::HasCall(self.order_id(id.as_str())?);
+                if !ask!(self, Question::Present(has_call) => Yes)? {
+                    self.call(None, Wish::Quotes(cancels)).await?;
+                }
+                return Err(TradeError::OnlyCancelled(cause).into());
+            }
+            called => called?,
+        };
         let parts = match &called.outcome {
             Outcome::Done(Effect::Quotes(parts)) => parts,
             Outcome::Unknown => return Err(Error::Unknown),
@@ -73,7 +85,9 @@ impl Trader {
             Outcome::Done(Effect::Order(order)) if is_set => Ok(Requoted::Placed(order.id)),
             Outcome::Done(_) => Ok(Requoted::Cancelled),
             Outcome::Unknown => Err(Error::Unknown),
-            other => Ok(Requoted::refused(&error_of(other))),
+            Outcome::Refused(failure) | Outcome::Failed(failure) => {
+                Ok(Requoted::refused(&error_of(part), failure))
+            }
         });
         Ok(Quoted {
             results: results.collect::<Result<_, _>>()?,
@@ -147,11 +161,11 @@ impl Trader {
 }
 
 impl Requoted {
-    fn refused(error: &Error) -> Self {
+    fn refused(error: &Error, failure: &Failure) -> Self {
         Self::Refused {
             cause: error.to_string().into(),
             retry_after_ms: error.retry_after_ms(),
-            error: if let Error::Trade(error) = error { Some(error.clone()) } else { None },
+            error: Some(failure.clone().into()),
         }
     }
 }

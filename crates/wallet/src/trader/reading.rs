@@ -73,7 +73,13 @@ impl Trader {
         id: Option<&RequestId>,
     ) -> Result<(OrderId, Market), Error> {
         use TradeError::{CannotLookUp, Forgotten, NoSuchOrder};
-        let error = match self.identify(name).await {
+        let meant = self.order_meant(name, id).await;
+        let name = &meant.as_ref().map_or_else(|_| name.clone(), |order| (*order).into());
+        let identified = match meant {
+            Ok(_) => self.identify(name).await,
+            Err(error) => Err(error),
+        };
+        let error = match identified {
             Err(Error::Trade(Forgotten(_))) => TradeError::Desk(Failure::NothingToReplace),
             Err(Error::Trade(error @ (NoSuchOrder | CannotLookUp))) => error,
             identified => return identified,
@@ -101,6 +107,24 @@ impl Trader {
         }
         let is_caught_up = self.catch_up().await?;
         self.known_as(name).await?.ok_or_else(|| not_found(is_caught_up))
+    }
+
+    /// The same for the request `id`, whose repeats mean the order that its first run did.
+    pub(super) async fn order_meant(
+        &self,
+        name: &OrderName,
+        id: Option<&RequestId>,
+    ) -> Result<OrderId, Error> {
+        let Some(id) = id.filter(|_| name.whole().is_none()) else {
+            return self.order_named(name).await;
+        };
+        let request = self.order_id(id.as_str())?;
+        let question = |found| Question::Meant { request, short: name.0.clone(), found };
+        if let Some(earlier) = ask!(self, question(None) => Meant)? {
+            return Ok(earlier);
+        }
+        let found = self.order_named(name).await?;
+        Ok(ask!(self, question(Some(found)) => Meant)?.unwrap_or(found))
     }
 
     /// Up to `most` of the fills after number `after`.

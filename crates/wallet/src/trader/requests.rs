@@ -56,7 +56,7 @@ pub struct Cancel {
 
 /// An order's id, or its first few digits.
 #[derive(Clone)]
-pub struct OrderName(String);
+pub struct OrderName(pub(super) String);
 
 impl OrderRequest {
     /// How long an order rests unless its owner says otherwise: a day.

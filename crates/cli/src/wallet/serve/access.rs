@@ -9,7 +9,7 @@ use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode, header};
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use subtle::ConstantTimeEq;
 use veil_wallet::Tokens;
 
@@ -61,6 +61,11 @@ pub async fn require_token(
             "send the token that `veil wallet serve` printed, as `Authorization: Bearer TOKEN`";
         let limited = Limited::find(&tokens, given.unwrap_or_default())?;
         let limited = limited.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message))?;
+        if request.extensions().get().is_some_and(|caller: &Caller| !caller.take_seat(&limited)) {
+            let message = "this token has too many connections open; close some";
+            let problem = Problem::new(StatusCode::TOO_MANY_REQUESTS, message);
+            return Ok(([(header::CONNECTION, "close")], problem).into_response());
+        }
         limited.check_call(request.method(), request.uri().path())?;
         request = limited.read_whole(request).await?;
         request.extensions_mut().insert(limited);

@@ -1,27 +1,30 @@
 //! Accepting connections, so that callers without the token cannot crowd out the one that has it.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::os::fd::{AsRawFd, RawFd};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use axum::{Extension, Router};
+use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{sleep, sleep_until};
+use tokio::time::{sleep, sleep_until, timeout};
 use veil_wallet::trader::Trader;
 use veil_wallet::{Daemon, Error};
 
+use super::arrivals::{self, Arrival, LOOK_PERIOD, last_heard};
 use super::limits::Limited;
+use super::seats::{Seat, Seats};
 use super::sessions::{Session, Sessions};
 
 /// Well under the usual limit of 1,024 open files. Past it, the oldest is closed.
@@ -34,7 +37,9 @@ const STRANGER_PATIENCE: Duration = Duration::from_millis(100);
 pub struct Caller {
     connected: Instant,
     /// When the request reached this machine.
-    arrived: Instant,
+    arrived: Arrival,
+    seats: Seats,
+    seat: Arc<OnceLock<Seat>>,
     has_token: Arc<AtomicBool>,
     socket: RawFd,
     sessions: Sessions,
@@ -47,6 +52,8 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
     let (mut connections, routes) = (JoinSet::new(), TowerToHyperService::new(routes));
     let mut strangers = VecDeque::<(Caller, Instant, AbortHandle)>::new();
     let sessions = Sessions::default();
+    let seats = Seats::default();
+    let mut empty_at = Instant::now();
     loop {
         while connections.try_join_next().is_some() {}
         strangers
@@ -59,7 +66,9 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
                 task.abort();
             }
         }
-        let Ok((stream, _)) = listener.accept().await else {
+        arrivals::look(listener.as_raw_fd(), &mut empty_at);
+        let Ok(accepted) = timeout(LOOK_PERIOD, listener.accept()).await else { continue };
+        let Ok((stream, _)) = accepted else {
             sleep(STRANGER_PATIENCE).await;
             continue;
         };
@@ -67,12 +76,16 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
         let socket = stream.as_raw_fd();
         let connected = last_heard(socket);
         let (has_token, sessions) = (Arc::default(), sessions.clone());
-        let caller = Caller { connected, arrived: connected, has_token, socket, sessions };
-        let (routes, its, arrived) = (routes.clone(), caller.clone(), Cell::new(connected));
-        let service = service_fn(move |mut request: hyper::Request<_>| {
-            // The kernel's ticks must not put a call before the one that it has followed.
-            arrived.set(last_heard(socket).max(arrived.get()));
-            request.extensions_mut().insert(Caller { arrived: arrived.get(), ..its.clone() });
+        let (seats, seat) = (seats.clone(), Arc::default());
+        let arrived = Arrival { earliest: connected, latest: connected };
+        let caller = Caller { connected, arrived, seats, seat, has_token, socket, sessions };
+        let (reader, writer) = stream.into_split();
+        let (reader, dater) = arrivals::watch(reader, empty_at, caller.seat.clone());
+        let stream = tokio::io::join(reader, writer);
+        let (routes, its, dater) = (routes.clone(), caller.clone(), RefCell::new(dater));
+        let service = service_fn(move |mut request: hyper::Request<Incoming>| {
+            let arrived = dater.borrow_mut().date(request.body().size_hint().exact());
+            request.extensions_mut().insert(Caller { arrived, ..its.clone() });
             routes.call(request)
         });
         let served = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
@@ -80,15 +93,16 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
     }
 }
 
-/// A cancel or a session's end may have come while a caller waited for a daemon that was paused.
-fn last_heard(socket: RawFd) -> Instant {
-    Instant::now() - veil_host::TcpState::of(socket).age_of_last_data
-}
-
 impl Caller {
     /// Turns cancel on disconnect on, for the feed that this connection is to become.
     pub async fn open_session(&self, daemon: &Daemon) -> Result<Session, Error> {
         self.sessions.open(daemon, self.socket).await
+    }
+
+    /// Whether this connection has, or gets, one of the seats of a `limited` token.
+    pub fn take_seat(&self, limited: &Limited) -> bool {
+        self.seat.get().is_some()
+            || self.seats.take(limited.permit.id).is_some_and(|seat| self.seat.set(seat).is_ok())
     }
 
     pub fn note_token(&self) {
@@ -105,7 +119,8 @@ impl FromRequestParts<Daemon> for Arrived {
     ) -> Result<Self, Self::Rejection> {
         let Extension(caller) = Extension::<Caller>::from_request_parts(parts, daemon).await?;
         caller.sessions.catch_up().await;
-        let trader = daemon.trader().for_call(caller.arrived, caller.connected);
+        let trader = daemon.trader().for_call(caller.arrived.latest, caller.connected);
+        let trader = trader.waiting_since(caller.arrived.earliest);
         Ok(Self(match parts.extensions.get::<Limited>() {
             Some(limited) => trader.limited_by(limited.permit.clone()),
             None => trader,

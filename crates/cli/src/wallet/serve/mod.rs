@@ -2,6 +2,7 @@
 
 mod access;
 mod answers;
+mod arrivals;
 mod batch;
 mod commands;
 mod connections;
@@ -15,6 +16,7 @@ mod page;
 mod quotes;
 mod reading;
 mod routing;
+mod seats;
 mod sessions;
 
 use std::convert::Infallible;

@@ -1,0 +1,61 @@
+//! A market's rules bind what an owner newly asks for, and spare what only carries an order on.
+
+use veil_market::{Kind, LimitOrder, Misfit, RowId, Rules, Set, Setting, Ticket};
+
+use crate::book::Book;
+use crate::order::Order;
+
+impl Book {
+    pub(crate) fn check_ticket(&self, ticket: &Ticket, rules: &Rules) -> Result<(), Misfit> {
+        // A quote's signed price is only a limit, like that of an immediate order.
+        let kind = if ticket.is_quote { Kind::ImmediateOrCancel } else { ticket.order.kind };
+        let new = LimitOrder { kind, ..ticket.order };
+        let old = ticket.replaces.and_then(|old| self.orders.get(&RowId::of(&ticket.trader, old)));
+        let is_alike = |was: &Ticket| {
+            (was.order.market, was.order.side, was.order.kind, was.is_quote)
+                == (new.market, new.side, ticket.order.kind, ticket.is_quote)
+        };
+        let Some(old) = old.filter(|old| is_alike(&old.ticket) && !rules.halted) else {
+            return rules.check(&new);
+        };
+        let was = old.ticket.order;
+        // A desk gives each row of an order the next id.
+        let is_next_row = ticket.id.0 == old.ticket.id.0.wrapping_add(1);
+        let rest = was.size.saturating_sub(old.logged.size);
+        // A buyer's total is rounded up, so its next row may be smaller by what two quote units buy.
+        let rounding = 2 * was.price.lot().div_ceil(was.price.lot_value()).min(rest / 4);
+        let is_rest =
+            new.size == rest || (is_next_row && (rest - rounding..=was.size).contains(&new.size));
+        // Each setting of a quote is checked by itself.
+        if (is_next_row && ticket.is_quote && new.size <= was.size)
+            || (is_rest && new.price == was.price)
+        {
+            Ok(())
+        } else if is_rest {
+            rules.check_price(&new)
+        } else {
+            rules.check(&new)
+        }
+    }
+
+    /// Whether `set` only says again how the quote has stood. A new leader cannot know that, so it
+    /// takes the first setting for the old one.
+    pub(crate) fn is_restated(&self, order: &Order, set: &Set) -> bool {
+        let inherited =
+            order.inherited.map(|(old, _)| Setting { price: old.price, total: old.total });
+        match order.accepted.or(inherited) {
+            Some(before) => (before.price, before.total) == (set.price, set.total),
+            None => {
+                Some(order.ticket.as_of) < self.term().map(|term| term.began)
+                    && self.rules.contains_key(&order.pair())
+            }
+        }
+    }
+
+    /// A new least value ends no order until its next fill.
+    pub(crate) fn spare_remainders(&mut self, is_concerned: impl Fn(&Order) -> bool) {
+        for order in self.orders.values_mut().filter(|order| is_concerned(order)) {
+            order.spared_fills = order.logged.fills;
+        }
+    }
+}

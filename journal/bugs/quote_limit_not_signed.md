@@ -1,9 +1,13 @@
 # A quote shows a limit that was not signed
 
-A model found it on real processes, in 0.5.0. Open, and no fix has been tried.
+A model found it on real processes, in 0.5.0.
 
 **How it showed.** A quote that was signed at 1,000 was set again with a limit of 2,000. It showed 2,000, and its row still had 1,000.
 
 **Cause, traced by reading.** The desk keeps any row that allows the new setting, and reports the limit that was asked for.
 
-**Test.** `tests/repro/quote_limit_not_signed.py`, which is expected to fail.
+**Fix.** A setting gets a new row if the old one has a worse limit, or over four times its amount.
+
+**Cost.** A quote with no `limit` is signed anew for each change of price, where it was only for those towards the other side. So may be one whose amount shrinks. That costs a round trip to the log, and no fee.
+
+**Test.** `tests/repro/quote_limit_not_signed.py`. The simulator has `a_tighter_limit_is_signed` and `a_smaller_amount_leaves_at_most_four_times_as_much_signed`.

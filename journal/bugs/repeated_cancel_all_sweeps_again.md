@@ -1,9 +1,13 @@
 # A repeated cancel of all ends later orders
 
-A model found it on real processes, in 0.5.0. Open, and no fix has been tried.
+A model found it on real processes, in 0.5.0.
 
 **How it showed.** The first call got 504, and took effect afterwards. Its repeat ended an order that had been placed since.
 
 **Cause, traced by reading.** The desk saves no outcome for a call that has timed out, although its sweep goes on.
 
-**Test.** `tests/repro/repeated_cancel_all_sweeps_again.py`, which is expected to fail.
+**Fix.** The desk records that the log has taken a request's sweep, even if the call has timed out. A repeat then only waits for the orders that the first run listed.
+
+**What is left.** The log keeps no request id for a sweep. A folder that never got the reply cannot know whether it took effect, and sweeps again, because the other choice could leave orders open after `done`.
+
+**Test.** `tests/repro/repeated_cancel_all_sweeps_again.py`. The simulator has `the_repeat_of_a_sweep_that_timed_out_and_took_effect_ends_no_later_order`.

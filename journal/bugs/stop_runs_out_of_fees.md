@@ -1,9 +1,13 @@
 # A stop ends partly filled, with fees to spare
 
-A model found it on real processes, in 0.5.0. Open, and no fix has been tried.
+A model found it on real processes, in 0.5.0.
 
 **How it showed.** A stop for 1 ETH met ten small bids. It sold 0.2 ETH and ended, while its running daemon had 22 fees left.
 
 **Cause, inferred.** A stop gets at most an eighth of the wallet's FEE. The desk signs an order again only while its placing call waits.
 
-**Test.** `tests/repro/stop_runs_out_of_fees.py`, which is expected to fail.
+**Fix.** The daemon that placed a stop signs its rest again. The new ticket is as of the old row's end, so any sweep since then stops it.
+
+**What is left.** A stop whose program has stopped since has only the fees on its note.
+
+**Test.** `tests/repro/stop_runs_out_of_fees.py`. The simulator has `a_stop_that_runs_out_of_fees_goes_on_unless_a_sweep_has_come_between_its_rows`.

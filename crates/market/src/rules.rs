@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Kind, LimitOrder, Market, OffBook, Rate, Side};
+use crate::{Kind, LimitOrder, Market, Rate, Side};
 
 /// By default a price is in hundredths of a quote token, or has at most this many digits.
 const USUAL_DIGITS: u32 = 5;
@@ -76,15 +76,6 @@ impl Rules {
             Misfit::Least
         } else {
             return Ok(());
-        })
-    }
-
-    /// Checks the price and the amount that an owner gives a quote. An exchange sees only totals,
-    /// and must spare a setting that is stated again. It is the judge of halts.
-    pub fn check_setting(&self, setting: &LimitOrder) -> Result<(), OffBook> {
-        Self { halted: false, ..*self }.check(setting).map_err(|misfit| match misfit {
-            Misfit::Least => OffBook::TooSmall,
-            other => other.into(),
         })
     }
 

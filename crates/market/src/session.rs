@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{Encoded, Format, PostedAction, Receipt};
 
 use crate::{
-    GuardId, Misfit, Open, OrderFill, OrderId, Pair, Prices, Rate, SignedAnswer, SignedMoment,
-    SignedRequest, Term, Time,
+    GuardId, LimitOrder, Misfit, Open, OrderFill, OrderId, Pair, Prices, Rate, Rules, SignedAnswer,
+    SignedMoment, SignedRequest, Term, Time,
 };
 
 /// The longest that a guard stays present without a word. It outlasts a change of leader.
@@ -115,4 +115,15 @@ pub enum OffBook {
     Expired,
     #[error("what is left of the quote is too small to trade")]
     TooSmall,
+}
+
+impl Rules {
+    /// Checks the price and the amount that an owner gives a quote. An exchange sees only totals,
+    /// and must spare a setting that is stated again. It is the judge of halts.
+    pub fn check_setting(&self, setting: &LimitOrder) -> Result<(), OffBook> {
+        Self { halted: false, ..*self }.check(setting).map_err(|misfit| match misfit {
+            Misfit::Least => OffBook::TooSmall,
+            other => other.into(),
+        })
+    }
 }

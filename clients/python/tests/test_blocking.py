@@ -32,6 +32,23 @@ def test_any_two_tokens_make_a_market(exchange: veilmarket) -> None:
     assert "T500/ETH" not in exchange.load_markets()
     assert exchange.create_limit_sell_order("T500/ETH", 100, 0.5)["status"] == "open"
     assert {MARKET, "T500/ETH"} <= set(exchange.symbols)
+    exchange.cancel_all_orders()
+    assert "T500/ETH" in exchange.load_markets(reload=True)
+
+
+def test_a_markets_tick_fits_its_price(exchange: veilmarket) -> None:
+    def tick(symbol: str) -> float:
+        return float(exchange.load_markets(reload=True)[symbol]["precision"]["price"])
+
+    assert tick("BTC/USDC") == 1e-8
+    exchange.create_limit_buy_order(MARKET, 1, 900)
+    exchange.create_limit_buy_order("BTC/USDC", 100, 0.0356)
+    eventually(lambda: (tick(MARKET), tick("BTC/USDC")) == (0.01, 1e-6))
+
+
+def test_a_trigger_needs_a_price_to_tell_its_direction(exchange: veilmarket) -> None:
+    with pytest.raises(ccxt.InvalidOrder, match="no direction"):
+        exchange.create_limit_buy_order("BTC/ETH", 1, 90, {"triggerPrice": 80})
 
 
 def test_an_order_is_created_edited_and_cancelled_by_client_ids(
@@ -74,6 +91,7 @@ def test_a_trade_shows_in_orders_trades_and_the_balance(
     eventually(lambda: exchange.fetch_ticker(MARKET)["ask"] == 2000)
     conventions.test_ticker(exchange, {}, "fetchTicker", exchange.fetch_ticker(MARKET), MARKET)
     assert exchange.fetch_order_book(MARKET)["bids"] == [[1990, None]]
+    assert exchange.fetch_l2_order_book(MARKET)["bids"] == [[1990, None]]
     assert other.fetch_balance()["ETH"]["used"] == 1
     before = exchange.fetch_balance()
 
@@ -103,10 +121,12 @@ def test_a_trade_shows_in_orders_trades_and_the_balance(
 
 
 def test_a_cancel_leaves_an_order_of_another_market(exchange: veilmarket, daemon: Daemon) -> None:
-    id = exchange.create_limit_buy_order(MARKET, 1, 900)["id"]
+    id = exchange.create_limit_buy_order(MARKET, 1, 900, {"clientOrderId": "in ETH"})["id"]
     for bot in exchange, veilmarket(daemon.config()):
         with pytest.raises(ccxt.BadSymbol):
             bot.cancel_order(id, "BTC/USDC")
+        with pytest.raises(ccxt.BadSymbol):
+            bot.cancel_order_with_client_order_id("in ETH", "BTC/USDC")
     assert exchange.fetch_order(id)["status"] == "open"
     assert exchange.cancel_order(id, MARKET)["status"] == "canceled"
 

@@ -3,13 +3,16 @@
 import asyncio
 import socket
 from collections.abc import Iterator
+from typing import cast
 
 import ccxt
 import pytest
-from harness import TOKEN
+from harness import PATIENCE_SECONDS, TOKEN
 
-from veilmarket import OutcomeUnknown, Unavailable, Wallet
+from veilmarket import OutcomeUnknown, Refused, Unavailable, Wallet
 from veilmarket.ccxt import veilmarket
+from veilmarket.ccxt.base import class_of
+from veilmarket.schemas import ErrorRow
 
 
 @pytest.fixture
@@ -63,3 +66,26 @@ def test_a_change_with_no_request_id_of_its_own_is_in_doubt(port: socket.socket)
         asyncio.run(send_batch())
     with pytest.raises(ccxt.RequestTimeout):
         hasty(port).cancel_all_orders_after(0)
+
+
+def test_a_repeat_that_cannot_connect_leaves_the_outcome_unknown(port: socket.socket) -> None:
+    async def run() -> None:
+        async with Wallet(url_of(port), TOKEN, timeout=1, repeat_for=0) as wallet:
+            port.listen()
+            for _ in range(2):
+                with pytest.raises(OutcomeUnknown):
+                    await wallet.cancel(request_id="first", all=True)
+                port.close()
+                wallet.timeout = PATIENCE_SECONDS
+            with pytest.raises(Unavailable):
+                await wallet.cancel(request_id="second", all=True)
+
+    asyncio.run(run())
+
+
+@pytest.mark.parametrize(
+    ("wait", "error"), [(500, ccxt.OperationFailed), (None, ccxt.InvalidOrder)]
+)
+def test_only_a_refusal_that_passes_is_worth_another_try(wait: int | None, error: type) -> None:
+    details = cast(ErrorRow, {"code": "operator_unavailable", "retry_after_ms": wait})
+    assert class_of(Refused("no prover is working", details)) is error

@@ -344,6 +344,7 @@ impl Shared {
         let is_trading = pulse.is_busy || backlog > self.trader.connection().unsettled_max;
         if Arc::strong_count(&self.running) > 1 && self.vault.is_taken() && kept.is_some() {
             pulse.is_in_touch = false;
+            return Ok(kept.zip(Some(pulse)));
         } else if !is_trading && !pulse.is_crowded {
             return Ok(None);
         } else if kept
@@ -351,11 +352,20 @@ impl Shared {
             .is_none_or(|kept| lines > 0 && !is_trading && !kept.has_all_lines(&pulse))
         {
             self.catch_up().await?;
-            let pulse = self.trader.pulse().await?;
+            let pulse = self.confirmed(self.trader.pulse().await?).await?;
             let fresh = self.overviews.lock().read(lines, &pulse);
             return Ok(fresh.zip(Some(pulse)));
         }
-        Ok(kept.zip(Some(pulse)))
+        Ok(kept.zip(Some(self.confirmed(pulse).await?)))
+    }
+
+    /// A silent exchange pushes no fills, but the sequencers know those of every exchange.
+    async fn confirmed(&self, pulse: Pulse) -> Result<Pulse, Error> {
+        let Reach { exchange, ledger, .. } = self.host.reach.borrow().clone();
+        if exchange || !ledger || !self.trader.catch_up().await? {
+            return Ok(pulse);
+        }
+        Ok(Pulse { is_in_touch: true, ..self.trader.pulse().await? })
     }
 
     /// It has a thread of its own, as a command waits for the disk and may compute for long.

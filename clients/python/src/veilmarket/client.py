@@ -4,7 +4,9 @@ import json
 import time
 import uuid
 from abc import ABC, abstractmethod
-from collections.abc import Mapping, Sequence
+from collections import deque
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from typing import Any, Unpack, cast
 from urllib.parse import quote, urlencode
 
@@ -13,6 +15,7 @@ from .errors import Denied, Malformed, OutcomeUnknown, Refused, Unavailable, Wal
 
 REPEAT_FOR_SECONDS = 30.0
 PAUSE_SECONDS = 0.25
+DOUBTS_REMEMBERED = 10_000
 ERRORS = {401: Denied, 403: Denied, 409: Refused, 503: Unavailable}
 
 
@@ -60,6 +63,7 @@ class Client(ABC):
 
     def __init__(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
         self.configure(url, token, timeout, repeat_for)
+        self._doubted: deque[str] = deque(maxlen=DOUBTS_REMEMBERED)
 
     def configure(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
         """Holds from the next attempt on."""
@@ -75,13 +79,25 @@ class Client(ABC):
     @abstractmethod
     async def pause(self, seconds: float) -> None: ...
 
+    @contextmanager
+    def repeating(self, request_id: str | None) -> Iterator[None]:
+        """A request whose outcome was unknown stays so when a repeat fails to get through."""
+        try:
+            yield
+        except (Unavailable, Denied) as error:
+            if request_id in self._doubted:
+                raise OutcomeUnknown(request_id, error) from error
+            raise
+
     async def call(
         self, method: str, target: str, body: Mapping[str, Any] | None = None, repeat: bool = True
     ) -> Any:
         """Makes any call. One with no outcome is repeated unchanged, so it takes effect once."""
         text = None if body is None else json.dumps(body)
+        request_id = body.get("request_id") if body else None
         try:
-            return await self._attempt(method, target, text)
+            with self.repeating(request_id):
+                return await self._attempt(method, target, text)
         except NoOutcome as error:
             doubt: WalletError = error
         deadline = time.monotonic() + self.repeat_for
@@ -94,7 +110,9 @@ class Client(ABC):
                 doubt = error
         if method == "GET":
             raise Unavailable(str(doubt), doubt.details)
-        raise OutcomeUnknown(body.get("request_id") if body else None, doubt)
+        if request_id is not None:
+            self._doubted.append(request_id)
+        raise OutcomeUnknown(request_id, doubt)
 
     async def _get(self, path: str, **query: str | int | None) -> Any:
         return await self.call("GET", target_of(path, **query))
@@ -102,8 +120,11 @@ class Client(ABC):
     async def markets(self) -> schemas.MarketsReport:
         return cast(schemas.MarketsReport, await self._get("/markets"))
 
-    async def book(self, market: str) -> schemas.BookReport:
-        return cast(schemas.BookReport, await self._get("/book", market=market))
+    async def book(self, market: str, exchange: str | None = None) -> schemas.BookReport:
+        return cast(schemas.BookReport, await self._get("/book", market=market, exchange=exchange))
+
+    async def rules(self, market: str) -> schemas.RulesRow:
+        return cast(schemas.RulesRow, await self._get("/rules", market=market))
 
     async def balance(self) -> schemas.BalanceReport:
         return cast(schemas.BalanceReport, await self._get("/balance"))

@@ -21,10 +21,13 @@ fn resting_order(cluster: &Cluster) -> (Trader<'_>, String, Trader<'_>) {
     (alice, phrase, mallory)
 }
 
-#[track_caller]
+/// An order waits for its fill while the provers have no room for more trades.
 fn sell_to_the_owner(mallory: &Trader) {
     let sale = mallory.json("sell 0.1 ETH/USDC --price 100");
-    assert_eq!(sale["filled"], "0.1", "{sale}");
+    if sale["filled"] != "0.1" {
+        let read = format!("orders {}", sale["id"].as_str().unwrap());
+        eventually("the fill", || (mallory.json(&read)["filled"] == "0.1").then_some(()));
+    }
 }
 
 /// Lets the owner demand her funds while two fills that she cannot see are on their way to the ledger.

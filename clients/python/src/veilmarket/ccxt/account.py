@@ -7,6 +7,7 @@ from typing import TypeVar
 import ccxt
 
 from ..client import PAUSE_SECONDS, Client
+from ..errors import Unavailable
 from ..schemas import BalanceReport
 from . import structures
 from .base import Base, Params, Structure, read_params
@@ -57,7 +58,7 @@ async def listed(exchange: Base, all: bool, request_id: str | None = None) -> li
     report = await exchange.wallet().orders(all, request_id)
     # A bot would take an order that is missing from a stale list for one that has ended.
     if not report["up_to_date"]:
-        raise ccxt.ExchangeNotAvailable("veilmarket: the sequencers have not listed the orders")
+        raise Unavailable("the sequencers have not listed the orders")
     return [structures.order(exchange, row) for row in report["orders"]]
 
 

@@ -29,7 +29,7 @@ class veilmarket(Base, ccxt.async_support.Exchange):
     _wallet: Wallet | None = None
 
     def wallet(self) -> Wallet:
-        settings = self._settings()
+        settings = self.settings()
         self._wallet = self._wallet or Wallet(*settings)
         # The daemon has a new token at each start.
         self._wallet.configure(*settings)
@@ -60,3 +60,4 @@ class veilmarket(Base, ccxt.async_support.Exchange):
     cancel_all_orders = method(trading.cancel_all_orders)
     cancel_all_orders_after = method(trading.cancel_all_orders_after)
     fetch_bids_asks = fetch_tickers
+    fetch_l2_order_book = fetch_order_book

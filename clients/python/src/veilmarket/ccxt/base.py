@@ -11,6 +11,7 @@ from ccxt.base.exchange import BaseExchange
 
 from ..client import REPEAT_FOR_SECONDS, Client
 from ..errors import Denied, Malformed, OutcomeUnknown, Refused, WalletError
+from ..schemas import RulesRow
 
 Structure = dict[str, Any]
 Params = dict[str, Any] | None
@@ -95,16 +96,20 @@ class Base(BaseExchange):
     def price_on_tick(self, symbol: str, price: Decimal, rounding: str) -> str:
         """The usual tick depends on the price, so a market's `precision` cannot hold it."""
         market = self.market(symbol)
-        rules = market["info"]["rules"]
-        fifth_digit = Decimal(1).scaleb(price.adjusted() - 4)
-        usual = format(min(fifth_digit, Decimal("0.01")), "f")
-        tick = rules["tick"] if rules["tick"] and rules["market"] == market["id"] else usual
-        ticks = (price / Decimal(tick)).to_integral_value(rounding)
-        return decimal("price, rounded to its tick,", (ticks * Decimal(tick)).normalize())
+        tick = tick_of(market["id"], market["info"]["rules"], price)
+        ticks = (price / tick).to_integral_value(rounding)
+        return decimal("price, rounded to its tick,", (ticks * tick).normalize())
 
-    def _settings(self) -> tuple[str, str, float, float]:
+    def settings(self) -> tuple[str, str, float, float]:
         self.check_required_credentials()
         return self.urls["api"], self.token, self.timeout / 1000, self.options["repeatFor"] / 1000
+
+
+def tick_of(symbol: str, rules: RulesRow, price: Decimal) -> Decimal:
+    if (tick := rules.get("tick")) and rules["market"] == symbol:
+        return Decimal(tick)
+    fifth_digit = Decimal(1).scaleb(price.adjusted() - 4)
+    return min(fifth_digit, Decimal("0.01"))
 
 
 def positive(name: str, number: Number) -> Decimal:
@@ -154,6 +159,8 @@ def class_of(error: WalletError) -> Any:
             return CAUSES.get(code, ccxt.PermissionDenied)
         case Malformed():
             return CAUSES.get(code, ccxt.BadRequest)
+        case Refused() if error.details and error.details.get("retry_after_ms") is not None:
+            return CAUSES.get(code, ccxt.OperationFailed)
         case Refused():
             return CAUSES.get(code, ccxt.InvalidOrder)
     return ccxt.ExchangeNotAvailable

@@ -10,7 +10,6 @@ from functools import wraps
 from typing import Any, ParamSpec, TypeVar, cast
 
 import ccxt
-import requests
 from urllib3.exceptions import MaxRetryError, NewConnectionError
 
 from ..client import Client, result_of, silence
@@ -22,13 +21,13 @@ Result = TypeVar("Result")
 
 
 class BlockingClient(Client):
-    def __init__(self, session: requests.Session, settings: tuple[str, str, float, float]) -> None:
-        super().__init__(*settings)
-        self._session = session
+    def __init__(self, exchange: Base) -> None:
+        super().__init__(*exchange.settings())
+        self._exchange = exchange
 
     async def _attempt(self, method: str, target: str, body: str | None) -> Any:
         try:
-            response = self._session.request(
+            response = self._exchange.session.request(
                 method, self.url + target, data=body, headers=self._headers, timeout=self.timeout
             )
         except OSError as error:
@@ -62,8 +61,12 @@ def method(
 
 
 class veilmarket(Base, ccxt.Exchange):
+    _wallet: Client | None = None
+
     def wallet(self) -> Client:
-        return BlockingClient(self.session, self._settings())
+        self._wallet = self._wallet or BlockingClient(self)
+        self._wallet.configure(*self.settings())
+        return self._wallet
 
     fetch_currencies = method(markets.fetch_currencies)
     fetch_markets = method(markets.fetch_markets)
@@ -84,3 +87,4 @@ class veilmarket(Base, ccxt.Exchange):
     cancel_all_orders = method(trading.cancel_all_orders)
     cancel_all_orders_after = method(trading.cancel_all_orders_after)
     fetch_bids_asks = fetch_tickers
+    fetch_l2_order_book = fetch_order_book

@@ -21,13 +21,17 @@ async def fetch_markets(exchange: Base, params: Params = None) -> list[Structure
     report = await exchange.wallet().markets()
     tokens = [token["symbol"] for token in report["tokens"]]
     dollars = [token for token in tokens if "USD" in token.upper()][:1]
-    symbols = [prices["market"] for prices in report.get("markets") or []]
-    symbols += exchange.options["markets"]
+    shown = {prices["market"]: prices for prices in report.get("markets") or []}
+    # A reload keeps those that calls have added.
+    symbols = [*shown, *exchange.options["markets"], *(exchange.markets or ())]
     symbols += [
         f"{base}/{quote}" for quote in dollars for base in tokens[:TOKENS_LISTED] if base != quote
     ]
-    books = [await exchange.wallet().book(symbol) for symbol in dict.fromkeys(symbols)]
-    return [structures.market(exchange, book, report["tokens"]) for book in books]
+    rules = {symbol: await exchange.wallet().rules(symbol) for symbol in dict.fromkeys(symbols)}
+    return [
+        structures.market(exchange, shown.get(it, {"market": it}), rules[it], report["tokens"])
+        for it in rules
+    ]
 
 
 async def load(exchange: Base, *symbols: str | None) -> None:
@@ -43,7 +47,8 @@ async def load(exchange: Base, *symbols: str | None) -> None:
         if base == quote or not {base, quote} <= exchange.currencies.keys():
             raise ccxt.BadSymbol(f"veilmarket: there is no market {symbol}")
         tokens = [exchange.currencies[base]["info"]]
-        market = structures.market(exchange, await exchange.wallet().book(symbol), tokens)
+        rules = await exchange.wallet().rules(symbol)
+        market = structures.market(exchange, {"market": symbol}, rules, tokens)
         exchange.set_markets({**exchange.markets, symbol: market}, exchange.currencies)
 
 

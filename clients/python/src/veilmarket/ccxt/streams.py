@@ -89,7 +89,15 @@ class Tickers(Stream):
                 if message["type"] == "prices":
                     await self.publish(message["market"], structures.ticker(self.exchange, message))
                 elif message["type"] == "status" and not message["exchange"]:
-                    raise ccxt.ExchangeNotAvailable("veilmarket: an exchange is out of reach")
+                    await self._confirm_prices()
+
+    async def _confirm_prices(self) -> None:
+        """Fails if one of these markets is on an exchange that is out of reach."""
+        unread, self._unread = self._unread, {}
+        for symbol in self.symbols:
+            await self.exchange.wallet().book(symbol)
+        for key, ticker in unread.items():
+            await self.publish(key, ticker)
 
 
 class Books(Tickers):

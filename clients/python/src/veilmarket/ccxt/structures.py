@@ -1,13 +1,16 @@
 """The wallet's answers, as CCXT's unified structures."""
 
+import re
 from bisect import bisect_right
 from collections.abc import Sequence
 from decimal import Decimal
 
 from .. import schemas
-from .base import Base, Structure
+from .base import Base, Structure, tick_of
 
 ORDERS_REMEMBERED = 10_000
+# A market with no price is taken for a cheap one, as rounding by too fine a tick costs a bot nothing.
+LOW_PRICE = "0.0001"
 
 # An order is open until the wallet knows that it has ended.
 ENDINGS = {
@@ -32,22 +35,28 @@ def currency(exchange: Base, token: schemas.TokenRow) -> Structure:
 
 
 def market(
-    exchange: Base, book: schemas.BookReport, tokens: Sequence[schemas.TokenRow]
+    exchange: Base,
+    prices: schemas.PricesRow,
+    rules: schemas.RulesRow,
+    tokens: Sequence[schemas.TokenRow],
 ) -> Structure:
-    base, quote = book["market"].split("/")
-    rules = book["rules"]
-    tick, lot = rules.get("tick") or "0.01", rules["lot"]
-    if rules["market"] != book["market"]:
+    # The wallet takes a market's name in several forms, and its rules have the tokens' own spelling.
+    base, quote = rules["market"].split("/")
+    lot = rules["lot"]
+    if re.split("[/:-]", prices["market"])[0].strip().upper() != base.upper():
+        base, quote = quote, base
         decimals = next(token["decimals"] for token in tokens if token["symbol"] == base)
-        tick, lot = "0.01", f"1e-{decimals}"
+        lot = f"1e-{decimals}"
+    symbol = f"{base}/{quote}"
+    tick = str(tick_of(symbol, rules, Decimal(prices.get("bid") or prices.get("ask") or LOW_PRICE)))
     # An order must reach either least, and CCXT's limits must all hold. So it gets just one.
     least = dict(
         zip(rules["market"].split("/"), [rules.get("least_amount"), rules["least"]], strict=True)
     )
     number = exchange.parse_number
     fields = {
-        "id": book["market"],
-        "symbol": book["market"],
+        "id": symbol,
+        "symbol": symbol,
         "base": base,
         "baseId": base,
         "quote": quote,
@@ -63,7 +72,7 @@ def market(
             "price": {"min": None, "max": None},
             "leverage": {"min": None, "max": None},
         },
-        "info": book,
+        "info": {**prices, "rules": rules},
     }
     return Structure(exchange.safe_market_structure(fields))
 

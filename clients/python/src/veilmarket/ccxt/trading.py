@@ -40,10 +40,12 @@ async def create_order(
         raise ccxt.ArgumentsRequired(
             "veilmarket: a limit order or a stop needs a price, as its worst"
         )
-    await load(exchange, symbol)
+    request_id = str(given.get("clientOrderId", new_request_id()))
+    with exchange.wallet().repeating(request_id):
+        await load(exchange, symbol)
 
     call = OrderCall(
-        request_id=str(given.get("clientOrderId", new_request_id())),
+        request_id=request_id,
         market=symbol,
         side="buy" if side == "buy" else "sell",
         amount=exchange.amount_to_precision(symbol, decimal("amount", amount)),
@@ -65,22 +67,28 @@ async def create_order(
     if stops:
         stop = call["stop"] = exchange.price_on_tick(symbol, stops.pop(), STOP_ROUNDING[side])
         if "stopLossPrice" not in given:
-            await check_trigger(exchange, call, Decimal(stop))
+            with exchange.wallet().repeating(request_id):
+                await check_trigger(exchange, call, Decimal(stop), "stopPrice" in given)
     trader = await exchange.trader()
     return structures.order(exchange, await trader.place(**call))
 
 
-async def check_trigger(exchange: Base, call: OrderCall, trigger: Decimal) -> None:
+async def check_trigger(exchange: Base, call: OrderCall, trigger: Decimal, is_stop: bool) -> None:
     """In CCXT a trigger waits for a move in either direction. The wallet has only stop losses."""
-    book = await exchange.wallet().book(call["market"])
+    book = await exchange.wallet().book(call["market"], call.get("exchange"))
     bid, ask = book.get("bid"), book.get("ask")
     best, sign = (ask or bid, 1) if call["side"] == "buy" else (bid or ask, -1)
-    is_reached = best is not None and sign * Decimal(best) >= sign * trigger
+    is_sound = is_stop if best is None else sign * Decimal(best) < sign * trigger
     # A repeat gets the first call's order, wherever the price has gone since.
-    if is_reached and not await listed(exchange, False, call["request_id"]):
-        raise ccxt.OrderImmediatelyFillable(
-            "veilmarket: a sale's trigger must be below the best price, and a purchase's above it"
+    if is_sound or await listed(exchange, False, call["request_id"]):
+        return
+    if best is None:
+        raise ccxt.InvalidOrder(
+            "veilmarket: with no price in the market, a trigger has no direction; give a stopLossPrice"
         )
+    raise ccxt.OrderImmediatelyFillable(
+        "veilmarket: a sale's trigger must be below the best price, and a purchase's above it"
+    )
 
 
 async def edit_order(
@@ -95,14 +103,16 @@ async def edit_order(
 ) -> Structure:
     """The new order has a new id. With no `id`, `clientOrderId` names the old order."""
     given = read_params(params, "clientOrderId", "newClientOrderId")
-    await load(exchange, symbol)
-    old = await exchange.wallet().order(await id_of(exchange, id, given))
+    new_id = given.get("newClientOrderId", given.get("clientOrderId") if id else None)
+    request_id = new_request_id() if new_id is None else str(new_id)
+    with exchange.wallet().repeating(request_id):
+        await load(exchange, symbol)
+        old = await exchange.wallet().order(await id_of(exchange, id, given))
     if type != "limit" or symbol != old["market"] or side != old["side"]:
         raise ccxt.InvalidOrder(
             "veilmarket: an edit can change only a limit order's amount and price"
         )
-    new_id = given.get("newClientOrderId", given.get("clientOrderId") if id else None)
-    call = ReplaceCall(request_id=new_request_id() if new_id is None else str(new_id), id=old["id"])
+    call = ReplaceCall(request_id=request_id, id=old["id"])
     if amount is not None:
         call["amount"] = exchange.amount_to_precision(symbol, decimal("amount", amount))
     if price is not None:
@@ -114,10 +124,6 @@ async def edit_order(
 async def cancel_order(
     exchange: Base, id: str | None, symbol: str | None = None, params: Params = None
 ) -> Structure:
-    if id and symbol:
-        market = exchange.order_markets.get(id) or (await exchange.wallet().order(id))["market"]
-        if market != symbol:
-            raise ccxt.BadSymbol(f"veilmarket: that order is in {market}, so it was not cancelled")
     options = read_params(params, "clientOrderId")
     call = CancelCall(request_id=new_request_id())
     if not id and "clientOrderId" in options:
@@ -125,11 +131,21 @@ async def cancel_order(
         call["placed_as"] = str(options["clientOrderId"])
     else:
         call["id"] = await id_of(exchange, id, options)
+    if symbol and (market := await market_of(exchange, call)) not in (symbol, None):
+        raise ccxt.BadSymbol(f"veilmarket: that order is in {market}, so it was not cancelled")
     trader = await exchange.trader()
     ended = await trader.cancel(**call)
     if not ended or ended[0]["status"] != "cancelled":
         raise ccxt.OrderNotFound("veilmarket: the order had already ended in another way")
     return structures.order(exchange, ended[0])
+
+
+async def market_of(exchange: Base, call: CancelCall) -> str | None:
+    """`None` for an order that is still on its way."""
+    if id := call.get("id"):
+        return exchange.order_markets.get(id) or (await exchange.wallet().order(id))["market"]
+    report = await exchange.wallet().orders(request_id=call.get("placed_as"))
+    return next((row["market"] for row in report["orders"]), None)
 
 
 async def cancel_all_orders(

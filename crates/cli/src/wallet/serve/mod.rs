@@ -154,6 +154,7 @@ impl Command {
             .routes(routes!(reading::history))
             .routes(routes!(reading::markets))
             .routes(routes!(reading::book))
+            .routes(routes!(reading::rules))
             .routes(routes!(reading::order))
             .routes(routes!(reading::orders, orders::place))
             .routes(routes!(orders::replace))

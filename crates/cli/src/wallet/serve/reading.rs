@@ -10,6 +10,7 @@ use veil_wallet::{Daemon, Selection};
 
 use super::answers::{Answer, Problems, Query};
 use super::routing::UsualExchange;
+use crate::market_rules::RulesRow;
 use crate::wallet::balance::BalanceReport;
 use crate::wallet::history_rows::{HistoryReport, Row};
 use crate::wallet::markets::{BookReport, MarketsReport};
@@ -49,6 +50,14 @@ pub struct InMarket {
     market: String,
     /// As in "exchange-0" [default: the daemon's `--exchange`, or else the market's home].
     exchange: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct OfMarket {
+    /// As in ETH/USDC.
+    market: String,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -122,6 +131,20 @@ pub async fn book(
     let market = daemon.trader().rollup().market(&asked.market).map_err(anyhow::Error::from)?;
     let exchange = usual.unless(asked.exchange.as_deref())?;
     Ok(Json(BookReport::read(daemon.trader(), market, exchange).await?))
+}
+
+/// A market's rules. Unlike its book, they need no exchange.
+#[utoipa::path(
+    get, path = "/rules", params(OfMarket),
+    responses((status = 200, description = "Done", body = RulesRow), Problems)
+)]
+pub async fn rules(
+    State(daemon): State<Daemon>,
+    Query(asked): Query<OfMarket>,
+) -> Answer<RulesRow> {
+    let rollup = daemon.trader().rollup();
+    let market = rollup.market(&asked.market).map_err(anyhow::Error::from)?;
+    Ok(Json(RulesRow::new(&rollup, &daemon.trader().rules(market).await?)))
 }
 
 /// The open orders. Quotes are among them only with `all`.

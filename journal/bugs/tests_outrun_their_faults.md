@@ -1,0 +1,11 @@
+# Two tests went on before their set-up had taken effect
+
+CI found both, on a commit that had passed twice.
+
+**A pause that had not begun.** `repeating_a_call_that_timed_out_leaves_a_newer_quote_and_says_what_happened` got an answer from an exchange that it had just paused.
+`kill` returns before the process stops. On a loaded machine, the slowest of 300 pauses took 12 ms to stop every thread, which is time enough to answer a setting.
+With a pause that had taken effect, six calls of six timed out. The Rust harness and the scripts' library now wait until no thread can run, after `STOP` and after `KILL`.
+
+**A sale that had not filled.** `one_round_is_enough_for_a_maker_whose_quotes_were_filled_unseen` counted five fills and got three.
+With six copies on two cores, two runs had a sale that was `done` and still open. The maker's row was open too, and the prover had just taken a minute for a second's work.
+So the sale was probably waiting for room at the provers, as it should. The test now waits for each fill that it builds on.

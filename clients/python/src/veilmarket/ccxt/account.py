@@ -7,13 +7,14 @@ from typing import TypeVar
 import ccxt
 
 from ..client import PAUSE_SECONDS, Client
-from ..errors import Unavailable
+from ..errors import Unavailable, WalletError
 from ..schemas import BalanceReport
 from . import structures
-from .base import Base, Params, Structure, read_params
+from .base import Base, Cursor, Params, Structure, read_params
 from .markets import load
 
 FILLS_IN_PAGE = 1000
+CURSORS_REMEMBERED = 10_000
 # A wallet is often unsure for a moment, as while it checks a fill.
 DOUBT_SECONDS = 3
 
@@ -42,7 +43,12 @@ async def last_fill(wallet: Client) -> int | None:
     if report["up_to_date"]:
         return report["last"]
     # Any silent exchange clears that flag, but the sequencers know the fills of all of them.
-    orders = await wallet.orders(all=True)
+    try:
+        orders = await wallet.orders(all=True)
+    except WalletError as error:
+        if error.details and error.details["code"] == "watch_only":
+            return None
+        raise
     if not orders["up_to_date"] or any(row["status"] == "unknown" for row in orders["orders"]):
         return None
     return (await wallet.fills(limit=0))["last"]
@@ -132,23 +138,25 @@ async def fetch_canceled_orders(
 
 
 async def latest_trades(
-    exchange: Base, is_wanted: Callable[[Structure], bool], enough: int | None, since: int = 0
-) -> list[Structure]:
-    """Reads the record of fills back from its end, until it has `enough` wanted ones."""
+    exchange: Base, is_wanted: Callable[[Structure], bool], enough: int | None, start: Cursor
+) -> tuple[list[Structure], int]:
+    """Reads the record back from its last fill, whose number it gives, until it has `enough` wanted ones."""
     last = await confirmed(exchange, "trades", last_fill)
     found: list[Structure] = []
     for after in reversed(range(0, last, FILLS_IN_PAGE)):
         if enough is not None and len(found) >= enough:
             break
         # A fill can be found late, so times do not rise with the numbers. But a full page is fixed.
-        if exchange.page_times.get(after, since) < since:
+        latest = exchange.page_times.get(after)
+        if latest is not None and not start.precedes(after + FILLS_IN_PAGE, latest):
             continue
-        page = await exchange.wallet().fills(after, FILLS_IN_PAGE)
+        page = await exchange.wallet().fills(after, min(FILLS_IN_PAGE, last - after))
         trades = [structures.trade(exchange, fill) for fill in page["fills"]]
         if len(trades) == FILLS_IN_PAGE:
             exchange.page_times[after] = max(trade["timestamp"] for trade in trades)
-        found[:0] = filter(is_wanted, trades)
-    return found
+        new = [trade for trade in trades if start.precedes(int(trade["id"]), trade["timestamp"])]
+        found[:0] = filter(is_wanted, new)
+    return found, last
 
 
 async def fetch_my_trades(
@@ -161,13 +169,24 @@ async def fetch_my_trades(
     read_params(params)
     await load(exchange, symbol)
     limit = FILLS_IN_PAGE if limit is None and since is None else limit
-    trades = await latest_trades(
+    start = exchange.cursors.get((symbol, since or 0), Cursor.at(since or 0))
+    trades, last = await latest_trades(
         exchange,
-        lambda trade: symbol in (None, trade["symbol"]) and trade["timestamp"] >= (since or 0),
-        enough=limit if since is None else None,
-        since=since or 0,
+        lambda trade: symbol in (None, trade["symbol"]),
+        limit if since is None else None,
+        start,
     )
-    return structures.select(trades, symbol, since, limit)
+    late = [trade for trade in trades if trade["timestamp"] < start.time]
+    page = structures.select(late, None, None, None)
+    page += structures.select(trades, None, None if since is None else start.time, limit)
+    if page:
+        next_since = page[-1]["timestamp"] + 1
+        exchange.cursors[symbol, next_since] = Cursor(
+            max(start.time, next_since), last, start.first_time
+        )
+        if len(exchange.cursors) > CURSORS_REMEMBERED:
+            exchange.cursors.popitem(last=False)
+    return page
 
 
 async def fetch_order_trades(
@@ -180,5 +199,7 @@ async def fetch_order_trades(
 ) -> list[Structure]:
     order = await fetch_order(exchange, id, symbol, params)
     count = len(order["info"]["fills"])
-    trades = await latest_trades(exchange, lambda trade: trade["order"] == order["id"], count)
+    trades, _ = await latest_trades(
+        exchange, lambda trade: trade["order"] == order["id"], count, Cursor.at(0)
+    )
     return structures.select(trades, symbol, since, limit)

@@ -4,7 +4,7 @@ from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
 from decimal import ROUND_HALF_UP, Decimal
-from typing import Any
+from typing import Any, NamedTuple, Self
 
 import ccxt
 from ccxt.base.exchange import BaseExchange
@@ -46,11 +46,28 @@ CAUSES = {
 }
 
 
+class Cursor(NamedTuple):
+    """Where a bot is in its trades. A time alone would skip a fill that is recorded late."""
+
+    time: int
+    sequence: int
+    first_time: int
+
+    @classmethod
+    def at(cls, time: int) -> Self:
+        return cls(time, 0, time)
+
+    def precedes(self, sequence: int, time: int) -> bool:
+        return time >= self.time or (sequence > self.sequence and time >= self.first_time)
+
+
 class Base(BaseExchange):
     def __init__(self, config: Structure | None = None) -> None:
         super().__init__(config or {})
         # The latest time in each full page of fills that has been read, by the number before it.
         self.page_times: dict[int, int] = {}
+        # Where the latest pages of trades have ended, by the symbol and `since` of the next page.
+        self.cursors: OrderedDict[tuple[str | None, int], Cursor] = OrderedDict()
         # The markets of the latest orders by their ids, which spare a cancel a look-up.
         self.order_markets: OrderedDict[str, str] = OrderedDict()
 

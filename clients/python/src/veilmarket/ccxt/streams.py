@@ -119,9 +119,9 @@ class Events(Stream):
             yield feed
 
     async def opening(self) -> None:
-        """Waits until that moment, or until the stream has failed."""
-        if self._task and not self._opened.done():
-            ends: list[asyncio.Future[Any]] = [self._opened, self._task]
+        """Waits until that moment, or until the stream has failed once more."""
+        if self._task and not self._task.cancelled() and not self._opened.done():
+            ends: list[asyncio.Future[Any]] = [self._opened, self.start()]
             await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
 
 

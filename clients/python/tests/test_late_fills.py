@@ -1,0 +1,47 @@
+from typing import Any
+from urllib.parse import parse_qsl, urlsplit
+
+import pytest
+
+from veilmarket.ccxt import veilmarket
+from veilmarket.client import Client
+
+
+class Record(Client):
+    """A wallet whose fills have these times, in the order in which it found them."""
+
+    def __init__(self) -> None:
+        super().__init__("", "", 0, 0)
+        self.times: list[int] = []
+
+    async def _attempt(self, method: str, target: str, body: str | None) -> Any:
+        query = {name: int(value) for name, value in parse_qsl(urlsplit(target).query)}
+        funds = {key: {"asset": "A", "amount": "1"} for key in ["base", "quote", "fee"]}
+        fills = [
+            {
+                "sequence": number,
+                "time": veilmarket.iso8601(time),
+                "market": "A/B",
+                "side": "buy",
+                **funds,
+            }
+            for number, time in enumerate(self.times, 1)
+        ]
+        page = fills[query["after"] :][: query["limit"]]
+        return {"fills": page, "last": len(fills), "up_to_date": True}
+
+    async def pause(self, seconds: float) -> None:
+        raise AssertionError("every answer is current")
+
+
+@pytest.mark.parametrize("limit", [None, 1, 2, 1500])
+def test_paging_gives_each_fill_once_however_late_it_is_found(limit: int | None) -> None:
+    bot, record = veilmarket({"token": "any"}), Record()
+    bot._wallet, bot.markets = record, {"A/B": {}}
+    since, ids = 10, []
+    for found in [9, 11, 20], [20], [15, 8], [14, 20, 21, 22, 23], [30] * 2000, [12] * 2000:
+        record.times += found
+        while page := bot.fetch_my_trades(None, since, limit):
+            ids += [int(trade["id"]) for trade in page]
+            since = page[-1]["timestamp"] + 1
+        assert sorted(ids) == [id for id, time in enumerate(record.times, 1) if time >= 10]

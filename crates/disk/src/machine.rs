@@ -39,6 +39,15 @@ impl Memory {
     pub fn available() -> u64 {
         Self::now().map_or(u64::MAX, |memory| memory.available_bytes)
     }
+
+    /// The bytes that this process holds. `None` where the system does not say, and in a simulation.
+    pub fn resident() -> Option<u64> {
+        veil_host::simulated_memory_bytes().is_none().then_some(())?;
+        let (mut system, pid) = (System::new().ok()?, sysinfo::get_current_pid().ok()?);
+        let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
+        Some(system.process(pid)?.memory())
+    }
 }
 
 /// A service manager puts its limits on the process's own group. The root group has them only in a

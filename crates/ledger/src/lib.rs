@@ -22,6 +22,7 @@ mod metrics;
 mod outcomes;
 mod peers;
 mod pool;
+mod rationing;
 mod reads;
 mod releases;
 mod room;
@@ -137,7 +138,8 @@ pub async fn run_with(
         peers::Peers::new(replica.members(), member, &config.identity, replica.leadership())?;
     let room = room::Room::new();
     metrics::report_to(&monitor, shared.clone(), replica.leadership(), room.clone());
-    let meter = limits::Meter::new(config.limits, &monitor);
+    let rations = Arc::new(rationing::Rations::new());
+    let meter = limits::Meter::new(config.limits, rations.clone(), &monitor);
     let (report_flaw, flaws) = tokio::sync::mpsc::channel(1);
     let reads = reads::Reads::new(replica.clone(), shared.clone(), report_flaw.clone());
     let gateways = gateways::Gateways::beside(&config.genesis);
@@ -166,6 +168,7 @@ pub async fn run_with(
             never = indexing::keep_up(index_dir, &genesis.state, &shared, replica.leadership(), report_flaw) => match never {},
             never = saving::after_blocks(&replica, &shared) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers, || replica.voters(), set_lacking) => match never {},
+            never = rations.watch_memory() => match never {},
             error = replica.failed() => Err(error.into()),
         }
     };

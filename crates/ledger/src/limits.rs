@@ -1,12 +1,15 @@
 //! What each request costs a client, against an allowance for its network address.
 
 use std::num::{NonZeroU16, NonZeroU32};
+use std::sync::Arc;
 use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 use tonic::{Request, Status};
 use veil_monitor::{Counter, Monitor};
 use veil_rpc::{Clients, Role, caller_role};
+
+use crate::rationing::Rations;
 
 /// The units that any request costs.
 pub const REQUEST: usize = 10;
@@ -39,29 +42,44 @@ impl Default for ClientLimits {
 
 pub struct Meter {
     clients: Clients,
+    rations: Arc<Rations>,
     refused: Counter,
 }
 
 impl Meter {
-    pub fn new(limits: ClientLimits, monitor: &Monitor) -> Self {
+    pub fn new(limits: ClientLimits, rations: Arc<Rations>, monitor: &Monitor) -> Self {
         let refused = Counter::default();
         monitor.register("ledger_limited_requests", "Requests over a rate limit", &refused);
-        Self { clients: Clients::with_rate(limits.units_per_second, 0), refused }
+        Self { clients: Clients::with_rate(limits.units_per_second, 0), rations, refused }
     }
 
-    /// Charges for a request and `extra` units. The sequencer and the admin go free: they may share
-    /// an address with a flood, and deadlines depend on them. Another replica has already charged for
-    /// what it passes on.
+    /// Charges for a request and `extra` units.
     pub fn charge<T>(&self, request: &Request<T>, extra: usize) -> Result<(), Status> {
-        if matches!(
-            caller_role(request),
-            Some(Role::Sequencer | Role::Builder | Role::Admin | Role::Ledger)
-        ) {
+        if goes_free(request) {
             return Ok(());
         }
         let charged = self.clients.of(request)?.charge(REQUEST + extra, Instant::now());
         charged.inspect_err(|_| _ = self.refused.inc())
     }
+
+    /// Charges for a request with an encoded `list` of transactions.
+    pub fn charge_write<T>(&self, request: &Request<T>, list: &[u8]) -> Result<(), Status> {
+        self.charge(request, cost_of(list))?;
+        if goes_free(request) {
+            return Ok(());
+        }
+        let taken = self.rations.take(request, list.len(), Instant::now());
+        taken.inspect_err(|_| _ = self.refused.inc())
+    }
+}
+
+/// The sequencer and the admin may share an address with a flood, and deadlines depend on them. Another
+/// replica has already charged for what it passes on.
+fn goes_free<T>(request: &Request<T>) -> bool {
+    matches!(
+        caller_role(request),
+        Some(Role::Sequencer | Role::Builder | Role::Admin | Role::Ledger)
+    )
 }
 
 /// The items that an encoded list claims to have.

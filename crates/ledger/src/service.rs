@@ -191,7 +191,7 @@ impl ledger_server::Ledger for Service {
     }
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::ProgressReply> {
-        self.meter.charge(&request, cost_of(&request.get_ref().transactions))?;
+        self.meter.charge_write(&request, &request.get_ref().transactions)?;
         // Decoding comes first, so that a malformed request gets that error even if there is no
         // leader.
         let transactions = decode_list(&request.get_ref().transactions)?;

@@ -86,6 +86,14 @@ impl Client {
         Ok(())
     }
 
+    /// Like [`Self::charge`], but a cost above the whole allowance is owed in full before the next.
+    pub fn lend(&self, cost: usize, now: Instant) -> Result<(), Status> {
+        self.charge(cost, now)?;
+        let cost = self.cost_of_one * cost.try_into().unwrap_or(u32::MAX);
+        *self.paid_up_at.lock() += cost.saturating_sub(BURST);
+        Ok(())
+    }
+
     /// Waits behind this client's own queries, so that few of them are ever ahead of another's. The
     /// turn lasts until the result is dropped.
     pub async fn turn(&self, items: usize) -> OwnedSemaphorePermit {

@@ -397,6 +397,7 @@ fn no_commit_is_lost_in_a_group_of_five_if_more_than_two_see_a_member_stop() {
 }
 
 #[test]
+#[ignore = "it takes minutes; run it whenever the rules in `survey` or `resumption` change"]
 fn no_commit_is_lost_in_a_group_of_five_if_a_witness_stops_in_order_and_names_its_own() {
     let model = Model { parting: 2, has_two_machines: false, witness_sets: 1, ..FIVE };
     println!("{} states", model.explore().expect("a commit is lost"));

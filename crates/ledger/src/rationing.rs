@@ -1,0 +1,113 @@
+//! Keeps clients' writes from using up the replica's memory.
+//!
+//! Accounts, refusals and revoked keys cost nothing, and the state holds them for good. So once the
+//! replica holds more memory than is left, each client gets only a small ration of writes. Near the end
+//! nobody gets any, which leaves room to settle batches and to take snapshots.
+
+use std::convert::Infallible;
+use std::num::NonZeroU32;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tonic::{Request, Status};
+use veil_disk::Memory;
+use veil_rpc::Clients;
+
+/// That is about thirty transfers.
+const RATION_BYTES_PER_SECOND: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+/// A replica that holds less is not what has used up its machine's memory.
+const LARGE_BYTES: u64 = 256 << 20;
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Supply {
+    Ample,
+    Short,
+    Exhausted,
+}
+
+impl Supply {
+    fn of(resident_bytes: u64, available_bytes: u64) -> Self {
+        if resident_bytes <= available_bytes.max(LARGE_BYTES) {
+            Self::Ample
+        } else if resident_bytes / 4 <= available_bytes {
+            Self::Short
+        } else {
+            Self::Exhausted
+        }
+    }
+}
+
+pub struct Rations {
+    supply: Mutex<Supply>,
+    clients: Clients,
+}
+
+impl Rations {
+    pub fn new() -> Self {
+        Self {
+            supply: Supply::Ample.into(),
+            clients: Clients::with_rate(RATION_BYTES_PER_SECOND, 0),
+        }
+    }
+
+    /// Charges the sender of `request` for this many `bytes` of transactions.
+    pub fn take<T>(&self, request: &Request<T>, bytes: usize, now: Instant) -> Result<(), Status> {
+        let supply = *self.supply.lock();
+        match supply {
+            Supply::Ample => Ok(()),
+            Supply::Short => self.clients.of(request)?.lend(bytes, now).map_err(|_| {
+                Status::resource_exhausted(
+                    "the ledger is short of memory, and this client has had its share; try again later",
+                )
+            }),
+            Supply::Exhausted => {
+                Err(Status::unavailable("the ledger is out of memory, until its operator adds some"))
+            }
+        }
+    }
+
+    pub async fn watch_memory(&self) -> Infallible {
+        loop {
+            let supply = Memory::resident()
+                .map_or(Supply::Ample, |own| Supply::of(own, Memory::available()));
+            if std::mem::replace(&mut *self.supply.lock(), supply) != supply {
+                tracing::warn!(
+                    ?supply,
+                    "the memory that is left for clients' transactions has changed"
+                );
+            }
+            tokio::time::sleep(CHECK_INTERVAL).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tonic::transport::server::TcpConnectInfo;
+
+    use super::*;
+
+    const GIB: u64 = 1 << 30;
+
+    #[test]
+    fn a_flood_is_held_to_its_share_as_memory_runs_short_and_stops_before_it_runs_out() {
+        let (rations, start) = (Rations::new(), Instant::now());
+        let is_taken = |host: u8, bytes, second| {
+            let mut request = Request::new(());
+            let remote_addr = Some(([10, 0, 0, host], 1).into());
+            request.extensions_mut().insert(TcpConnectInfo { local_addr: None, remote_addr });
+            rations.take(&request, bytes, start + Duration::from_secs(second)).is_ok()
+        };
+        let flood = || (0..100).filter(|second| is_taken(1, 40_960, *second)).count();
+        for (resident, available, lists, has_room_for_others) in [
+            (GIB / 8, 0, 100, true),
+            (GIB, 7 * GIB, 100, true),
+            (5 * GIB, 3 * GIB, 10, true),
+            (7 * GIB, GIB, 0, false),
+        ] {
+            *rations.supply.lock() = Supply::of(resident, available);
+            assert_eq!((flood(), is_taken(2, 150, 99)), (lists, has_room_for_others));
+        }
+    }
+}

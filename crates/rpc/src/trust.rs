@@ -24,6 +24,9 @@ static HEEDED: Mutex<BTreeMap<[u8; 32], Trust>> = Mutex::new(BTreeMap::new());
 /// Counts the changes to [`HEEDED`].
 static HEEDINGS: AtomicU64 = AtomicU64::new(0);
 
+/// What this process has adopted and could not store yet, by the path of its file.
+static UNSTORED: Mutex<BTreeMap<PathBuf, Trust>> = Mutex::new(BTreeMap::new());
+
 /// The hash of a certificate's role and public key. Its holder cannot change either.
 pub type Fingerprint = [u8; 32];
 
@@ -35,6 +38,9 @@ pub struct Trust {
     pub revision: u64,
     /// If it is set, no other authority's certificates count, but for those that are kept.
     pub authority: Option<[u8; 32]>,
+    /// The authorities that came before that one. They are not stored.
+    #[borsh(skip)]
+    pub replaced: Vec<[u8; 32]>,
     pub kept: Vec<Fingerprint>,
     pub revoked: Vec<Fingerprint>,
 }
@@ -74,10 +80,13 @@ impl Trust {
             if news.revision > self.revision { [news, self] } else { [self, news] };
         let mut all = later.clone();
         all.revoked.extend(other.revoked.iter().filter(|it| !later.revoked.contains(it)));
-        if all.authority.is_none() {
-            (all.authority, all.kept) = (other.authority, other.kept.clone());
+        if self.authority == news.authority {
+            return all;
         }
-        all
+        // An authority gives way only to one that has replaced it.
+        let is_replaced = self.authority.is_none_or(|own| news.replaced.contains(&own));
+        let newest = if is_replaced { news } else { self };
+        Self { revision: all.revision, revoked: all.revoked, ..newest.clone() }
     }
 
     /// What this process has [heeded](Self::heed) for URLs that name `authority`.
@@ -100,15 +109,26 @@ impl Trust {
 
 impl Identity {
     pub fn trust(&self) -> Result<Trust, Error> {
-        match self.stored_trust()? {
-            Stored::Sound(trust) | Stored::Unchecked(trust) => Ok(trust),
-            Stored::Damaged => Err(Error::MalformedTrust { path: self.trust_path() }),
-        }
+        let (Stored::Sound(stored) | Stored::Unchecked(stored)) = self.stored_trust()? else {
+            return Err(Error::MalformedTrust { path: self.trust_path() });
+        };
+        let unstored = UNSTORED.lock().get(&self.trust_path()).map(|news| stored.joined(news));
+        Ok(unstored.unwrap_or(stored))
     }
 
     /// Takes effect at once for new connections, and within a second for those that are open.
-    /// No answer brings a revoked certificate back.
+    /// No answer brings a revoked certificate back. After an error, it holds until this process ends.
     pub fn adopt(&self, trust: &Trust) -> Result<(), Error> {
+        let mut unstored = UNSTORED.lock();
+        let news = unstored.get(&self.trust_path()).unwrap_or(trust).joined(trust);
+        unstored.insert(self.trust_path(), news.clone());
+        drop(unstored);
+        self.add_to_stored(&news)?;
+        UNSTORED.lock().retain(|path, held| *path != self.trust_path() || *held != news);
+        Ok(())
+    }
+
+    fn add_to_stored(&self, trust: &Trust) -> Result<(), Error> {
         let Stored::Sound(held) = self.stored_trust()? else { return self.store_trust(trust) };
         let all = held.joined(trust);
         if all == held { Ok(()) } else { self.store_trust(&all) }
@@ -235,6 +255,32 @@ mod tests {
             assert!(matches!(node.trust(), Err(Error::MalformedTrust { .. })), "byte {at}");
             node.adopt(&trust).unwrap();
             assert_eq!(node.trust().unwrap(), trust);
+        }
+    }
+
+    #[test]
+    fn a_revocation_holds_although_it_cannot_be_stored() {
+        let dir = tempfile::tempdir().unwrap();
+        // Nothing can be written through a link that leads nowhere.
+        let (link, disk) = (dir.path().join("keys"), dir.path().join("disk"));
+        std::os::unix::fs::symlink(&disk, &link).unwrap();
+        let node = Identity::in_dir(&link);
+        let trust = Trust { revision: 1, revoked: vec![[7; 32]], ..Trust::default() };
+        node.adopt(&trust).unwrap_err();
+        assert_eq!(node.trust().unwrap(), trust);
+        std::fs::create_dir(&disk).unwrap();
+        node.adopt(&Trust::default()).unwrap();
+        assert_eq!(Identity::in_dir(&disk).trust().unwrap(), trust);
+    }
+
+    #[test]
+    fn an_authority_gives_way_only_to_its_successor_whatever_the_revisions() {
+        let dir = tempfile::tempdir().unwrap();
+        let node = Identity::in_dir(dir.path());
+        for (revision, told, held) in [(5, 2, 2), (6, 1, 2), (3, 3, 3)] {
+            let (authority, replaced) = (Some([told; 32]), (0..told).map(|it| [it; 32]).collect());
+            node.adopt(&Trust { revision, authority, replaced, ..Trust::default() }).unwrap();
+            assert_eq!(node.trust().unwrap().authority, Some([held; 32]));
         }
     }
 

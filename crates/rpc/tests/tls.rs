@@ -205,7 +205,7 @@ async fn the_thief_of_a_replaced_authority_is_shut_out_and_old_urls_go_on_workin
 
     node.server.renew(&third.certify(Role::Sequencer, "server").unwrap()).unwrap();
     let (authority, fingerprint) = (Some(third.key().to_bytes()), kept.fingerprint().unwrap());
-    let trust = Trust { revision: 1, authority, kept: vec![fingerprint], revoked: Vec::new() };
+    let trust = Trust { revision: 1, authority, kept: vec![fingerprint], ..Trust::default() };
     node.server.adopt(&trust).unwrap();
     tokio::time::sleep(Duration::from_millis(200)).await;
     let forged = node.issue(&second, Role::Gateway, "d");

@@ -151,6 +151,7 @@ pub fn trust_in(charter: &Charter) -> Trust {
     Trust {
         revision: charter.revision,
         authority: charter.authorities.first().copied(),
+        replaced: charter.authorities.iter().skip(1).copied().collect(),
         kept: charter.kept_certificates.clone(),
         revoked: charter.revoked_certificates.clone(),
     }

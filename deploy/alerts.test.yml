@@ -177,6 +177,24 @@ tests:
         exp_samples:
           - { labels: '{exchange="a"}', value: 1 }
 
+  - name: an address counts as what it is listed as, whatever it has served
+    interval: 1m
+    input_series:
+      - { series: 'up{instance="moved",veil_role="sequencer",veil_group="sequencer"}', values: 0x20 }
+      - { series: 'up{instance="reused",veil_role="exchange",veil_group="new"}', values: _x5 0x15 }
+      - { series: 'veil_exchange_member{instance="reused",exchange="old"}', values: 1x3 stale }
+      - { series: 'up{instance="demoted",veil_role="prover"}', values: _x5 0x15 }
+      - { series: 'veil_replica_last_index{instance="demoted"}', values: 1x3 stale }
+    promql_expr_test:
+      - expr: group by (exchange) (ALERTS{alertstate="firing",alertname="ExchangeDown"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{exchange="new"}', value: 1 }
+      - expr: group by (instance) (ALERTS{alertstate="firing",alertname="ReplicaDown"})
+        eval_time: 15m
+        exp_samples:
+          - { labels: '{instance="moved"}', value: 1 }
+
   - name: suspended orders page until the leader has none, whatever a late follower says
     interval: 1m
     input_series:

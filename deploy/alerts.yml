@@ -55,9 +55,13 @@ groups:
           summary: "No gateway is ready"
 
       # A member counts for as long as it is scraped, so an exchange whose members are all down fires too.
+      # An address that lacks the labels of `/targets` is known by what it once served, here and below.
       - alert: ExchangeDown
         expr: |
-          group by (exchange) (last_over_time(veil_exchange_member[7d]) and on (instance) up)
+          group by (exchange) (
+            label_replace(up{veil_role="exchange"}, "exchange", "$1", "veil_group", "(.*)")
+            or (last_over_time(veil_exchange_member[7d]) and on (instance) up{veil_role=""})
+          )
           unless group by (exchange) (veil_exchange_member and on (instance) veil_replica_leader == 1)
         for: 30s
         labels: { severity: page }
@@ -116,7 +120,10 @@ groups:
       # group one failure nearer to an outage. A restart takes less than the two minutes.
       - alert: ReplicaDown
         expr: |
-          group by (instance) (last_over_time(veil_replica_last_index[7d]) and on (instance) up)
+          group by (instance) (
+            up{veil_role=~"ledger|sequencer"}
+            or (last_over_time(veil_replica_last_index[7d]) and on (instance) up{veil_role=""})
+          )
           unless on (instance) sum_over_time(veil_ready[1m:15s]) > 2
         for: 2m
         labels: { severity: page }

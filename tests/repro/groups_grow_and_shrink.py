@@ -75,8 +75,8 @@ def scenario():
             until(lambda: c.running[name].poll() is not None, f"end of {name}")
 
         nodes = c.status()["nodes"]
-        (targets,) = json.loads(c.http(gateway, "/targets")[1])
-        found = [f"http://{target}/" for target in targets["targets"]]
+        groups = json.loads(c.http(gateway, "/targets")[1])
+        found = [f"http://{target}/" for group in groups for target in group["targets"]]
         check(found == [node["monitor"] for node in nodes], f"Prometheus is told of {found}")
 
         for daemon in seller, buyer:

@@ -57,10 +57,17 @@ impl Listing {
         BTreeSet::from_iter(&self.gateway_changes).into_iter().map(member).collect()
     }
 
-    /// The nodes' monitors, in the form of Prometheus's HTTP service discovery.
+    /// The nodes' monitors, in the form of Prometheus's HTTP service discovery. The labels tell
+    /// the alerts what should be at each address, even if it has never answered.
     pub(crate) fn targets(&self) -> serde_json::Value {
-        let monitors = Vec::from_iter(self.nodes.iter().map(|node| &node.monitor));
-        serde_json::json!([{ "targets": monitors }])
+        let target = |node: &Listed| {
+            let group = node.group.as_deref().unwrap_or_default();
+            serde_json::json!({
+                "targets": [node.monitor],
+                "labels": { "veil_role": node.role.name(), "veil_group": group },
+            })
+        };
+        self.nodes.iter().map(target).collect()
     }
 
     /// For a gateway that has no copy. It knows only the replicas that it calls.

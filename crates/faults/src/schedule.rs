@@ -86,6 +86,13 @@ const RESTARTED_EXCHANGE_SEEDS: Range<u64> = 640..652;
 const RESTORED_ORDERS_SEEDS: Range<u64> = 660..672;
 /// These seeds are those of wallet commands, with devices that race each other.
 const RACE_SEEDS: Range<u64> = 700..724;
+/// These seeds resize a group or back the cluster up: alone, and then with each partner in turn.
+const OPERATING_SEEDS: Range<u64> = 800..824;
+const OPERATING_SCENARIOS: [Scenario; 2] = [Scenario::Resize, Scenario::BackUp];
+const OPERATING_PARTNERS: [Scenario; 5] = {
+    use Scenario::*;
+    [KillLeader, WipeDisk, PauseLeader, Reorgs, KillAll]
+};
 /// These seeds do the same to makers' bots and daemons.
 const MAKER_SEEDS: Range<u64> = 500..524;
 const MAKER_PARTNERS: [&[Scenario]; 12] = {
@@ -209,6 +216,11 @@ pub enum Scenario {
     RestartExchange,
     /// As `restore-group` for the sequencers, while orders trade and are cancelled.
     RestoreUnderOrders,
+    /// The sequencers or the ledger get two more replicas, one of which is killed as it joins. Once they
+    /// vote, they are removed.
+    Resize,
+    /// Backups are made again and again, and many are killed. The last must be whole.
+    BackUp,
 }
 
 /// A scenario's place in a schedule.
@@ -298,6 +310,9 @@ impl Schedule {
         if RECOVERY_SEEDS.contains(&seed) {
             return Self::in_turn(seed, RECOVERY_SEEDS, &RECOVERY_SCENARIOS, &RECOVERY_PARTNERS);
         }
+        if OPERATING_SEEDS.contains(&seed) {
+            return Self::in_turn(seed, OPERATING_SEEDS, &OPERATING_SCENARIOS, &OPERATING_PARTNERS);
+        }
         if RESTARTED_EXCHANGE_SEEDS.contains(&seed) {
             let restart = [Scenario::RestartExchange];
             let turn = Self::in_turn(seed, RESTARTED_EXCHANGE_SEEDS, &restart, &RECOVERY_PARTNERS);
@@ -376,7 +391,7 @@ impl Schedule {
 
     pub(crate) fn has_exchange(&self) -> bool {
         use Scenario::*;
-        [KillExchange, KillWallets, KillMakers, RestoreUnderOrders]
+        [KillExchange, KillWallets, KillMakers, RestoreUnderOrders, Resize, BackUp]
             .into_iter()
             .any(|scenario| self.has(scenario))
     }
@@ -436,7 +451,9 @@ mod tests {
     #[test]
     fn the_makers_and_racers_seeds_play_each_of_their_scenarios() {
         let seeds = MAKER_SEEDS.chain(RESTARTED_EXCHANGE_SEEDS).chain(RACE_SEEDS);
-        let schedules = Vec::from_iter(seeds.chain(RESTORED_ORDERS_SEEDS).map(Schedule::of_seed));
+        let schedules = Vec::from_iter(
+            seeds.chain(RESTORED_ORDERS_SEEDS).chain(OPERATING_SEEDS).map(Schedule::of_seed),
+        );
         play_alone_and_overlapping(&schedules, |scenario| scenario == Scenario::KillMakers);
         for &scenario in Scenario::value_variants().iter().filter(|it| **it > Scenario::KillMakers)
         {

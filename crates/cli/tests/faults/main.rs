@@ -104,6 +104,24 @@ fn a_power_cut_loses_no_order_and_each_waits_for_the_operator() {
 }
 
 #[test]
+#[ignore = "`.ci/long` runs it"]
+fn orders_trade_while_a_group_grows_and_shrinks_and_leaders_die() {
+    play(802, &[Resize, KillLeader]);
+}
+
+#[test]
+#[ignore = "`.ci/long` runs it"]
+fn a_backup_under_orders_is_whole_although_earlier_ones_and_leaders_were_killed() {
+    play(803, &[BackUp, KillLeader]);
+}
+
+#[test]
+#[ignore = "`.ci/long` runs it"]
+fn no_fill_or_cancel_is_undone_when_the_sequencers_run_on_backups() {
+    play(660, &[RestoreUnderOrders]);
+}
+
+#[test]
 fn what_killed_wallet_commands_report_is_what_settles() {
     let dir = play_on(CORES_WITH_WALLETS, &[], 300, &[KillWallets, Reorgs]);
     defects::plant(defects::IN_COMMANDS, &RunDir(dir.path().into()));

@@ -41,10 +41,9 @@ impl Cluster {
         let [a, b] = [(); 2].map(|()| rand::random_range(1..255));
         let (ip, dir) = (IpAddr::from(Ipv4Addr::new(127, a, b, 1)), run.cluster());
         init(options, schedule, run, ip)?;
-        let manifest: Manifest = toml::from_str(&fs::read_to_string(dir.join("cluster.toml"))?)?;
         let faketime = options.faketime.as_ref().filter(|_| schedule.has(Scenario::ClockJump));
         let mut nodes = Vec::new();
-        for Listed { name, role, url } in manifest.nodes {
+        for Listed { name, role, url } in listed_in(&dir)? {
             let dir = dir.join(&name);
             let env = faketime.map_or(Ok(Vec::new()), |library| fake_clock(library, &dir))?;
             let veil = options.veil.clone();
@@ -71,6 +70,22 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// Handles on the nodes that `veil cluster add` has made since. None is running yet.
+    pub fn added_nodes(&self) -> Result<Vec<Node>> {
+        let mut listed = listed_in(&self.dir)?;
+        listed.retain(|new| self.nodes.iter().all(|old| old.name != new.name));
+        let node = |Listed { name, role, url }| Node {
+            dir: self.dir.join(&name),
+            name,
+            role,
+            url,
+            veil: self.nodes[0].veil.clone(),
+            env: Vec::new(),
+            process: Default::default(),
+        };
+        Ok(listed.into_iter().map(node).collect())
+    }
+
     fn open_links(&self, ip: IpAddr, schedule: &Schedule) -> Result<Vec<Link>> {
         let mut links = Vec::new();
         // Wallets find members that move in the operator's listing, so those get no proxies.
@@ -78,7 +93,14 @@ impl Cluster {
             |node: &Node| node.role == Role::Exchange && schedule.has(Scenario::MoveExchange);
         for to in self.nodes.iter().filter(|node| !moves(node)) {
             let Some(url) = &to.url else { continue };
-            let callers = self.nodes.iter().map(|node| node.name.as_str()).chain([CLIENT]);
+            // A group is resized only if its members know each other by their listed addresses.
+            let is_direct = |from: &Node| {
+                schedule.has(Scenario::Resize)
+                    && from.role == to.role
+                    && matches!(to.role, Role::Ledger | Role::Sequencer)
+            };
+            let callers = self.nodes.iter().filter(|from| !is_direct(from));
+            let callers = callers.map(|node| node.name.as_str()).chain([CLIENT]);
             for from in callers.filter(|from| *from != to.name) {
                 links.push(Link::open(ip, from, &to.name, url.address().parse()?)?);
             }
@@ -115,6 +137,11 @@ impl Cluster {
         }
         Ok(fs::write(path, toml::to_string(&config)?)?)
     }
+}
+
+fn listed_in(dir: &Path) -> Result<Vec<Listed>> {
+    let manifest: Manifest = toml::from_str(&fs::read_to_string(dir.join("cluster.toml"))?)?;
+    Ok(manifest.nodes)
 }
 
 fn init(options: &Options, schedule: &Schedule, run: &RunDir, ip: IpAddr) -> Result<()> {

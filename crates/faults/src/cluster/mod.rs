@@ -45,6 +45,8 @@ pub(crate) struct Status {
     /// The term in which it leads. Exchanges do not show theirs.
     leading: Option<u64>,
     pub waiting_for: Option<String>,
+    /// An exchange has none.
+    pub voters: Option<usize>,
 }
 
 impl Cluster {
@@ -137,7 +139,7 @@ impl Cluster {
 
     /// A `veil` command that knows the ledger, and logs to a file beside the cluster's directory.
     pub fn command(&self, words: &[&str], log: &str) -> Result<Command> {
-        let (mut command, log) = (self.veil(), File::create(self.dir.with_file_name(log))?);
+        let (mut command, log) = (self.veil(), File::create(self.beside(log))?);
         command.args(words).args(["--ledger", &list(&self.direct_urls(Role::Ledger))]);
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         Ok(command)
@@ -149,6 +151,11 @@ impl Cluster {
         let output = self.veil().args(words).arg(&self.dir).output().await?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(())
+    }
+
+    /// A path beside the cluster's directory.
+    pub fn beside(&self, name: &str) -> PathBuf {
+        self.dir.with_file_name(name)
     }
 
     pub fn key(&self, name: &str) -> Result<SigningKey> {
@@ -211,10 +218,14 @@ impl Cluster {
         if node.role == Role::Exchange {
             let status = veil_api::trading::status_of(&url, &self.admin()).await?;
             let leading = status.is_leading.then_some(0);
-            return Some(Status { leading, waiting_for: status.waiting_for });
+            return Some(Status { leading, waiting_for: status.waiting_for, voters: None });
         }
         let status = veil_replication::status_of(&url, &self.admin()).await.ok()?;
-        Some(Status { leading: status.leadership.leading, waiting_for: status.waiting_for })
+        Some(Status {
+            leading: status.leadership.leading,
+            waiting_for: status.waiting_for,
+            voters: status.voters,
+        })
     }
 
     fn admin(&self) -> Identity {

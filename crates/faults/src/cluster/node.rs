@@ -114,6 +114,11 @@ impl Node {
         })
     }
 
+    /// Lets it stop by itself, for good.
+    pub fn expect_stop(&self) {
+        self.process.lock().may_stop = true;
+    }
+
     pub fn is_running(&self) -> bool {
         let mut process = self.process.lock();
         process.reap();

@@ -6,6 +6,7 @@ mod disks;
 mod exchange;
 mod ledger;
 mod mock_prover;
+mod operating;
 mod processes;
 mod provers;
 mod recovery;
@@ -111,6 +112,8 @@ impl<'a> Stage<'a> {
             }
             RestoreUnderOrders => self.restore_group(Role::Sequencer).await?,
             RestartExchange => self.restart_exchange().await,
+            Resize => self.resize().await?,
+            BackUp => self.back_up().await?,
             FullDisk => self.fill_disk().await?,
             ClockJump => self.jump_clocks().await?,
             CrashProvers => self.crash_provers().await,

@@ -12,4 +12,4 @@ Equal positions are not enough, as old disks can use a term and an index again. 
 **Cost.** Each backup reads its last piece of entries from both groups again. Sequencers that go on from an old disk without a rebuild need a new place.
 
 **What remains.** If the sequencers have deleted those entries, the backup goes by the log's length and by whether they know themselves to be behind. A rollback that nobody noticed, and that has since traded past the backup's end, then replaces it.
-Closing that needs a digest of the history that outlives the log.
+From format level 2, [the earlier backup is then kept](compacted_rollback_replaces_backup.md).

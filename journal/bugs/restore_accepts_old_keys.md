@@ -11,4 +11,4 @@ The files are read after the images are taken. From format level 2 it records th
 
 **Cost.** A key whose rotation was given up is demanded too. The governor's marks wait for level 2, because 0.5.0 would restore only with those files at hand.
 
-**What remains.** [Keys that only an export replaces](export_hides_old_key.md) are not checked.
+[Keys that only an export replaces](export_hides_old_key.md) were a separate bug.

@@ -39,10 +39,11 @@ def start_s3(c):
 
 
 class Uplink:
-    """A TCP proxy. All connections share `bits_per_second` towards the server. It closes a connection in place of the answer to the next `lost_answers` puts of a manifest."""
+    """A TCP proxy. All connections share `bits_per_second` towards the server. It closes a connection in place of the answer to the next `lost_answers` puts of a manifest. It refuses to get the objects in `archived`, as Amazon does."""
 
     def __init__(self, port, bits_per_second=None):
         self.target, self.rate, self.lost_answers = port, bits_per_second, 0
+        self.archived = set()
         self.sent, self.turn, self.free_at = 0, threading.Lock(), 0
         self.server = socket.create_server(("127.0.0.1", 0))
         self.server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
@@ -61,6 +62,10 @@ class Uplink:
             while data := source.recv(1 << 15):
                 if not is_up and doomed:
                     break
+                wanted = is_up and re.match(rb"GET \S*/(piece-\S+) ", data)
+                if wanted and wanted[1].decode() in self.archived:
+                    source.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
+                    continue
                 if is_up and self.lost_answers and re.match(rb"PUT \S*/manifest-", data):
                     self.lost_answers -= 1
                     doomed.append(True)

@@ -4,7 +4,7 @@ from fleet import *
 
 
 def scenario():
-    with fleet(sequencer=1) as c:
+    with fleet(sequencer=1, exchange=1) as c:
         name, offer = "gateway-0", c.scratch / "offer.json"
         alice, bob = c.funded(alice="5 ETH 1 FEE", bob="100 USDC 1 FEE")
         alice("offer", "--give", 1, "ETH", "--get", 10, "USDC", "--out", offer)

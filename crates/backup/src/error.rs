@@ -1,6 +1,6 @@
 use std::io;
 
-use veil_protocol::{DecodeError, Height};
+use veil_protocol::{DecodeError, Height, Unavailable};
 
 /// Why a backup was not made, or cannot be read.
 #[derive(Debug, thiserror::Error)]
@@ -43,6 +43,10 @@ pub enum Error {
          from it, or name a new place"
     )]
     SequencersWentBack,
+    #[error(
+        "the sequencers cannot tell yet whether they have lost data ({0}), so the backup was left as it is"
+    )]
+    SequencersInDoubt(Unavailable),
     #[error("no {0} is up to date and answers ({1}); see `veil cluster status`")]
     NoReplica(&'static str, String),
     #[error("a replica did not give its data: {}", .0.message())]
@@ -60,4 +64,28 @@ pub enum Error {
     Rpc(#[from] veil_rpc::Error),
     #[error(transparent)]
     Replication(#[from] veil_replication::Error),
+}
+
+/// What the operator should see to, although the backup goes on.
+#[derive(Debug, thiserror::Error)]
+pub enum Warning {
+    #[error("the replica at {address} gave no sound copy ({cause}), so another is read")]
+    PassedOver { address: String, cause: String },
+    #[error("the bucket withholds {0} pieces, so they are copied again; let no rule archive them")]
+    Withheld(usize),
+    #[error(
+        "the sequencers have stopped since backup {0}, and no longer have the entries that would show \
+         that they lost nothing, so that backup stays too; if none of them went back to an older \
+         disk, delete kept-{0} there"
+    )]
+    Kept(u64),
+}
+
+/// An error, with the group whose member was being read.
+pub(crate) struct Failure(pub Option<crate::Group>, pub Error);
+
+impl From<Error> for Failure {
+    fn from(error: Error) -> Self {
+        Self(None, error)
+    }
 }

@@ -16,8 +16,8 @@ mod succession;
 mod writer;
 
 pub use backup::Backup;
-pub use error::Error;
-pub use manifest::{Files, Group, Moment};
+pub use error::{Error, Warning};
+pub use manifest::{Files, Group, Moment, ORDERS_ERA};
 pub use place::Place;
 pub use source::{Capture, Source};
 pub use store::Keys;

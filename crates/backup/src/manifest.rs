@@ -15,6 +15,9 @@ const MERGE_FACTOR: u64 = 8;
 /// Small files by their paths.
 pub type Files = BTreeMap<String, Vec<u8>>;
 
+/// Among the [`Files`] from format level 2: the era of the sequencers' orders, which every stop ends.
+pub const ORDERS_ERA: &str = "orders-era";
+
 /// One of the two groups of replicas.
 #[derive(Clone, Copy, Debug)]
 pub enum Group {

@@ -5,18 +5,25 @@ use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
-use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path as Prefix;
-use object_store::{ObjectStore, ObjectStoreExt, PutMode};
+use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::task::spawn_blocking;
 use veil_disk::durable::{self, at};
 
 use crate::Error;
 
+/// How long a server may be silent. For a put, the client counts the time of sending too.
+const SILENCE_MAX: &str = "30s";
+/// A larger put has no such limit. TCP ends it if the link carries nothing for as long.
+const SMALL_PUT_BYTES: usize = 128 << 10;
+/// The pieces that are sent at once take this long at about 300 kbit/s.
+const REQUEST_TIME_MAX: &str = "30m";
+
 /// A folder, or a prefix in an S3 bucket.
 pub enum Place {
     Folder(PathBuf),
-    Bucket(AmazonS3, Prefix),
+    Bucket { bucket: AmazonS3, for_large_puts: AmazonS3, prefix: Prefix },
 }
 
 impl Place {
@@ -38,15 +45,22 @@ impl Place {
         )]
         let _ = rustls::crypto::ring::default_provider().install_default();
         // Every object is encrypted, so an endpoint that the operator gives as `http://` is safe.
-        let builder = AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
-        Ok(Self::Bucket(builder.build()?, prefix))
+        let mut builder =
+            AmazonS3Builder::from_env().with_bucket_name(bucket).with_allow_http(true);
+        if std::env::var_os("AWS_TIMEOUT").is_none() {
+            builder = builder
+                .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIME_MAX);
+        }
+        let silence = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
+        let bucket = builder.clone().with_config(silence, SILENCE_MAX).build()?;
+        Ok(Self::Bucket { bucket, for_large_puts: builder.build()?, prefix })
     }
 
     /// Each object's name and size.
     pub(crate) async fn list(&self) -> Result<BTreeMap<String, u64>, Error> {
         match self {
             Self::Folder(dir) => Ok(list_files(dir).map_err(at(dir))?),
-            Self::Bucket(bucket, prefix) => {
+            Self::Bucket { bucket, prefix, .. } => {
                 let objects = bucket.list_with_delimiter(Some(prefix)).await?.objects.into_iter();
                 let named =
                     objects.filter_map(|meta| Some((meta.location.filename()?.into(), meta.size)));
@@ -62,10 +76,22 @@ impl Place {
                 Err(error) if error.kind() == ErrorKind::NotFound => Err(missing),
                 read => Ok(read.map_err(at(&dir.join(name)))?.into()),
             },
-            Self::Bucket(bucket, prefix) => match bucket.get(&prefix.clone().join(name)).await {
-                Err(object_store::Error::NotFound { .. }) => Err(missing),
-                object => Ok(object?.bytes().await?),
-            },
+            Self::Bucket { bucket, prefix, .. } => {
+                match bucket.get(&prefix.clone().join(name)).await {
+                    Err(object_store::Error::NotFound { .. }) => Err(missing),
+                    object => Ok(object?.bytes().await?),
+                }
+            }
+        }
+    }
+
+    /// Whether a bucket refuses to give the object, as it does with one that it has archived.
+    pub(crate) async fn withholds(&self, name: &str) -> Result<bool, Error> {
+        let Self::Bucket { bucket, prefix, .. } = self else { return Ok(false) };
+        match bucket.get_range(&prefix.clone().join(name), 0..1).await {
+            Err(object_store::Error::PermissionDenied { .. }) => Ok(true),
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => Ok(false),
+            Err(error) => Err(error.into()),
         }
     }
 
@@ -80,7 +106,8 @@ impl Place {
                     written => Ok(written?),
                 }
             }
-            Self::Bucket(bucket, prefix) => {
+            Self::Bucket { bucket, for_large_puts, prefix } => {
+                let bucket = if bytes.len() > SMALL_PUT_BYTES { for_large_puts } else { bucket };
                 let (path, bytes) = (prefix.clone().join(name), Bytes::from(bytes));
                 match bucket.put_opts(&path, bytes.clone().into(), mode.into()).await {
                     // The client repeats a put whose answer was lost, and then meets its own object.
@@ -96,7 +123,9 @@ impl Place {
     pub(crate) async fn delete(&self, name: &str) -> Result<(), Error> {
         match self {
             Self::Folder(dir) => Ok(durable::remove(&dir.join(name))?),
-            Self::Bucket(bucket, prefix) => Ok(bucket.delete(&prefix.clone().join(name)).await?),
+            Self::Bucket { bucket, prefix, .. } => {
+                Ok(bucket.delete(&prefix.clone().join(name)).await?)
+            }
         }
     }
 }

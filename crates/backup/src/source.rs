@@ -1,10 +1,11 @@
 //! Taking images of both groups that belong to one moment.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
 use veil_api::ledger::LedgerClient;
+use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
 use veil_protocol::{Charter, Refusal, Unavailable};
 use veil_replication::{Image, ImageSource, status_of};
@@ -19,8 +20,22 @@ const ATTEMPTS_MAX: u32 = 100;
 pub struct Source {
     ledger: LedgerClient,
     sequencers: SequencerClient,
-    /// In the order of [`Group`]. The first of each gave the latest image.
-    members: [Vec<ImageSource>; 2],
+    orders: OrdersClient,
+    /// In the order of [`Group`].
+    groups: [Members; 2],
+}
+
+/// The first gave the latest image.
+struct Members {
+    sources: Vec<ImageSource>,
+    addresses: Vec<String>,
+}
+
+impl Members {
+    fn turn_to_next(&mut self) {
+        self.sources.rotate_left(1);
+        self.addresses.rotate_left(1);
+    }
 }
 
 /// The cluster at one moment, which has yet to be copied.
@@ -28,6 +43,8 @@ pub struct Capture {
     /// As of the final block.
     pub charter: Arc<Charter>,
     pub format_level: u32,
+    /// What [`ORDERS_ERA`](crate::ORDERS_ERA) holds, if the sequencers know it.
+    pub(crate) orders_era: Option<Vec<u8>>,
     pub(crate) moment: Moment,
     /// In the order of [`Group`].
     pub(crate) groups: [Taken; 2],
@@ -50,13 +67,14 @@ impl Source {
         Ok(Self {
             ledger: LedgerClient::new(ledgers, Some(admin))?,
             sequencers: SequencerClient::new(sequencers, admin)?,
-            members: members.into(),
+            orders: OrdersClient::new(sequencers, admin)?,
+            groups: members.into(),
         })
     }
 
     /// The member that gave the group's latest image, and those whose bytes can vouch for its own.
     pub(crate) fn members(&self, group: Group) -> (&ImageSource, &[ImageSource]) {
-        let members = &self.members[group as usize];
+        let members = &self.groups[group as usize].sources;
         match group {
             // A ledger replica copies damage that nobody can mend, so two may agree and both be wrong.
             Group::Ledger => (&members[0], &[]),
@@ -65,16 +83,25 @@ impl Source {
         }
     }
 
+    /// Turns to the next member, unless each has had one of the `failures`. Returns the last one's address.
+    pub(crate) fn pass_over(&mut self, group: Group, failures: usize) -> Option<String> {
+        let members = &mut self.groups[group as usize];
+        let address = members.addresses[0].clone();
+        members.turn_to_next();
+        (failures < members.sources.len()).then_some(address)
+    }
+
     /// The sequencers' image comes second, so it has every batch that the ledger's has. No block becomes
     /// final between the two, so the ledger's has every final block that the sequencers have acted on.
     pub(crate) async fn take(&mut self, earlier: Option<&Manifest>) -> Result<Capture, Error> {
         for _ in 0..ATTEMPTS_MAX {
             let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let orders_era = self.orders_era().await;
             let last = self.ledger.status().await?.finalized;
             let ledger = self.image(Group::Ledger, earlier).await?;
             let sequencers = self.image(Group::Sequencers, earlier).await?;
             let status = self.ledger.status().await?;
-            if status.finalized != last {
+            if status.finalized != last || self.orders_era().await != orders_era {
                 continue;
             }
             // A backup is no node, so it must not hold the level down.
@@ -86,7 +113,7 @@ impl Source {
                 final_batches: last.rollup.batches,
             };
             let (charter, groups) = (status.charter, [ledger, sequencers]);
-            return Ok(Capture { charter, format_level, moment, groups });
+            return Ok(Capture { charter, format_level, orders_era, moment, groups });
         }
         Err(Error::TooSlow)
     }
@@ -96,40 +123,46 @@ impl Source {
         Ok(moment.final_height == 0 || header.is_some_and(|it| it.hash().0 == moment.final_hash))
     }
 
-    /// Whether the ledger, a builder or a gateway has shown them that their log has gone back.
-    pub(crate) async fn are_sequencers_behind(&self) -> Result<bool, Error> {
+    async fn orders_era(&self) -> Option<Vec<u8>> {
+        borsh::to_vec(&self.orders.status(Duration::ZERO).await.ok()?.era).ok()
+    }
+
+    /// Why the leading sequencer takes no trades, if that is so.
+    pub(crate) async fn sequencers_trouble(&self) -> Result<Option<Unavailable>, Error> {
         let status = self.sequencers.status().await?;
         if !status.leader {
             return Err(Error::NoReplica("sequencer", "none leads".into()));
         }
-        Ok(matches!(
-            status.refusing,
-            Some(Refusal::Unavailable { cause: Unavailable::BehindLedger, .. })
-        ))
+        Ok(match status.refusing {
+            Some(Refusal::Unavailable { cause, .. }) => Some(cause),
+            _ => None,
+        })
     }
 
     /// It stays with one member while it can, as each has snapshots of its own.
     async fn image(&mut self, group: Group, earlier: Option<&Manifest>) -> Result<Taken, Error> {
         let earlier = earlier.map(|manifest| &manifest.groups[group as usize].image);
-        let (members, mut cause) = (&mut self.members[group as usize], String::new());
-        for _ in 0..members.len() {
-            match members[0].image(earlier).await {
+        let (members, mut cause) = (&mut self.groups[group as usize], String::new());
+        for _ in 0..members.sources.len() {
+            match members.sources[0].image(earlier).await {
                 Ok((image, is_sequel)) => return Ok(Taken { image, is_sequel }),
                 Err(status) => cause = status.message().into(),
             }
-            members.rotate_left(1);
+            members.turn_to_next();
         }
         Err(Error::NoReplica(["ledger replica", "sequencer"][group as usize], cause))
     }
 }
 
 /// A leader's disk and links have the most to do already.
-async fn followers_first(urls: &[NodeUrl], admin: &Identity) -> Result<Vec<ImageSource>, Error> {
+async fn followers_first(urls: &[NodeUrl], admin: &Identity) -> Result<Members, Error> {
     let rank = async |url| match status_of(url, admin).await {
         Ok(status) => (u8::from(status.leadership.leading.is_some()), url),
         Err(_) => (2, url),
     };
     let mut ranked = join_all(urls.iter().map(rank)).await;
     ranked.sort_by_key(|(rank, _)| *rank);
-    ranked.into_iter().map(|(_, url)| Ok(ImageSource::new(url, admin)?)).collect()
+    let sources = ranked.iter().map(|(_, url)| ImageSource::new(url, admin));
+    let addresses = ranked.iter().map(|(_, url)| url.address().into()).collect();
+    Ok(Members { sources: sources.collect::<Result<_, _>>()?, addresses })
 }

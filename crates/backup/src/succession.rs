@@ -1,13 +1,16 @@
 //! Whether a running cluster continues the history of the backup that it would replace.
 
 use tonic::Code;
+use veil_protocol::Unavailable;
 use veil_replication::ImageSource;
+use veil_rpc::release::SECOND_LEVEL;
 
 use crate::copier::read_up_to;
+use crate::error::Failure;
 use crate::manifest::{Copied, Manifest};
 use crate::source::Taken;
 use crate::store::Store;
-use crate::{Capture, Error, Group, Source};
+use crate::{Capture, Error, Files, Group, ORDERS_ERA, Source};
 
 /// How a member's log stands to the end of a backup's.
 #[derive(Clone, Copy, PartialEq)]
@@ -18,32 +21,65 @@ enum Log {
     Unknown,
 }
 
+/// Whether a backup holds all that the one before it did.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Succession {
+    Sure,
+    /// Nothing speaks against it, but the sequencers have stopped, and may have gone back unnoticed.
+    Unproven,
+}
+
 /// A cluster that was started on empty or old disks must not replace the backup that could save it.
 pub(crate) async fn ensure_follows(
     capture: &mut Capture,
     earlier: &Manifest,
     source: &Source,
     store: &Store,
-) -> Result<(), Error> {
+) -> Result<Succession, Failure> {
     if !source.has_final_block(&earlier.moment).await? {
-        return Err(Error::LedgerWentBack(earlier.moment.final_height));
+        return Err(Error::LedgerWentBack(earlier.moment.final_height).into());
     }
     let [ledger, sequencers] = &mut capture.groups;
     let [old_ledger, old] = &earlier.groups;
-    let member = |group| source.members(group).0;
-    ledger.is_sequel &=
-        compare(member(Group::Ledger), ledger, old_ledger, store).await? != Log::Differs;
-    let log = compare(member(Group::Sequencers), sequencers, old, store).await?;
+    let log_of = async |group, taken: &Taken, old| {
+        let log = compare(source.members(group).0, taken, old, store).await;
+        log.map_err(|error| Failure(Some(group), error))
+    };
+    ledger.is_sequel &= log_of(Group::Ledger, ledger, old_ledger).await? != Log::Differs;
+    let log = log_of(Group::Sequencers, sequencers, old).await?;
     sequencers.is_sequel &= log != Log::Differs;
     // A rebuild starts an era, and is the operator's order to give the lost receipts up.
     let (era, old_era) = (sequencers.image.era(), old.image.era());
-    let follows = match log {
-        _ if era != old_era => era > old_era,
-        Log::Continues => true,
-        Log::Differs => false,
-        Log::Unknown => !source.are_sequencers_behind().await?,
+    match log {
+        _ if era > old_era => Ok(Succession::Sure),
+        Log::Continues if era == old_era => Ok(Succession::Sure),
+        Log::Unknown if era == old_era => {
+            // If that piece is lost, the sequencers count as having stopped.
+            let files = store.piece(&earlier.files).await.ok();
+            let files = files.and_then(|bytes| borsh::from_slice::<Files>(&bytes).ok());
+            let before = files.and_then(|mut files| files.remove(ORDERS_ERA));
+            let is_unbroken = before.is_some() && before == capture.orders_era;
+            let succession = without_log(is_unbroken, source.sequencers_trouble().await?)?;
+            // Below that level no backup records the era, so every one would be kept.
+            Ok(if capture.format_level >= SECOND_LEVEL { succession } else { Succession::Sure })
+        }
+        _ => Err(Error::SequencersWentBack.into()),
+    }
+}
+
+/// A group can go back only while it is stopped. Its leader tells of that by its `trouble`, if it knows.
+fn without_log(is_unbroken: bool, trouble: Option<Unavailable>) -> Result<Succession, Error> {
+    use Unavailable::{
+        BehindLedger, Fencing, LedgerRolledBack, LedgerStalled, NeedsUpgrade, NoQuorum,
     };
-    follows.then_some(()).ok_or(Error::SequencersWentBack)
+    match trouble {
+        Some(BehindLedger) => Err(Error::SequencersWentBack),
+        _ if is_unbroken => Ok(Succession::Sure),
+        Some(cause @ (LedgerStalled | LedgerRolledBack | NoQuorum | Fencing | NeedsUpgrade)) => {
+            Err(Error::SequencersInDoubt(cause))
+        }
+        _ => Ok(Succession::Unproven),
+    }
 }
 
 /// It compares the entries' contents. A group on old disks can use the same terms and indexes again.
@@ -73,4 +109,16 @@ async fn compare(
     let is_replaced =
         !taken.is_sequel && indexes.end > 1 && read_from(indexes.end - 1).await?.is_some();
     Ok(if is_replaced { Log::Differs } else { Log::Unknown })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sequencers_that_have_stopped_and_cannot_see_the_ledger_replace_no_backup() {
+        let stalled = Some(Unavailable::LedgerStalled);
+        assert!(matches!(without_log(false, stalled), Err(Error::SequencersInDoubt(_))));
+        assert_eq!(without_log(true, stalled).unwrap(), Succession::Sure);
+    }
 }

@@ -2,13 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+use object_store::PutMode;
 use veil_disk::DataKey;
+use veil_rpc::release::SECOND_LEVEL;
 
 use crate::copier::Copier;
+use crate::error::Failure;
 use crate::manifest::{Manifest, Piece, writer_of};
 use crate::store::{PIECES_AT_ONCE, Store, latest_in};
-use crate::{Capture, Error, Files, Group, Keys, Moment, Place, Source, succession};
+use crate::succession::{Succession, ensure_follows};
+use crate::{Capture, Error, Files, Group, Keys, Moment, ORDERS_ERA, Place, Source, Warning};
+
+/// With a backup's number, it names an object that keeps that backup from being deleted.
+const KEPT: &str = "kept-";
+/// Amazon's rules leave smaller objects where they are, unless they are told otherwise.
+const ARCHIVED_BYTES_MIN: u64 = 128 << 10;
 
 /// Writes one backup after another. After an error, open a new one.
 pub struct Writer {
@@ -70,22 +79,84 @@ impl Writer {
         Ok(flaws)
     }
 
-    /// All that the cluster acknowledged before this call, if that continues the place's backup.
-    pub async fn capture(&self, source: &mut Source) -> Result<Capture, Error> {
-        let mut capture = source.take(self.latest.as_ref()).await?;
-        if let Some(earlier) = &self.latest {
-            succession::ensure_follows(&mut capture, earlier, source, &self.store).await?;
+    /// Backs up all that the cluster acknowledged before this call, if that continues the place's backup.
+    /// The earlier one stays whole until this one is.
+    pub async fn back_up<E: From<Error>>(
+        &mut self,
+        source: &mut Source,
+        files_of: impl Fn(&Capture) -> Result<Files, E>,
+        warn: impl Fn(Warning),
+    ) -> Result<Written, E> {
+        self.forget_withheld(&warn).await?;
+        let mut failures = [0; 2];
+        loop {
+            let capture = source.take(self.latest.as_ref()).await?;
+            // These come second, so that they have the key of every decree in the capture.
+            let files = files_of(&capture)?;
+            let Failure(group, error) = match self.write(source, capture, files, &warn).await {
+                Ok(written) => return Ok(written),
+                Err(failure) => failure,
+            };
+            let (group, cause) = match (group, &error) {
+                (Some(group), Error::DamagedSource(name)) => (group, format!("{name} is damaged")),
+                (Some(group), Error::Unread(status)) => (group, status.message().into()),
+                _ => return Err(error.into()),
+            };
+            failures[group as usize] += 1;
+            let address = source.pass_over(group, failures[group as usize]).ok_or(error)?;
+            warn(Warning::PassedOver { address, cause });
         }
-        Ok(capture)
     }
 
-    /// Makes a backup of the latest capture. The earlier one stays whole until this one is.
-    pub async fn write(
+    /// A bucket still lists what it has archived. It starts with the oldest, so only those are tried first.
+    async fn forget_withheld(&mut self, warn: &impl Fn(Warning)) -> Result<(), Error> {
+        let (place, pieces) = (&self.store.place, self.latest.iter().flat_map(Manifest::pieces));
+        let pieces = Vec::from_iter(
+            pieces.filter(|it| self.held.get(&it.name()) == Some(&it.stored_bytes())),
+        );
+        let mut is_any_withheld = false;
+        for least in [0, ARCHIVED_BYTES_MIN] {
+            if let Some(oldest) =
+                pieces.iter().filter(|it| it.bytes >= least).min_by_key(|it| it.backup)
+            {
+                is_any_withheld |= place.withholds(&oldest.name()).await?;
+            }
+        }
+        if !is_any_withheld {
+            return Ok(());
+        }
+        // New copies are no help if the bucket withholds everything.
+        self.store.manifest(self.number).await?;
+        let before = self.held.len();
+        for name in pieces.into_iter().map(Piece::name) {
+            if place.withholds(&name).await? {
+                self.held.remove(&name);
+            }
+        }
+        warn(Warning::Withheld(before - self.held.len()));
+        Ok(())
+    }
+
+    async fn write(
         &mut self,
         source: &Source,
-        Capture { moment, groups: [ledger, sequencers], .. }: Capture,
-        files: &Files,
-    ) -> Result<Written, Error> {
+        mut capture: Capture,
+        mut files: Files,
+        warn: &impl Fn(Warning),
+    ) -> Result<Written, Failure> {
+        if let Some(earlier) = &self.latest
+            && ensure_follows(&mut capture, earlier, source, &self.store).await?
+                == Succession::Unproven
+        {
+            let mark = format!("{KEPT}{}", earlier.number);
+            self.store.place.put(&mark, Vec::new(), PutMode::Overwrite).await?;
+            warn(Warning::Kept(earlier.number));
+        }
+        let Capture { moment, groups: [ledger, sequencers], orders_era, format_level, .. } =
+            capture;
+        files.extend(
+            orders_era.filter(|_| format_level >= SECOND_LEVEL).map(|era| (ORDERS_ERA.into(), era)),
+        );
         let earlier = self.latest.as_ref();
         let number = self.number + 1;
         let copier = Copier {
@@ -96,11 +167,13 @@ impl Writer {
         };
         let copy = |group, taken| {
             let earlier = earlier.map(|manifest| &manifest.groups[group as usize]);
-            copier.image(source.members(group), taken, earlier)
+            copier
+                .image(source.members(group), taken, earlier)
+                .map_err(move |error| Failure(Some(group), error))
         };
         let groups =
             tokio::try_join!(copy(Group::Ledger, ledger), copy(Group::Sequencers, sequencers))?;
-        let files = borsh::to_vec(files)?;
+        let files = borsh::to_vec(&files).map_err(Error::Io)?;
         let files = copier.whole(files, earlier.map(|manifest| manifest.files)).await?;
         let manifest = Manifest { number, moment, files, groups: groups.into() };
 
@@ -131,9 +204,12 @@ impl Writer {
         if let Some(lost) = needed.iter().find(|name| !self.held.contains_key(*name)) {
             return Err(Error::Missing(lost.clone()));
         }
+        let kept = self.kept().await?;
         // The pieces of a later number are those of a writer that builds on this manifest.
         let needless = self.held.keys().filter(|name| {
-            !needed.contains(*name) && writer_of(name).is_some_and(|by| by <= manifest.number)
+            !needed.contains(*name)
+                && !kept.contains(*name)
+                && writer_of(name).is_some_and(|by| by <= manifest.number)
         });
         let deletions = stream::iter(needless).map(|name| place.delete(name));
         deletions.buffer_unordered(PIECES_AT_ONCE).try_collect::<()>().await?;
@@ -141,5 +217,17 @@ impl Writer {
         self.number = manifest.number;
         self.latest = Some(manifest);
         Ok(())
+    }
+
+    /// The objects of the earlier backups that are marked as kept.
+    async fn kept(&self) -> Result<BTreeSet<String>, Error> {
+        let mut kept = BTreeSet::new();
+        for number in self.held.keys().filter_map(|name| name.strip_prefix(KEPT)?.parse().ok()) {
+            if self.held.contains_key(&Manifest::name_for(number)) {
+                kept.extend(self.store.manifest(number).await?.pieces().map(Piece::name));
+                kept.insert(Manifest::name_for(number));
+            }
+        }
+        Ok(kept)
     }
 }

@@ -71,6 +71,7 @@ use veil_settlement::ProofCheck;
 
 pub use crate::config::{Config, Reserves};
 pub use crate::error::Error;
+pub use crate::saved_rules::RulesFile;
 use crate::service::Service;
 use crate::start::{Started, start, start_builder};
 

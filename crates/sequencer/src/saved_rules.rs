@@ -26,6 +26,7 @@ impl Encoded for Contents {
         Format { name: "copy of the markets' rules", version: 1, bytes_max: usize::MAX };
 }
 
+/// A sequencer's copy of the markets' rules.
 #[derive(Clone)]
 pub struct RulesFile {
     path: PathBuf,
@@ -38,7 +39,7 @@ impl RulesFile {
     }
 
     /// The log nearly always has the same rules, so a replica starts without a file that it cannot read.
-    pub fn read(&self) -> SavedRules {
+    pub(crate) fn read(&self) -> SavedRules {
         self.try_read().unwrap_or_else(|error| {
             if error.kind() != io::ErrorKind::NotFound {
                 tracing::warn!("{} is of no use: {error}", self.path.display());
@@ -47,7 +48,15 @@ impl RulesFile {
         })
     }
 
-    pub fn write(&self, rules: SavedRules) -> io::Result<()> {
+    /// For a stopped sequencer. It will log `markets` before any order, unless it has later rules.
+    pub fn offer(&self, set_at: Time, markets: Vec<Rules>) -> io::Result<()> {
+        if set_at <= self.read().set_at {
+            return Ok(());
+        }
+        self.write(SavedRules { set_at, markets })
+    }
+
+    pub(crate) fn write(&self, rules: SavedRules) -> io::Result<()> {
         durable::write(&self.path, &Contents { hash: self.hash(&rules), rules }.encode())
     }
 

@@ -125,6 +125,17 @@ impl OrdersClient {
         self.replicas.call(OPERATOR_PATIENCE, send).await.map(drop)
     }
 
+    /// When any market's rules were last set. Sequencers do not say below format level 2.
+    pub async fn rules_time(&self) -> Result<Option<veil_market::Time>, Status> {
+        let ask = |mut replica: Stub| async move {
+            match replica.get_rules_time(TableStatusRequest {}).await {
+                Err(status) if status.code() == tonic::Code::Unimplemented => Ok(None),
+                reply => reply?.get_ref().parse(),
+            }
+        };
+        self.replicas.call_hedged(OPERATOR_PATIENCE, ask).await
+    }
+
     /// Waits up to `patience` for a leader.
     pub async fn status(&self, patience: Duration) -> Result<TableStatus, Status> {
         let ask =

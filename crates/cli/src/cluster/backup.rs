@@ -12,6 +12,7 @@ use veil_backup::{Capture, Files, Keys, Moment, Place, Source, Writer, Written};
 use veil_disk::{DataKey, durable};
 use veil_monitor::Monitor;
 use veil_protocol::SigningKey;
+use veil_rpc::release::SECOND_LEVEL;
 use veil_rpc::{Role, keyfile};
 
 use super::dir::{ADMIN_KEY, ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED, UPGRADE};
@@ -137,10 +138,9 @@ impl Backup {
                     notice!("warning: {flaw}, so it is copied again");
                 }
             }
-            let capture = session.writer.capture(&mut session.source).await?;
-            // These come second, so that they have the key of every decree in the capture.
-            let files = files_of(&cluster, &capture)?;
-            let written = session.writer.write(&session.source, capture, &files).await?;
+            let files = |capture: &Capture| files_of(&cluster, capture);
+            let warn = |warning| notice!("warning: {warning}");
+            let written = session.writer.back_up(&mut session.source, files, warn).await?;
             if written.has_copied_damage {
                 notice!(
                     "warning: no replica has a sound copy of some blocks, so this backup has that \
@@ -168,7 +168,7 @@ impl Backup {
     fn mark_of_place(&self, cluster: &ClusterDir) -> anyhow::Result<PathBuf> {
         let name = match Place::new(&self.to)? {
             Place::Folder(path) => PathBuf::from_iter(path.components()).display().to_string(),
-            Place::Bucket(..) => self.to.trim_end_matches('/').into(),
+            Place::Bucket { .. } => self.to.trim_end_matches('/').into(),
         };
         let hash: [u8; 32] = veil_protocol::hash_of("veil/backup/place", &name);
         Ok(cluster.path().join(format!("backup-place-{}", hex::encode(&hash[..8]))))
@@ -202,12 +202,18 @@ fn report_to(
 /// The files at the top of a cluster's directory that a backup has.
 pub(super) const SHARED_FILES: [&str; 4] = [MANIFEST, GENESIS, UPGRADE, DIRECTORY_FILE];
 
+/// Names the tokens that the backup's final blocks have listed, from format level 2. It is no real file.
+pub(super) const LISTED_TOKENS: &str = "listed-tokens";
+
 /// What a directory needs beside its keys, which no backup holds, and a mark of each key.
 fn files_of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<Files> {
     let shared = SHARED_FILES.map(|name| cluster.path().join(name));
     let configs = cluster.nodes().iter().map(|node| cluster.node_dir(node).join(CONFIG));
     let paths = shared.into_iter().chain([cluster.market_rules_path()]).chain(configs);
     let mut files = key_marks::of(cluster, capture)?;
+    if capture.format_level >= SECOND_LEVEL {
+        files.insert(LISTED_TOKENS.into(), borsh::to_vec(&capture.charter.listed)?);
+    }
     for path in paths {
         if path.try_exists().map_err(durable::at(&path))? {
             let name = path.strip_prefix(cluster.path())?.to_string_lossy().into_owned();

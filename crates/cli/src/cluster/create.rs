@@ -14,7 +14,7 @@ use veil_rpc::release::NEWEST_LEVEL;
 use veil_rpc::{Authority, NodeUrl, Role, keyfile};
 
 use super::dir::{ClusterDir, GENESIS, Manifest, Node};
-use super::node_files::{self, DATA_KEY, OPERATOR_KEY, RECEIPT_KEY, UNSEALING_KEY};
+use super::node_files::{self, DATA_KEY, OPERATOR_KEY, Purpose, RECEIPT_KEY, UNSEALING_KEY};
 use super::seats;
 use super::terms::Terms;
 use crate::node::format_level;
@@ -152,6 +152,14 @@ pub fn add_nodes(
     cluster: &mut ClusterDir,
     placements: Vec<Placement>,
 ) -> anyhow::Result<Vec<Node>> {
+    add_nodes_for(Purpose::NewNode, cluster, placements)
+}
+
+pub(super) fn add_nodes_for(
+    purpose: Purpose,
+    cluster: &mut ClusterDir,
+    placements: Vec<Placement>,
+) -> anyhow::Result<Vec<Node>> {
     let authority = Authority::from_key_file(&cluster.authority_key_path())?;
     // Traders' keys follow from the authority in a URL, and the newest may not be in force yet.
     let in_force = cluster.nodes().iter().find_map(|node| Some(node.url.as_ref()?.authority()));
@@ -177,7 +185,7 @@ pub fn add_nodes(
         }
     }
     for (node, placement) in added.iter().zip(&placements) {
-        node_files::write(cluster, &authority, node, placement.slots)?;
+        node_files::write(cluster, &authority, node, placement.slots, purpose)?;
     }
     rosters.iter().try_for_each(|(role, roster)| seats::write(cluster, *role, roster))?;
     cluster.save()?;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::SystemTime;
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, anyhow, ensure};
 use veil_api::orders::{DIRECTORY_FILE, read_directory};
 use veil_disk::durable;
 use veil_market::{Directory, ExchangeId, Member, Pair};
@@ -27,14 +27,55 @@ impl ClusterDir {
         Ok(read_directory(&self.path.join(GENESIS))?)
     }
 
-    /// Brings the directory up to date with the list of nodes.
-    pub(super) fn update_directory(&self) -> anyhow::Result<()> {
+    /// Those in the list of nodes, with their members.
+    pub(super) fn listed_exchanges(&self) -> anyhow::Result<BTreeMap<ExchangeId, Vec<Member>>> {
         let mut exchanges = BTreeMap::<_, Vec<_>>::new();
         for node in self.with_role(Role::Exchange) {
             let address = node.url.as_ref().context("an exchange has no address")?.address().into();
             let member = Member { name: node.name.clone(), address };
             exchanges.entry(node.exchange()?).or_default().push(member);
         }
+        Ok(exchanges)
+    }
+
+    /// Takes the log's directory, if that is later. With no file of its own, it takes any exchanges.
+    pub fn adopt_directory(&self, logged: Directory) -> anyhow::Result<()> {
+        let (own, path) = (self.directory()?, self.path.join(DIRECTORY_FILE));
+        if logged.revision <= own.revision {
+            return Ok(());
+        }
+        ensure!(
+            own.revision == 0 || logged.exchanges == self.listed_exchanges()?,
+            "the exchanges have changed since this copy of the cluster's directory was made, so use the \
+             latest copy. To go back to this one's exchanges, delete {} and run `veil cluster publish`",
+            path.display()
+        );
+        Ok(durable::write(&path, &logged.encode())?)
+    }
+
+    /// Gives each exchange's markets to the one in the same place among `successors`.
+    pub(super) fn renumber_exchanges(&self, successors: &[ExchangeId]) -> anyhow::Result<()> {
+        let old = self.directory()?;
+        if old.revision == 0 {
+            return Ok(());
+        }
+        let successors = BTreeMap::from_iter(old.exchanges.keys().copied().zip(successors));
+        let new = |exchange| successors.get(&exchange).map(|it| **it);
+        self.save_directory(Directory {
+            revision: old.revision,
+            exchanges: old
+                .exchanges
+                .into_iter()
+                .filter_map(|(id, it)| Some((new(id)?, it)))
+                .collect(),
+            spread: old.spread.into_iter().filter_map(new).collect(),
+            chosen: old.chosen.into_iter().filter_map(|(it, id)| Some((it, new(id)?))).collect(),
+        })
+    }
+
+    /// Brings the directory up to date with the list of nodes.
+    pub(super) fn update_directory(&self) -> anyhow::Result<()> {
+        let exchanges = self.listed_exchanges()?;
         let mut directory = self.directory()?;
         directory.chosen.retain(|_, home| exchanges.contains_key(home));
         directory.spread.retain(|exchange| exchanges.contains_key(exchange));

@@ -1,10 +1,12 @@
 //! What a backup records of the cluster's keys, so that a restore can tell an old copy of them.
 
-use std::path::Path;
+use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
 use veil_api::custody::KeyKind;
 use veil_backup::{Capture, Files};
+use veil_chain::Decree;
 use veil_disk::durable::at;
 use veil_protocol::{SigningKey, UnsealingKey};
 use veil_rpc::Authority;
@@ -47,23 +49,50 @@ pub(super) fn of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<File
 }
 
 /// A copy of the keys from before a rotation opens the backup, but could not run the cluster.
-pub(super) fn ensure_held(cluster: &ClusterDir, files: &Files) -> anyhow::Result<()> {
-    for (name, mark) in files {
-        let Some(name) = name.strip_suffix(KEY_HASH) else { continue };
-        let path = cluster.path().join(name);
+/// The `decrees` are those that an export adds to the backup.
+pub(super) fn ensure_held(
+    cluster: &ClusterDir,
+    files: &Files,
+    decrees: &[Decree],
+) -> anyhow::Result<()> {
+    let mut marks = BTreeMap::from_iter(files.iter().filter_map(|(name, mark)| {
+        Some((cluster.path().join(name.strip_suffix(KEY_HASH)?), mark.clone()))
+    }));
+    for decree in decrees {
+        marks.extend(named_by(cluster, decree)?);
+    }
+    for (path, mark) in marks {
         // The governor's keys belong elsewhere.
         if cluster.governor_key_paths().contains(&path) && !exists(&path)? {
-            notice!("{name} is not here, so it was not checked.");
+            notice!("{} is not here, so it was not checked.", path.display());
             continue;
         }
         ensure!(
-            holds(&path, mark)?,
+            holds(&path, &mark)?,
             "{} lacks the key that was in use; put back a copy from after the last `rotate-key`, or \
              add --without-keys if there is none",
             path.display()
         );
     }
     Ok(())
+}
+
+/// The public keys that `decree` puts in force, each with the file of its secret.
+fn named_by(cluster: &ClusterDir, decree: &Decree) -> anyhow::Result<Vec<(PathBuf, Vec<u8>)>> {
+    let one = |kind, public| vec![(cluster.key_path(kind), public)];
+    Ok(match decree {
+        Decree::OperatorKey { key, .. } => one(KeyKind::Operator, borsh::to_vec(key)?),
+        Decree::ReceiptKey(key) => one(KeyKind::Receipt, borsh::to_vec(key)?),
+        Decree::SealingKey(key) => one(KeyKind::Unsealing, borsh::to_vec(key)?),
+        Decree::Authority { keys, .. } => {
+            Vec::from_iter(keys.first().map(|key| (cluster.authority_key_path(), key.into())))
+        }
+        Decree::Governor(governor) => {
+            let publics = governor.0.iter().map(veil_chain::encode);
+            cluster.governor_key_paths().into_iter().zip(publics).collect()
+        }
+        _ => Vec::new(),
+    })
 }
 
 /// Whether `mark` is the hash or the public half of a key in the file.

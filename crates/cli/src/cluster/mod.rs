@@ -191,12 +191,16 @@ impl Command {
             Self::Up(up) => print_status(&up.run(&std::env::current_exe()?).await?, output).await,
             Self::Maker(dir) => dir.open()?.run_maker().await,
             Self::Status { dir, check } => {
-                let status = Status::of(&dir.open()?).await?;
+                let cluster = dir.open()?;
+                let status = Status::of(&cluster).await?;
                 output.print(&status, &status)?;
                 ensure!(
                     status.verdict.trading == Some(true) || !check,
                     "the cluster is not taking every kind of trade"
                 );
+                if check {
+                    OrderTable::of(&cluster)?.ensure_homes().await?;
+                }
                 Ok(())
             }
             Self::Start(NodeName { dir, name }) => {
@@ -254,9 +258,11 @@ impl Command {
             }
             Self::Publish(dir) => {
                 let cluster = dir.open()?;
+                let table = OrderTable::of(&cluster)?;
+                cluster.adopt_directory(table.listing().await?.directory)?;
                 cluster.update_directory()?;
                 cluster.send_listing(&[]).await?;
-                OrderTable::of(&cluster)?.publish().await?;
+                table.publish().await?;
                 let text = "The sequencers have the exchanges and the markets' rules.";
                 output.print(&serde_json::json!({ "published": true }), text)
             }
@@ -306,6 +312,13 @@ impl Command {
             }
             Self::Add { dir, hosts } => {
                 let mut cluster = dir.open()?;
+                if hosts::read(&hosts, Default::default())?
+                    .iter()
+                    .any(|it| it.role == Role::Exchange)
+                {
+                    cluster.ensure_upgraded()?;
+                    OrderTable::of(&cluster)?.catch_up_directory().await?;
+                }
                 let added = add(&mut cluster, &hosts)?;
                 cluster.send_listing(&added).await?;
                 if added.iter().any(|node| node.role == Role::Exchange) {

@@ -10,13 +10,15 @@ use veil_disk::durable;
 use veil_rpc::{Authority, Identity, Role, keyfile};
 
 use super::dir::{ClusterDir, DATA, GENESIS, Node, UPGRADE};
-use crate::node::{CONFIG, NodeConfig};
+use crate::node::{CONFIG, NodeConfig, RESTORING};
 use crate::settings;
 
 pub(super) const DATA_KEY: &str = "data.key";
 pub(super) const OPERATOR_KEY: &str = "operator.key";
 pub(super) const RECEIPT_KEY: &str = "receipt.key";
 pub(super) const UNSEALING_KEY: &str = "unsealing.key";
+/// What a restore's mark says while any data that the folder names is not yet the restore's own.
+pub(super) const UNFILLED: &[u8] = b"unfilled\n";
 
 struct NodeFiles<'a> {
     cluster: &'a ClusterDir,
@@ -25,11 +27,23 @@ struct NodeFiles<'a> {
     keys: PathBuf,
 }
 
+/// Why a node's folder is written.
+#[derive(Clone, Copy)]
+pub(super) enum Purpose<'a> {
+    NewNode,
+    /// The node may not start yet. It gets these `settings`, if the backup has its own.
+    Restore {
+        settings: Option<&'a [u8]>,
+    },
+}
+
+/// The configuration comes last, as no node starts without it.
 pub(super) fn write(
     cluster: &ClusterDir,
     authority: &Authority,
     node: &Node,
     slots: Option<NonZeroUsize>,
+    purpose: Purpose,
 ) -> anyhow::Result<()> {
     let folder = cluster.node_dir(node);
     let keys = keys_of(cluster, node);
@@ -39,6 +53,12 @@ pub(super) fn write(
     identity.adopt(&cluster.admin_identity().trust()?)?;
     durable::write(&folder.join(GENESIS), &std::fs::read(cluster.path().join(GENESIS))?)?;
     let config = NodeFiles { cluster, node, keys }.config(slots)?;
+    if let Purpose::Restore { settings } = purpose {
+        durable::write(&folder.join(RESTORING), UNFILLED)?;
+        if let Some(settings) = settings {
+            return Ok(durable::write(&folder.join(CONFIG), settings)?);
+        }
+    }
     settings::write(&folder.join(CONFIG), &config)
 }
 

@@ -1,16 +1,22 @@
 //! What the operator tells the sequencers' table of orders.
 
-use anyhow::anyhow;
+use std::time::Duration;
+
+use anyhow::{anyhow, ensure};
 use futures::{StreamExt, TryStreamExt};
 use tonic::Status;
+use veil_api::ledger::LedgerClient;
 use veil_api::orders::{OPERATOR_PATIENCE, OrdersClient, TableStatus};
-use veil_market::{Era, Listing, OperatorCommand};
+use veil_market::{Era, Listing, OperatorCommand, Rules, Time};
+use veil_protocol::Token;
 use veil_rpc::Role;
 
 use super::dir::ClusterDir;
-use super::market_rules::SavedRules;
+use super::market_rules::{SavedRules, Tokens};
 
 const COMMANDS_AT_ONCE: usize = 64;
+/// For a command that must also work while the sequencers are down. It covers an election.
+const LEADER_PATIENCE: Duration = Duration::from_secs(5);
 
 /// The table of a running cluster, as its admin reaches it.
 pub struct OrderTable<'a> {
@@ -53,22 +59,114 @@ impl<'a> OrderTable<'a> {
 
     /// Logs all that the cluster's directory has and the log lacks, as after a restore or an upgrade.
     pub async fn publish(&self) -> anyhow::Result<()> {
-        let logged = self.listing().await?.rules;
-        let SavedRules(mut lacking) = SavedRules::read(&self.cluster.market_rules_path())?;
-        lacking.retain(|rules| !logged.contains(rules));
-        futures::stream::iter(lacking)
-            .map(|rules| Ok(OperatorCommand::Rules(rules)))
-            .try_for_each_concurrent(COMMANDS_AT_ONCE, |command| self.operate(command))
-            .await?;
+        let _turn = self.cluster.lock_markets().await?;
+        self.reconcile_rules().await?;
         self.publish_directory().await
+    }
+
+    /// Gives the later rules to both the log and the cluster's directory. The caller locks the markets.
+    pub async fn reconcile_rules(&self) -> anyhow::Result<()> {
+        self.reconcile(None).await
+    }
+
+    /// The same for a chain that is getting all of `tokens`, and had only the first `established`.
+    pub async fn reconcile_rules_for(
+        &self,
+        tokens: &[Token],
+        established: usize,
+    ) -> anyhow::Result<()> {
+        self.reconcile(Some(Tokens { all: tokens.into(), established })).await
+    }
+
+    async fn reconcile(&self, tokens: Option<Tokens>) -> anyhow::Result<()> {
+        let path = self.cluster.market_rules_path();
+        let saved = SavedRules::read(&path)?;
+        let (mut set_at, mut logged) = self.rules().await?;
+        let tokens = match tokens {
+            Some(tokens) => tokens,
+            None => self.tokens(&saved, &logged).await?,
+        };
+        let lacking = saved.lacking(&logged, set_at, &tokens);
+        if !lacking.is_empty() {
+            futures::stream::iter(lacking)
+                .map(|rules| Ok(OperatorCommand::Rules(rules)))
+                .try_for_each_concurrent(COMMANDS_AT_ONCE, |command| self.operate(command))
+                .await?;
+            (set_at, logged) = self.rules().await?;
+        }
+        let overruled = saved.among(&tokens).into_iter().filter(|rules| !logged.contains(rules));
+        for market in overruled.filter_map(|rules| tokens.symbols(&rules)).map(|it| it.join("/")) {
+            notice!(
+                "warning: this directory had other rules for {market} than the sequencers, and has \
+                 taken theirs; see `veil operator market {market}`"
+            );
+        }
+        let latest = saved.level_with(&logged, set_at, &tokens);
+        if latest != saved && !logged.is_empty() {
+            latest.write(&path)?;
+        }
+        Ok(())
+    }
+
+    /// Copies the log's rules, once the caller has reconciled and then changed them.
+    pub async fn save_rules(&self) -> anyhow::Result<()> {
+        let path = self.cluster.market_rules_path();
+        let (saved, (set_at, logged)) = (SavedRules::read(&path)?, self.rules().await?);
+        let tokens = self.tokens(&saved, &logged).await?;
+        Ok(saved.level_with(&logged, set_at, &tokens).write(&path)?)
+    }
+
+    /// The time is read first, so that no rules pass for later than they are.
+    async fn rules(&self) -> anyhow::Result<(Option<Time>, Vec<Rules>)> {
+        Ok((self.sequencers.rules_time().await.map_err(unanswered)?, self.listing().await?.rules))
+    }
+
+    /// It asks the ledger only if the rules go beyond the genesis, as that may be down.
+    async fn tokens(&self, saved: &SavedRules, logged: &[Rules]) -> anyhow::Result<Tokens> {
+        let first = Tokens::new(self.cluster.genesis()?.tokens);
+        if !saved.goes_beyond(&first) && logged.iter().all(|rules| first.cover(rules)) {
+            return Ok(first);
+        }
+        let status = LedgerClient::new(&self.cluster.urls(Role::Ledger), None)?.status().await?;
+        Ok(Tokens::new([&first.all[..], &status.charter.listed].concat()))
+    }
+
+    /// For a command that will change the exchanges. Its change gets the latest revision, and
+    /// so would undo whatever this copy of the cluster's directory lacks.
+    pub async fn catch_up_directory(&self) -> anyhow::Result<()> {
+        if self.is_stopped() {
+            return Ok(());
+        }
+        let Ok(Ok(listing)) = tokio::time::timeout(LEADER_PATIENCE, self.listing()).await else {
+            notice!(
+                "warning: no sequencer answers, so this copy of the cluster's directory is taken for the latest"
+            );
+            return Ok(());
+        };
+        self.cluster.adopt_directory(listing.directory)
+    }
+
+    /// Orders go where the log says, so it must have just the exchanges that the status has looked at.
+    pub(super) async fn ensure_homes(&self) -> anyhow::Result<()> {
+        let (listed, logged) = (self.cluster.listed_exchanges()?, self.listing().await?.directory);
+        ensure!(
+            listed.keys().eq(logged.exchanges.keys()),
+            "the sequencers know of other exchanges than cluster.toml has; run `veil cluster publish` \
+             from the latest copy of the cluster's directory"
+        );
+        ensure!(!listed.is_empty(), "the cluster has no exchange; add one with `veil cluster add`");
+        Ok(())
+    }
+
+    fn is_stopped(&self) -> bool {
+        let mut sequencers = self.cluster.with_role(Role::Sequencer);
+        self.cluster.is_local() && sequencers.all(|node| self.cluster.pid(node).is_none())
     }
 
     /// For a command that has changed the exchanges, and must also work while the cluster is down.
     pub(super) async fn announce_exchanges(&self) {
-        let cluster = self.cluster;
-        let mut sequencers = cluster.with_role(Role::Sequencer);
         // A local sequencer finds the change in its folder when it starts.
-        if cluster.is_local() && sequencers.all(|node| cluster.pid(node).is_none()) {
+        if self.is_stopped() {
             return;
         }
         if let Err(error) = self.publish_directory().await {

@@ -21,11 +21,16 @@ pub(super) async fn remove(
 ) -> anyhow::Result<Vec<Node>> {
     cluster.ensure_upgraded()?;
     let _lock = cluster.lock_keys()?;
+    // An earlier run may have taken it off the list, and not told the sequencers.
+    let has_exchange = names.iter().any(|name| name.starts_with(Role::Exchange.name()));
     let names = Vec::from_iter(names.iter().filter(|it| !cluster.manifest.removed.contains(it)));
     let nodes = names.iter().map(|name| cluster.node(name).cloned());
     let nodes = nodes.collect::<Result<Vec<_>, _>>()?;
     let is_leaving = |node: &Node| names.contains(&&node.name);
     nodes.iter().try_for_each(|node| check_spare(cluster, node, is_leaving))?;
+    if has_exchange {
+        OrderTable::of(cluster)?.catch_up_directory().await?;
+    }
 
     let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
     let quorum = governor.convene(&ledger, Some(cluster.path())).await?;
@@ -66,10 +71,10 @@ pub(super) async fn remove(
     let courier = Courier { cluster: rest, quorum, skipped: Vec::new() };
     courier.spread_trust().await?;
     courier.cluster.save()?;
-    courier.cluster.send_listing(&[]).await?;
-    if nodes.iter().any(|node| node.role == Role::Exchange) {
+    if has_exchange {
         OrderTable::of(&courier.cluster)?.announce_exchanges().await;
     }
+    courier.cluster.send_listing(&[]).await?;
     *cluster = courier.cluster;
     Ok(nodes)
 }

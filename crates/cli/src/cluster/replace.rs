@@ -60,6 +60,9 @@ pub async fn replace(
     let monitor = if cluster.manifest.local { old.monitor.clone() } else { place.monitor };
     let new = Node { url: Some(url.clone()), monitor, ..old.clone() };
 
+    if old.role == Role::Exchange {
+        OrderTable::of(cluster)?.catch_up_directory().await?;
+    }
     if cluster.manifest.local {
         restart::ensure_spare(cluster, &old).await?;
     } else {
@@ -74,10 +77,10 @@ pub async fn replace(
     rewrite_configs(cluster, old_url, &new, &url)?;
     cluster.manifest.nodes.iter_mut().filter(|it| it.name == name).for_each(|it| *it = new.clone());
     cluster.save()?;
-    cluster.send_listing(&[]).await?;
     if new.role == Role::Exchange {
         OrderTable::of(cluster)?.announce_exchanges().await;
     }
+    cluster.send_listing(&[]).await?;
     if cluster.manifest.local {
         cluster.stop(&new).await?;
         cluster.start(veil, &new, true).await?;

@@ -229,7 +229,7 @@ impl fmt::Display for Status {
         let Verdict { trading, refusing, exchanges, warnings, .. } = &self.verdict;
         warnings.iter().try_for_each(|warning| writeln!(f, "Warning: {warning}"))?;
         match refusing {
-            None if *trading == Some(true) => write!(f, "Taking trades"),
+            None if *trading == Some(true) && !exchanges.is_empty() => write!(f, "Taking trades"),
             None => write!(f, "Taking direct swaps"),
             Some(reason) => write!(f, "Refusing trades: {reason}"),
         }?;

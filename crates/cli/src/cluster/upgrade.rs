@@ -150,7 +150,7 @@ impl ClusterDir {
             };
             let copy = folder.join(data_key).with_file_name(MARKET_RULES);
             if copy.exists() {
-                copies.push(SavedRules::read(&copy)?.0);
+                copies.push(SavedRules::read(&copy)?.as_set());
             } else if config.contains_key("replication") {
                 match old_exchange::read(&folder, config.clone().try_into()?, chain) {
                     Ok(found) => logs.push(found),
@@ -158,8 +158,7 @@ impl ClusterDir {
                 }
             }
         }
-        copies
-            .extend(logs.into_iter().max_by_key(|found| found.wall_ms).map(|found| found.rules.0));
+        copies.extend(logs.into_iter().max_by_key(|found| found.wall_ms).map(|found| found.rules));
         if let Some((copy, error)) = failure.filter(|_| copies.is_empty()) {
             notice!(
                 "warning: there is no {}, and the exchange's data gave no rules ({error:#}); check each \
@@ -172,14 +171,18 @@ impl ClusterDir {
 
     /// A rule could be set for one exchange alone. A market that was halted anywhere stays halted.
     fn take_over_rules(&self, exchange: &Node) -> anyhow::Result<()> {
-        let mut saved = SavedRules::read(&self.market_rules_path())?;
-        for rules in self.old_rules(exchange)? {
-            match saved.of(rules.market.pair()) {
+        let old = self.old_rules(exchange)?;
+        if old.is_empty() {
+            return Ok(());
+        }
+        let mut saved = SavedRules::read(&self.market_rules_path())?.as_set();
+        for rules in old {
+            match saved.iter_mut().find(|known| known.market.pair() == rules.market.pair()) {
                 Some(known) => known.halted |= rules.halted,
-                None => saved.0.push(rules),
+                None => saved.push(rules),
             }
         }
-        Ok(saved.write(&self.market_rules_path())?)
+        Ok(SavedRules::undated(saved).write(&self.market_rules_path())?)
     }
 }
 

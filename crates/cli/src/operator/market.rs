@@ -3,7 +3,7 @@
 use std::fmt;
 use std::num::NonZeroU64;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use veil_market::{Market, OperatorCommand, RuleChange, Rules};
 use veil_wallet::Rollup;
 
@@ -67,18 +67,30 @@ impl Command {
         let table = OrderTable::of(cluster)?;
         // Two commands that each read the rules and change one would undo each other.
         let _turn = cluster.lock_markets().await?;
+        if home.is_some() {
+            cluster.ensure_upgraded()?;
+            cluster.adopt_directory(table.listing().await?.directory)?;
+        }
+        if self.changes_rules() {
+            // This change makes the log's rules the later ones, so it must lack none by then.
+            // Nothing may keep the operator from halting a market, though.
+            if let Err(error) = table.reconcile_rules().await {
+                ensure!(self.halt, error);
+                notice!("warning: {error:#}");
+            }
+        }
         let mut listing = table.listing().await?;
         let logged = listing.rules.iter().find(|rules| rules.market.pair() == pair);
         let rules = logged.copied().unwrap_or_else(|| usual_rules(rollup, change.market));
         let rules = rules.changed(change);
         if self.changes_rules() {
             table.operate(OperatorCommand::Rules(rules)).await?;
-            cluster
-                .save_rules(rules)
+            table
+                .save_rules()
+                .await
                 .context("the change is in force, but its copy is not saved")?;
         }
         if let Some(home) = home {
-            cluster.ensure_upgraded()?;
             cluster.choose_home(pair, home)?;
             table.publish_directory().await?;
             listing = table.listing().await?;

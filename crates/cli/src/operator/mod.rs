@@ -10,12 +10,13 @@ use anyhow::Context;
 use serde_json::json;
 use veil_api::ledger::LedgerClient;
 use veil_chain::{Call, Decree, FEE_NOTICE_BLOCKS, Refusal};
-use veil_protocol::{Address, Asset, Fee, Height, RulesVersion};
+use veil_protocol::{Address, Asset, Fee, Height, RulesVersion, Token};
 use veil_rpc::release::SECOND_LEVEL;
 use veil_wallet::Rollup;
 
 pub(crate) use self::courier::Courier;
 pub use self::governor::GovernorKeys;
+use self::governor::Quorum;
 use self::rotation::Key;
 use crate::cluster::{ClusterDir, OrderTable, reach_format_level, terms};
 use crate::ledger::pay_from_faucet;
@@ -154,10 +155,36 @@ impl Session<'_> {
         let governor = self.governor().await?;
         // So that a run which was interrupted can be repeated.
         if !self.ledger.status().await?.charter.listed.contains(&token) {
-            governor.enact(Decree::ListToken(token.clone())).await?;
+            self.list_with_rules(&token, &governor).await?;
         }
         let report = json!({ "symbol": token.symbol, "decimals": decimals });
         self.output.print(&report, format!("Listed {}, with {decimals} decimals.", token.symbol))
+    }
+
+    /// After a restore has undone a listing, the token's number may have another's rules, and its own
+    /// may be waiting for it. They are put right first, so that its markets never open without them.
+    async fn list_with_rules(&self, token: &Token, governor: &Quorum) -> anyhow::Result<()> {
+        let tokens =
+            async || anyhow::Ok(self.rollup.at(&self.ledger.status().await?).tokens().to_vec());
+        let (before, decree) = (tokens().await?, Decree::ListToken(token.clone()));
+        let is_new = Token::find(&before, &token.symbol).is_none();
+        match self.command.target.cluster.as_deref().map(ClusterDir::open).transpose()? {
+            Some(cluster) if is_new && cluster.has_rules_beyond(&before)? => {
+                let (table, turn) = (OrderTable::of(&cluster)?, cluster.lock_markets().await?);
+                let expected = [&before[..], std::slice::from_ref(token)].concat();
+                table.reconcile_rules_for(&expected, before.len()).await?;
+                drop(turn);
+                governor.enact(decree).await?;
+                let listed = tokens().await?;
+                // Another listing may have come first.
+                if listed != expected {
+                    let _turn = cluster.lock_markets().await?;
+                    table.reconcile_rules_for(&listed, before.len()).await?;
+                }
+                Ok(())
+            }
+            _ => governor.enact(decree).await.map(drop),
+        }
     }
 
     async fn set_fee(&self, fee: Fee) -> anyhow::Result<()> {
@@ -259,7 +286,7 @@ impl Session<'_> {
         self.output.print(&json!({ "rotated": key }), format!("The key is replaced. {next}"))
     }
 
-    async fn governor(&self) -> anyhow::Result<governor::Quorum> {
+    async fn governor(&self) -> anyhow::Result<Quorum> {
         let Command { governor, target, .. } = self.command;
         governor.convene(&self.ledger, target.cluster.as_deref()).await
     }

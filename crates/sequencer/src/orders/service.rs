@@ -14,6 +14,7 @@ use veil_api::orders::proto::{FollowRequest, Operated, TableStatusRequest};
 use veil_api::orders::{ListingRequest, Packed};
 use veil_market::{Ask, Fault, GatewayRequest};
 use veil_orders::VerifiedRequest;
+use veil_rpc::release::{SECOND_LEVEL, format_level};
 use veil_rpc::{Role, caller_name, require_role};
 
 use super::intake::{Arrival, Content, Intake};
@@ -238,6 +239,19 @@ impl Orders for Service {
         let mut saved_at = self.node.rules_saved_at.clone();
         saved_at.wait_for(|saved_at| *saved_at >= set_at).await.map_err(|_| Node::loading())?;
         Ok(Response::new(Operated {}))
+    }
+
+    async fn get_rules_time(
+        &self,
+        request: Request<TableStatusRequest>,
+    ) -> Result<Response<Packed>, Status> {
+        require_role(&request, &[Role::Admin])?;
+        self.epoch()?;
+        let logged =
+            self.node.core.summary.borrow().as_ref().ok_or_else(Node::loading)?.table.rules_set_at;
+        // A leader whose own copy is later is about to log that.
+        let set_at = logged.max(*self.node.rules_saved_at.borrow());
+        Ok(Response::new(Packed::new(&(format_level() >= SECOND_LEVEL).then_some(set_at))))
     }
 
     async fn get_status(

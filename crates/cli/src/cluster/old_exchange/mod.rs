@@ -18,7 +18,6 @@ use veil_replication::{Amendment, SnapshotJob, StateMachine};
 
 use self::layout::{Command, Entry, State};
 use super::backup::data_key;
-use super::market_rules::SavedRules;
 
 /// That of the commit's snapshots and entries. Earlier ones hold no rules.
 const VERSION: u8 = 3;
@@ -33,7 +32,7 @@ pub struct OldConfig {
 
 #[derive(Default)]
 pub struct Found {
-    pub rules: SavedRules,
+    pub rules: Vec<veil_market::Rules>,
     /// The leader's time at the member's last entry.
     pub wall_ms: u64,
     decimals: Vec<u8>,
@@ -71,9 +70,9 @@ impl Found {
         let market = change.market;
         let places = |asset: Asset| self.decimals.get(usize::from(asset.0)).copied().unwrap_or(0);
         let usual = Rules::usual(market, [market.base, market.quote].map(places));
-        match self.rules.of(market.pair()) {
+        match self.rules.iter_mut().find(|rules| rules.market.pair() == market.pair()) {
             Some(rules) => *rules = rules.changed(change),
-            None => self.rules.0.push(usual.changed(change)),
+            None => self.rules.push(usual.changed(change)),
         }
     }
 }
@@ -120,7 +119,7 @@ impl StateMachine for Reader {
                 self.open::<State>("order book", &std::fs::read(dir.join("book"))?)?
         {
             *self.found.lock() = Found {
-                rules: SavedRules(state.rules.0.into_iter().map(|(_, rules)| rules).collect()),
+                rules: state.rules.0.into_iter().map(|(_, rules)| rules).collect(),
                 wall_ms: state.wall_ms.unwrap_or(0),
                 decimals: state.settings.map(|(decimals, ..)| decimals).unwrap_or_default(),
             };

@@ -11,11 +11,12 @@ use std::time::SystemTime;
 use anyhow::{Context, bail, ensure};
 use veil_backup::{Backup, Files, Group};
 use veil_disk::durable::{self, at};
+use veil_market::ExchangeId;
 use veil_rpc::{Authority, Member, Role};
 
-use crate::cluster::create::{Placement, add_nodes};
+use crate::cluster::create::{Placement, add_nodes_for};
 use crate::cluster::dir::{ClusterDir, DATA, MANIFEST, Node};
-use crate::cluster::node_files;
+use crate::cluster::node_files::{self, Purpose, UNFILLED};
 use crate::cluster::seats::{self, REPLICATED};
 use crate::cluster::status::Status;
 use crate::known_nodes::KnownNodes;
@@ -25,7 +26,8 @@ use crate::node::{CONFIG, NodeConfig, RESTORING, ROSTER_COPY};
 pub fn ensure_empty(cluster: &ClusterDir) -> anyhow::Result<()> {
     // A gateway has only a block's hash, from which nothing can be brought back.
     let keepers = cluster.nodes().iter().filter(|node| node.role != Role::Gateway);
-    for node in keepers.filter(|node| !mark_of(cluster, node).exists()) {
+    let is_being_filled = |node| fs::read(mark_of(cluster, node)).is_ok_and(|it| it != UNFILLED);
+    for node in keepers.filter(|node| !is_being_filled(node)) {
         if let Some(found) = data_of(cluster, node)?.first().and_then(|path| path.parent()) {
             bail!(
                 "nothing was restored, as {} still has data, which may be newer than the backup; \
@@ -85,12 +87,19 @@ fn move_to(cluster: &mut ClusterDir, placements: Vec<Placement>) -> anyhow::Resu
             durable::rename(&cluster.node_dir(node), &attic.join(&node.name))?;
         }
     }
+    cluster.renumber_exchanges(&exchanges_among(&placements))?;
     cluster.manifest.local = false;
     cluster.manifest.nodes.clear();
     cluster.manifest.removed.clear();
     cluster.manifest.gateway_changes.clear();
-    add_nodes(cluster, placements)?;
+    add_nodes_for(Purpose::Restore { settings: None }, cluster, placements)?;
     cluster.warn_of_shared_keys()
+}
+
+/// An exchange has the number of its first member.
+pub fn exchanges_among(placements: &[Placement]) -> Vec<ExchangeId> {
+    let members = placements.iter().filter(|node| node.role == Role::Exchange).zip(0..);
+    members.filter(|(node, _)| node.joins.is_none()).map(|(_, it)| ExchangeId(it)).collect()
 }
 
 fn replace_lost(cluster: &ClusterDir, files: &Files) -> anyhow::Result<()> {
@@ -107,9 +116,9 @@ fn replace_lost(cluster: &ClusterDir, files: &Files) -> anyhow::Result<()> {
         }
         // A local node's old keys are replaced, and the path to them leads through its folder.
         durable::create_dir(&cluster.node_dir(node))?;
-        node_files::write(cluster, &authority, node, None)?;
         let saved = files.get(&format!("{}/{CONFIG}", node.name)).filter(|_| has_same_nodes);
-        saved.map(|settings| durable::write(&config, settings)).transpose()?;
+        let purpose = Purpose::Restore { settings: saved.map(Vec::as_slice) };
+        node_files::write(cluster, &authority, node, None, purpose)?;
     }
     Ok(())
 }
@@ -217,9 +226,11 @@ fn data_of(cluster: &ClusterDir, node: &Node) -> anyhow::Result<Vec<PathBuf>> {
         dirs.extend(data_dirs(&mut config_of(cluster, node)?).into_iter().map(|dir| dir.clone()));
     }
     let mut found = Vec::new();
-    for dir in dirs.iter().filter(|dir| dir.exists()) {
-        for entry in fs::read_dir(dir).map_err(at(dir))? {
-            found.push(entry?.path());
+    for dir in &dirs {
+        if dir.try_exists().map_err(at(dir))? {
+            for entry in fs::read_dir(dir).map_err(at(dir))? {
+                found.push(entry?.path());
+            }
         }
     }
     found.retain(|path| !path.ends_with("lost+found") && !dirs.contains(path));

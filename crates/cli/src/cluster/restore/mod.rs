@@ -4,7 +4,9 @@
 //! trading. A run that is interrupted is finished by the next.
 
 mod folders;
+mod markets;
 mod opening;
+mod outdated;
 
 use std::fs::File;
 use std::io::BufReader;
@@ -12,12 +14,13 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use veil_backup::{Backup, Files, Moment, Place};
-use veil_chain::export;
+use veil_backup::{Backup, Files, Moment, ORDERS_ERA, Place};
+use veil_chain::{Call, Decree, export};
 use veil_disk::durable;
 use veil_protocol::{Encoded, Height};
 
-use super::backup::{SHARED_FILES, backup_keys, made_at, time_of};
+use self::outdated::outdated_files;
+use super::backup::{LISTED_TOKENS, SHARED_FILES, backup_keys, time_of};
 use super::dir::{ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED};
 use super::hosts;
 use super::key_marks::{self, KEY_HASH};
@@ -68,9 +71,10 @@ impl Restore {
         );
         let _lock = cluster.lock_keys()?;
         let exported = self.export.as_deref().map(|file| {
-            height_of(file, &moment, &files).with_context(|| format!("in {}", file.display()))
+            read_export(file, &moment, &files).with_context(|| format!("in {}", file.display()))
         });
-        let final_height = exported.transpose()?.unwrap_or(0).max(moment.final_height);
+        let (exported, decrees) = exported.transpose()?.unwrap_or_default();
+        let final_height = exported.max(moment.final_height);
 
         let hosts = self.hosts.as_deref().map(crate::pasted::read_file).transpose()?;
         let mark =
@@ -82,10 +86,17 @@ impl Restore {
         if !is_written {
             let placements = self.hosts.as_deref().map(hosts::read_new).transpose()?;
             if !self.without_keys {
-                key_marks::ensure_held(&cluster, &files).with_context(unusable)?;
+                key_marks::ensure_held(&cluster, &files, &decrees).with_context(unusable)?;
             }
             backup.check().await.with_context(unusable)?;
             self.announce(&moment, final_height);
+            let kept = placements.as_deref().map(|nodes| folders::exchanges_among(nodes).len());
+            for exchange in cluster.exchanges().skip(kept.unwrap_or(usize::MAX)) {
+                notice!(
+                    "warning: the new hosts have no exchange in place of {}, so its markets get other homes",
+                    exchange.name
+                );
+            }
             let outdated = outdated_files(&cluster, &files, &moment)?;
             ensure!(
                 running.is_empty(),
@@ -99,6 +110,7 @@ impl Restore {
                 .iter()
                 .try_for_each(|(name, saved)| durable::write(&cluster.path().join(name), saved))?;
             folders::prepare(&mut cluster, &files, placements)?;
+            markets::hand_rules(&cluster, &files, &decrees)?;
             let export = self.export.as_deref().filter(|_| final_height > moment.final_height);
             folders::fill(&cluster, &backup, export).await?;
             durable::write(&mark_path, mark.as_bytes())?;
@@ -161,7 +173,7 @@ fn directory(dir: &Path, files: &Files) -> anyhow::Result<ClusterDir> {
 /// Whether a real backup can have a file of this name. A thief of the data key could forge one with others.
 fn is_backed_up(name: &str) -> bool {
     match name.split_once('/') {
-        None => SHARED_FILES.contains(&name),
+        None => SHARED_FILES.contains(&name) || [LISTED_TOKENS, ORDERS_ERA].contains(&name),
         Some((KEYS, file)) => file == MARKET_RULES || (is_plain(file) && file.ends_with(KEY_HASH)),
         Some((node, file)) => is_plain(node) && file == CONFIG,
     }
@@ -172,42 +184,30 @@ fn is_plain(name: &str) -> bool {
     Path::new(name).file_name().is_some_and(|last| last == name)
 }
 
-/// The backup's copies of the files that the directory has lost, or surely has older ones of.
-fn outdated_files(cluster: &ClusterDir, files: &Files, moment: &Moment) -> anyhow::Result<Files> {
-    let mut outdated = Files::new();
-    for (name, saved) in
-        files.iter().filter(|(name, _)| !name.ends_with(CONFIG) && !name.ends_with(KEY_HASH))
-    {
-        let path = cluster.path().join(name);
-        let changed_at = path.metadata().and_then(|file| file.modified()).ok();
-        // The list of nodes goes with the folders that are here.
-        if changed_at.is_none_or(|at| at < made_at(moment) && name != MANIFEST) {
-            outdated.insert(name.clone(), saved.clone());
-        } else if std::fs::read(&path)? != *saved {
-            notice!(
-                "warning: {} differs from the backup's copy, and is the one that counts. If it is \
-                 the older of the two, delete it before you restore.",
-                path.display()
-            );
-        }
-    }
-    Ok(outdated)
-}
-
-/// Reads a whole export, and returns its last block's height. The proofs are checked when it is imported.
-fn height_of(file: &Path, moment: &Moment, files: &Files) -> anyhow::Result<Height> {
+/// Returns the export's last height, and its decrees since the backup. Its import checks the proofs.
+fn read_export(
+    file: &Path,
+    moment: &Moment,
+    files: &Files,
+) -> anyhow::Result<(Height, Vec<Decree>)> {
     let (genesis, blocks) = export::Reader::new(BufReader::new(File::open(file)?))?;
     ensure!(files.get(GENESIS) == Some(&genesis.encode()), "the export is of another chain");
-    let mut height = 0;
+    let (mut height, mut decrees) = (0, Vec::new());
     for block in blocks {
-        let header = block?.header;
+        let block = block?;
+        let header = &block.header;
         height = header.height;
         ensure!(
             height != moment.final_height || header.hash().0 == moment.final_hash,
             "the export and the backup have different final blocks at height {height}"
         );
+        for transaction in block.transactions.iter().filter(|_| height > moment.final_height) {
+            if let Call::Decree(signed) = transaction.call() {
+                decrees.push(signed.decree.clone());
+            }
+        }
     }
-    Ok(height)
+    Ok((height, decrees))
 }
 
 #[cfg(test)]

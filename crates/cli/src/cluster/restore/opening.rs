@@ -9,6 +9,7 @@ use veil_replication::{AMENDED, status_of, trust_disk};
 use veil_rpc::Role;
 
 use crate::cluster::dir::ClusterDir;
+use crate::cluster::order_table::OrderTable;
 use crate::cluster::rebuild::rebuild;
 use crate::cluster::status::Status;
 use crate::cluster::up::{POLL, wait_until_accepting};
@@ -34,6 +35,8 @@ pub async fn open_for_trading(cluster: &ClusterDir, veil: &Path) -> anyhow::Resu
     // An export's blocks may have batches that the sequencers lack.
     rebuild(cluster, veil, true).await?;
     let status = wait_until_accepting(cluster).await?;
+    // A token whose listing was in the backup, but not final yet, has its number by now.
+    OrderTable::of(cluster)?.publish().await?;
     if cluster.is_local() && cluster.maker().is_some() {
         cluster.start_maker(veil, true).await?;
     }

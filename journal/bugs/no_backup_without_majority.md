@@ -1,0 +1,8 @@
+# No backup is made while the sequencers have no majority
+
+A model found it by reading. Open.
+
+A backup holds both groups at one moment. Without a majority, no sequencer can show that it has every receipt, so its image could be older than the backup's.
+A later ledger beside the backup's old sequencers is no better. Its restore would need a rebuild, which gives up receipts that the old backup keeps.
+
+So the command fails, the earlier backup stays whole, and `BackupStale` pages. No receipts are given meanwhile, and `veil ledger export` saves the new final blocks for `restore --export`.

@@ -180,10 +180,10 @@ tests:
   - name: an address counts as what it is listed as, whatever it has served
     interval: 1m
     input_series:
-      - { series: 'up{instance="moved",veil_role="sequencer",veil_group="sequencer"}', values: 0x20 }
-      - { series: 'up{instance="reused",veil_role="exchange",veil_group="new"}', values: _x5 0x15 }
+      - { series: 'up{instance="moved",node_role="sequencer",node_group="sequencer"}', values: 0x20 }
+      - { series: 'up{instance="reused",node_role="exchange",node_group="new"}', values: _x5 0x15 }
       - { series: 'veil_exchange_member{instance="reused",exchange="old"}', values: 1x3 stale }
-      - { series: 'up{instance="demoted",veil_role="prover"}', values: _x5 0x15 }
+      - { series: 'up{instance="demoted",node_role="prover"}', values: _x5 0x15 }
       - { series: 'veil_replica_last_index{instance="demoted"}', values: 1x3 stale }
     promql_expr_test:
       - expr: group by (exchange) (ALERTS{alertstate="firing",alertname="ExchangeDown"})

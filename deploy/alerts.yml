@@ -59,8 +59,8 @@ groups:
       - alert: ExchangeDown
         expr: |
           group by (exchange) (
-            label_replace(up{veil_role="exchange"}, "exchange", "$1", "veil_group", "(.*)")
-            or (last_over_time(veil_exchange_member[7d]) and on (instance) up{veil_role=""})
+            label_replace(up{node_role="exchange"}, "exchange", "$1", "node_group", "(.*)")
+            or (last_over_time(veil_exchange_member[7d]) and on (instance) up{node_role=""})
           )
           unless group by (exchange) (veil_exchange_member and on (instance) veil_replica_leader == 1)
         for: 30s
@@ -121,8 +121,8 @@ groups:
       - alert: ReplicaDown
         expr: |
           group by (instance) (
-            up{veil_role=~"ledger|sequencer"}
-            or (last_over_time(veil_replica_last_index[7d]) and on (instance) up{veil_role=""})
+            up{node_role=~"ledger|sequencer"}
+            or (last_over_time(veil_replica_last_index[7d]) and on (instance) up{node_role=""})
           )
           unless on (instance) sum_over_time(veil_ready[1m:15s]) > 2
         for: 2m

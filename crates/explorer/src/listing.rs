@@ -64,7 +64,7 @@ impl Listing {
             let group = node.group.as_deref().unwrap_or_default();
             serde_json::json!({
                 "targets": [node.monitor],
-                "labels": { "veil_role": node.role.name(), "veil_group": group },
+                "labels": { "node_role": node.role.name(), "node_group": group },
             })
         };
         self.nodes.iter().map(target).collect()

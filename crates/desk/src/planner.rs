@@ -98,6 +98,12 @@ impl Need {
 impl Move {
     /// Sends `funds` and `fees` more FEE, and pays the flat `fee` too.
     pub fn giving(from: Key, to: Option<Key>, funds: Slot, fees: u64, fee: u64) -> Self {
+        // A leg's fee is capped, so more FEE than that must travel as funds.
+        if fees.saturating_add(fee) > fee_max() && (funds.amount == 0 || funds.asset == Asset::FEE)
+        {
+            let send = Some(Slot { asset: Asset::FEE, amount: funds.amount.saturating_add(fees) });
+            return Self { from, to, send, from_pays: fee as i64 };
+        }
         let send = (funds.amount > 0).then_some(funds);
         Self { from, to, send, from_pays: fees.saturating_add(fee).min(fee_max()) as i64 }
     }
@@ -130,6 +136,12 @@ impl Planner<'_> {
                 && need.is_met_by(&note.balances)
                 && note.balances.held().all(&can_spare)
         })
+    }
+
+    /// A free note that has these `funds` and nothing else.
+    pub fn holding_only(&self, funds: Slot) -> Option<Key> {
+        let mut smallest = self.pool.holding(funds).take(PROBES);
+        smallest.find(|note| note.balances.held().eq([funds])).map(|note| note.key)
     }
 
     /// Halves the note `key` if fewer than `wanted` notes could meet `need`, and both halves would.

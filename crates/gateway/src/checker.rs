@@ -10,7 +10,7 @@ use veil_api::limits::{OUTAGE, OVERLOAD_MEMORY};
 use veil_api::sequencer::LeaderTerms;
 use veil_api::sequencer::proto::{Contents, Request};
 use veil_protocol::{
-    Breach, CheckedAction, Encoded, Fee, Height, Refusal, Rules, Submission, Unavailable,
+    Action, Breach, CheckedAction, Encoded, Fee, Height, Refusal, Rules, Submission, Unavailable,
     UnsealingKey,
 };
 use veil_rpc::release::{SECOND_LEVEL, format_level};
@@ -42,7 +42,7 @@ pub struct Checker {
     /// Those of earlier and later batches.
     other_rules: Vec<Rules>,
     /// Those that have come into force.
-    fee_changes: Vec<(Height, Fee)>,
+    fees: Vec<(Height, Fee)>,
     /// Why there may be yet other rules.
     doubt: Option<Unavailable>,
 }
@@ -64,9 +64,9 @@ impl Checker {
         let may_pin = charter.version().has_pins() || format_level() >= SECOND_LEVEL;
         let is_other = |it: &Rules| *it != rules && (may_pin || !it.version.has_pins());
         let other_rules = charter.all_rules().into_iter().filter(is_other).collect();
-        let fee_changes =
-            charter.fee_changes.iter().copied().filter(|it| it.0 <= *height).collect();
-        Self { key, rules, other_rules, fee_changes, doubt: *doubt }
+        let changes = charter.fee_changes.iter().copied().filter(|it| it.0 <= *height);
+        let fees = [(0, charter.fee_at(0))].into_iter().chain(changes).collect();
+        Self { key, rules, other_rules, fees, doubt: *doubt }
     }
 
     /// Refuses the bad actions, and returns the rest in order.
@@ -78,12 +78,16 @@ impl Checker {
             let result = result.and_then(|action| self.unless_for_another_fee(action));
             let present = result.map(|action| {
                 // An offer that a rise has ended stays so after a fall, unless it has a receipt.
-                let has_ended = action.was_priced_out(&self.fee_changes);
+                let has_ended = action.was_priced_out(&self.fees);
                 let decline = has_ended.then(|| Breach::FeeChanged.into());
                 Passed { action, rules: self.rules, decline }
             });
             match present.or_else(|breach| self.under_other_rules(&arrival.action, breach)) {
-                Ok(it) => passed.push((it, arrival)),
+                Ok(it) => {
+                    let mut arrival = arrival;
+                    passed.extend(self.earlier_reading(&it, &mut arrival));
+                    passed.push((it, arrival));
+                }
                 Err(breach) => match self.doubt {
                     Some(cause) => arrival.reply_to.turn_away(cause, arrival.resend),
                     // Every copy of the same bytes breaks the same rule, so this is final for a resend too.
@@ -102,17 +106,51 @@ impl Checker {
     /// After the fee has fallen, an action for the old one would still execute. But a leg would pay
     /// less than its sender expects, and so make another note.
     fn unless_for_another_fee(&self, action: CheckedAction) -> Result<CheckedAction, Breach> {
+        let is_refused = |rules: &Rules| !self.suits_both(action.action(), rules);
+        if self.dearer_rules_for(&action).any(is_refused) {
+            Err(Breach::FeeChanged)
+        } else {
+            Ok(action)
+        }
+    }
+
+    fn dearer_rules_for(&self, action: &CheckedAction) -> impl Iterator<Item = &Rules> {
         let is_for =
-            |rules: &Rules| rules.fee > self.rules.fee && action.action().is_made_for(rules.fee);
-        if self.other_rules.iter().any(is_for) { Err(Breach::FeeChanged) } else { Ok(action) }
+            |rules: &&Rules| rules.fee > self.rules.fee && action.action().is_made_for(rules.fee);
+        self.other_rules.iter().filter(is_for)
+    }
+
+    /// Whether `action` takes an offer, and its taker signs the same under the present rules as under `other`.
+    fn suits_both(&self, action: &Action, other: &Rules) -> bool {
+        matches!(action, Action::Swap { legs: [_, maker], .. } if maker.terms().named().is_none())
+            && other.fee.halves()[1] == self.rules.fee.halves()[1]
+    }
+
+    /// Under a fee that it suits too, the action is another one, which may have a receipt. So the leader is
+    /// asked for that as well, and the client gets the better answer.
+    fn earlier_reading(
+        &self,
+        present: &Passed,
+        arrival: &mut Arrival,
+    ) -> Option<(Passed, Arrival)> {
+        let mut dearer =
+            self.dearer_rules_for(&present.action).filter(|_| present.rules == self.rules);
+        let passed =
+            dearer.find_map(|rules| self.declined(&arrival.action, rules, Breach::FeeChanged))?;
+        let (action, reply_to) = (arrival.action.clone(), arrival.reply_to.twin());
+        Some((passed, Arrival { action, reply_to, ..*arrival }))
+    }
+
+    fn declined(&self, action: &Submission, rules: &Rules, cause: Breach) -> Option<Passed> {
+        let action = self.key.check_all(vec![action.clone()], rules).pop()?.ok()?;
+        Some(Passed { action, rules: *rules, decline: Some(cause.into()) })
     }
 
     /// A copy of `action` may have got a receipt before the rules changed. Only the leader can tell.
     fn under_other_rules(&self, action: &Submission, breach: Breach) -> Result<Passed, Breach> {
         let under = |rules: &Rules| {
-            let action = self.key.check_all(vec![action.clone()], rules).pop()?.ok()?;
             let cause = if rules.fee == self.rules.fee { breach } else { Breach::FeeChanged };
-            Some(Passed { action, rules: *rules, decline: Some(cause.into()) })
+            self.declined(action, rules, cause)
         };
         let may_depend_on_rules = !matches!(breach, Breach::BadSeal | Breach::Unsigned);
         self.other_rules.iter().filter(|_| may_depend_on_rules).find_map(under).ok_or(breach)
@@ -145,8 +183,8 @@ fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parce
 #[cfg(test)]
 mod tests {
     use veil_protocol::{
-        Action, Asset, Balances, Charter, Envelope, Fee, Fill, Genesis, Leg, NoteKeys, Nullifier,
-        Price, RulesVersion, Salt, Seed, SlotIndex,
+        Asset, Balances, Charter, Envelope, Fee, Fill, Genesis, Leg, NoteKeys, Nullifier, Price,
+        RulesVersion, Salt, Seed, SlotIndex,
     };
 
     use super::*;

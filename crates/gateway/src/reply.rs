@@ -49,11 +49,20 @@ pub struct ReplyTo {
     pub arrived: Instant,
     answer: ActionAnswer,
     stream: Arc<Stream>,
+    /// If it has a [twin](Self::twin), where the first of the two leaves its answer.
+    first_answer: Option<Arc<Mutex<Option<ActionAnswer>>>>,
 }
 
 impl ReplyTo {
     pub fn new(id: u64, arrived: Instant, stream: Arc<Stream>) -> Self {
-        Self { arrived, answer: ActionAnswer { id, outcome: None }, stream }
+        Self { arrived, answer: ActionAnswer { id, outcome: None }, stream, first_answer: None }
+    }
+
+    /// One for a second question about the same action. That is refused only if both are.
+    pub fn twin(&mut self) -> Self {
+        let mut twin = Self::new(self.answer.id, self.arrived, self.stream.clone());
+        twin.first_answer = Some(self.first_answer.insert(Arc::default()).clone());
+        twin
     }
 
     /// False once the client has abandoned the action, or its stream has ended. After an end, the
@@ -88,7 +97,16 @@ impl ReplyTo {
 
 impl Drop for ReplyTo {
     fn drop(&mut self) {
-        let _ = self.stream.answers.send((std::mem::take(&mut self.answer), self.arrived));
+        let mut answer = std::mem::take(&mut self.answer);
+        if let Some(shared) = &self.first_answer {
+            let Some(first) = shared.lock().replace(answer.clone()) else { return };
+            answer = std::cmp::max_by_key(first, answer, |answer| match answer.outcome {
+                Some(action_answer::Outcome::Refusal(_)) => 0,
+                Some(action_answer::Outcome::Accepted(_)) => 2,
+                _ => 1,
+            });
+        }
+        let _ = self.stream.answers.send((answer, self.arrived));
     }
 }
 
@@ -109,6 +127,21 @@ mod tests {
         assert_eq!(reply.0, Outcome::Unknown.to_answer(1));
         stream.answered(&[reply]);
         assert!(is_awaited(1, &stream));
+    }
+
+    #[test]
+    fn twins_give_one_answer_which_is_a_refusal_only_if_both_are() {
+        let accepted = Some(action_answer::Outcome::Accepted(Bytes::new()));
+        let refused = Some(action_answer::Outcome::Refusal(Bytes::new()));
+        let ranked = [refused, None, accepted];
+        for (first, second) in (0..3).flat_map(|first| (0..3).map(move |second| (first, second))) {
+            let (stream, mut answers) = Stream::open();
+            let mut reply_to = ReplyTo::new(7, Instant::now(), stream);
+            reply_to.twin().pass_on(ranked[first].clone());
+            assert!(answers.try_recv().is_err());
+            reply_to.pass_on(ranked[second].clone());
+            assert_eq!(answers.try_recv().unwrap().0.outcome, ranked[first.max(second)]);
+        }
     }
 
     #[test]

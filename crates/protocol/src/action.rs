@@ -214,11 +214,14 @@ impl CheckedAction {
         Self { made_at, ..self }
     }
 
-    /// Whether one of `fee_changes` came after a leg was offered, and was more than it would share.
-    pub fn was_priced_out(&self, fee_changes: &[(Height, Fee)]) -> bool {
+    /// Whether the fee has risen since a leg was offered. The `fees` are all that have been in force, in order.
+    pub fn was_priced_out(&self, fees: &[(Height, Fee)]) -> bool {
         self.action.legs().iter().zip(self.made_at).any(|(leg, made_at)| {
-            let later = fee_changes.iter().filter(|(from, _)| made_at.is_some_and(|at| at < *from));
-            later.map(|(_, fee)| fee.halves()[0]).any(|share| share > leg.terms().max_fee)
+            let Some(made_at) = made_at else { return false };
+            let (earlier, later) = fees.split_at(fees.partition_point(|it| it.0 <= made_at));
+            // A rise by one unit can leave the maker's share as it was.
+            let signed = (leg.terms().max_fee, earlier.last().map(|&(_, fee)| fee));
+            later.iter().any(|&(_, fee)| (fee.halves()[0], Some(fee)) > signed)
         })
     }
 

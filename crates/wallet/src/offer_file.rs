@@ -95,6 +95,12 @@ mod tests {
             text.replace(&digits[..60], &format!("{}\r\n", &digits[..60])),
             format!("> {}", text.replace('\n', "\n> ")),
             text.replace(&digits[..60], &format!("{}\n", &digits[..60])).replace('\n', "\r\n> >"),
+            format!("| {}", text.replace('\n', "\n| ")),
+            format!("{text}Earlier:\n> {}", text.replace('\n', "\n> ")),
+            format!(
+                "Content-Type: text/plain\nContent-Transfer-Encoding: quoted-printable\n\n{}",
+                text.replace(&digits[..60], &format!("{}=\n", &digits[..60])).replace('"', "=22")
+            ),
             format!("Here it is:\n```json\n{text}```\n"),
         ] {
             assert_eq!(read(&pasted).as_ref(), Ok(&offer), "{pasted}");
@@ -103,7 +109,10 @@ mod tests {
             let utf16: Vec<_> = format!("\u{feff}{text}").encode_utf16().flat_map(order).collect();
             assert_eq!(Offer::from_text(&utf16, rollup).as_ref(), Ok(&offer));
         }
-        assert_eq!(read(&text.repeat(2)), Err(OfferFileError::NotAnOffer));
+        assert_eq!(
+            read(&(text.replace("1.5 T1", "15 T1") + &text)),
+            Err(OfferFileError::NotAnOffer)
+        );
         assert_eq!(read(&text.replace("1.5 T1", "15 T1")), Err(OfferFileError::Edited));
         assert_eq!(read(&text[..text.len() / 2]), Err(OfferFileError::NotAnOffer));
 

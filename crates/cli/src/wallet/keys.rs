@@ -66,7 +66,7 @@ pub async fn view_key(session: &Session) -> anyhow::Result<()> {
 
 pub async fn watch(session: &Session) -> anyhow::Result<()> {
     let text = match stdin().is_terminal() {
-        true => rpassword::prompt_password("View key: ")?.into(),
+        true => phrase_prompt::ask_view_key()?,
         false => {
             pasted::read_text(stdin()).context("cannot read the view key from standard input")?
         }

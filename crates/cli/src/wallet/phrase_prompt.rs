@@ -1,4 +1,4 @@
-//! Reads a recovery phrase at a terminal, over any number of lines.
+//! Reads a recovery phrase or a view key at a terminal, over any number of lines.
 //!
 //! A password prompt stops at the first line break. The other words would then go to the shell and
 //! its history, and the first 12 alone are sometimes a valid phrase of another wallet.
@@ -10,6 +10,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use rustix::termios::{
     LocalModes, OptionalActions, SpecialCodeIndex, Termios, tcgetattr, tcsetattr,
 };
+use veil_protocol::ViewKey;
 use veil_wallet::Phrase;
 use zeroize::Zeroizing;
 
@@ -28,21 +29,34 @@ struct Hidden {
     before: Termios,
 }
 
-/// Ends at a full phrase, or at an empty line that is typed by itself.
 pub fn ask() -> anyhow::Result<Zeroizing<String>> {
-    let terminal = Hidden::new().context("cannot hide what is typed; pipe the phrase in")?;
+    ask_for("Recovery phrase", |text| {
+        let words = Phrase::count_words(text);
+        (words < Phrase::WORDS).then(|| format!("{words} words so far"))
+    })
+}
+
+pub fn ask_view_key() -> anyhow::Result<Zeroizing<String>> {
+    ask_for("View key", |text| {
+        text.parse::<ViewKey>().is_err().then(|| "No whole key so far".into())
+    })
+}
+
+/// Ends once the text has no `shortfall`, or at an empty line that is typed by itself.
+fn ask_for(
+    secret: &str,
+    shortfall: impl Fn(&str) -> Option<String>,
+) -> anyhow::Result<Zeroizing<String>> {
+    let terminal = Hidden::new().context("cannot hide what is typed; pipe it in")?;
     let mut typed = Zeroizing::new(Vec::with_capacity(TEXT_BYTES_MAX + LINE_BYTES_MAX));
-    stderr::write(b"Recovery phrase (not shown): ");
+    stderr::write(format!("{secret} (not shown): ").as_bytes());
     loop {
         let earlier = typed.len();
         terminal.read_until_quiet(&mut typed)?;
         let text = without_escapes(&String::from_utf8_lossy(&typed));
-        let words = Phrase::count_words(&text);
-        if words >= Phrase::WORDS || typed[earlier..].trim_ascii().is_empty() {
-            return Ok(text);
-        }
-        let prompt = format!("\n{words} words so far. Go on, or press Enter if that is all: ");
-        stderr::write(prompt.as_bytes());
+        let shortfall = shortfall(&text).filter(|_| !typed[earlier..].trim_ascii().is_empty());
+        let Some(shortfall) = shortfall else { return Ok(text) };
+        stderr::write(format!("\n{shortfall}. Go on, or press Enter if that is all: ").as_bytes());
     }
 }
 
@@ -65,7 +79,7 @@ impl Hidden {
             let length = rustix::io::retry_on_intr(|| rustix::io::read(stdin(), &mut line[..]))?;
             ensure!(!line[..length].contains(&CTRL_C), "interrupted");
             typed.extend(&line[..length]);
-            ensure!(typed.len() <= TEXT_BYTES_MAX, "that is far too long for a recovery phrase");
+            ensure!(typed.len() <= TEXT_BYTES_MAX, "that is far too long");
             let more = || poll(&mut [PollFd::new(&stdin(), PollFlags::IN)], Some(&QUIET));
             if length == 0 || rustix::io::retry_on_intr(more)? == 0 {
                 return Ok(());

@@ -189,6 +189,9 @@ impl Desk {
                 && self.need_of(order, &roomy, fills).is_met_by(&note.balances);
             return Ok(Draft::on(note.key, if fits { roomy } else { terms }, fills));
         }
+        if asset != Asset::FEE && need.fees + planner.fee > fee_max() {
+            return self.draft_beside_fees(need, terms, fills, self.patience(order, waiting));
+        }
         let with_split = Need { room: None, ..need.and_fees(planner.fee) };
         let from = planner.find(&with_split, self.patience(order, waiting))?;
         if let Some(split) =
@@ -199,6 +202,24 @@ impl Desk {
         let terms = self.with_room(order, terms, &from, &with_split);
         let (funds, _) = give_and_get(&terms, terms.size);
         Ok(Draft::receiving(Move::giving(from, None, funds, need.fees, planner.fee), terms, fills))
+    }
+
+    /// For fees that are too many to travel with the funds. They get a note first, which the funds then join.
+    fn draft_beside_fees(
+        &self,
+        need: Need,
+        terms: LimitOrder,
+        fills: u64,
+        patience: Patience,
+    ) -> Result<Draft, Obstacle> {
+        let (planner, fees) = (self.planner(), Slot { asset: Asset::FEE, amount: need.fees });
+        let joining = Need { funds: need.funds, fees: planner.fee, room: None };
+        let Some(to) = planner.holding_only(fees) else {
+            let from = planner.find(&joining.and_fees(need.fees + planner.fee), patience)?;
+            return Err(Obstacle::Moves(vec![Move::giving(from, None, fees, 0, planner.fee)]));
+        };
+        let from = planner.find(&joining, patience)?;
+        Ok(Draft::receiving(Move::giving(from, Some(to), need.funds, 0, planner.fee), terms, fills))
     }
 
     /// What a quote that has run out takes from the note `from`, beyond the `amount` that it signs for.

@@ -1,7 +1,7 @@
 //! What is past: ended orders, request ids, fills and spends. It is only ever read by key.
 //!
 //! What the log has gained since its last checkpoint is in memory, and the rest is in a B-tree on
-//! disk. So neither a start nor the memory grows with the wallet's past.
+//! disk. So the memory does not grow with the wallet's past.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::OpenOptions;
@@ -262,7 +262,7 @@ impl Archive {
     fn write(&self, layer: &Layer) -> Result<(), redb::Error> {
         let Tree::Own(tree) = &*self.tree.read() else { return Err(redb::Error::PreviousIo) };
         let mut transaction = tree.begin_write()?;
-        // A start after a crash would otherwise read the whole tree.
+        // Damage to the last commit would otherwise pass for a torn write, and be rolled back.
         transaction.set_quick_repair(true);
         let mut table = transaction.open_table(TABLE)?;
         for (key, value) in &layer.values {
@@ -409,6 +409,8 @@ impl History for Facts {
 fn builder() -> redb::Builder {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_concurrency_mode(ConcurrencyMode::SingleWriter);
+    // Reads check no page, so a damaged one would hide keys or cause a panic.
+    builder.set_check_integrity_on_open(true);
     builder
 }
 

@@ -256,6 +256,12 @@ impl Trader {
             {
                 Seat::Copy(self.start(None).await?, cause.to_string())
             }
+            // A damaged archive must not stop a cancel.
+            Err(Error::Vault(cause @ VaultError::Damaged(_)))
+                if patience == Some(URGENT_PATIENCE) =>
+            {
+                Seat::Copy(self.start(None).await?, cause.to_string())
+            }
             found => found?,
         };
         Ok(self.shared.seat.lock().insert(seat).clone())

@@ -18,12 +18,20 @@ impl Trader {
     /// Has the sequencers list the owner's orders, and follows every note. Returns whether that could
     /// be done within a few seconds.
     pub async fn catch_up(&self) -> Result<bool, Error> {
-        ask!(self, Question::CatchUp(None) => Yes)
+        Ok(ask!(self, Question::CatchUp(None) => Yes)? && !self.is_ahead_of_ledger())
     }
 
     /// Whether every exchange is in reach, and every fill so far is in the record.
     pub async fn is_up_to_date(&self) -> Result<bool, Error> {
+        if self.is_ahead_of_ledger() {
+            return Err(Error::LedgerForgot);
+        }
         ask!(self, Question::Present(Present::IsUpToDate) => Yes)
+    }
+
+    /// The desk then has fills that are undone, and nothing can take them back.
+    fn is_ahead_of_ledger(&self) -> bool {
+        self.connection().has_ledger_forgotten.load(std::sync::atomic::Ordering::Relaxed)
     }
 
     /// The open orders and quotes of all devices, and `with_ended` the last 1,024 that have ended.

@@ -37,8 +37,7 @@ pub(super) struct PromisedLeg {
 impl Wallet {
     /// The move into `blank`, if there is one. Fails with [`Error::RefusedElsewhere`] if it is a bar.
     pub(super) async fn split_into(&self, blank: Blank) -> Result<Option<Split>, Error> {
-        let notes = [KeyKind::Schnorr, KeyKind::Ed25519]
-            .map(|kind| Nullifier::of_key(&NoteKeys::new(kind, blank).key()));
+        let notes = notes_of(blank);
         let Some(PromisedLeg { promise, leg, .. }) = self.leg_spending(&notes).await? else {
             return Ok(None);
         };
@@ -71,6 +70,25 @@ impl Wallet {
         }))
     }
 
+    /// Catches up with the operator. If that is away, it fails with [`Error::RefusedElsewhere`] when the
+    /// running intent has an unbroken receipt for the bar of one of these `blanks`.
+    pub(super) async fn sync_to_bar(&mut self, blanks: &[Blank]) -> Result<View, Error> {
+        let mut view = self.sync_to_act().await?;
+        let Err(absence) = self.require_operator(&mut view) else { return Ok(view) };
+        if self.is_withdrawn_elsewhere() {
+            return Err(Error::BegunElsewhere);
+        }
+        // A refusal is saved only after its bar, which is then the intent's last move.
+        let (intent, notes) =
+            (self.intent(), Vec::from_iter(blanks.iter().copied().flat_map(notes_of)));
+        let bar = intent.cost.moves.last().filter(|bar| {
+            matches!(intent.conclusion, Some(Err(_)))
+                && bar.promise.legs.iter().any(|leg| notes.contains(&leg.nullifier))
+        });
+        let stands = bar.is_some_and(|bar| self.check_receipts_stand(&[bar]).is_ok());
+        Err(if stands { Error::RefusedElsewhere } else { absence })
+    }
+
     /// Bars the request of `blank`, after spending any `note` from which another folder could still pay it.
     /// Returns what can then be said of its `refusal`.
     pub(super) async fn bar_blank(
@@ -80,9 +98,11 @@ impl Wallet {
         note: Option<Nullifier>,
         refusal: &Error,
     ) -> Verdict {
+        // Its owner has been told to take a new id, so a saved refusal is barred whatever its cause.
+        let is_saved = matches!(refusal, Error::RefusedEarlier { .. });
         let unbarred = if note.is_some() { Verdict::Unknown } else { Verdict::Failed };
         // The same id can be tried again when the cause has passed, which costs no fee.
-        if refusal.retry_after_ms().is_some() {
+        if refusal.retry_after_ms().is_some() && !is_saved {
             return unbarred;
         }
         // The last fee must be left for a withdrawal that has no id.
@@ -114,4 +134,10 @@ impl Wallet {
             Err(_) => Verdict::Unknown,
         }
     }
+}
+
+/// The nullifiers that `blank` has under each kind of key.
+pub(super) fn notes_of(blank: Blank) -> [Nullifier; 2] {
+    [KeyKind::Schnorr, KeyKind::Ed25519]
+        .map(|kind| Nullifier::of_key(&NoteKeys::new(kind, blank).key()))
 }

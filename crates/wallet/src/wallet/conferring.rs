@@ -231,23 +231,30 @@ impl Wallet {
             spends.sort_by_key(|spend| {
                 spend.receipt.as_ref().map(|receipt| (receipt.promise.batch, receipt.promise.index))
             });
+            let mut unplaced = Vec::new();
             for spend in &spends {
                 let is_news =
                     |receipt: &Receipt| !held.contains(&receipt.promise.legs[0].commitment);
                 let Some(receipt) = spend.receipt.clone().filter(is_news) else { continue };
                 let legs = Vec::from_iter(spend.legs.iter().map(Into::into));
-                if is_unsettled(spend) && !self.has_inputs(view, &legs) {
+                let has_inputs = self.has_inputs(view, &legs);
+                unplaced.extend((!has_inputs).then_some(spend));
+                if is_unsettled(spend) && !has_inputs {
                     early.push(spend.clone());
                 } else {
                     self.record_from_desk(view, receipt, legs, spend.withdrawal).await;
                 }
             }
+            self.adopt_orphans(unplaced).await?;
             let label =
                 |spend: &Spend| Label { order: spend.order, unix_ms: spend.time.map(Time::millis) };
             self.label_fills(
                 &spends.iter().map(|spend| (spend.legs[0].nullifier(), label(spend))).collect(),
             );
             self.state.spends_taken = last;
+            if !view.is_behind {
+                self.break_receipts(&view.ledger.finalized);
+            }
         }
         Ok(())
     }

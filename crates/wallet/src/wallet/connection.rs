@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::Duration;
 
 use tokio::sync::Mutex;
@@ -29,6 +30,8 @@ pub struct Connection {
     pub(crate) ledger: LedgerClient,
     pub(super) dealings: Arc<Mutex<LatestDealings>>,
     pub(crate) rollup: Arc<Rollup>,
+    /// At the last look, the ledger lacked blocks that the wallet had seen as final.
+    pub(crate) has_ledger_forgotten: Arc<AtomicBool>,
     /// As the ledger last showed them.
     pub(super) limits: Limits,
     pub(super) checkpoint_every: Duration,
@@ -78,6 +81,8 @@ pub enum Notice {
     Disowned,
     /// The ledger refused a transaction that an earlier command sent.
     Dropped(veil_chain::Refusal),
+    /// Another folder has decided on the request id of a transaction that an earlier command sent.
+    GivenUp,
     /// The ledger refused one account's part of the command, and took the others.
     OnlyInPart(veil_chain::Refusal),
     /// Another folder ran the same request, and the ledger has only some of its accounts' parts.
@@ -126,6 +131,7 @@ impl Connection {
             unsettled_max: 2048,
             ledger: ledger.voting(),
             dealings: Arc::default(),
+            has_ledger_forgotten: Arc::default(),
             rollup: rollup.into(),
             limits: Limits::default(),
             checkpoint_every: CHECKPOINT_EVERY,
@@ -280,6 +286,10 @@ impl fmt::Display for Notice {
             Self::Dropped(refusal) => {
                 write!(f, "the ledger refused an earlier transaction, which will never take effect: {refusal}")
             }
+            Self::GivenUp => f.write_str(
+                "an earlier transaction will never take effect, as another folder has decided on its \
+                 request id; run that request again to see how it ended",
+            ),
             Self::OnlyInPart(refusal) => write!(
                 f,
                 "only the funds that are listed were moved, as the ledger refused the rest: {refusal}"

@@ -5,14 +5,20 @@
 //! next blank takes over.
 
 use veil_desk::RequestTag;
-use veil_protocol::{Asset, Height, NoteKeys, Nullifier, Withdrawal, hash_of};
+use veil_protocol::{
+    Action, Asset, Envelope, Height, NoteKeys, NoteOrigin, Nullifier, Submission, Withdrawal,
+    hash_of,
+};
 
-use super::blanks::{Blank, PromisedLeg, Split};
+use super::blanks::{Blank, PromisedLeg, Split, notes_of};
 use super::view::View;
 use super::withdrawing::most;
-use super::{Amount, Error, Verdict, Wallet, WithdrawRequest};
+use super::{Amount, Error, Request, RequestId, Verdict, Wallet, WithdrawRequest};
 use crate::planner::{Need, Shortfall};
 use crate::{Activity, BadAnswer, Mark, Outgoing, OwnedNote, Purse, PurseError, Rollup};
+
+/// So many of an id's blanks are recognized without the operator. Missing a later one only costs a move.
+const EARLY_BLANKS: usize = 8;
 
 /// Where a request stands that no folder has paid or barred.
 pub(super) struct Earmark {
@@ -30,10 +36,9 @@ impl Wallet {
         let Some((id, tag)) = self.intent().id.clone().zip(self.request_tag()) else {
             return Ok(None);
         };
-        let mut next_blank =
-            hash_of("veil/request-withdrawal", &(&self.seed, self.rollup().chain(), id));
+        let mut next_blank = self.first_blank(&id);
         while let Some(split) = self.split_into(next_blank).await? {
-            next_blank = hash_of("veil/next-blank", &(&self.seed, next_blank));
+            next_blank = self.blank_after(&next_blank);
             if view.holds(&split.note.nullifier()) {
                 let is_shown = self.state.exposures.is_shown(&split.note.nullifier());
                 return Ok(Some(Earmark { note: Some(split.note), is_shown, next_blank, tag }));
@@ -43,21 +48,58 @@ impl Wallet {
         Ok(Some(Earmark { note: None, is_shown: false, next_blank, tag }))
     }
 
-    /// Makes the running withdrawal impossible for every folder, and returns what can be said of its `refusal`.
+    /// Makes the running withdrawal impossible for every folder, and returns what can be said of its
+    /// `refusal`. With `None`, another folder has paid it.
     pub(super) async fn bar_withdrawal(
         &mut self,
-        view: &mut View,
+        id: &RequestId,
+        request: &WithdrawRequest,
         refusal: &Error,
-    ) -> Result<Verdict, Error> {
-        let earmark = self.earmark(view).await;
-        if matches!((refusal, &earmark), (Error::BrokenReceipt, Err(Error::BegunElsewhere))) {
-            // Another folder has paid it anew, which a rerun reports.
-            self.intent_mut().payments.clear();
-            self.intent_mut().conclusion = None;
-            self.save()?;
+    ) -> Result<Option<Verdict>, Error> {
+        let mut view = self.sync_to_bar(&self.early_blanks(id)).await?;
+        let mut earmark = self.earmark(&view).await;
+        if !matches!(earmark, Err(Error::RefusedElsewhere)) && self.is_withdrawn_elsewhere() {
+            // Those that it has are broken.
+            let broken = std::mem::take(&mut self.intent_mut().payments);
+            let adopted = self.adopt_withdrawals(&mut view, request).await;
+            if !self.intent().payments.is_empty() {
+                return Ok(None);
+            }
+            self.intent_mut().payments = broken;
+            adopted?;
+            earmark = self.earmark(&view).await;
         }
-        let Some(Earmark { note, next_blank, .. }) = earmark? else { return Ok(Verdict::Refused) };
-        Ok(self.bar_blank(view, next_blank, note.map(|note| note.nullifier()), refusal).await)
+        let Earmark { note, next_blank, .. } = earmark?.ok_or(Error::Unknown)?;
+        let note = note.map(|note| note.nullifier());
+        Ok(Some(self.bar_blank(&mut view, next_blank, note, refusal).await))
+    }
+
+    /// Whether `action` would be the first payment for the request id of `intent`, and spends no earmark.
+    /// Release 0.5.0 signed such withdrawals, and they conflict with no other folder's.
+    pub(super) fn lacks_earmark(&self, intent: Option<&String>, action: &Submission) -> bool {
+        let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent);
+        let id = intent
+            .filter(|it| it.payments.is_empty() && matches!(it.request, Request::Withdraw(_)));
+        let (Some(id), Action::Withdrawal { leg: Envelope::Open(leg), .. }) =
+            (id.and_then(|it| it.id.as_ref()), action)
+        else {
+            return false;
+        };
+        let mut origins = self.early_blanks(id).into_iter().flat_map(notes_of);
+        origins.all(|origin| leg.signed.order.head.origin != NoteOrigin::Plain(origin))
+    }
+
+    fn early_blanks(&self, id: &RequestId) -> Vec<Blank> {
+        let next = |blank: &Blank| Some(self.blank_after(blank));
+        std::iter::successors(Some(self.first_blank(id)), next).take(EARLY_BLANKS).collect()
+    }
+
+    fn first_blank(&self, id: &RequestId) -> Blank {
+        hash_of("veil/request-withdrawal", &(&self.seed, self.rollup().chain(), id))
+    }
+
+    fn blank_after(&self, blank: &Blank) -> Blank {
+        hash_of("veil/next-blank", &(&self.seed, blank))
     }
 
     /// Fails unless it is proved that the note of `split` went to something other than the request with `tag`.

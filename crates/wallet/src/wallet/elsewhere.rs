@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::mem::discriminant;
 
 use veil_api::ledger::{AccountStatus, ScanLeg, SentPage};
-use veil_chain::{Call, Refusal, Transaction};
+use veil_chain::{Call, Transaction};
 use veil_desk::RequestTag;
 use veil_protocol::{AccountId, Asset, Height, Nullifier, SigningKey, Slot, Withdrawal, hash_of};
 
@@ -21,6 +21,13 @@ use crate::{Mark, Totals};
 
 /// A transaction, and a height from before its block.
 type Found = (Transaction, Height);
+
+/// What another folder has sent for a request, and how the accounts stood before the search.
+pub(super) struct Search {
+    pub accounts: BTreeMap<AccountId, AccountStatus>,
+    /// Each with the number of parts that it speaks of.
+    pub found: Vec<(Found, usize)>,
+}
 
 /// A signature also says how many transactions its request has, or that it has at least this many.
 const PARTS_MAX: usize = 64;
@@ -39,27 +46,26 @@ impl Elsewhere {
 
 impl Wallet {
     /// [`Self::transact`], unless another folder has sent the running request. That may be the very
-    /// reason why there are no `calls` to be had. The `suspects` are accounts from which it may have been
-    /// sent. Asking about one shows a replica whose it is, so that is done only if the others lack it.
+    /// reason why there are no `calls` to be had.
     pub(super) async fn transact_once(
         &mut self,
         view: &View,
         calls: Result<Vec<(AccountId, Call)>, Error>,
-        suspects: &[AccountId],
     ) -> Result<(), Error> {
         let Some(request) = self.intent().id.clone() else {
             return self.transact(view, calls?).await;
         };
         let senders = Vec::from_iter(calls.iter().flatten().map(|(sender, _)| *sender));
-        let (mut accounts, mut found) = self.find_request(&request, &senders).await?;
-        if !suspects.is_empty() && (found.is_empty() || is_partial(&found)) {
-            (accounts, found) = self.find_request(&request, &[&senders, suspects].concat()).await?;
+        let Search { accounts, found } = self.find_request(&request, &senders).await?;
+        if !found.is_empty() {
+            return self.adopt_transactions(found);
         }
-        if found.is_empty() {
-            let calls = calls?;
-            let accounts = calls.iter().map(|(sender, _)| accounts[sender].clone()).collect();
-            return self.transact_at(view, calls, accounts).await;
-        }
+        let accounts = senders.iter().map(|sender| accounts[sender].clone()).collect();
+        self.transact_at(view, calls?, accounts).await
+    }
+
+    /// Takes the `found` transactions for all that there is to the running request.
+    pub(super) fn adopt_transactions(&mut self, found: Vec<(Found, usize)>) -> Result<(), Error> {
         let sent = Vec::from_iter(found.iter().map(|((transaction, _), _)| transaction.call()));
         let in_part = is_partial(&found);
         if !is_carried_out_by(&self.intent().request, &sent, in_part) {
@@ -78,13 +84,12 @@ impl Wallet {
         self.save()
     }
 
-    /// What another folder has sent for `request` from the accounts in use or from `senders`, and how
-    /// those stood before the search.
-    async fn find_request(
+    /// Searches the accounts in use, and `senders`. Asking about one shows a replica whose it is.
+    pub(super) async fn find_request(
         &mut self,
         request: &RequestId,
         senders: &[AccountId],
-    ) -> Result<(BTreeMap<AccountId, AccountStatus>, Vec<(Found, usize)>), Error> {
+    ) -> Result<Search, Error> {
         let ids = senders.iter().copied().chain(self.named_accounts());
         let ids = Vec::from_iter(BTreeSet::from_iter(ids));
         let accounts = self.connection.ledger.accounts(&ids).await?;
@@ -97,23 +102,7 @@ impl Wallet {
             }
             found.extend(its);
         }
-        Ok((accounts, found))
-    }
-
-    /// Refuses each of these own transactions whose request another folder has barred, so that it is
-    /// neither sent nor signed again.
-    pub(super) async fn heed_bars(&mut self, own: &[Transaction]) -> Result<(), Error> {
-        for index in 0..self.state.transactions.len() {
-            let Sending { transaction, intent, refusal, .. } = &self.state.transactions[index];
-            if refusal.is_none()
-                && own.contains(transaction)
-                && let Some((id, _)) = self.naming(intent.as_ref(), transaction.call())
-                && self.register_of(id).await?.is_barred()
-            {
-                self.state.transactions[index].refusal = Some(Refusal::InsufficientFunds);
-            }
-        }
-        Ok(())
+        Ok(Search { accounts, found })
     }
 
     /// For each of these own transactions, the one that another folder has sent for the same request.
@@ -168,6 +157,14 @@ impl Wallet {
     /// That of the running request's id.
     pub(super) fn request_tag(&self) -> Option<RequestTag> {
         self.variant_of(self.intent().id.as_ref()?, 1).first_chunk().copied()
+    }
+
+    /// Whether another folder has sent a withdrawal for the running request, which has not been broken.
+    pub(super) fn is_withdrawn_elsewhere(&self) -> bool {
+        let (tag, receipted) = (self.request_tag(), &self.state.receipted);
+        let stands = |leg| receipted.iter().any(|held| !held.disowned && held.legs.contains(leg));
+        let mut all = self.state.elsewhere.withdrawals.values();
+        all.any(|it| Some(it.tag) == tag && (it.is_final || stands(&it.leg)))
     }
 
     /// Gives the running intent the withdrawals that another folder has sent for it. One that turns
@@ -306,7 +303,7 @@ fn is_partial(found: &[(Found, usize)]) -> bool {
 }
 
 /// Whether `calls` move what `request` asks for, or with `in_part` some of that.
-fn is_carried_out_by(request: &Request, calls: &[&Call], in_part: bool) -> bool {
+pub(super) fn is_carried_out_by(request: &Request, calls: &[&Call], in_part: bool) -> bool {
     let mut moved = Totals::new();
     calls.iter().for_each(|call| add(&mut moved, funds_of(call)));
     let listed = |funds: &[Slot]| {

@@ -183,7 +183,7 @@ pub enum Error {
     #[error("the ledger makes no blocks")]
     LedgerStalled,
     #[error(
-        "this wallet is ahead of the ledger, which no longer shows blocks that it called final; check --ledger, or see what the ledger has now with `veil wallet restore` in a new directory"
+        "this wallet is ahead of the ledger, which no longer shows blocks that it called final; check --ledger, or collect on lost receipts with `veil wallet challenge`, and see what the ledger has now with `veil wallet restore` in a new directory"
     )]
     LedgerForgot,
     #[error(

@@ -8,14 +8,16 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use veil_chain::{BLOCK_REVOCATIONS_MAX, Call, Limits, REVOCATIONS_MAX, Refusal};
+use veil_chain::{
+    BLOCK_REVOCATIONS_MAX, Call, Limits, REVOCATIONS_MAX, Refusal, WAITING_PER_FEE_UNIT,
+};
 use veil_protocol::{Asset, LineClosure, NoteKeys};
 
 use super::accounts::AccountAhead;
 use super::awaiting::Goal;
 use super::exposure::Exposure;
 use super::signed::{LINKS_MAX, SHORT_LIFETIME};
-use super::transactions::{CALL_OVERHEAD_BYTES, cost_of};
+use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, entries_of};
 use super::view::View;
 use super::{Error, Exited, Wallet};
 use crate::{Mark, OwnedNote, totals};
@@ -110,7 +112,7 @@ impl Wallet {
                 self.state.signatures.adopt(&self.seed, &self.connection.rollup, &view.unmade_legs);
             let closures = self.closures(demanded.iter().map(|note| &note.keys).chain(&unmade));
             let ahead =
-                self.keys_ahead(view, demanded.into_iter().filter(|note| note.place().is_none()));
+                self.keys_ahead(view, demanded.into_iter().filter(|note| note.place().is_none()))?;
             let plain = revoked.into_iter().filter(|note| note.place().is_none());
             let mut keys = Vec::from_iter(plain.map(|note| note.keys).chain(ahead));
             is_demand |= !keys.is_empty() || !closures.is_empty();
@@ -185,9 +187,15 @@ impl Wallet {
         &mut self,
         view: &View,
         demanded: impl Iterator<Item = &'a OwnedNote>,
-    ) -> Vec<NoteKeys> {
+    ) -> Result<Vec<NoteKeys>, Error> {
         // A chain that was signed elsewhere has outrun an earlier round. Its length is unknown.
-        for note in demanded.filter(|_| self.state.leaving.is_some()) {
+        let mut chained = Vec::from_iter(demanded.filter(|_| self.state.leaving.is_some()));
+        if self.rollup().takes_orders() && !chained.is_empty() {
+            // Nobody signs chains any more, so a note that a move made has only a standing order.
+            let fills = self.own_trades_since(0, chained.iter().map(|note| note.origin))?;
+            chained.retain(|note| fills.contains_key(&note.origin));
+        }
+        for note in chained {
             let mark = match self.state.exposures.of(&note.nullifier()) {
                 Some(Exposure::Ordered) => Mark::Order,
                 Some(Exposure::Quoted) => Mark::Quote,
@@ -196,11 +204,8 @@ impl Wallet {
             let salt = mark.link_salt(&self.seed, &note.key());
             self.state.signatures.add_chain(note.key(), salt, (LINKS_MAX, mark), view.height());
         }
-        self.state.signatures.take_successors(
-            &self.seed,
-            &self.connection.rollup,
-            ROUND_REVOCATIONS,
-        )
+        let rollup = &self.connection.rollup;
+        Ok(self.state.signatures.take_successors(&self.seed, rollup, ROUND_REVOCATIONS))
     }
 
     /// A deposit that still waits counts as funds, because an order can be signed on it too.
@@ -225,6 +230,10 @@ impl Wallet {
     /// The exit account pays with the faucet's allowance. Any other account would name the owner.
     async fn transact_with_gas(&mut self, view: &View, mut calls: Vec<Call>) -> Result<(), Error> {
         let cost: u64 = calls.iter().map(|call| cost_of(call, &view.ledger.settings.limits)).sum();
+        // Rule I5 prices each entry by those that wait before it.
+        let (head, entries) = (&view.ledger.head, calls.iter().map(entries_of).sum::<u64>());
+        let waiting = head.inbox_entries - head.rollup.inbox_cursor;
+        let cost = cost + entries * ((waiting + entries) / WAITING_PER_FEE_UNIT);
         let accounts = self.accounts_ahead(view).await?.each;
         // Twice, because the inbox's price rises as it fills.
         let can_pay = |id| {

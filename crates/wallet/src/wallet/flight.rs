@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use tokio::time::timeout;
 use veil_api::ledger::ScanLeg;
 use veil_protocol::{
@@ -17,6 +18,8 @@ use crate::{Outgoing, PurseError};
 pub(super) const ANSWER_PATIENCE: Duration = Duration::from_secs(30);
 /// A command that only finishes another's work should not be held up for long.
 const RESUME_PATIENCE: Duration = Duration::from_secs(6);
+/// Few enough that a slow link brings the next answer well within either patience.
+const UNANSWERED_MAX: usize = 32;
 /// How long an action that is sent at once stays valid. It has to outlast an outage.
 pub(super) const ACTION_LIFETIME: Duration = Duration::from_secs(600);
 
@@ -50,7 +53,15 @@ impl Wallet {
 
     /// Gets the answers that an interrupted command did not, if the operator gives them.
     pub(super) async fn resume_flight(&mut self, view: &mut View) -> Result<(), Error> {
-        let Some(flight) = self.state.flight.clone() else { return Ok(()) };
+        let Some(mut flight) = self.state.flight.take() else { return Ok(()) };
+        // Another folder may have paid the same request meanwhile, so these are only looked for.
+        let intent = flight.intent.clone();
+        let unsafe_to_send =
+            flight.actions.extract_if(.., |it| self.lacks_earmark(intent.as_ref(), it));
+        for action in Vec::from_iter(unsafe_to_send) {
+            self.doubt(&flight, &action);
+        }
+        self.state.flight = Some(flight.clone());
         match self.fly(view, flight, true).await {
             Err(Error::Refused(refusal)) => self.warn(Notice::Abandoned(refusal)),
             Ok(()) | Err(Error::Unknown) => {}
@@ -63,12 +74,17 @@ impl Wallet {
         self.rollup().expiry(view.height(), ACTION_LIFETIME)
     }
 
-    async fn fly(&mut self, view: &mut View, flight: Flight, again: bool) -> Result<(), Error> {
+    async fn fly(&mut self, view: &mut View, mut flight: Flight, again: bool) -> Result<(), Error> {
         let gateway = self.connection.gateway()?;
-        let send = |action| if again { gateway.resubmit(action) } else { gateway.submit(action) };
-        let answers = futures::future::join_all(flight.actions.iter().map(send));
+        let actions = flight.actions.clone();
+        let send = |action| if again { gateway.resubmit(&action) } else { gateway.submit(&action) };
+        let mut coming = stream::iter(actions).map(send).buffered(UNANSWERED_MAX);
         let patience = if again { RESUME_PATIENCE } else { ANSWER_PATIENCE };
-        let answers = timeout(patience, answers).await.map_err(|_| Error::Unknown)?;
+        let mut answers = Vec::new();
+        while let Ok(Some(answer)) = timeout(patience, coming.next()).await {
+            answers.push(answer);
+        }
+        drop(coming);
 
         let receipted = || {
             let answered = flight.actions.iter().zip(&answers);
@@ -82,8 +98,12 @@ impl Wallet {
         receipted().for_each(|(action, receipt)| self.credit(view, &flight, action, receipt));
         let refused = flight.actions.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
         refused.for_each(|(action, _)| self.doubt(&flight, action));
-        self.state.flight = None;
-        self.save()?;
+        flight.actions.drain(..answers.len());
+        self.state.flight = Some(flight).filter(|rest| !rest.actions.is_empty());
+        self.save_progress()?;
+        if self.state.flight.is_some() {
+            return Err(Error::Unknown);
+        }
         answers.into_iter().try_for_each(|answer| answer.map(drop)).map_err(Error::Refused)
     }
 

@@ -3,12 +3,11 @@
 use std::collections::BTreeMap;
 
 use veil_api::ledger::Settings;
-use veil_chain::{Call, DEPOSIT_NOTES_MAX, NewNote, gas};
-use veil_protocol::{AccountId, Asset, Balances, Digest, Lock, SLOTS, Slot};
+use veil_chain::{Call, DEPOSIT_NOTES_MAX, Limits, NewNote, gas};
+use veil_protocol::{Asset, Balances, Digest, Lock, SLOTS, Slot};
 
-use super::accounts::AccountAhead;
 use super::awaiting::Goal;
-use super::register::Decision;
+use super::registered::GIVEN_UP;
 use super::state::Sending;
 use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, deposit_call, funds_of};
 use super::view::View;
@@ -28,7 +27,7 @@ impl Wallet {
         let view = self.glance_at_ledger().await?;
         if self.intent().calls.is_empty() {
             let call = Call::Faucet(funds.iter().map(|slot| (slot.asset, slot.amount)).collect());
-            self.transact_once(&view, Ok(vec![(self.account(), call)]), &[]).await?;
+            self.transact_once(&view, Ok(vec![(self.account(), call)])).await?;
         }
         if !self.ledger_has_transactions().await? {
             self.await_inclusion().await?;
@@ -44,9 +43,10 @@ impl Wallet {
             if funds.iter().all(|(asset, _)| *asset != Asset::FEE) {
                 funds.push((Asset::FEE, FUNDED_ACTIONS * self.rollup().fee().max(1)));
             }
-            let calls = [Call::Faucet(funds.clone()), layout(&funds, &view.ledger.settings)?];
+            let calls =
+                [Call::Faucet(funds.clone()), layout(&funds, &view.ledger.settings.limits)?];
             let calls = calls.map(|call| (self.account(), call)).into();
-            self.transact_once(&view, takes_deposits(&view).and(Ok(calls)), &[]).await?;
+            self.transact_once(&view, takes_deposits(&view).and(Ok(calls))).await?;
         }
         self.moved_once_included().await
     }
@@ -90,79 +90,28 @@ impl Wallet {
 
     async fn moved_once_included(&mut self) -> Result<Totals, Error> {
         self.await_inclusion().await?;
-        self.intent().refusal().map_or(Ok(self.intent().moved()), |refusal| Err(refusal.into()))
+        match self.intent().refusal() {
+            None => Ok(self.intent().moved()),
+            Some(GIVEN_UP) => Err(Error::RefusedElsewhere),
+            Some(refusal) => Err(refusal.into()),
+        }
     }
 
     /// Sends the calls that `plan` makes from what the wallet's accounts hold. With a request id, all
-    /// folders keep to the accounts that the first of them has chosen.
+    /// folders keep to the calls that the first of them has chosen.
     async fn draw(
         &mut self,
         view: &View,
         plan: impl Fn(&[Totals]) -> Result<Vec<(usize, Call)>, Error>,
     ) -> Result<(), Error> {
-        match self.try_to_draw(view, &plan).await {
-            // Another folder's entry came first, and is there now.
-            Err(Error::BegunElsewhere) => self.try_to_draw(view, &plan).await,
-            drawn => drawn,
-        }
-    }
-
-    async fn try_to_draw(
-        &mut self,
-        view: &View,
-        plan: &impl Fn(&[Totals]) -> Result<Vec<(usize, Call)>, Error>,
-    ) -> Result<(), Error> {
-        // It is read before the accounts. If the chosen one then falls short, it has sent something else
-        // since it was chosen, so the nonce that the other folder signed for is used.
-        let register = match self.intent().id.clone() {
-            Some(id) => Some(self.register_of(&id).await?),
-            None => None,
-        };
         let accounts = self.accounts_ahead(view).await?.each;
-        let all = Vec::from_iter(accounts.iter().map(|account| account.id));
-        let calls_by = |only: Option<AccountId>| {
-            let usable =
-                |it: &AccountAhead| only.is_none_or(|id| id == it.id).then(|| it.available());
-            let held = Vec::from_iter(accounts.iter().map(|it| usable(it).unwrap_or_default()));
-            Ok(Vec::from_iter(plan(&held)?.into_iter().map(|(index, call)| (all[index], call))))
-        };
-        let calls: Result<_, Error> = calls_by(None);
-        let Some(mut register) = register else { return self.transact(view, calls?).await };
-        let own = calls.as_deref().ok().map(decision_for);
-        if let Some(own) = own.as_ref().filter(|_| register.is_empty()) {
-            register.propose(own).await?;
-            if !register.begins_with(own) {
-                return Err(Error::BegunElsewhere);
-            }
+        let held = Vec::from_iter(accounts.iter().map(|account| account.available()));
+        let with_sender = |(index, call): (usize, _)| (accounts[index].id, call);
+        let calls = plan(&held).map(|calls| calls.into_iter().map(with_sender).collect());
+        match self.intent().id.clone() {
+            Some(id) => self.pay_by_register(view, &id, calls).await,
+            None => self.transact(view, calls?).await,
         }
-        let mut choices = all.iter().flat_map(|&account| [(account, false), (account, true)]);
-        let is_chosen = |&(account, takes_gas): &_| {
-            register.begins_with(&Decision::PayFrom { account, takes_gas })
-        };
-        let (calls, suspects) =
-            if register.is_empty() || own.is_some_and(|own| register.begins_with(&own)) {
-                (calls, Vec::new())
-            } else if register.begins_with(&Decision::Bar) {
-                (Err(Error::RefusedElsewhere), Vec::new())
-            } else if let Some((account, takes_gas)) = choices.find(is_chosen) {
-                let with_gas = |mut calls: Vec<_>| {
-                    if takes_gas && calls.len() == 1 {
-                        calls.insert(0, (account, Call::Faucet(Vec::new())));
-                    }
-                    calls
-                };
-                (calls_by(Some(account)).map(with_gas), vec![account])
-            } else {
-                // The accounts have changed since the shares were fixed. Searching all of them
-                // would show the replicas the unused ones.
-                (Err(Error::BegunElsewhere), Vec::new())
-            };
-        let calls = if register.is_barred() { Err(Error::RefusedElsewhere) } else { calls };
-        let sent = self.transact_once(view, calls, &suspects).await;
-        if sent.as_ref().is_err_and(Error::is_refusal) {
-            register.bar().await?;
-        }
-        sent
     }
 
     /// Returns when every deposit so far can be traded, or has come to nothing.
@@ -186,17 +135,6 @@ impl Wallet {
             return Ok(());
         }
         self.wait_for(Goal::TakenIn(queued)).await
-    }
-}
-
-/// The entry that holds other folders to the accounts of `calls`.
-fn decision_for(calls: &[(AccountId, Call)]) -> Decision {
-    match *calls {
-        [(account, _)] => Decision::PayFrom { account, takes_gas: false },
-        [(_, Call::Faucet(_)), (account, _)] => Decision::PayFrom { account, takes_gas: true },
-        _ => Decision::PayInShares(
-            calls.iter().map(|(sender, call)| (*sender, funds_of(call))).collect(),
-        ),
     }
 }
 
@@ -290,7 +228,7 @@ fn affordable_deposit(
                 all.map(|units| (asset, units)).map_err(|_| Error::TooMuchForOneDeposit)
             }
         };
-        layout(&funds.iter().map(units).collect::<Result<Vec<_>, _>>()?, settings)
+        layout(&funds.iter().map(units).collect::<Result<Vec<_>, _>>()?, &settings.limits)
     };
     // Twice, because the inbox's price rises as it fills.
     affordable(call_leaving(2 * cost_of(&call_leaving(0)?, &settings.limits))?, account, settings)
@@ -308,9 +246,9 @@ fn affordable(call: Call, account: &Totals, settings: &Settings) -> Result<Call,
 }
 
 /// Spreads `funds` over as many notes as the planner likes, and one transaction can hold.
-fn layout(funds: &[(Asset, u64)], settings: &Settings) -> Result<Call, Error> {
+pub(super) fn layout(funds: &[(Asset, u64)], limits: &Limits) -> Result<Call, Error> {
     let new = |balances| NewNote { lock: Lock(Digest::ZERO), balances };
-    let room = (settings.limits.max_post_bytes as usize).saturating_sub(CALL_OVERHEAD_BYTES);
+    let room = (limits.max_post_bytes as usize).saturating_sub(CALL_OVERHEAD_BYTES);
     let note_bytes = borsh::object_length(&new(Balances::EMPTY)).expect("a note is small");
     let notes_max = DEPOSIT_NOTES_MAX.min(room / note_bytes);
     let notes = deposit_layout_within(funds, SLOTS, notes_max);

@@ -1,14 +1,15 @@
 //! Broken receipts, and the compensation that the operator's bond pays for them.
 
-use futures::TryStreamExt;
+use std::collections::HashMap;
+
 use futures::future::try_join_all;
 use veil_chain::{Refusal, full_compensation};
 use veil_protocol::{Height, Nullifier, Receipt};
 
+use super::claimants::Claimant;
 use super::entries::Receipted;
 use super::state::Grievance;
 use super::{Error, Wallet};
-use crate::{Checkpoint, OwnedNote, Scanner};
 
 /// What came of a challenge.
 pub struct Challenged {
@@ -25,10 +26,8 @@ impl Wallet {
     /// the compensation, whoever challenged first, and returns once that is final. Safe to repeat.
     pub async fn challenge(&mut self, receipt: Option<Receipt>) -> Result<Vec<Challenged>, Error> {
         self.require_phrase()?;
-        let view = self.sync_to_read().await?;
-        let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
-        let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
-        let mut grievances = Vec::from_iter(self.state.grievances.iter().cloned().chain(due));
+        let mut grievances = self.all_grievances().await?;
+        let broken = Vec::from_iter(grievances.iter().map(|it| it.receipt.clone()));
         self.release();
         if let Some(receipt) = receipt {
             grievances.retain(|known| known.receipt == receipt);
@@ -36,7 +35,7 @@ impl Wallet {
                 grievances.push(Grievance { receipt, spent: Vec::new() });
             }
         }
-        let results = try_join_all(grievances.into_iter().map(|each| self.press(each))).await?;
+        let results = self.press(&grievances, &broken).await?;
 
         self.take_directory().await?;
         let full = full_compensation(&self.rollup().genesis().ledger);
@@ -50,54 +49,77 @@ impl Wallet {
         self.state.history.broken(&held);
     }
 
-    async fn press(&self, Grievance { receipt, spent }: Grievance) -> Result<Challenged, Error> {
-        let ledger = &self.connection.ledger;
-        let verdict = ledger.challenge(&receipt).await?;
-        let legs = Vec::from_iter(receipt.promise.legs.iter().map(|leg| leg.nullifier));
-        let owed = legs.iter().zip(ledger.compensation(&legs).await?);
-        let owed = Vec::from_iter(owed.filter(|(_, amount)| *amount > 0));
-        let spent = match spent.is_empty() && !owed.is_empty() {
-            true => self.past_notes(&legs).await?,
-            false => spent,
+    async fn all_grievances(&mut self) -> Result<Vec<Grievance>, Error> {
+        let view = match self.sync_to_read().await {
+            // The wallet cannot catch up, but only it has the receipts of what the ledger has lost.
+            Err(Error::LedgerForgot) => {
+                let unkept = self.unkept_receipts().await?.into_iter();
+                return Ok(unkept
+                    .map(|receipt| Grievance { receipt, spent: Vec::new() })
+                    .collect());
+            }
+            view => view?,
         };
-        let collect = async |&(nullifier, amount): &(&Nullifier, u64)| {
-            let Some(note) = spent.iter().find(|note| note.nullifier() == *nullifier) else {
-                return Ok::<_, Error>(0);
-            };
-            let (chain, payee) = (self.rollup().chain(), self.exit_account());
-            let of_line = note.place().and_then(|(line, step)| {
-                note.keys.claim_line_compensation(chain, line.trail, step, payee)
-            });
-            let paid = match of_line {
-                Some(claim) => ledger.compensate_line(claim).await?,
-                None => ledger.compensate(note.keys.claim_compensation(chain, payee)).await?,
-            };
-            Ok(paid.map_or(0, |_| amount))
-        };
-        let paid = try_join_all(owed.iter().map(collect)).await?.into_iter().sum();
-        Ok(Challenged { receipt, verdict, paid })
+        let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
+        let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
+        Ok(self.state.grievances.iter().cloned().chain(due).collect())
     }
 
-    /// Those of `wanted` that some final batch left the owner with. It reads the whole chain.
-    async fn past_notes(&self, wanted: &[Nullifier]) -> Result<Vec<OwnedNote>, Error> {
-        let start = Checkpoint::at(&self.rollup().genesis().state);
-        let mut batches = self.connection.ledger.scan(start.cursor.batch);
-        let mut scanner = Scanner::new(self.rollup(), vec![self.seed.clone()], start);
-        scanner.watch_invoices();
-        let mut found = Vec::from_iter(wanted.iter().map(|nullifier| scanner.input(nullifier)));
-        while let Some(batch) = batches.try_next().await? {
-            scanner.scan(&batch, |_, _| ());
-            for (found, nullifier) in found.iter_mut().zip(wanted).filter(|(it, _)| it.is_none()) {
-                *found = scanner.input(nullifier);
-            }
+    /// The `broken` receipts are all that the wallet knows of.
+    async fn press(
+        &self,
+        grievances: &[Grievance],
+        broken: &[Receipt],
+    ) -> Result<Vec<Challenged>, Error> {
+        let ledger = &self.connection.ledger;
+        let verdicts =
+            try_join_all(grievances.iter().map(|it| ledger.challenge(&it.receipt))).await?;
+        let notes = Vec::from_iter(grievances.iter().flat_map(Grievance::notes));
+        let owed = notes.iter().copied().zip(ledger.compensation(&notes).await?);
+        let mut owed = HashMap::<_, _>::from_iter(owed.filter(|(_, amount)| *amount > 0));
+
+        let is_unfollowed = |it: &&Grievance| {
+            it.spent.is_empty() && it.notes().any(|note| owed.contains_key(&note))
+        };
+        let unfollowed =
+            Vec::from_iter(grievances.iter().filter(is_unfollowed).map(|it| &it.receipt));
+        let spent = grievances.iter().flat_map(|it| &it.spent);
+        let mut claimants = HashMap::<_, _>::from_iter(spent.map(|it| (it.nullifier(), it.into())));
+        if !unfollowed.is_empty() {
+            claimants.extend(self.claimants(unfollowed, broken).await?);
+            self.trader.release();
         }
-        Ok(found.into_iter().flatten().collect())
+        let results = grievances.iter().zip(verdicts).map(|(grievance, verdict)| {
+            let own = grievance.notes().filter_map(|it| claimants.get(&it).zip(owed.remove(&it)));
+            let payments = try_join_all(own.map(|(claimant, owed)| self.collect(claimant, owed)));
+            let receipt = grievance.receipt.clone();
+            async { Ok(Challenged { receipt, verdict, paid: payments.await?.into_iter().sum() }) }
+        });
+        try_join_all(Vec::from_iter(results)).await
+    }
+
+    /// Returns what the ledger has paid of the amount that is `owed`.
+    async fn collect(&self, Claimant { keys, step }: &Claimant, owed: u64) -> Result<u64, Error> {
+        let (ledger, chain) = (&self.connection.ledger, self.rollup().chain());
+        let payee = self.exit_account();
+        let of_line =
+            step.and_then(|(trail, step)| keys.claim_line_compensation(chain, trail, step, payee));
+        let paid = match of_line {
+            Some(claim) => ledger.compensate_line(claim).await?,
+            None => ledger.compensate(keys.claim_compensation(chain, payee)).await?,
+        };
+        Ok(paid.map_or(0, |_| owed))
     }
 }
 
 impl Grievance {
-    fn of(held: &Receipted) -> Self {
+    pub(super) fn of(held: &Receipted) -> Self {
         Self { receipt: held.receipt.clone(), spent: held.spent.notes() }
+    }
+
+    /// Those of both sides.
+    fn notes(&self) -> impl Iterator<Item = Nullifier> {
+        self.receipt.promise.legs.iter().map(|leg| leg.nullifier)
     }
 
     /// Whether no later challenge could pay more. A bond that ran short pays the rest after a top-up.

@@ -36,27 +36,30 @@ impl Wallet {
     }
 
     /// Makes the running offer impossible for every folder, and returns what can be said of its `refusal`.
+    /// With `None`, another folder has made it.
     pub(super) async fn bar_offer(
         &mut self,
-        view: &mut View,
         id: &RequestId,
         request: &OfferRequest,
         refusal: &Error,
-    ) -> Result<Verdict, Error> {
+    ) -> Result<Option<Verdict>, Error> {
         let blank = self.blank_for(id, request);
-        if self.split_into(blank).await?.is_some() {
-            // Another folder has made it meanwhile, which a rerun reports.
-            self.intent_mut().conclusion = None;
-            return self.save().map(|()| Verdict::Unknown);
+        let is_saved = matches!(refusal, Error::RefusedEarlier { .. });
+        let mut view = self.sync_to_bar(&[blank]).await?;
+        if let Some(split) = self.split_into(blank).await? {
+            let was_unusable = is_saved && !self.may_back_offer(&split, request)?;
+            return Ok(was_unusable.then_some(Verdict::Refused));
         }
-        let verdict = self.bar_blank(view, blank, None, refusal).await;
-        if verdict != Verdict::Failed || refusal.retry_after_ms().is_some() {
-            return Ok(verdict);
+        if is_saved && self.register_of(id).await?.is_barred() {
+            return Ok(Some(Verdict::Refused));
+        }
+        let verdict = self.bar_blank(&mut view, blank, None, refusal).await;
+        if verdict != Verdict::Failed || (refusal.retry_after_ms().is_some() && !is_saved) {
+            return Ok(Some(verdict));
         }
         // A bar in the register needs no fee tokens. A withdrawal has none, as reading it would date that.
-        self.register_of(id).await?.bar().await?;
-        let is_made = self.split_into(blank).await?.is_some();
-        Ok(if is_made { Verdict::Unknown } else { Verdict::Refused })
+        let is_barred = self.bar_in_register(id).await? && self.split_into(blank).await?.is_none();
+        Ok(is_barred.then_some(Verdict::Refused))
     }
 
     /// False if the running intent made `split` itself, and no offer of another folder's was taken on it.

@@ -79,6 +79,11 @@ impl Wallet {
         [self.account(), self.exit_account()].into_iter().chain(paid).chain(coming)
     }
 
+    pub(super) fn has_key_of(&self, account: AccountId) -> bool {
+        [self.account(), self.exit_account()].contains(&account)
+            || self.state.payouts.iter().any(|payout| payout.account() == account)
+    }
+
     /// The key of one of the wallet's accounts, which from now on is named to the ledger.
     pub(super) fn use_account(&mut self, account: AccountId) -> SigningKey {
         let Some(payout) = self.state.payouts.iter_mut().find(|it| it.account() == account) else {

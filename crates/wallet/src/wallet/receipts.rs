@@ -115,7 +115,9 @@ impl Wallet {
         let unix_ms = (is_fresh && !view.is_behind).then(unix_ms);
         let promise = &receipt.promise;
         let is_early = final_height.is_some_and(|height| promise.height() > height);
-        let is_passed = !view.is_behind && is_due(&receipt, &view.ledger.finalized.rollup);
+        let finalized = &view.ledger.finalized;
+        let is_passed =
+            !view.is_behind && (finalized.frozen || is_due(&receipt, &finalized.rollup));
         // Either the receipt is false or the operator hid its action. Only the ledger can say which.
         if !spent.is_empty() && is_passed && self.distrust_attestations() {
             self.save()?;

@@ -1,28 +1,44 @@
 //! A ledger account by which the folders of a phrase agree on one transfer or deposit.
 //!
-//! Transactions conflict only if they have one sender. So before a request is paid, the first nonce of its
-//! *register* settles which accounts pay it. A later entry, or the first, can bar it. Each entry is a faucet
-//! call, which needs no funds and so is tied to no other account. Its signature says what it means.
+//! Transactions conflict only if they have one sender and one nonce. So before a request is paid, the first
+//! entry of its *register* fixes both for each part. Once something else has taken such a nonce for good, a
+//! later entry gives the part another, or gives it up. Each entry is a faucet call, which needs no funds and so
+//! is tied to no other account. Its amounts are the encrypted decision.
 
-use borsh::BorshSerialize;
-use veil_api::ledger::{LedgerClient, SentPage};
-use veil_chain::{Call, Transaction};
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_api::ledger::{LedgerClient, Progress, SentPage};
+use veil_chain::{Call, Refusal, Transaction, encode};
+use veil_disk::DataKey;
 use veil_protocol::{AccountId, Asset, ChainId, SigningKey, hash_of};
 
 use super::{Error, RequestId, Wallet};
-use crate::Totals;
+
+/// Decisions are padded to a multiple of this, so that an entry's length says little.
+const PADDED_BYTES: usize = 256;
 
 /// What an entry says.
-#[derive(BorshSerialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Decision {
-    /// With `takes_gas`, a faucet call comes first. Without that call the payment would get another nonce.
-    PayFrom {
-        account: AccountId,
-        takes_gas: bool,
-    },
-    /// The shares are fixed too, since parts of two different divisions could add up to more than either.
-    PayInShares(Vec<(AccountId, Totals)>),
+    /// This and [`Self::Bar`] count only as the first entry.
+    Pay(Vec<Part>),
     Bar,
+    /// The next nonce for this account's part, or `None` if that is never to be paid.
+    Renew(AccountId, Option<u64>),
+}
+
+/// What one account pays, and the first nonce for that.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct Part {
+    pub account: AccountId,
+    pub nonce: u64,
+    pub payment: Payment,
+}
+
+/// A call, without the notes that would make a deposit too long for an entry.
+#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+pub(super) enum Payment {
+    Transfer { to: AccountId, asset: Asset, amount: u128 },
+    Deposit(Vec<(Asset, u64)>),
 }
 
 /// A request's register, as it was last read.
@@ -30,16 +46,19 @@ pub(super) struct Register {
     ledger: LedgerClient,
     chain: ChainId,
     key: SigningKey,
-    /// Those that a reorg has undone come first, as a folder may have acted on them.
-    entries: Vec<Transaction>,
+    seal: DataKey,
+    next_nonce: u64,
+    decisions: Vec<Decision>,
 }
 
 impl Wallet {
     pub(super) async fn register_of(&self, id: &RequestId) -> Result<Register, Error> {
         let (ledger, chain) = (self.connection.ledger.clone(), *self.rollup().chain());
-        let key =
-            SigningKey::from_bytes(&hash_of("veil/request-account", &(&self.seed, chain, id)));
-        let mut register = Register { ledger, chain, key, entries: Vec::new() };
+        let secret = (&self.seed, chain, id);
+        let key = SigningKey::from_bytes(&hash_of("veil/request-account", &secret));
+        let seal = DataKey::new(hash_of("veil/request-decision", &secret));
+        let mut register =
+            Register { ledger, chain, key, seal, next_nonce: 0, decisions: Vec::new() };
         register.read().await?;
         Ok(register)
     }
@@ -47,57 +66,79 @@ impl Wallet {
 
 impl Register {
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
+        self.decisions.is_empty()
     }
 
-    pub fn begins_with(&self, decision: &Decision) -> bool {
-        self.entries.first().is_some_and(|entry| self.says(entry, decision))
+    pub fn parts(&self) -> &[Part] {
+        if let Some(Decision::Pay(parts)) = self.decisions.first() { parts } else { &[] }
     }
 
+    /// Whether no folder can pay any of the request.
     pub fn is_barred(&self) -> bool {
-        self.entries.iter().any(|entry| self.says(entry, &Decision::Bar))
+        !self.is_empty() && self.parts().iter().all(|part| self.nonce_of(part).is_none())
     }
 
-    /// Bars the request, unless another folder has made an entry since the register was read.
-    pub async fn bar(&mut self) -> Result<(), Error> {
-        if !self.is_barred() {
-            self.propose(&Decision::Bar).await?;
-        }
-        self.is_barred().then_some(()).ok_or(Error::BegunElsewhere)
+    /// The only nonce with which `part` can still be paid.
+    pub fn nonce_of(&self, part: &Part) -> Option<u64> {
+        self.nonces_of(part).last().flatten()
+    }
+
+    /// All that `part` has been given, in order.
+    pub fn nonces_of(&self, part: &Part) -> impl Iterator<Item = Option<u64>> {
+        let later = self.decisions.iter().filter_map(|decision| match decision {
+            Decision::Renew(account, nonce) if *account == part.account => Some(*nonce),
+            _ => None,
+        });
+        [Some(part.nonce)].into_iter().chain(later)
     }
 
     /// Sends `decision` with the first nonce that was free at the last reading, and reads what has got that.
     pub async fn propose(&mut self, decision: &Decision) -> Result<(), Error> {
-        let nonce = self.entries.iter().map(|entry| entry.nonce() + 1).max().unwrap_or(0);
-        // The earlier ones go too, in case a reorg has undone them.
-        let mut entries = self.entries.clone();
-        entries.push(self.entry(nonce, decision));
-        self.ledger.submit(&entries).await?;
+        let nonce = self.next_nonce;
+        let entry = Transaction::sign(&self.key, &self.chain, nonce, decision.call(&self.seal));
+        let answer = self.ledger.submit(&[entry]).await?.pop();
         self.read().await?;
-        let is_taken = self.entries.iter().any(|entry| entry.nonce() == nonce);
-        is_taken.then_some(()).ok_or(Error::Undecided(Box::new(veil_chain::Refusal::Busy.into())))
+        match answer {
+            _ if self.next_nonce > nonce => Ok(()),
+            Some(Progress::Refused(refusal)) if refusal.is_lasting() => Err(refusal.into()),
+            _ => Err(Error::Undecided(Box::new(Refusal::Busy.into()))),
+        }
     }
 
-    async fn read(&mut self) -> Result<(), Error> {
-        let SentPage { dropped, settled, open, .. } =
+    pub async fn read(&mut self) -> Result<(), Error> {
+        let SentPage { dropped: mut entries, settled, open, .. } =
             self.ledger.sent_by(self.key.public(), 0).await?;
-        let settled = settled.into_iter().map(|(_, entry)| entry);
-        self.entries = dropped.into_iter().chain(settled).chain(open).collect();
-        self.entries.sort_by_key(Transaction::nonce);
+        // A folder may have acted on an entry that a reorg has undone, so that stands.
+        entries.sort_by_key(Transaction::nonce);
+        if !entries.is_empty() {
+            self.ledger.submit(&entries).await?;
+        }
+        entries.extend(settled.into_iter().map(|(_, entry)| entry).chain(open));
+        entries.sort_by_key(Transaction::nonce);
+        entries.dedup_by_key(|entry| entry.nonce());
+        self.next_nonce = entries.last().map_or(0, |last| last.nonce() + 1);
+        let decision = |entry: &Transaction| Decision::of(entry.call(), &self.seal);
+        self.decisions = entries.iter().filter_map(decision).collect();
         Ok(())
-    }
-
-    fn says(&self, entry: &Transaction, decision: &Decision) -> bool {
-        entry.is_variant((&self.key, variant_of(decision)), &self.chain)
-    }
-
-    fn entry(&self, nonce: u64, decision: &Decision) -> Transaction {
-        // The ledger would not list an undone entry beside a rival with the very same call.
-        let call = Call::Faucet(vec![(Asset::FEE, u64::from(rand::random::<u16>()) + 1)]);
-        Transaction::sign_variant((&self.key, variant_of(decision)), &self.chain, nonce, call)
     }
 }
 
-fn variant_of(decision: &Decision) -> [u8; 32] {
-    hash_of("veil/request-decision", decision)
+impl Decision {
+    /// The first amount is the number of bytes in the others.
+    fn call(&self, seal: &DataKey) -> Call {
+        let mut plain = encode(self);
+        plain.resize(plain.len().next_multiple_of(PADDED_BYTES), 0);
+        let mut sealed = seal.seal(&[], &plain);
+        let length = sealed.len();
+        sealed.resize(length.next_multiple_of(size_of::<u64>()), 0);
+        let words = sealed.as_chunks().0.iter().map(|word| u64::from_le_bytes(*word));
+        Call::Faucet([length as u64].into_iter().chain(words).map(|it| (Asset::FEE, it)).collect())
+    }
+
+    fn of(call: &Call, seal: &DataKey) -> Option<Self> {
+        let Call::Faucet(amounts) = call else { return None };
+        let (&(_, length), words) = amounts.split_first()?;
+        let sealed = words.iter().flat_map(|(_, word)| word.to_le_bytes()).take(length as usize);
+        Self::deserialize(&mut &seal.open(&[], &Vec::from_iter(sealed)).ok()?[..]).ok()
+    }
 }

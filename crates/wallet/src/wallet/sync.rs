@@ -1,6 +1,7 @@
 //! Catching up: the final ledger first, then its inbox, saved receipts, the desk and the operator.
 
 use std::collections::HashMap;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use veil_api::ledger::LedgerStatus;
@@ -283,7 +284,9 @@ impl Wallet {
             }
             _ => true,
         };
-        if !is_there || finalized.rollup.batches < self.settled.cursor().batch {
+        let has_forgotten = !is_there || finalized.rollup.batches < self.settled.cursor().batch;
+        self.connection.has_ledger_forgotten.store(has_forgotten, Ordering::Relaxed);
+        if has_forgotten {
             return Err(Error::LedgerForgot);
         }
         self.state.landmark = Some(Landmark::of(finalized));

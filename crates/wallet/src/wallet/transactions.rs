@@ -13,6 +13,7 @@ use veil_chain::{Call, Limits, NewNote, Refusal, Transaction, gas, postage_max};
 use veil_protocol::{AccountId, Asset, Balances, InboxEntry, Nullifier};
 
 use super::awaiting::Goal;
+use super::registered::GIVEN_UP;
 use super::state::Sending;
 use super::view::View;
 use super::{Error, Notice, Wallet};
@@ -49,7 +50,8 @@ impl Wallet {
             intent.calls.push(Ok(if is_gas { Totals::new() } else { funds_of(call) }));
         }
         for (((sender, call), account), part) in calls.into_iter().zip(accounts).zip(first..) {
-            self.enqueue(view, (sender, &account), &call, Some(name.clone()), part);
+            let nonce = self.next_nonce(sender, &account);
+            self.enqueue(view, (sender, nonce), &call, Some(name.clone()), part);
         }
         self.send_transactions().await
     }
@@ -117,30 +119,55 @@ impl Wallet {
         let accounts = self.connection.ledger.accounts(&senders).await?;
         // After the nonces are read, so that another folder cannot slip the same request in below them.
         let twins = self.twins_of(&displaced, &accounts).await?;
-        self.heed_bars(&[&displaced[..], &lost].concat()).await?;
-        let is_displaced = |it: &mut Sending| displaced.contains(&it.transaction);
-        let displaced = Vec::from_iter(self.state.transactions.extract_if(.., is_displaced));
-        for ((sending, account), twin) in displaced.into_iter().zip(accounts).zip(twins) {
-            if let Some(twin) = twin {
-                self.follow_as_own(twin, sending.intent, sending.part);
-                continue;
-            }
-            match sending.refusal.clone() {
-                // Whoever demanded the note first reports it.
-                _ if sending.is_overtaken(view) => self.void_call(&sending, Refusal::DuplicateExit),
-                Some(refusal) => self.drop_transaction(&sending, refusal),
-                None => {
-                    let Sending { transaction, intent, part, .. } = sending;
-                    let sender = (transaction.sender(), &account);
-                    self.enqueue(view, sender, transaction.call(), intent, part);
+        for ((own, account), twin) in displaced.iter().zip(accounts).zip(twins) {
+            match twin {
+                Some(twin) => {
+                    let Sending { intent, part, .. } =
+                        self.state.transactions.remove(self.place_of(own));
+                    self.follow_as_own(twin, intent, part);
                 }
+                None => self.renew(view, own, &account).await?,
             }
         }
         if has_closed {
             self.save_progress()?;
         }
         self.yield_to_twins(view, &lost).await?;
+        self.heed_registers(&lost).await?;
         self.send_transactions().await
+    }
+
+    /// Signs the `displaced` transaction again, or records why it will never take effect.
+    async fn renew(
+        &mut self,
+        view: &View,
+        displaced: &Transaction,
+        account: &AccountStatus,
+    ) -> Result<(), Error> {
+        let (place, sender) = (self.place_of(displaced), displaced.sender());
+        let sending = &self.state.transactions[place];
+        let is_overtaken = sending.is_overtaken(view);
+        let wanted = sending.refusal.is_none().then(|| self.next_nonce(sender, account));
+        let nonce = match self.renewed_nonce(displaced, wanted).await {
+            // A busy ledger must not stop other commands. The next look tries again.
+            Err(Error::Undecided(_)) => return Ok(()),
+            nonce => nonce?,
+        };
+        let sending = self.state.transactions.remove(place);
+        match nonce {
+            // Whoever demanded the note first reports it.
+            _ if is_overtaken => self.void_call(&sending, Refusal::DuplicateExit),
+            None => self.drop_transaction(&sending, sending.refusal.clone().unwrap_or(GIVEN_UP)),
+            Some(nonce) => {
+                self.enqueue(view, (sender, nonce), displaced.call(), sending.intent, sending.part);
+            }
+        }
+        Ok(())
+    }
+
+    fn place_of(&self, own: &Transaction) -> usize {
+        let place = self.state.transactions.iter().position(|it| it.transaction == *own);
+        place.expect("a transaction is followed until it is closed")
     }
 
     /// Gives a blank the nonce of each `lost` transaction whose request another folder has sent meanwhile.
@@ -174,16 +201,15 @@ impl Wallet {
         standing.flat_map(|it| self.notes_of(it)).collect()
     }
 
-    /// Signs `call` with the next free nonce. A deposit's locks depend on that, so they are set here.
-    fn enqueue(
+    /// Signs `call` with this nonce. A deposit's locks depend on that, so they are set here.
+    pub(super) fn enqueue(
         &mut self,
         view: &View,
-        (sender, account): (AccountId, &AccountStatus),
+        (sender, nonce): (AccountId, u64),
         call: &Call,
         intent: Option<String>,
         part: usize,
     ) {
-        let nonce = self.next_nonce(sender, account);
         let new = |note: &OwnedNote| NewNote { lock: note.keys.lock(), balances: note.balances };
         let call = match deposited(call) {
             Some(_) => {
@@ -192,16 +218,13 @@ impl Wallet {
             None => call.clone(),
         };
         let variant = self.variant_for(intent.as_ref(), sender, &call);
-        let (transaction, signed_at) =
-            (self.sign_call(sender, nonce, call, variant), view.ledger.head.height);
-        let sending =
-            Sending { transaction, intent, part, signed_at, refusal: None, included: false };
-        self.state.transactions.push(sending);
+        let transaction = self.sign_call(sender, nonce, call, variant);
+        self.follow_as_own((transaction, view.ledger.head.height), intent, part);
     }
 
     /// Sends what the ledger does not have. A blank goes in the place of each refused transaction,
     /// and of each that another device has lost, as nothing after a missing nonce can be included.
-    async fn send_transactions(&mut self) -> Result<(), Error> {
+    pub(super) async fn send_transactions(&mut self) -> Result<(), Error> {
         if self.state.transactions.is_empty() {
             return Ok(());
         }
@@ -271,7 +294,7 @@ impl Wallet {
             }
         }
         if !(is_running && sending.intent.is_some()) {
-            self.warn(Notice::Dropped(refusal));
+            self.warn(if refusal == GIVEN_UP { Notice::GivenUp } else { Notice::Dropped(refusal) });
         }
     }
 
@@ -304,7 +327,7 @@ impl Wallet {
         self.state.transactions.iter().map(Sending::sender).collect()
     }
 
-    fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
+    pub(super) fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
         self.last_nonce(sender).map_or(0, |last| last + 1).max(account.next_nonce)
     }
 
@@ -364,6 +387,11 @@ impl Sending {
 /// The most fee tokens that the sender of `call` pays, with an inbox that is nearly empty. Part of
 /// the postage comes back if others share its block.
 pub(super) fn cost_of(call: &Call, limits: &Limits) -> u64 {
+    gas::cost(gas::of_call(call)) + postage_max(entries_of(call), limits)
+}
+
+/// The weight of what `call` puts into the inbox.
+pub(super) fn entries_of(call: &Call) -> u64 {
     let entries = match call {
         Call::Exit(_) => 1,
         Call::Revoke(keys) => keys.len(),
@@ -372,7 +400,7 @@ pub(super) fn cost_of(call: &Call, limits: &Limits) -> u64 {
         }
         _ => deposited(call).map_or(0, <[_]>::len),
     };
-    gas::cost(gas::of_call(call)) + postage_max(entries as u64, limits)
+    entries as u64
 }
 
 pub(super) fn deposit_call(notes: Vec<NewNote>) -> Call {

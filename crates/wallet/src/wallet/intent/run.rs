@@ -7,6 +7,7 @@ use super::{
     may_have_run,
 };
 use crate::wallet::awaiting::Goal;
+use crate::wallet::registered::GIVEN_UP;
 use crate::wallet::{Error, Notice, Wallet};
 
 impl Wallet {
@@ -32,16 +33,7 @@ impl Wallet {
             }
         };
         let presence = id.and_then(|_| Presence::announce(self.vault.dir(), self.running_name()?));
-        let result = loop {
-            match self.carry_out(wait).await {
-                Err(Error::ConcludedMeanwhile) => {}
-                result => break result,
-            }
-        };
-        let verdict = match (&result, self.verdict_on(&result)) {
-            (Err(refusal), Verdict::Refused) => Box::pin(self.bind_refusal(refusal)).await,
-            (_, verdict) => verdict,
-        };
+        let (result, verdict) = self.carry_out_and_judge(wait).await;
         self.give_back().await;
         let outcome = self.conclude(result, verdict);
         drop(presence);
@@ -61,6 +53,23 @@ impl Wallet {
             return Err(Error::OtherTerms);
         }
         self.take_up(command)
+    }
+
+    async fn carry_out_and_judge(&mut self, wait: bool) -> (Result<Effect, Error>, Verdict) {
+        let mut was_overruled = false;
+        loop {
+            let result = self.carry_out(wait).await;
+            let verdict = match (&result, self.verdict_on(&result)) {
+                (Err(Error::ConcludedMeanwhile), _) => continue,
+                (Err(refusal), Verdict::Refused) => Box::pin(self.bind_refusal(refusal)).await,
+                (_, verdict) => Some(verdict),
+            };
+            match verdict {
+                Some(verdict) => return (result, verdict),
+                None if was_overruled => return (result, Verdict::Unknown),
+                None => was_overruled = true,
+            }
+        }
     }
 
     async fn carry_out(&mut self, wait: bool) -> Result<Effect, Error> {
@@ -116,11 +125,15 @@ impl Wallet {
         let intent = self.intent();
         match intent.refusal() {
             Some(veil_chain::Refusal::Frozen) => return Err(Error::Refunded),
+            Some(GIVEN_UP) => return Err(Error::RefusedElsewhere),
             Some(refusal) => return Err(Error::Dropped(refusal)),
             None => {}
         }
         let refused = intent.calls.iter().filter_map(|call| call.clone().err());
-        refused.for_each(|refusal| self.warn(Notice::OnlyInPart(refusal)));
+        refused.for_each(|refusal| match refusal {
+            GIVEN_UP => self.warn(Notice::PaidInPartElsewhere),
+            refusal => self.warn(Notice::OnlyInPart(refusal)),
+        });
         Ok(with_funds(intent.moved()))
     }
 

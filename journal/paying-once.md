@@ -22,10 +22,11 @@ A rule in the sequencers would have saved the fee. It would also have needed a t
 
 So the id determines a ledger account of its own, whose first nonce can be used only once. The pool is replicated and replaces no transaction, so the wallet need not wait for a block.
 
-The register fixes the paying accounts, and not their nonces. Two folders can still sign for different nonces if a reorg drops an earlier transaction of that account while the first folder's payment is delayed on its
-way. That case was found by reading, and is open. Closing it needs the nonce in the entry, and a new entry whenever a payment is signed again.
+The first entry fixes each part's account, nonce and funds. It once held only a hash of the accounts, in its signature. Two folders could then sign for different nonces, and a folder whose balances had
+changed could not learn the shares. So the amounts of the faucet call now carry the encrypted decision.
 
-If a folder dies between fixing the shares of several accounts and saving their transactions, and the balances then change, the id stays `unknown`.
+A folder signs for a part's nonce even if something else has taken it, as a reorg can free it. Only when that other use is final does an entry renew the part or give it up. Those two compete for the register's next nonce, so
+no folder can report a refusal while another pays.
 
 ## Refusals
 

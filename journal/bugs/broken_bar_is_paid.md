@@ -1,9 +1,11 @@
 # A refused withdrawal is paid after a rebuild
 
-A model found it on real processes, as a gap in [an earlier fix](refused_withdrawal_paid_by_standby.md). Open, and no fix has been tried.
+A model found it on real processes, as a gap in [an earlier fix](refused_withdrawal_paid_by_standby.md).
 
 **How it showed.** A rebuild gave up the move that barred the id. The first folder still said `refused`, and another paid.
 
 **Cause, traced by reading.** A saved refusal never checks that its bar stands.
 
-**Test.** `tests/repro/broken_bar_is_paid.py`, which is expected to fail.
+**Fix.** It is that of [the old refusals](old_refusal_binds_one_folder.md): a rerun looks for the bar, and makes it again if it is gone. Another folder that comes first can still pay, as after any broken receipt, and the first folder then says `done` too.
+
+**Test.** `tests/repro/broken_bar_is_paid.py`.

@@ -1,9 +1,13 @@
 # A refusal by 0.5.0 binds only its own folder
 
-A model found it on real processes, as a gap in [an earlier fix](refused_withdrawal_paid_by_standby.md). Open, and no fix has been tried.
+A model found it on real processes, as a gap in [an earlier fix](refused_withdrawal_paid_by_standby.md).
 
 **How it showed.** After the upgrade, a withdrawal was refused again in its folder, and then done in another.
 
 **Cause, traced by reading.** The wallet takes every saved refusal for barred, but 0.5.0 made no bars.
 
-**Test.** `tests/repro/old_refusal_binds_one_folder.py`, which is expected to fail.
+**Fix.** A rerun binds a saved refusal anew before it repeats it. If another folder has paid the request by then, the rerun says `done`.
+
+**Cost.** Repeating a refusal now needs the ledger, and the operator too unless the folder has the bar's receipt. An old refusal binds other folders only from its first rerun on, as barring all of them at the upgrade would spend fees unasked.
+
+**Test.** `tests/repro/old_refusal_binds_one_folder.py`.

@@ -110,7 +110,8 @@ fn an_invoice_survives_a_mail_and_any_damage_is_named() {
     assert_eq!(read(&text[..text.len() / 2]), Err(InvoiceFileError::NotAnInvoice));
     let decoy = format!("{{\"pay\": \"0.1 T1\"}}\n{text}");
     assert_eq!(read(&decoy), Err(InvoiceFileError::NotAnInvoice));
-    assert_eq!(read(&text.repeat(2)), Err(InvoiceFileError::NotAnInvoice));
+    let another = self::invoice(&operator, 6, 150).to_text(&operator.rollup);
+    assert_eq!(read(&(another + &text)), Err(InvoiceFileError::NotAnInvoice));
 }
 
 #[test]

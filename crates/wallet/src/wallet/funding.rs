@@ -7,7 +7,7 @@ use veil_chain::{Call, DEPOSIT_NOTES_MAX, Limits, NewNote, gas};
 use veil_protocol::{Asset, Balances, Digest, Lock, SLOTS, Slot};
 
 use super::awaiting::Goal;
-use super::registered::GIVEN_UP;
+use super::register::GIVEN_UP;
 use super::state::Sending;
 use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, deposit_call, funds_of};
 use super::view::View;

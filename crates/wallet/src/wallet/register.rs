@@ -16,6 +16,9 @@ use super::{Error, RequestId, Wallet};
 /// Decisions are padded to a multiple of this, so that an entry's length says little.
 const PADDED_BYTES: usize = 256;
 
+/// What is recorded for a part that the register has given up. No answer of the ledger's is recorded so.
+pub(super) const GIVEN_UP: Refusal = Refusal::NonceUsed { expected: 0 };
+
 /// What an entry says.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Decision {

@@ -1,18 +1,15 @@
 //! Transfers and deposits that have a request id, and so keep to its [register](super::register).
 
-use veil_chain::{Call, Limits, Refusal, Transaction};
+use veil_chain::{Call, Limits, Transaction};
 use veil_protocol::AccountId;
 
 use super::elsewhere::{Search, is_carried_out_by};
 use super::funding::layout;
-use super::register::{Decision, Part, Payment, Register};
+use super::register::{Decision, GIVEN_UP, Part, Payment, Register};
 use super::transactions::funds_of;
 use super::view::View;
 use super::{Error, Request, RequestId, Wallet};
 use crate::Totals;
-
-/// What is recorded for a part that the register has given up. No answer of the ledger's is recorded so.
-pub(super) const GIVEN_UP: Refusal = Refusal::NonceUsed { expected: 0 };
 
 impl Wallet {
     /// Pays the running request as its register says. The `planned` calls count only if that is empty.

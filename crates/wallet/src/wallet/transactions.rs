@@ -13,7 +13,7 @@ use veil_chain::{Call, Limits, NewNote, Refusal, Transaction, gas, postage_max};
 use veil_protocol::{AccountId, Asset, Balances, InboxEntry, Nullifier};
 
 use super::awaiting::Goal;
-use super::registered::GIVEN_UP;
+use super::register::GIVEN_UP;
 use super::state::Sending;
 use super::view::View;
 use super::{Error, Notice, Wallet};

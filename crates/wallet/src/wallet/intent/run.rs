@@ -7,7 +7,7 @@ use super::{
     may_have_run,
 };
 use crate::wallet::awaiting::Goal;
-use crate::wallet::registered::GIVEN_UP;
+use crate::wallet::register::GIVEN_UP;
 use crate::wallet::{Error, Notice, Wallet};
 
 impl Wallet {

@@ -51,6 +51,12 @@ def take_an_offer_twice(events: list[Event]) -> None:
     events.append(accept | {"request": accept["request"] | {"id": "again"}})
 
 
+def fill_the_worst_first(events: list[Event]) -> None:
+    for book in of_type(events, "book"):
+        if book["sweep"]:
+            book["sweep"]["fills"].reverse()
+
+
 def deposit_twice(events: list[Event]) -> None:
     history = next(it for it in events if it["type"] == "restored" and it["wallet"] == "leaver-1")
     history["history"] *= 2
@@ -74,10 +80,7 @@ SPOILS: list[tuple[Callable[[list[Event]], Iterator[str]], Spoil]] = [
     (checks.a_revoked_offer_is_never_taken, take_a_revoked_offer),
     (checks.an_offer_is_taken_once, take_an_offer_twice),
     (checks.the_book_keeps_its_orders_and_cancels, change("book", orders=[])),
-    (
-        checks.the_book_keeps_its_orders_and_cancels,
-        lambda events: of_type(events, "book")[0]["sweep"]["fills"].reverse(),
-    ),
+    (checks.the_book_keeps_its_orders_and_cancels, fill_the_worst_first),
     (checks.a_power_cut_suspends_orders_and_loses_none, resume(["open"], ["open"])),
     (checks.a_power_cut_suspends_orders_and_loses_none, resume(["suspended"], [])),
     (checks.deposits_count_once_and_exits_pay_all, deposit_twice),

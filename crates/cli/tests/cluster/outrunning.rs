@@ -103,8 +103,9 @@ fn one_round_is_enough_for_a_maker_whose_quotes_were_filled_unseen() {
     bid("0.9");
     alice.await_final();
     // Only the daemon hears of these, and its next quotes reach further than the first.
-    for amount in ["0.8", "0.7", "0.6"] {
+    for (fills, amount) in (1..).zip(["0.8", "0.7", "0.6"]) {
         sell_to_the_owner(&mallory);
+        eventually("the daemon to hear", || (daemon.get("/fills")["last"] == fills).then_some(()));
         bid(amount);
     }
     drop(daemon);

@@ -12,6 +12,7 @@ use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, Refusal, Slot};
 
 use crate::names::Tag;
 use crate::permit::Forbidden;
+use crate::times::Times;
 
 /// The most quotes that one call may change.
 pub const QUOTE_CHANGES_MAX: usize = 64;
@@ -241,8 +242,7 @@ pub struct Summary {
     pub id: OrderId,
     /// That of the call that placed it, if this folder took the call. A quote has none.
     pub request_id: Option<String>,
-    /// The time of the first of its tickets that this folder has seen.
-    pub placed: Option<Time>,
+    pub times: Times,
     pub is_fill_or_kill: bool,
     /// `None` if only its id is known. A quote has the price and the total last asked for.
     pub terms: Option<(ExchangeId, LimitOrder)>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
-    Directory, ExchangeId, FromExchange, GatewayRequest, Rules, SignedAnswer, ToExchange,
+    Directory, ExchangeId, FromExchange, GatewayRequest, Market, Rules, SignedAnswer, ToExchange,
 };
 use veil_protocol::{
     Action, Charter, Height, HeldNote, Nullifier, PostedAction, PublicKey, Receipt, RollupState,
@@ -46,6 +46,17 @@ pub struct Chain {
     pub rules: Vec<Rules>,
     /// Orders' moves are sealed to it. It is `None` until the wallet has had a listing.
     pub move_key: Option<SealingKey>,
+}
+
+impl Chain {
+    /// Those that the operator has set for `market`.
+    pub(crate) fn rules_of(&self, market: Market) -> Option<&Rules> {
+        self.rules.iter().find(|rules| rules.market.pair() == market.pair())
+    }
+
+    pub(crate) fn is_halted(&self, market: Market) -> bool {
+        self.rules_of(market).is_some_and(|rules| rules.halted)
+    }
 }
 
 /// One of the host's streams, each of which leads to one member of an exchange.
@@ -98,6 +109,8 @@ pub enum Input {
         except: Vec<PublicKey>,
     },
     Brief(Box<Briefing>),
+    /// The desk has been briefed on every payment that was made before this time.
+    PaymentsRead(Duration),
     /// Takes over what a folder of release 0.4.0 knew. Repeats do nothing.
     Import(Box<Legacy>),
     Chain(Box<Chain>),

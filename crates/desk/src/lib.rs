@@ -67,6 +67,7 @@ mod planner;
 mod pool;
 mod prices;
 mod record;
+mod times;
 
 pub use call::{
     Balance, CALLS_MAX, Call, CallId, Effect, Failure, Fill, Limit, LoanId, Origin, Outcome,
@@ -86,3 +87,4 @@ pub use permit::{Charge, Forbidden, MarketPermit, Meter, Permit};
 pub use pool::slot_for;
 pub use prices::PRICES_MAX;
 pub use record::{Fact, History, Past, Record, Subject, Undo};
+pub use times::Times;

@@ -43,6 +43,8 @@ pub(crate) enum Obstacle {
     Crowd(Move),
     /// A busy note will do, or will help.
     Busy,
+    /// Only the orders at an exchange that is out of reach can spare what it lacks.
+    Away,
     /// The free and busy notes have too little of this.
     Short(Asset),
 }

@@ -167,7 +167,7 @@ impl Past {
         order.has_opened = self.refusal.is_none();
         order.has_stood = self.summary.has_stood;
         order.request_id = self.summary.request_id.clone();
-        order.placed = self.summary.placed;
+        order.placed = self.summary.times.placed;
         order.traded = self.summary.traded;
         order.run = self.run;
         order.signed_on = self.signed_on.clone();

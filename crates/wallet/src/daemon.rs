@@ -288,10 +288,14 @@ impl Shared {
         let mut last_error = String::new();
         let mut last_height = None;
         loop {
-            self.new_block.notified().await;
+            tokio::select! {
+                () = self.new_block.notified() => {}
+                () = self.host.wants_payments.notified() => {}
+            }
             let started = Instant::now();
             match self.catch_up().await {
                 Ok((height, batches)) => {
+                    self.host.note_payments_read(started);
                     last_error.clear();
                     if last_height.replace(height) != Some(height) {
                         let _ = self.host.news.send(News::Final { height, batches });

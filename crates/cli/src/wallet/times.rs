@@ -14,6 +14,10 @@ pub fn shown(time: SystemTime) -> String {
     humantime::format_rfc3339_seconds(time).to_string()
 }
 
+pub fn shown_to_the_second(unix_ms: u64) -> String {
+    shown(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms))
+}
+
 /// In RFC 3339, to the millisecond.
 pub fn shown_exactly(unix_ms: u64) -> String {
     humantime::format_rfc3339_millis(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms))

@@ -1,10 +1,13 @@
 //! Keeps the indexes true of each order: the note that it claims, and the funds that it commits.
 
+use std::collections::BTreeSet;
+
 use veil_market::OrderId;
 use veil_protocol::{Asset, PublicKey, Slot};
 
 use super::state::Desk;
 use crate::call::Traded;
+use crate::io::Chain;
 use crate::names::Tag;
 use crate::order::{Order, give_and_get};
 use crate::pool::{Use, held};
@@ -30,6 +33,20 @@ impl Desk {
         }
         self.put_back(Box::new(order));
         self.orders.stir(id);
+    }
+
+    /// A halt, or its end, changes what its market's orders can spare.
+    pub(super) fn take_chain(&mut self, chain: Chain) {
+        let halted = |chain: &Chain| {
+            let rules = chain.rules.iter().filter(|rules| rules.halted);
+            BTreeSet::from_iter(rules.map(|rules| rules.market.pair()))
+        };
+        for pair in &halted(&self.chain) ^ &halted(&chain) {
+            for id in self.orders.in_market(Some(pair)) {
+                self.orders.stir(id);
+            }
+        }
+        self.chain = chain;
     }
 
     /// Counts the fills with the order's tag that were found before the order was.
@@ -92,7 +109,10 @@ impl Desk {
             );
         };
         let balances = &kept.held.note.balances;
-        if order.is_foreign_quote() || row.is_suspended {
+        if order.is_foreign_quote()
+            || row.is_suspended
+            || self.chain.is_halted(row.ticket.order.market)
+        {
             return (balances.held().collect(), Vec::new());
         }
         if !order.has_outgrown_row() {

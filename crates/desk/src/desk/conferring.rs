@@ -7,7 +7,7 @@ use veil_protocol::{Balances, Nullifier, PostedLeg};
 
 use super::following::News;
 use super::state::Desk;
-use crate::call::LoanId;
+use crate::call::{Call, LoanId};
 use crate::conference::{Briefing, Holding, Holdings, Sighting};
 use crate::names::Exposure;
 use crate::notes::{Holder, Kept};
@@ -17,6 +17,21 @@ impl Desk {
     /// Whether every row has been read and every note followed, since anything could be missed.
     pub fn has_searched(&self) -> bool {
         !self.search.is_under_way() && self.search.lookups.is_empty()
+    }
+
+    /// Whether a call waits for the wallet to look for payments.
+    pub fn wants_payments(&self) -> bool {
+        self.payments.read < self.payments.wanted
+    }
+
+    /// Whether a payment that the desk lacks may have come before `call`. If so, it asks for those.
+    pub(super) fn may_have_been_paid(&mut self, call: &Call) -> bool {
+        let payments = &mut self.payments;
+        let is_unread = payments.are_awaited && payments.read < call.arrived;
+        if is_unread {
+            payments.wanted = payments.wanted.max(call.arrived);
+        }
+        is_unread
     }
 
     pub fn holdings(&self) -> Holdings {
@@ -36,8 +51,9 @@ impl Desk {
 
     pub(super) fn take_briefing(
         &mut self,
-        Briefing { sightings, is_frozen, borrowed, kept, spared }: Briefing,
+        Briefing { sightings, is_frozen, awaits_payments, borrowed, kept, spared }: Briefing,
     ) {
+        self.payments.are_awaited = awaits_payments.unwrap_or(self.payments.are_awaited);
         let mut exited = Vec::new();
         for sighting in sightings {
             match sighting {

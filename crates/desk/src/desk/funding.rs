@@ -83,6 +83,8 @@ impl Desk {
         } else {
             (SHARE, FILLS_USUAL)
         };
+        // Calls that come together have a note each, and must leave FEE to pay for the moves.
+        let share = share.max(2 * order.work.crowd.max(self.calls.pending.len()) as u128);
         let affordable =
             (self.available(Asset::FEE) / share / u128::from(each)).clamp(1, wanted.into());
         let usual = if order.wanted.pays_from_proceeds() { wanted } else { affordable as u64 };

@@ -46,7 +46,7 @@ use veil_market::ToExchange;
 
 use self::following::News;
 pub use self::state::Desk;
-use self::state::{Calls, Search};
+use self::state::{Calls, Payments, Search};
 use crate::clock::Clock;
 use crate::io::{Input, Output, Setup};
 use crate::names::trader_key;
@@ -84,6 +84,7 @@ impl Desk {
             errands: BTreeMap::new(),
             asks: BTreeMap::new(),
             search: Search { is_wanted: true, ..Search::default() },
+            payments: Payments::default(),
             guard: None,
             cover: None,
             // Two devices must not take each other's replies for their own.
@@ -118,6 +119,7 @@ impl Desk {
             Input::Found { note, exposure } => self.take_note(Kept::new(*note, exposure)),
             Input::Exited(name) => self.forget_note(&name),
             Input::Brief(briefing) => self.take_briefing(*briefing),
+            Input::PaymentsRead(time) => self.payments.read = self.payments.read.max(time),
             Input::GiveBack { loan, except } => {
                 for key in self.notes.reserved_by(Holder::Loan(loan)) {
                     if self.notes.get(&key).is_some_and(|kept| !except.contains(&kept.name)) {
@@ -126,7 +128,7 @@ impl Desk {
                 }
             }
             Input::Import(legacy) => self.import(*legacy),
-            Input::Chain(chain) => self.chain = *chain,
+            Input::Chain(chain) => self.take_chain(*chain),
             Input::Synced(number) => self.journal.synced(number),
         }
     }

@@ -148,9 +148,6 @@ impl Desk {
         if terms.kind == Kind::GoodTillTime && prices.is_none() && can_wait {
             return None;
         }
-        if let Err(forbidden) = self.permit_order(call.id, &mut order) {
-            return Some(Err(forbidden.into()));
-        }
         let shown = prices.and_then(|prices| best(prices, terms.side));
         let crosses = shown.is_some_and(|price| terms.improved_to(price).is_some());
         order.work.pays = terms.kind != Kind::PostOnly
@@ -159,6 +156,12 @@ impl Desk {
             if order.work.pays && get.asset != Asset::FEE { self.fee_of_fill(&order) } else { 0 };
         let freed = order.work.replacing.map_or(0, |old| self.committed_by(old.order, give.asset));
         order.work.failure = self.shortfall(&Need { funds: give, fees, room: None }, freed);
+        if order.work.failure.is_some() && self.may_have_been_paid(call) {
+            return None;
+        }
+        if let Err(forbidden) = self.permit_order(call.id, &mut order) {
+            return Some(Err(forbidden.into()));
+        }
         Some(Ok(order))
     }
 
@@ -181,6 +184,7 @@ impl Desk {
         let work = &mut order.work;
         work.is_visit = matches!(call.origin, Origin::Elsewhere { .. });
         work.is_own = true;
+        work.crowd = self.calls.pending.len();
         work.arrived = call.arrived;
         work.gives_up = gives_up;
     }
@@ -217,6 +221,9 @@ impl Desk {
         let Placement { market, side, kind, stop, .. } = *place;
         if place.fills.is_some_and(|fills| !(1..=FILLS_MAX).contains(&fills)) {
             return Some(Err(Failure::BadFills));
+        }
+        if place.sells_all && self.may_have_been_paid(call) {
+            return None;
         }
         let all = place.sells_all.then(|| self.all_to_sell(place));
         let size = all.map_or(place.size, |all| all.max(1));

@@ -20,6 +20,8 @@ use crate::record::{BegunChange, Fact, Subject};
 const SIGNINGS_MAX: u16 = 30_000;
 /// The times of names that are no longer in use are dropped in batches of about this many.
 const NAMES_SLACK: usize = 1024;
+/// Settings wait no longer for news of payments, as their old prices stand meanwhile.
+const PAYMENT_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Desk {
     /// Returns `false` if the call has to wait.
@@ -32,7 +34,7 @@ impl Desk {
         let only_cancels =
             changes.iter().all(|(_, quote)| quote.is_none()) && self.calls.undecided.is_empty();
         let moment = self.moment_to_decide().filter(|_| !self.must_wait(None));
-        if moment.is_none() && !only_cancels {
+        if (moment.is_none() && !only_cancels) || self.awaits_payment_for(call, changes) {
             self.cancel_ahead(call, changes);
             return false;
         }
@@ -168,6 +170,30 @@ impl Desk {
         before.is_some_and(|before| backs_away(quote.side, before.price, quote.price))
     }
 
+    fn terms_to_sign(&self, quote: &Quote) -> LimitOrder {
+        let Quote { market, side, size, limit, .. } = *quote;
+        let expiry = self.expiry(Duration::from_millis(quote.lifetime_ms));
+        LimitOrder { market, side, size, price: limit, kind: Kind::PostOnly, expiry }
+    }
+
+    fn shortfall_of_quote(&self, name: &str, terms: &LimitOrder) -> Option<Failure> {
+        let (funds, _) = give_and_get(terms, terms.size);
+        let freed = self.named_quote(name).map_or(0, |old| self.committed_by(old.id, funds.asset));
+        self.shortfall(&Need { funds, fees: 0, room: None }, freed)
+    }
+
+    fn awaits_payment_for(&mut self, call: &Call, changes: &[(String, Option<Quote>)]) -> bool {
+        let is_short = |(name, quote): &(String, Option<Quote>)| {
+            quote.is_some_and(|quote| {
+                self.shortfall_of_quote(name, &self.terms_to_sign(&quote)).is_some()
+            })
+        };
+        self.payments.are_awaited
+            && self.now < call.arrived + PAYMENT_PATIENCE
+            && changes.iter().any(is_short)
+            && self.may_have_been_paid(call)
+    }
+
     fn set_quote(
         &mut self,
         call: &Call,
@@ -176,7 +202,7 @@ impl Desk {
         quote: &Quote,
         caller: Caller,
     ) -> Result<(), Failure> {
-        let Quote { market, side, size, price, limit, .. } = *quote;
+        let Quote { market, side, size, price, .. } = *quote;
         self.check_switches(call, Stopped::Quotes, market)?;
         let lifetime = Duration::from_millis(quote.lifetime_ms);
         if lifetime.is_zero() || lifetime > QUOTE_LIFETIME_MAX {
@@ -186,25 +212,15 @@ impl Desk {
         } else if !self.takes_orders() {
             return Err(Failure::OldRules);
         }
-        let terms = LimitOrder {
-            market,
-            side,
-            size,
-            price: limit,
-            kind: Kind::PostOnly,
-            expiry: self.expiry(lifetime),
-        };
+        let terms = self.terms_to_sign(quote);
         terms.total()?;
         let setting = terms.improved_to(price).ok_or(Failure::BadLimit)?;
         setting.total()?;
-        let rules = self.chain.rules.iter().find(|rules| rules.market.pair() == market.pair());
-        rules.map_or(Ok(()), |rules| rules.check_setting(&setting))?;
+        self.chain.rules_of(market).map_or(Ok(()), |rules| rules.check_setting(&setting))?;
         let exchange = self.route(market.pair(), quote.exchange)?;
         let new_charge = self.check_permit(call.id, &terms)?;
-        let (funds, _) = give_and_get(&terms, size);
+        self.shortfall_of_quote(name, &terms).map_or(Ok(()), Err)?;
         let old = self.named_quote(name);
-        let freed = old.map_or(0, |old| self.committed_by(old.id, funds.asset));
-        self.shortfall(&Need { funds, fees: 0, room: None }, freed).map_or(Ok(()), Err)?;
 
         let goes_on = old.is_some_and(|old| {
             let is_live = !old.is_cancelled

@@ -74,6 +74,10 @@ impl Desk {
         let sparing = Vec::from_iter(sparing.filter_map(|(id, _)| self.orders.get(id)));
         let ready = sparing.iter().find(|order| self.can_replace_unasked(order));
         let Some(id) = ready.map(|order| order.id) else {
+            let is_away = |order: &&Order| self.leader(order.wanted.exchange).is_none();
+            if !sparing.is_empty() && sparing.iter().all(is_away) {
+                return Err(Obstacle::Away);
+            }
             // What is available and cannot be had yet is in a row that is entering, or out of reach.
             let usable = self.unlent(asset) - self.notes.pool.sum(Use::LastResort, asset);
             let fits = asset != Asset::FEE && usable >= self.orders.committed(asset).max(1);

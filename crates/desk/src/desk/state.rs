@@ -51,6 +51,7 @@ pub struct Desk {
     /// The ids to cancel, bar or read at the end of this poll.
     pub(super) asks: BTreeMap<(Question, Route), Vec<OrderId>>,
     pub(super) search: Search,
+    pub(super) payments: Payments,
     /// The guard that the desk keeps present, and when it next says so.
     pub(super) guard: Option<(GuardId, Duration)>,
     /// The one that its orders are to name. A withdrawn guard stays present for the rows that still do.
@@ -72,6 +73,15 @@ pub(super) struct Link {
     pub is_rationed: bool,
     /// The markets whose prices it has been asked for in this term.
     pub inquiries: BTreeMap<Pair, Inquiry>,
+}
+
+/// Only the rest of the wallet can find out that an invoice has been paid.
+#[derive(Default)]
+pub(super) struct Payments {
+    pub are_awaited: bool,
+    /// The desk has all from before `read`, and a call needs those from before `wanted`.
+    pub read: Duration,
+    pub wanted: Duration,
 }
 
 #[derive(Default)]

@@ -1,4 +1,5 @@
 //! The queues for notes. Each is served in order, so small orders cannot starve a large one.
+//! Only those who wait for an exchange that is out of reach are passed.
 
 use std::time::Duration;
 
@@ -27,16 +28,21 @@ impl Desk {
     pub(super) fn serve_queues(&mut self) -> bool {
         let mut has_served = false;
         for asset in Vec::from_iter(self.queues.keys().copied()) {
-            while self.serve_first(asset) {
-                has_served = true;
+            let mut passed = Vec::new();
+            let mut steps = 0;
+            while self.serve_first(asset, &mut passed) {
+                steps += 1;
             }
+            has_served |= steps > passed.len();
+            let waiters = &mut self.queues.entry(asset).or_default().waiters;
+            passed.into_iter().rev().for_each(|waiter| waiters.push_front(waiter));
         }
         self.queues.retain(|_, queue| !queue.waiters.is_empty());
         has_served
     }
 
     /// Returns whether to go on with this queue.
-    fn serve_first(&mut self, asset: Asset) -> bool {
+    fn serve_first(&mut self, asset: Asset, passed: &mut Vec<Waiter>) -> bool {
         let queue = &self.queues[&asset];
         let is_preparing = queue.chore.is_some_and(|chore| self.chores.contains_key(&chore));
         let Some(&waiter) = queue.waiters.front().filter(|_| !is_preparing) else { return false };
@@ -66,6 +72,10 @@ impl Desk {
         match obstacle {
             None => {}
             Some(Obstacle::Busy) => return false,
+            Some(Obstacle::Away) => {
+                passed.extend(self.queues.entry(asset).or_default().waiters.pop_front());
+                return true;
+            }
             Some(Obstacle::Crowd(split)) => {
                 // Immediate orders will stand on the halves. Resting ones only split from them.
                 let is_immediate = |id| self.orders.get(id).is_some_and(Order::is_immediate);

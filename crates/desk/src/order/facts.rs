@@ -13,6 +13,7 @@ use super::tickets::{LIMITED, NONCE_BITS, generation_of, plain_ticket, root_of};
 use super::work::{Position, Version, Work};
 use crate::call::{Failure, Fill, QUOTE_LIFETIME_MAX, Status, Summary, Traded};
 use crate::names::quote_tag;
+use crate::times::Times;
 
 /// A quote's note holds up to this many times its amount, or every fill would need a move as well.
 pub(crate) const QUOTE_ROOM: u64 = 4;
@@ -401,7 +402,13 @@ impl Order {
         Summary {
             id: self.id,
             request_id: self.request_id.clone(),
-            placed: self.placed,
+            times: Times {
+                placed: self.placed,
+                deadline: self
+                    .row
+                    .as_ref()
+                    .map(|row| row.ticket.deadline.min(self.wanted.deadline)),
+            },
             is_fill_or_kill: self.wanted.is_fill_or_kill,
             terms: self.is_described.then_some((self.wanted.exchange, terms)),
             status,

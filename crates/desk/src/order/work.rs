@@ -30,6 +30,8 @@ pub(crate) struct Work {
     /// When its call arrived, and when the desk stops trying to place it.
     pub arrived: Duration,
     pub gives_up: Duration,
+    /// How many calls were waiting when its own was decided. They share the FEE.
+    pub crowd: usize,
     /// It signs nothing before this, and keeps the notes that it last tried.
     pub cools_until: Duration,
     /// Its stop has been triggered, so it enters although no call waits for it.

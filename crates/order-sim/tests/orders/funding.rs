@@ -45,3 +45,21 @@ fn a_quote_that_keeps_trading_needs_ever_fewer_moves() {
     assert!(world.moves() <= 8, "{} moves", world.moves());
     world.settle();
 }
+
+#[test]
+fn an_order_that_waits_for_funds_at_a_lost_exchange_holds_up_no_other() {
+    let mut world = veil_order_sim::World::new(1, 2);
+    let alice = world.trader(&FUNDS);
+    let lost = veil_market::ExchangeId(1 - world.home(ETH_USDC).0);
+    let roomy = veil_desk::Quote { exchange: Some(lost), ..quote(Sell, 2, 2000) };
+    world.ask(alice, "quote", set([("ask", Some(roomy))]));
+    world.run(ms(50));
+    world.set_exchange_up(lost, false);
+    world.run(ms(50));
+    let large = world.call(alice, "large", veil_desk::Wish::Place(limit(Sell, 97, 2100)));
+    place(&mut world, alice, "small", limit(Sell, 1, 2100));
+    assert!(world.answer(large).is_none());
+    world.set_exchange_up(lost, true);
+    done(&world.wait(large).outcome);
+    world.settle();
+}

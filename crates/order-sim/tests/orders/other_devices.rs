@@ -31,11 +31,11 @@ fn a_restored_folder_shows_the_amount_of_an_order_that_has_filled_in_several_row
         let first = place(&mut world, bob, "deep", limit(Buy, amount, 5));
         let restored = world.restore_phrase(bob);
         let repeat = place(&mut world, restored, "deep", limit(Buy, amount, 5));
-        let placed = repeat.placed;
+        let placed = repeat.times.placed;
         let shown =
             |order: Summary| (order.terms.unwrap().1.size, order.traded.fills, order.status);
         assert_eq!(shown(repeat), (amount * UNIT, asks, first.status));
-        assert_eq!(placed, first.placed);
+        assert_eq!(placed, first.times.placed);
         world.settle();
     }
 }

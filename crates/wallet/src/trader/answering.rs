@@ -147,6 +147,7 @@ impl Clerk {
                 let reach = Reach { ledger, ..engine.reach.borrow().clone() };
                 engine.note_reach(reach);
             }
+            Event::PaymentsRead(time) => engine.handle(Input::PaymentsRead(engine.time_at(time))),
             Event::Stop => {}
         }
     }
@@ -196,7 +197,9 @@ impl Clerk {
                     None => Input::Call(call),
                 });
             }
-            Question::Confer { briefing, patience_ms } => {
+            Question::Confer { mut briefing, patience_ms } => {
+                // Only a daemon looks for payments when its desk asks.
+                briefing.awaits_payments.take_if(|_| !self.is_daemon);
                 if patience_ms > 0 {
                     self.engine.desk.search_again();
                 }

@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::{broadcast, oneshot, watch};
+use tokio::sync::{Notify, broadcast, oneshot, watch};
 use veil_api::trading::Member;
 use veil_chain::FINALITY_DEPTH;
 use veil_desk::{CallId, Chain, Desk, Input, Output, Report};
@@ -42,6 +42,7 @@ pub(super) struct Engine {
     pub callers: BTreeMap<CallId, Caller>,
     pub news: broadcast::Sender<News>,
     pub reach: watch::Sender<Reach>,
+    pub wants_payments: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -153,6 +154,9 @@ impl Engine {
         }
         self.answer_urgent_calls();
         self.announce();
+        if self.desk.wants_payments() {
+            self.wants_payments.notify_one();
+        }
         Ok(())
     }
 

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
-use tokio::sync::{broadcast, mpsc, oneshot, watch};
+use tokio::sync::{Notify, broadcast, mpsc, oneshot, watch};
 use tokio::task::JoinSet;
 use tokio::time::sleep;
 use veil_api::trading::Traders;
@@ -48,6 +48,8 @@ pub(crate) struct Host {
     archive: Weak<Archive>,
     pub news: broadcast::Sender<News>,
     pub reach: watch::Receiver<Reach>,
+    /// A call lacks funds, and waits for [`Self::note_payments_read`].
+    pub wants_payments: Arc<Notify>,
     /// Why the desk has stopped by itself. The sender goes once its files are closed.
     pub fault: watch::Receiver<Option<String>>,
     pub(super) tasks: Mutex<JoinSet<()>>,
@@ -108,6 +110,11 @@ impl Host {
         }
     }
 
+    /// The wallet has caught up with all that happened before `time`.
+    pub fn note_payments_read(&self, time: Instant) {
+        self.send(Event::PaymentsRead(time));
+    }
+
     pub fn note_ledger(&self, answers: bool) {
         self.send(Event::LedgerAnswers(answers));
     }
@@ -165,6 +172,7 @@ impl Start {
             archive: Arc::downgrade(&engine.records.archive),
             news: engine.news.clone(),
             reach: engine.reach.subscribe(),
+            wants_payments: engine.wants_payments.clone(),
             fault: fault.subscribe(),
             tasks: Mutex::default(),
         }));
@@ -209,6 +217,7 @@ impl Start {
             routes,
             disk: Disk::default(),
             callers: Default::default(),
+            wants_payments: Arc::default(),
             news: broadcast::Sender::new(if self.role == Role::Daemon { NEWS_QUEUED } else { 1 }),
             reach: watch::Sender::new(Reach {
                 exchange: false,

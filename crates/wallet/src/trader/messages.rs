@@ -135,6 +135,8 @@ pub(super) enum Event {
     Guard(bool),
     WithdrawGuard,
     LedgerAnswers(bool),
+    /// The wallet has told the desk of every payment from before then.
+    PaymentsRead(Instant),
     Stop,
 }
 

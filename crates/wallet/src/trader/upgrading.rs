@@ -204,7 +204,7 @@ fn summary_of(order: &Order) -> Summary {
     Summary {
         id: order.id,
         request_id: None,
-        placed: None,
+        times: Default::default(),
         is_fill_or_kill: false,
         terms: Some((order.exchange, order.terms)),
         status: order.status,

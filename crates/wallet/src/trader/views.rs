@@ -16,6 +16,8 @@ pub struct Order {
     pub request_id: Option<String>,
     /// When it was placed. An order from before the fifth rules has no time.
     pub unix_ms: Option<u64>,
+    /// When its time is up, if that is known. Its signature lasts a few blocks longer.
+    pub expires_unix_ms: Option<u64>,
     pub exchange: ExchangeId,
     /// A quote has the price at which it stands, and a size that includes what it has traded.
     pub terms: LimitOrder,
@@ -133,7 +135,8 @@ impl Order {
         Some(Self {
             id: summary.id,
             request_id: summary.request_id.clone().filter(|id| !is_made_up(id)),
-            unix_ms: summary.placed.map(Time::millis),
+            unix_ms: summary.times.placed.map(Time::millis),
+            expires_unix_ms: summary.times.deadline.map(Time::millis),
             exchange,
             terms,
             at_market: summary.is_at_market,

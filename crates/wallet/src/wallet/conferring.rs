@@ -32,6 +32,8 @@ impl Wallet {
         let exiting = view.notes().filter(|note| self.is_exiting(view, note));
         self.conference.exiting = exiting.map(OwnedNote::nullifier).collect();
         self.conference.operators_clock = view.now();
+        let has_open_invoice = self.open_invoices(view).next().is_some();
+        self.conference.awaits_payments = Some(has_open_invoice);
         self.conference.is_frozen = view.ledger.finalized.frozen && !view.is_behind;
         // An earlier release's fills must have their numbers before the desk finds any.
         if self.state.remains.is_some() {
@@ -79,7 +81,14 @@ impl Wallet {
 
     /// Frees the notes that the running command has borrowed, but for those that it keeps.
     pub(super) async fn give_back(&mut self) {
-        if self.loans.close() && !self.vault.is_released() && self.state.remains.is_none() {
+        if self.loans.close() {
+            self.keep_desk_posted().await;
+        }
+    }
+
+    /// Tells the desk now what the owner's next order may depend on.
+    pub(super) async fn keep_desk_posted(&mut self) {
+        if !self.vault.is_released() && self.state.remains.is_none() {
             // If this fails, any later briefing does the same.
             let _ = self.brief_desk(Duration::ZERO).await;
         }
@@ -195,6 +204,7 @@ impl Wallet {
         Briefing {
             sightings: Vec::new(),
             is_frozen: false,
+            awaits_payments: self.conference.awaits_payments,
             borrowed: self.loans.notes().to_vec(),
             kept: offered.chain(self.reserved_notes()).chain(exiting).collect(),
             spared: self.state.exposures.offered_elsewhere().collect(),

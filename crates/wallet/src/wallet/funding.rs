@@ -128,13 +128,17 @@ impl Wallet {
         }
         let queued: Vec<_> = view.notes().filter(|note| view.is_queued(note)).cloned().collect();
         if queued.is_empty() {
+            self.keep_desk_posted().await;
             return Ok(());
         }
         if self.connection.gateway().is_err() {
             self.running.iter_mut().for_each(|running| running.is_usable = false);
             return Ok(());
         }
-        self.wait_for(Goal::TakenIn(queued)).await
+        self.wait_for(Goal::TakenIn(queued.clone())).await?;
+        self.state.sightings.extend(queued.iter().map(super::conferring::deposited));
+        self.keep_desk_posted().await;
+        Ok(())
     }
 }
 

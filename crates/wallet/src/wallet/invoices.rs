@@ -56,6 +56,8 @@ impl Wallet {
             .invoices
             .retain(|old| old.nullifier != invoice.nullifier && unpaid.has(&old.nullifier));
         self.state.invoices.push(invoice.clone());
+        self.conference.awaits_payments = Some(true);
+        self.keep_desk_posted().await;
         Ok(invoice)
     }
 

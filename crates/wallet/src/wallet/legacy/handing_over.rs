@@ -261,6 +261,7 @@ impl From<Order> for trader::Order {
         Self {
             request_id: None,
             unix_ms: None,
+            expires_unix_ms: None,
             is_fill_or_kill: false,
             fees: 0,
             id,

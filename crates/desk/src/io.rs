@@ -137,7 +137,10 @@ pub enum Output {
     ToAllMembers(ExchangeId, ToExchange),
     ToGateway(GatewayRequest),
     /// Sends a move to a gateway. Moves must go in this order.
-    Submit(Box<Action>),
+    Submit {
+        action: Box<Action>,
+        is_repeat: bool,
+    },
     /// Asks a gateway what has spent each nullifier.
     LookUp(u64, Vec<Nullifier>),
     /// Appends a record, which is later read whole or not at all.

@@ -85,7 +85,7 @@ pub enum Fact {
     Targets(Vec<OrderId>),
     /// The base units that a permit has used.
     Volume(u128),
-    /// `None` once its order has ended.
+    /// `None` once its order has ended with no fill.
     Charge(Option<Charge>),
     Run(Run),
     /// [`Self::Quoting`] for quotes that have traded, with the fills that each had had by then.

@@ -63,6 +63,12 @@ impl Desk {
         let tag = request_tag(&self.seed, &call.request_id, &call.wish.terms());
         let places = matches!(call.wish, Wish::Place(_) | Wish::Replace { .. });
         self.pending(call.id).places = places;
+        if matches!(
+            call.wish,
+            Wish::Cancel { is_hard: true, .. } | Wish::Sweep { is_hard: true, .. }
+        ) {
+            self.reopen_if_undone(id, tag);
+        }
         let earlier = self.journal.get(Subject::Call(id));
         if let Some(Fact::Call { request_tag, outcome }) = earlier {
             self.pending(call.id).is_repeat = request_tag == tag;

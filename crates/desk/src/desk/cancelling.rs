@@ -192,6 +192,25 @@ impl Desk {
         }
     }
 
+    /// Drops the outcome of a hard cancel if a note that it spent has come back, so that it runs again.
+    pub(super) fn reopen_if_undone(&mut self, request: OrderId, tag: u32) {
+        let Some(Fact::Moves(moves)) = self.journal.get(Subject::Moves(request)) else { return };
+        let legs = moves.iter().flat_map(|receipt| receipt.promise.legs.iter());
+        let spent = BTreeSet::from_iter(legs.map(|leg| leg.nullifier));
+        if let Some(Fact::Call { request_tag, outcome }) = self.journal.get(Subject::Call(request))
+            && request_tag == tag
+            && self.notes.iter().any(|kept| spent.contains(&kept.held.nullifier()))
+        {
+            let listed = match outcome {
+                Outcome::Done(Effect::Swept { orders, .. }) => orders,
+                _ => Vec::new(),
+            };
+            let listed = listed.iter().map(|order| order.id).collect();
+            self.journal.put(Subject::Call(request), Fact::Targets(listed));
+            self.journal.put(swept_memo(request), Fact::Targets(Vec::new()));
+        }
+    }
+
     /// The notes on which a signature of this ended order is still good.
     pub(super) fn notes_signed_for(&self, id: OrderId) -> Vec<Key> {
         let Some(past) = self.journal.past(id) else { return Vec::new() };

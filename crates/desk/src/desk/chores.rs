@@ -103,9 +103,10 @@ impl Desk {
 
     pub(super) fn send_chores(&mut self) {
         for chore in self.chores.values_mut() {
-            if chore.pace.take(self.now, RESEND_GAP).is_some() {
+            if let Some(tries) = chore.pace.take(self.now, RESEND_GAP) {
                 let actions = chore.moves.iter().map(|(_, action)| Box::new(action.clone()));
-                self.outputs.extend(actions.map(Output::Submit));
+                self.outputs
+                    .extend(actions.map(|action| Output::Submit { action, is_repeat: tries > 0 }));
             }
         }
     }

@@ -3,10 +3,10 @@
 //! A meter counts what a permit's ended orders have traded, and all that its open ones can. An order
 //! is sent only once its charge has been synced, so no crash lets a permit trade more than its volume.
 
-use veil_market::LimitOrder;
+use veil_market::{LimitOrder, OrderId};
 
 use super::state::Desk;
-use crate::call::CallId;
+use crate::call::{CallId, Summary};
 use crate::order::{Awaits, Caller, Order};
 use crate::permit::{Charge, Forbidden, Meter};
 use crate::record::{Fact, Subject};
@@ -98,11 +98,27 @@ impl Desk {
 
     /// Gives back what an order that has ended did not trade.
     pub(super) fn refund(&mut self, order: &Order) {
-        let Some(Charge { meter, size, .. }) = self.charge_of(order) else { return };
-        let unused = size.saturating_sub(order.traded.filled(order.wanted.order.side));
+        if let Some(charge) = self.charge_of(order) {
+            self.charge_only(order.id, charge, order.traded.filled(order.wanted.order.side));
+        }
+    }
+
+    /// The same once a fill of an order in the history has been taken back.
+    pub(super) fn refund_voided(&mut self, order: &Summary) {
+        if let Some(Fact::Charge(Some(charge))) = self.journal.get(Subject::Charge(order.id))
+            && let Some((_, terms)) = order.terms
+        {
+            self.charge_only(order.id, charge, order.traded.filled(terms.side));
+        }
+    }
+
+    fn charge_only(&mut self, order: OrderId, charge: Charge, filled: u64) {
+        let Charge { meter, size, .. } = charge;
+        let unused = size.saturating_sub(filled);
         let used = self.volume_used(meter).saturating_sub(unused.into());
         self.journal.put(Subject::Volume(meter), Fact::Volume(used));
-        self.journal.put(Subject::Charge(order.id), Fact::Charge(None));
+        let left = (filled > 0).then_some(Charge { size: size - unused, ..charge });
+        self.journal.put(Subject::Charge(order), Fact::Charge(left));
     }
 
     fn set_charge(&mut self, order: &mut Order, size: u64) {

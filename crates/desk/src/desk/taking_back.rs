@@ -75,6 +75,7 @@ impl Desk {
         } else if let Some(mut past) = self.journal.past(tag.id()) {
             self.journal.turn_to_run(tag, &mut past.run, salt);
             past.take_back(fill);
+            self.refund_voided(&past.summary);
             self.journal.report(Report::Order(Box::new(past.summary.clone()), fill.quote.clone()));
             self.journal.put(Subject::Order(past.summary.id), Fact::Order(past));
         }

@@ -268,7 +268,7 @@ impl Session {
                 }
             }
             Output::ToGateway(request) => self.errands.ask_log(request),
-            Output::Submit(action) => self.errands.submit(*action),
+            Output::Submit { action, .. } => self.errands.submit(*action),
             Output::LookUp(number, nullifiers) => self.errands.look_up(number, nullifiers),
             Output::Append(record) => self.file(*record),
             Output::Checkpoint(_) => {}

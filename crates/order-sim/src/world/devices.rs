@@ -307,7 +307,7 @@ impl World {
                 }
             }
             Output::ToGateway(signed) => self.send(device, Happening::Request(signed)),
-            Output::Submit(action) => {
+            Output::Submit { action, .. } => {
                 self.note_action(device, &action);
                 self.send(device, Happening::Submit(device, action));
             }

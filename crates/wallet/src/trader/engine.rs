@@ -224,7 +224,7 @@ impl Engine {
                 self.exchanges.send_to_all(exchange, &message)
             }
             Output::ToGateway(request) => self.gateways.request(request),
-            Output::Submit(action) => self.gateways.submit(*action),
+            Output::Submit { action, is_repeat } => self.gateways.submit(*action, is_repeat),
             Output::LookUp(number, nullifiers) => self.gateways.look_up(number, nullifiers),
             Output::Append(record) => self.records.append(record),
             Output::Checkpoint(record) => self.records.checkpoint(record),

@@ -87,7 +87,7 @@ impl Gateways {
         });
     }
 
-    pub fn submit(&self, action: Action) {
+    pub fn submit(&self, action: Action, is_repeat: bool) {
         let connection = self.connection.borrow();
         let Ok(gateway) = connection.gateway() else { return };
         let rules = connection.rollup().charter().rules_at(connection.rollup().final_height());
@@ -95,7 +95,9 @@ impl Gateways {
             return;
         };
         let _entered = self.runtime.enter();
-        let answer = gateway.resubmit(&Submission::from(action));
+        let action = Submission::from(action);
+        // Rebuilt sequencers refuse every repeat that could be from before the rebuild.
+        let answer = if is_repeat { gateway.resubmit(&action) } else { gateway.submit(&action) };
         let deadline = Instant::now() + PATIENCE;
         let _ = self.moves.send(Move { posted: *checked.posted(), answer, deadline });
     }

@@ -1,8 +1,10 @@
 //! Orders, quotes and fills, as their owner sees them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_desk::{Fill, Status, Summary};
-use veil_market::{Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side, Time};
+use veil_desk::{Fill, QUOTE_LIFETIME_MAX, Status, Summary};
+use veil_market::{
+    Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side, TICKET_LIFETIME, Time,
+};
 use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::claims::is_made_up;
@@ -26,6 +28,8 @@ pub struct Order {
     pub is_fill_or_kill: bool,
     /// The worst price that a quote has signed. Other orders have none.
     pub quote_limit: Option<Rate>,
+    /// Another device knows a mandate only while it has longer to live than a named quote can.
+    pub is_mandate: bool,
     /// The price that it waits for, off the book.
     pub stop: Option<Rate>,
     pub status: Status,
@@ -132,6 +136,8 @@ impl Order {
         let (filled, value) = terms.side.give_and_get(traded.gave.amount, traded.got.amount);
         // A quote that has traded its amount keeps its row, so that it can be set again with no move.
         let is_sold_out = summary.quote_limit.is_some() && filled >= terms.size;
+        let now = Time(0) + std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let is_lasting = summary.times.deadline > Some(now + QUOTE_LIFETIME_MAX + TICKET_LIFETIME);
         Some(Self {
             id: summary.id,
             request_id: summary.request_id.clone().filter(|id| !is_made_up(id)),
@@ -142,6 +148,8 @@ impl Order {
             at_market: summary.is_at_market,
             is_fill_or_kill: summary.is_fill_or_kill,
             quote_limit: summary.quote_limit,
+            is_mandate: summary.quote_limit.is_some()
+                && (summary.request_id.is_some() || is_lasting),
             stop: summary.stop,
             status: if is_sold_out { Status::Ended(Some(Cause::Filled)) } else { summary.status },
             filled,

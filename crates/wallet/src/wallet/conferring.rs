@@ -161,10 +161,15 @@ impl Wallet {
             if sightings.len() == self.state.sightings.len() { sightings.len() } else { 0 };
         let mut has_searched = false;
         loop {
-            let is_frozen = self.conference.is_frozen && told == self.state.sightings.len();
+            let is_last = told == self.state.sightings.len();
+            let is_frozen = self.conference.is_frozen && is_last;
+            let awaits_payments = self.conference.awaits_payments.filter(|_| is_last);
             let holdings = self
                 .trader
-                .confer(Briefing { sightings, is_frozen, ..self.briefing() }, patience)
+                .confer(
+                    Briefing { sightings, is_frozen, awaits_payments, ..self.briefing() },
+                    patience,
+                )
                 .await?;
             has_searched |= holdings.has_searched;
             self.state.sightings.drain(..told);
@@ -204,7 +209,7 @@ impl Wallet {
         Briefing {
             sightings: Vec::new(),
             is_frozen: false,
-            awaits_payments: self.conference.awaits_payments,
+            awaits_payments: None,
             borrowed: self.loans.notes().to_vec(),
             kept: offered.chain(self.reserved_notes()).chain(exiting).collect(),
             spared: self.state.exposures.offered_elsewhere().collect(),

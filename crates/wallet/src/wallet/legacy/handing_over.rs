@@ -270,6 +270,7 @@ impl From<Order> for trader::Order {
             terms,
             at_market,
             quote_limit: None,
+            is_mandate: false,
             stop: None,
             status: trader::Status::Ended(cause),
             filled,

@@ -63,3 +63,21 @@ fn an_order_that_waits_for_funds_at_a_lost_exchange_holds_up_no_other() {
     done(&world.wait(large).outcome);
     world.settle();
 }
+
+#[test]
+fn crowds_of_takers_share_a_wallets_fees() {
+    let (mut world, maker, probe) = scene();
+    place(&mut world, maker, "ask", limit(Sell, 100, 2000));
+    let fee = place(&mut world, probe, "probe", immediate(Buy, 1, 2000)).traded.fees;
+    let bot = world.trader(&[(FEE, 6000 * fee), (USDC, 90_000 * UNIT)]);
+    world.run(ms(500));
+    for (batch, order) in [limit(Buy, 1, 2000), immediate(Buy, 1, 2000)].into_iter().enumerate() {
+        let wish = veil_desk::Wish::Place(veil_desk::Placement { size: UNIT / 200, ..order });
+        let before = world.moves();
+        let calls = (0..256).map(|call| world.call(bot, &format!("{batch}/{call}"), wish.clone()));
+        for call in Vec::from_iter(calls) {
+            assert_eq!(done(&world.wait(call).outcome).status, FILLED);
+        }
+        assert!(world.moves() - before < 384, "{} moves", world.moves() - before);
+    }
+}

@@ -1,6 +1,6 @@
 # A signature that covers its note's balances
 
-[Rule L16](../docs/spec/protocol.md#legs) is the whole of the sixth rules. One language model designed and built it, and no other has reviewed it yet.
+[Rule L16](../docs/spec/protocol.md#legs) and [a pinned fill's mask](bugs/refilled_step_shows_amounts.md) are the whole of the sixth rules. One language model designed and built it, and no other has reviewed it yet.
 
 ## The problem
 
@@ -57,4 +57,3 @@ A wallet of 0.5.0 cannot use a chain that has the sixth rules.
 - What was signed before the upgrade stays exposed until its note is final. So does what a wallet signs before it has heard of the upgrade from the ledger.
 - On a chain without the sixth rules, an order or an offer can still exceed its size at its own price. An exact split before each would prevent that, at a fee for every requote after a fill. It was not built.
 - A cancelled order is still signed, and a dishonest operator can fill it within its size.
-- A step that is filled twice still [uses its pad twice](../docs/spec/standing-orders.md#limits).

@@ -5,7 +5,7 @@ from dataclasses import asdict, dataclass
 import protocol
 import schnorr
 from encoding import elements_from, hashed, item_list, number, packed, stream, tagged, uint
-from poseidon2 import Elements, compress
+from poseidon2 import Elements, P, compress
 from protocol import Fill, Note, Owner, Slot, Terms, amount, limbs
 
 Json = dict[str, object]
@@ -148,8 +148,10 @@ class Story:
         secret = compress([*pad, 1, *lock])[:5]
         head = self.keys.key + ADDITION + packed([*self.line.trail, step, *run, *secret])
         note_id = compress([*lock, *secret, *run, 2**28])
+        spent, made = commitment(self.note.id, self.note.slots), commitment(note_id, slots)
+        both = [(a + b) % P for a, b in zip(spent, made, strict=True)]
         self.note = Spendable(step, self.line.posted_key(step), note_id, head, slots)
-        return compress([*pad, 0, *lock])
+        return compress([*pad, 0, *(both if self.pins else lock)])
 
     def leave(self, terms: Terms, fill: Fill, salt: bytes) -> Json:
         """Rule O7."""

@@ -57,11 +57,11 @@ impl Trade {
 
     fn fills_on(&self, steps: &[LegSteps; 2]) -> [OrderFill; 2] {
         [0, 1].map(|side| {
-            let TradeLeg { trader, id, change, after, ref signed, .. } = self.legs[side];
+            let TradeLeg { trader, id, change, before, after, ref signed, .. } = self.legs[side];
             let leg = signed.order.posted_leg(
                 steps[side].each_ref(),
                 &change,
-                after.note,
+                [before.note, after.note],
                 self.time.millis(),
             );
             OrderFill { trader, id, leg, after, time: self.time }

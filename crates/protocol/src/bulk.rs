@@ -2,7 +2,8 @@
 //! filled, and then done for one leg in each vector lane.
 
 use crate::field::compress_lanes;
-use crate::lanes::{Lanes, pack, put, unpack};
+use crate::lanes::{Lanes, compress_pairs, pack, put, unpack};
+use crate::run::MaskSource;
 use crate::schnorr;
 use crate::signature::all_signed;
 use crate::{
@@ -168,15 +169,21 @@ fn hash(legs: &[(&Leg, &FilledLeg)]) -> Vec<LegHashes> {
     let all_short = legs.iter().all(|(_, filled)| filled.posted.is_short());
     let digests = (!all_short).then(|| digests(orders(), &ids));
     let mut next_ids = compress_lanes(&pack(orders().map(|order| order.next.0)), &nullifiers);
-    let mut pads = [None; Lanes::WIDTH];
     let standing =
         orders().enumerate().filter_map(|(lane, order)| Some((lane, order.next_step()?)));
     let (lanes, wanted): (Vec<_>, Vec<_>) = standing.unzip();
-    for (lane, made) in lanes.into_iter().zip(RunSecrets::steps(&wanted)) {
-        put(&mut next_ids, lane, &made.id);
-        pads[lane] = Some(made.pad);
-    }
+    let made = RunSecrets::steps(&wanted);
+    lanes.iter().zip(&made).for_each(|(lane, made)| put(&mut next_ids, *lane, &made.id));
     let successors = fold(next_ids, legs.iter().map(|(_, filled)| filled.successor.blocks()));
+    let masks = compress_pairs(lanes.iter().enumerate().map(|(n, &lane)| {
+        wanted[n].0.mask_blocks(MaskSource {
+            is_pinned: legs[lane].0.signed.order.pin.is_some(),
+            successor_lock: made[n].lock,
+            commitments: [&inputs, &successors].map(|all| unpack(all, lane)),
+        })
+    }));
+    let mut pads = [None; Lanes::WIDTH];
+    lanes.iter().zip(&masks).for_each(|(lane, mask)| pads[*lane] = Some(Pad::of_mask(mask)));
     let of_lane = |lane| LegHashes {
         input: unpack(&inputs, lane),
         order: digests.as_ref().map_or(OrderDigest::ZERO, |it| unpack(it, lane).start()),

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::change::is_narrow;
 use crate::rules::ensure;
+use crate::run::MaskSource;
 use crate::{
     Balances, Breach, Change, Commitment, Elements, Fee, HEIGHT_LIMIT, KeyKind, Note,
     NoteSignature, Nullifier, Pad, PostedLeg, RulesVersion, SignedOrder, Terms, hidden_debug,
@@ -114,8 +115,13 @@ impl Leg {
         filled.posted.commitment = match order.next_step() {
             Some((run, step)) => {
                 let made = run.step(step);
-                filled.encrypt_under(&made.pad);
-                made.commitment(&filled.successor)
+                let successor = made.commitment(&filled.successor);
+                filled.encrypt_under(&run.fill_pad(MaskSource {
+                    is_pinned: order.pin.is_some(),
+                    successor_lock: made.lock,
+                    commitments: [self.note().commitment(), successor],
+                }));
+                successor
             }
             None => order.next.commit(&filled.nullifier, &filled.successor),
         };

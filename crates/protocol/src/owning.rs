@@ -2,8 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::run::MaskSource;
 use crate::{
-    Asset, Balances, ChainId, Change, Commitment, Elements, KeyKind, Line, Note, NoteHead,
+    Asset, Balances, ChainId, Change, Commitment, Elements, KeyKind, Line, Lock, Note, NoteHead,
     NoteKeys, Nullifier, Pad, PostedLeg, PublicKey, RulesVersion, Run, RunSecrets, Salt, Seed,
     SignedStandingOrder, SlotIndex, StandingOrder, Terms, TicketHash, Trail, hidden_debug,
 };
@@ -149,16 +150,11 @@ impl Seed {
         if leg.key != held.note.head.posted_key() {
             return None;
         }
-        let later_fill = held.run().and_then(|run| {
-            let clock_ms = run.clock_ms(held.note.head.step(), &leg.salt);
-            follow_run(held, leg, &run, SpentBy::LaterFill { clock_ms })
-        });
-        later_fill
-            .or_else(|| self.follow_first_fill(chain, held, leg))
+        self.follow_standing_order(chain, held, leg)
             .or_else(|| self.follow_plain_order(chain, &held.note.balances, leg))
     }
 
-    fn follow_first_fill(
+    fn follow_standing_order(
         &self,
         chain: &ChainId,
         held: &HeldNote,
@@ -166,18 +162,33 @@ impl Seed {
     ) -> Option<Followed> {
         let head = &held.note.head;
         let line = Line { owner: head.key.name()?, trail: self.trail(chain, &head.key) };
-        let pad = self.pad(chain, &leg.key, &leg.salt);
-        // A fill's pad does not depend on the run, so the change can be read first.
-        let unnamed = RunSecrets { line, run: Run(Elements::ZERO), pad };
-        let fill_pad = unnamed.step(head.step() + 1).pad;
-        let Change { give_slot, get_slot, get_asset, .. } =
-            Change::decrypt(KeyKind::Schnorr, &leg.ciphertext, &fill_pad)?;
-        let direction = Direction { give_slot, get_slot, get_asset };
-        let unpinned = self.run(chain, &leg.key, &leg.salt, &direction);
-        let spent_by = SpentBy::FirstFill(self.order_tag(chain, &leg.key, &leg.salt));
-        let runs = [self.pinned_run(chain, unpinned, held.note.commitment()), unpinned];
-        runs.into_iter()
-            .find_map(|run| follow_run(held, leg, &RunSecrets { run, ..unnamed }, spent_by))
+        let (pin, successor_lock) = (held.note.commitment(), Lock(line.lock(head.step() + 1)));
+        let change_under = |run: &RunSecrets, is_pinned| {
+            let source =
+                MaskSource { is_pinned, successor_lock, commitments: [pin, leg.commitment] };
+            Change::decrypt(KeyKind::Schnorr, &leg.ciphertext, &run.fill_pad(source))
+        };
+        let later_fill = |is_pinned| {
+            let run = held.run()?;
+            let spent_by = SpentBy::LaterFill { clock_ms: run.clock_ms(head.step(), &leg.salt) };
+            follow_run(held, leg, &run, change_under(&run, is_pinned)?, spent_by)
+        };
+        let first_fill = |is_pinned| {
+            // A fill's pad does not depend on the run, so the change can be read first.
+            let pad = self.pad(chain, &leg.key, &leg.salt);
+            let unnamed = RunSecrets { line, run: Run(Elements::ZERO), pad };
+            let change = change_under(&unnamed, is_pinned)?;
+            let Change { give_slot, get_slot, get_asset, .. } = change;
+            let direction = Direction { give_slot, get_slot, get_asset };
+            let run = self.run(chain, &leg.key, &leg.salt, &direction);
+            let run = if is_pinned { self.pinned_run(chain, run, pin) } else { run };
+            let spent_by = SpentBy::FirstFill(self.order_tag(chain, &leg.key, &leg.salt));
+            follow_run(held, leg, &RunSecrets { run, ..unnamed }, change, spent_by)
+        };
+        // A leg does not show whether its order has a pin.
+        [true, false]
+            .into_iter()
+            .find_map(|is_pinned| later_fill(is_pinned).or_else(|| first_fill(is_pinned)))
     }
 
     /// [`Self::follow`] for a plain order, which needs only what its note held `before`.
@@ -219,11 +230,11 @@ fn follow_run(
     held: &HeldNote,
     leg: &PostedLeg,
     run: &RunSecrets,
+    change: Change,
     spent_by: SpentBy,
 ) -> Option<Followed> {
-    let made = run.step(held.note.head.step() + 1);
-    let change = Change::decrypt(KeyKind::Schnorr, &leg.ciphertext, &made.pad)?;
     let balances = change.apply(&held.note.balances).ok()?;
+    let made = run.step(held.note.head.step() + 1);
     (made.commitment(&balances) == leg.commitment).then(|| {
         let note = Note { head: made.head, balances };
         let successor = HeldNote { keys: held.keys.clone(), note, run_pad: Some(run.pad) };

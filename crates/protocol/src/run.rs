@@ -17,6 +17,9 @@ use crate::{
 
 /// Rule O5. Only so many low bits of an element are close to uniform, as `p = 127 · 2^24 + 1`.
 pub const UNIFORM_BITS: u32 = 24;
+/// What follows the order's pad in the two hashes of rule O4.
+const MASK_TAG: Element = Element::ZERO;
+const SECRET_TAG: Element = Element::ONE;
 
 /// What gives every note of a run, whatever its fills are. It signs nothing.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -25,6 +28,15 @@ pub struct RunSecrets {
     pub run: Run,
     /// The order's own pad, from which each fill's follows.
     pub pad: Pad,
+}
+
+/// What a fill's mask is hashed from (rule O4).
+#[derive(Clone, Copy)]
+pub(crate) struct MaskSource {
+    pub is_pinned: bool,
+    pub successor_lock: Lock,
+    /// Those of the note that is spent, and of its successor.
+    pub commitments: [Commitment; 2],
 }
 
 /// A note without its balances, and the hashes of it that depend on no amount.
@@ -36,8 +48,6 @@ pub struct Step {
     pub nullifier: Nullifier,
     pub lock: Lock,
     pub id: Digest,
-    /// That of the fill that makes it, if it was worked out from a run.
-    pub(crate) pad: Pad,
 }
 
 hidden_debug!(RunSecrets, Step);
@@ -46,30 +56,39 @@ impl RunSecrets {
     /// The note that the run's fill makes at `step`.
     pub fn step(&self, step: u32) -> Step {
         let lock = self.line.lock(step);
-        let [mask, secret] = self.key_blocks().map(|key| compress(&key, &lock));
-        let head = self.head(step, &secret);
-        Step::on_line(head, lock, compress(&lock, &head.origin_block()), &mask)
+        let head = self.head(step, &compress(&self.key_block(SECRET_TAG), &lock));
+        Step::hashed(head, Lock(lock), compress(&lock, &head.origin_block()))
     }
 
     /// [`Self::step`] for each, with the hashes in vector lanes.
     pub fn steps(wanted: &[(Self, u32)]) -> Vec<Step> {
         let locks = compress_pairs(wanted.iter().map(|(run, step)| run.line.lock_blocks(*step)));
-        let [masks, secrets] = [0, 1].map(|tag| {
-            let keys = wanted.iter().map(|(run, _)| run.key_blocks()[tag]);
-            compress_pairs(keys.zip(&locks).map(|(key, lock)| [key, *lock]))
-        });
+        let keys = wanted.iter().map(|(run, _)| run.key_block(SECRET_TAG));
+        let secrets = compress_pairs(keys.zip(&locks).map(|(key, lock)| [key, *lock]));
         let heads =
             wanted.iter().zip(&secrets).map(|((run, step), secret)| run.head(*step, secret));
         let heads = Vec::from_iter(heads);
         let ids = compress_pairs(
             locks.iter().zip(&heads).map(|(lock, head)| [*lock, head.origin_block()]),
         );
-        (0..wanted.len()).map(|n| Step::on_line(heads[n], locks[n], ids[n], &masks[n])).collect()
+        (0..wanted.len()).map(|n| Step::hashed(heads[n], Lock(locks[n]), ids[n])).collect()
     }
 
-    /// Rule O4: the blocks that give a fill's mask and its successor's secret, with that one's lock.
-    pub fn key_blocks(&self) -> [Digest; 2] {
-        [Element::ZERO, Element::ONE].map(|tag| block_from(self.pad.0.0.into_iter().chain([tag])))
+    /// Rules O4 and O5.
+    pub(crate) fn fill_pad(&self, source: MaskSource) -> Pad {
+        let [key, block] = self.mask_blocks(source);
+        Pad::of_mask(&compress(&key, &block))
+    }
+
+    /// A step can be filled again after a restore, and only the commitments tell the two fills apart.
+    pub(crate) fn mask_blocks(&self, source: MaskSource) -> [Digest; 2] {
+        let MaskSource { is_pinned, successor_lock, commitments: [spent, made] } = source;
+        let both = Elements(from_fn(|i| spent.0[i] + made.0[i]));
+        [self.key_block(MASK_TAG), if is_pinned { both } else { successor_lock.0 }]
+    }
+
+    fn key_block(&self, tag: Element) -> Digest {
+        block_from(self.pad.0.0.into_iter().chain([tag]))
     }
 
     /// Rule O9: the salt of a fill that continues the run on the note of `step`.
@@ -117,13 +136,7 @@ impl Step {
     fn hashed(head: NoteHead, lock: Lock, id: Digest) -> Self {
         let posted_key = if head.place().is_some() { posted_key_of(&lock.0) } else { head.key };
         let nullifier = Nullifier::of_key(&posted_key);
-        Self { head, posted_key, nullifier, lock, id, pad: Pad(Elements::ZERO) }
-    }
-
-    fn on_line(head: NoteHead, lock: Digest, id: Digest, mask: &Digest) -> Self {
-        let posted_key = posted_key_of(&lock);
-        let nullifier = Nullifier::of_key(&posted_key);
-        Self { head, posted_key, nullifier, lock: Lock(lock), id, pad: Pad::of_mask(mask) }
+        Self { head, posted_key, nullifier, lock, id }
     }
 
     pub fn commitment(&self, balances: &Balances) -> Commitment {

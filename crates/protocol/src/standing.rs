@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::encoding::{read_with_addition, write_with_addition};
 use crate::rules::ensure;
+use crate::run::MaskSource;
 use crate::{
     Balances, Breach, ChainId, Change, Commitment, Course, Digest, HEIGHT_LIMIT, KeyKind, Leg,
     Line, NoteHead, NoteSignature, Order, Pad, PostedLeg, RulesVersion, Run, RunSecrets, Salt,
@@ -88,18 +89,19 @@ impl StandingOrder {
         if step == self.first_step() { self.salt } else { self.secrets().salt(step, clock_ms) }
     }
 
-    /// What its fill posts, given the steps that it spends and makes, and the commitment of the
-    /// second. It takes no Poseidon2 hash.
+    /// What its fill posts, given the steps that it spends and makes, and their commitments.
     pub fn posted_leg(
         &self,
         [spent, made]: [&Step; 2],
         change: &Change,
-        commitment: Commitment,
+        commitments: [Commitment; 2],
         clock_ms: u64,
     ) -> PostedLeg {
         let salt = self.salt_at(spent.head.step(), clock_ms);
-        let ciphertext = change.encrypt(KeyKind::Schnorr, &made.pad);
-        PostedLeg::short(spent.posted_key, salt, commitment, ciphertext)
+        let source =
+            MaskSource { is_pinned: self.pin.is_some(), successor_lock: made.lock, commitments };
+        let ciphertext = change.encrypt(KeyKind::Schnorr, &self.secrets().fill_pad(source));
+        PostedLeg::short(spent.posted_key, salt, commitments[1], ciphertext)
     }
 
     /// The order of its first fill, which is what its key signs.

@@ -91,21 +91,26 @@ impl<V: Copy> Line<V> {
         Chain { root: node, first, blocks: vec![second] }
     }
 
-    /// The hash that a standing fill's pad is cut from, if its order has `pad`.
-    pub fn pad_chain<E: Expression<V>>(&self, row: V, pad: [V; 7]) -> Chain<E> {
-        self.keyed(Node::root(FILL_PAD_LEVEL, E::from(row), self.pad.hash()), pad, PAD_TAG)
+    /// The hash of `source` that a standing fill's pad is cut from, if its order has `pad`.
+    pub fn pad_chain<E: Expression<V>>(&self, row: V, pad: [V; 7], source: [E; 8]) -> Chain<E> {
+        keyed(Node::root(FILL_PAD_LEVEL, E::from(row), self.pad.hash()), pad, PAD_TAG, source)
     }
 
     /// The hash that starts with its successor's secret.
     pub fn secret_chain<E: Expression<V>>(&self, row: V, pad: [V; 7]) -> Chain<E> {
         let root = Node::root(FILL_SECRET_LEVEL, E::from(row), self.successor_secret.map(E::from));
-        self.keyed(root, pad, SECRET_TAG)
+        keyed(root, pad, SECRET_TAG, self.successor_lock.map(E::from))
     }
+}
 
-    fn keyed<E: Expression<V>>(&self, root: Node<E>, pad: [V; 7], tag: u8) -> Chain<E> {
-        let first = block(pad.map(E::from).into_iter().chain([E::from_u8(tag)]));
-        Chain { root, first, blocks: vec![self.successor_lock.map(E::from)] }
-    }
+fn keyed<V: Copy, E: Expression<V>>(
+    root: Node<E>,
+    pad: [V; 7],
+    tag: u8,
+    source: [E; 8],
+) -> Chain<E> {
+    let first = block(pad.map(E::from).into_iter().chain([E::from_u8(tag)]));
+    Chain { root, first, blocks: vec![source] }
 }
 
 /// `elements`, and then zeros.

@@ -98,3 +98,23 @@ fn o8_an_order_that_is_signed_again_for_other_balances_does_not_revive_the_first
     assert_eq!(selling(&first, 50), Some(Breach::Unsigned));
     assert_eq!([selling(&again, 1), selling(&again, 2)], [None, Some(Breach::Overfilled)]);
 }
+
+/// Both histories end in the same note, so the successor alone would not tell their last fills apart.
+#[test]
+fn o4_a_step_that_is_filled_again_with_other_amounts_has_another_pad() {
+    let pads = [[30, 70], [45, 55]].map(|sales| {
+        let mut owner = Trader::new(1, KeyKind::Schnorr);
+        let (order, balances) =
+            (owner.order(owner.selling(GOLD, 100), 1), owner.held.note.balances);
+        let order =
+            owner.sign(owner.seed.pinned(&rules().chain, order, RulesVersion::Sixth, balances));
+        sales.map(|sold| {
+            let leg = swap(owner.leg(&order), sold).check(&sixth()).unwrap().posted().legs()[0];
+            let followed = owner.seed.follow(&rules().chain, &owner.held, &leg).unwrap();
+            owner.held = followed.successor;
+            let plain = followed.change.encrypt(KeyKind::Schnorr, &Pad(Elements::ZERO));
+            leg.ciphertext.words()[0].wrapping_sub(plain.words()[0]) % (1 << CIPHERTEXT_BITS[0])
+        })
+    });
+    assert!(pads[0][0] != pads[1][0] && pads[0][1] != pads[1][1], "{pads:?}");
+}

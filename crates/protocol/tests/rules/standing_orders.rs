@@ -376,8 +376,10 @@ fn vector_lanes_give_the_steps_and_the_posted_legs_that_scalar_code_does() {
         let (change, after) = order.terms.fill(&balances, fill).unwrap();
         let made = order.step(step + 1);
         let commitments = Step::commitments(&[(spent.id, balances), (made.id, after)]);
-        expected
-            .push((commitments[0], order.posted_leg([&spent, &made], &change, commitments[1], 99)));
+        expected.push((
+            commitments[0],
+            order.posted_leg([&spent, &made], &change, [commitments[0], commitments[1]], 99),
+        ));
         actions.push(swap(signed.leg(step, balances, 99), 3));
     }
     let checked = Action::check_all(actions.clone(), &fifth());

@@ -57,6 +57,7 @@ objections! {
         bent(first_fill(), Some(SECRET), |_, line| line.successor_secret[4] += F::ONE);
     o5_rejects_a_pad_that_the_owner_cannot_find: ["O5 hash"] =>
         bent(first_fill(), Some(PAD), |_, line| line.pad = FillPad::of([66; 8]));
+    o4_rejects_a_pinned_fill_under_the_mask_of_its_step: ["O5 hash"] => under_the_steps_mask();
     o5_rejects_a_pad_with_a_borrowed_bit: ["O5 ranges"] => respelled(0, 1, 1);
     o5_rejects_an_element_spelled_as_itself_plus_the_modulus: ["O5 one spelling"] => past_the_modulus();
     o5_rejects_the_orders_own_pad: ["L12 ciphertext"] => under_the_orders_pad();
@@ -225,6 +226,18 @@ fn to_the_operator(scene: Scene, unproven: Option<usize>) -> Forgery {
             row.hash_from_successor_lock(line);
         }
     })
+}
+
+/// The hash table proves the mask that an order with no pin would have.
+fn under_the_steps_mask() -> Forgery {
+    let mut opening = None;
+    let mut forgery = bent(later_fill().pinned(), Some(PAD), |row, line| {
+        let mask = line.pad_chain::<F>(row.role.row, row.pad, line.successor_lock);
+        line.pad = FillPad::of(Elements(mask.digest()).words());
+        opening = mask.openings().next();
+    });
+    forgery.assignment.openings.insert(HASHES_PER_LEG + PAD, opening.unwrap());
+    forgery
 }
 
 fn with_salt_flipped(mut forgery: Forgery, bit: u32) -> Forgery {

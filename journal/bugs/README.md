@@ -371,6 +371,7 @@ These are in the order of their files' names.
 - [Copying an exchange's members one at a time ended every order](one_at_a_time_copies_end_orders.md)
 - [One order that cannot be funded holds up the others](one_call_blocks_others.md)
 - [One member on a copy ended every order](one_copy_ends_orders.md)
+- [Only the gateways that had seen lost blocks stopped](one_gateway_proves_lost_blocks.md)
 - [One trader can fill an exchange's share of the order table](one_trader_fills_table.md)
 - [`replace` says that an open order has ended](open_order_called_ended.md)
 - [An order was reported as open, and then ended while it waited to enter](open_order_dies_in_line.md)
@@ -426,6 +427,7 @@ These are in the order of their files' names.
 - [Prices of tokens with 18 decimals were wrong](price_overflow.md)
 - [`history` in a pager stopped the wallet's daemon](printing_holds_wallet.md)
 - [One stolen prover could freeze the chain, and a restart brought a hang back into the pace](prover_overstates_time.md)
+- [A prover that was starved from its start did not count as short of cores](prover_starved_from_start.md)
 - [A prover that held over 16,384 proofs was never heard again](prover_with_too_many_proofs.md)
 - [Provers never learned of a revocation](provers_miss_revocations.md)
 - [An order that another device put back stayed `cancelled` after it filled](put_back_order_shown_cancelled.md)

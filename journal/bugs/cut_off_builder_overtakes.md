@@ -33,4 +33,4 @@ The tests are `tests/repro/new_builder_overtakes.py`, `a_new_builder_posts_alone
 
 A list of builders beside the genesis file was not chosen, as a backup of a whole machine takes that back too.
 
-**What remains.** A builder takes up to 3 s to notice sequencers that fall silent, so a restore must not be quicker than that. Chains that lack the fourth rules have no empty batch, and so [wait for their upgrade](old_rules_ignore_lost_receipt.md).
+**What remains.** The first of those two rules had gaps, and [was replaced](stranded_builder_posts_again.md). Chains that lack the fourth rules have no empty batch, and so [wait for their upgrade](old_rules_ignore_lost_receipt.md).

@@ -5,10 +5,10 @@ A model that did not write the code saw it once on real processes. With 45% of t
 **Cause.** A sequencer counted a gateway as long as its stream was open, and TCP keeps such a stream open for minutes.
 
 **Fix.** Five times a second, every sequencer asks the kernel whether each gateway's connection is stalled: it waits to resend after a timeout, or no data has come for 1.2 s. One that was for a quarter of the last 13 s does not count.
-A leader with no gateway that counts hands over, as before.
+A leader hands over if no gateway counts, or if most of them do not. The first fix let one sound link keep it in place.
 
-**Test.** `tests/repro/leader_loses_packets_to_gateways.py`.
+**Test.** `tests/repro/leader_loses_packets_to_gateways.py` and `one_gateway_keeps_leader.py`.
 
-**Cost.** One system call for each gateway every 200 ms. One gateway with a sound link keeps the leader in place, though others suffer. `tests/repro/one_gateway_keeps_leader.py` shows that, and is expected to fail.
+**Cost.** One system call for each gateway every 200 ms. A leader stays if at least half of its gateways have sound links.
 
 **What failed.** The kernel's timeouts alone missed packets that were lost on their way to the leader. Timing round trips was dropped, as a busy or slow link looks the same, and would pass the lead round.

@@ -15,4 +15,4 @@ The entry follows the rest of the memo, so 0.5.0 still reads that.
 
 **Cost.** An idle log grows too. So a restore of all sequencers without a reboot ends the orders and stops trades for a few blocks, even if it loses nothing of value.
 
-**What remains.** Only the leader's own memo counts, so nothing is noticed if its machine has rebooted, or if it had applied none of the lost entries.
+At first only the leader's own memo counted. [A later fix](second_restart_forgets_restore.md) made any member's enough.

@@ -1,4 +1,4 @@
-"""One trader rests orders worth about 1 USDC each until its exchange's share of the table is full. Another trader must still be able to rest an order.
+"""One trader rests orders worth about 1 USDC each until it is refused or its exchange's share of the table is full. Another trader must still be able to rest an order.
 
 The cluster has 64 exchanges, so that a share is 32,768 rows and not two million. The control places 2,048 orders."""
 
@@ -20,7 +20,8 @@ def scenario():
             "post_only": True,
         }
         placed, began, answers = 0, time.monotonic(), Counter()
-        while placed < ORDERS and time.monotonic() < began + 225:
+        is_refused = lambda: any("as many open orders" in it for it in answers)
+        while placed < ORDERS and not is_refused() and time.monotonic() < began + 225:
             count = min(256, ORDERS - placed)
             calls = [{"place": terms | {"request_id": uuid.uuid4().hex}} for _ in range(count)]
             results = greedy.call("POST", "/batch", {"calls": calls})["results"]
@@ -28,7 +29,7 @@ def scenario():
             answers.update(str(it.get("failure"))[:150] for it in results if it["status"] != 200)
             time.sleep(0.05 if results[-1]["status"] == 200 else 1.5)
         print(f"{placed} orders in {time.monotonic() - began:.0f} s", answers.most_common(2))
-        if placed < ORDERS:
+        if placed < ORDERS and not is_refused():
             raise Broken("not all orders were placed")
         answer = other.post("/orders", False, **terms | {"amount": "1", "price": "2000"})
         check(

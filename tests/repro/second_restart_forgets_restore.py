@@ -1,4 +1,4 @@
-"""An order is cancelled, and all sequencers then go back to an earlier backup with no reboot, while the ledger is stopped. They start, and are restarted once more before the ledger is back. `orders resume` must not let the cancelled order trade.
+"""An order is cancelled, and all sequencers then go back to an earlier backup with no reboot, while the ledger is stopped. They start, and are restarted again before the ledger is back. `orders resume` must not let the cancelled order trade.
 
 The control leaves out the second restart."""
 
@@ -21,12 +21,13 @@ def scenario():
         for name in group:
             c.restore(name)
         c.start(*group)
-        leads = lambda name: "\nveil_replica_leader 1" in c.http(name, "/metrics")[1]
-        until(lambda: any(map(leads, group)), "a leader")
-        time.sleep(1)
-        if not CONTROL:
+        c.ready(*group)
+        # Only a later term than the lost one hides the gap. Each of the three backups may have cost a
+        # term, and each start is an election.
+        for _ in range(0 if CONTROL else 5):
             c.stop(*group)
             c.start(*group)
+            c.ready(*group)
         c.start("ledger-0")
         c.trading()
         say("noticed:", [c.log(name).count("they are old copies") for name in group])

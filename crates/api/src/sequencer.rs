@@ -32,6 +32,8 @@ pub type Stub = proto::sequencer_client::SequencerClient<Channel>;
 pub const EPOCH_HEADER: &str = "veil-epoch";
 /// The header in which a gateway shows the latest receipt that it has passed on, when it opens its stream.
 pub const RECEIPT_HEADER: &str = "veil-receipt-bin";
+/// The header in which it shows the latest final block that a leader has signed for it.
+pub const BLOCK_HEADER: &str = "veil-block-bin";
 
 /// Orders receipts by age. The deadline comes first, as a rebuild uses the numbers of batches again.
 pub fn recency(receipt: &Receipt) -> impl Ord + use<> {
@@ -79,6 +81,8 @@ pub struct SequencerStatus {
     pub waiting_for: Option<String>,
     /// The refusal that a valid new action would get from it. `None` while it accepts.
     pub refusing: Option<Refusal>,
+    /// Whether the ledger refuses the next batch until the bond can pay for its lateness.
+    pub lacks_bond: bool,
     /// The progress of settlement.
     pub batches: BatchCounts,
     /// The spent nullifiers, as of the last sealed batch.
@@ -97,6 +101,7 @@ impl From<SequencerStatus> for SequencerStatusReply {
             leader: status.leader,
             waiting_for: status.waiting_for.unwrap_or_default(),
             refusing: status.refusing.map_or(Bytes::new(), |refusal| refusal.encode().into()),
+            lacks_bond: status.lacks_bond,
             sealed_batches: status.batches.sealed,
             proven_batches: status.batches.proven,
             included_batches: status.batches.included,
@@ -119,6 +124,7 @@ impl TryFrom<SequencerStatusReply> for SequencerStatus {
             leader: reply.leader,
             waiting_for: Some(reply.waiting_for).filter(|text| !text.is_empty()),
             refusing: refusing.transpose().map_err(|error| Status::internal(error.to_string()))?,
+            lacks_bond: reply.lacks_bond,
             batches: BatchCounts {
                 sealed: reply.sealed_batches,
                 proven: reply.proven_batches,

@@ -107,7 +107,7 @@ impl Builder {
             ledger: ledger.clone(),
             statuses: statuses.clone(),
             leads_until: sequencers.leads_until(),
-            is_stranded: sequencers.is_stranded(),
+            settles_before: sequencers.settles_before(),
             verifier,
         };
         let pipeline = Pipeline::start(settling, stop.clone())?;
@@ -224,6 +224,7 @@ impl Builder {
             built,
             posts,
             is_stuck,
+            lacks_bond: pipeline.lacks_bond(),
             rebuilt_at,
             stamp: None,
         }

@@ -4,7 +4,9 @@
 //! follower decides, and without any sequencer the builder that was posting goes on.
 //!
 //! But silent sequencers may be running, on a backup that does not know this builder and so has not
-//! waited for it. It therefore goes on alone only once the ledger would show them their loss.
+//! waited for it. They notice their loss only if the ledger has a piece of a lost batch when they start.
+//! A batch's data settles nothing. So a new builder posts that first, and posts the proof only once
+//! sequencers that have the batch have appointed it *after* the ledger showed a piece.
 
 use std::time::{Duration, Instant};
 
@@ -20,8 +22,8 @@ pub struct Mandate {
     /// The batches that were stored when the log had learned of this builder.
     known_from: Option<u64>,
     stored: u64,
-    /// No sequencer answers, and the ledger would not show them a loss. It may send nothing more.
-    pub is_stranded: bool,
+    /// The batches that the ledger showed before the sequencers were last asked and told it to post.
+    confirmed: u64,
 }
 
 impl Mandate {
@@ -32,12 +34,12 @@ impl Mandate {
             leaders_answers: 0,
             known_from: None,
             stored: 0,
-            is_stranded: false,
+            confirmed: 0,
         }
     }
 
     /// Takes `member`'s part of each sequencer's last answer, or silence, and returns the new end.
-    /// The ledger has at least a piece of `shown` batches.
+    /// By `asked_at`, the ledger had at least a piece of `shown` batches.
     pub fn renew(
         &mut self,
         heard: &[Option<ReportReply>],
@@ -56,11 +58,20 @@ impl Mandate {
         if let Some(posts) = word {
             self.told_at = posts.then_some(asked_at);
         }
+        if word == Some(true) {
+            self.confirmed = shown;
+        }
         let is_attended = has_leader || deputy.is_some();
-        let is_shown = shown >= self.stored || self.known_from.is_some_and(|first| shown > first);
-        self.is_stranded = !is_shown && !is_attended;
-        let told_at = self.told_at.filter(|_| !self.is_stranded)?;
+        let told_at =
+            self.told_at.filter(|_| is_attended || self.settles_before() >= self.stored)?;
         Some(told_at + if is_attended { LEASE } else { self.unattended_for.max(LEASE) })
+    }
+
+    /// The first batch whose proof it must not post. There is none once the ledger would show every
+    /// backup that lacks this builder to be old.
+    pub fn settles_before(&self) -> u64 {
+        let is_known = self.known_from.is_some_and(|first| self.confirmed > first);
+        if is_known { u64::MAX } else { self.confirmed }
     }
 
     fn count_batches(&mut self, heard: &[Option<ReportReply>], member: usize) {
@@ -119,8 +130,14 @@ mod tests {
             let reply = leader(true).map(|reply| ReportReply { stored_batches, ..reply });
             mandate.renew(&[reply], 0, start, 4);
         }
-        let ends = [4, 5].map(|shown| mandate.renew(&[None], 0, start, shown));
-        assert_eq!(ends, [None, Some(start + Duration::from_secs(600))]);
+        assert_eq!(mandate.settles_before(), 4);
+        // A piece that appears during the silence may be a restored log's, or have come after its start.
+        assert_eq!([4, 5].map(|shown| mandate.renew(&[None], 0, start, shown)), [None; 2]);
+        assert_eq!(mandate.settles_before(), 4);
+
+        mandate.renew(&[leader(true)], 0, start, 5);
+        assert_eq!(mandate.renew(&[None], 0, start, 5), Some(start + Duration::from_secs(600)));
+        assert_eq!(mandate.settles_before(), u64::MAX);
     }
 
     #[test]

@@ -32,7 +32,7 @@ pub struct Sequencers {
     heard: watch::Sender<Vec<Option<ReportReply>>>,
     mandate: Mutex<Mandate>,
     leads_until: watch::Sender<Option<Instant>>,
-    is_stranded: watch::Sender<bool>,
+    settles_before: watch::Sender<u64>,
     /// The sequencers' last rebuild before this builder took its batches.
     rebuilt_at: AtomicU64,
 }
@@ -58,7 +58,7 @@ impl Sequencers {
             own,
             mandate: Mutex::new(Mandate::new(deadline)),
             leads_until: watch::Sender::new(None),
-            is_stranded: watch::Sender::new(false),
+            settles_before: watch::Sender::new(0),
             rebuilt_at: AtomicU64::new(0),
         })
     }
@@ -68,9 +68,9 @@ impl Sequencers {
         self.leads_until.subscribe()
     }
 
-    /// See [`Mandate::is_stranded`].
-    pub fn is_stranded(&self) -> watch::Receiver<bool> {
-        self.is_stranded.subscribe()
+    /// See [`Mandate::settles_before`].
+    pub fn settles_before(&self) -> watch::Receiver<u64> {
+        self.settles_before.subscribe()
     }
 
     pub fn any_answers(&self) -> bool {
@@ -139,7 +139,7 @@ impl Sequencers {
                 if stamp.is_none() {
                     self.directory.routes()[member].until_taken().await;
                 }
-                let asked_at = Instant::now();
+                let (shown, asked_at) = (shown(), Instant::now());
                 let reply = timeout(LEASE, stub.report(BuilderReport { stamp, ..report() })).await;
                 let reply = reply.ok().and_then(Result::ok).map(|reply| reply.into_inner());
                 let (answered, posts) = reply.as_ref().map(|it| (it.stamp, it.posts)).unzip();
@@ -149,8 +149,8 @@ impl Sequencers {
                     continue;
                 }
                 let until =
-                    self.mandate.lock().renew(&self.heard.borrow(), member, asked_at, shown());
-                self.is_stranded.send_replace(self.mandate.lock().is_stranded);
+                    self.mandate.lock().renew(&self.heard.borrow(), member, asked_at, shown);
+                self.settles_before.send_replace(self.mandate.lock().settles_before());
                 if self.leads_until.send_replace(until).is_some() != until.is_some() {
                     let posts = until.is_some();
                     tracing::info!(posts, "the lead among the builders has changed");

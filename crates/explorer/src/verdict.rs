@@ -19,6 +19,9 @@ const NO_PINS: &str = "This chain lacks the sixth rules, so its operator could m
 
 const NO_ORDERS: &str = "this chain's rules have no standing orders; run `veil operator upgrade`";
 
+const LACKS_BOND: &str = "The next batch is so late that the bond cannot pay for it, so nothing \
+                          settles. Run `veil operator bond AMOUNT`.";
+
 const FREEZE_NEAR: &str = "A deposit or an exit has waited for over half of the exit delay. Trades \
                            are refused until it has settled, and the rollup freezes if it does not.";
 
@@ -66,8 +69,13 @@ impl Verdict {
         let gateways = Vec::from_iter(gateways.map(|(_, health)| health));
         let refusal = leader.and_then(|leader| leader.refusing.as_ref());
         let is_ready = |gateway: &&Health| gateway.up && gateway.waiting_for.is_none();
-        let mut loss = unheeded_loss(nodes).filter(|_| refusal.is_none());
+        let mut loss = witnessed_loss(nodes);
         let remedy = match refusal {
+            Some(Refusal::Unavailable { cause: Unavailable::LedgerRolledBack, .. })
+                if loss.is_some() =>
+            {
+                loss.take()
+            }
             Some(refusal) => lasting_cause(refusal, ledger),
             None => loss.take_if(|_| leader.is_some() && !gateways.iter().any(is_ready)),
         };
@@ -91,6 +99,7 @@ impl Verdict {
         let mut warnings = Vec::from_iter(lacks(RulesVersion::Fourth).then(|| NO_FENCES.into()));
         warnings.extend(suspended_orders.filter(|count| *count > 0).map(suspension));
         warnings.extend(loss);
+        warnings.extend(leader.filter(|it| it.lacks_bond).map(|_| LACKS_BOND.into()));
         warnings.extend(lacks(RulesVersion::Sixth).then(|| NO_PINS.into()));
         warnings.extend(ledger.filter(|it| it.is_freeze_near).map(|_| FREEZE_NEAR.into()));
         Self {
@@ -135,8 +144,8 @@ impl ExchangeStatus {
     }
 }
 
-/// The sequencers take no gateway's or exchange's word for a loss, so each stops only its own clients.
-fn unheeded_loss(nodes: &[(Listed, Health)]) -> Option<String> {
+/// Names the gateways and exchanges that miss final blocks. One with no proof stops only its own clients.
+fn witnessed_loss(nodes: &[(Listed, Health)]) -> Option<String> {
     let objectors = nodes.iter().filter(|(node, health)| {
         matches!(node.role, Role::Gateway | Role::Exchange)
             && health.waiting_for.as_deref() == Some(LOST_FINAL_BLOCKS)

@@ -23,8 +23,7 @@ use veil_protocol::{Encoded, Height, Refusal, Unavailable, UnsealingKey};
 use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
 use crate::credit::Credit;
-use crate::last_receipt::LastReceipt;
-use crate::link::{Link, stand_by};
+use crate::link::{Evidence, Link, stand_by};
 use crate::outstanding::{Outstanding, Parcel};
 use crate::pauses::Pauses;
 use crate::waiting_line::WaitingLine;
@@ -99,7 +98,7 @@ impl Forwarder {
     pub async fn run(
         mut self,
         sequencer: SequencerClient,
-        shown: LastReceipt,
+        shown: Evidence,
         mut arrivals: mpsc::Receiver<Arrivals>,
     ) -> Infallible {
         let (links, mut new_links) = mpsc::channel(1);

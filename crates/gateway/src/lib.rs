@@ -26,6 +26,7 @@ mod pauses;
 mod reply;
 mod service;
 mod session;
+mod signed_block;
 mod tally;
 mod waiting_line;
 
@@ -49,9 +50,11 @@ pub use crate::config::Config;
 use crate::forwarder::{Forwarder, Outage};
 pub use crate::last_receipt::LAST_RECEIPT;
 use crate::last_receipt::LastReceipt;
+use crate::link::Evidence;
 use crate::lookups::Lookups;
 use crate::order_requests::OrderRequests;
 use crate::service::Service;
+use crate::signed_block::SignedBlock;
 use crate::tally::Tally;
 
 const LEADER_POLL: Duration = Duration::from_millis(100);
@@ -76,10 +79,11 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let last_receipt = LastReceipt::load(&config.unsealing_key, is_emptied);
     let saving = last_receipt.keep_saved(rules.chain, custody.ledger_tips());
     let (final_block, comparing) = custody.final_block(Some(block_file));
+    let (block, saving_block) = SignedBlock::load(config.data_dir.join("signed-block"));
     let (fences, fence) = watch::channel(None);
     let forwarding = Forwarder::new(unsealing_key, final_block, cut_off, fences).run(
         sequencer.clone(),
-        last_receipt.clone(),
+        Evidence { receipt: last_receipt.clone(), block },
         arrivals,
     );
     let forwarding = AbortOnDropHandle::new(tokio::spawn(forwarding));
@@ -109,6 +113,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         served = serving => Ok(served?),
         never = readiness => match never {},
         never = saving => match never {},
+        never = saving_block => match never {},
         never = comparing => match never {},
         Err(crash) = forwarding => std::panic::resume_unwind(crash.into_panic()),
     }

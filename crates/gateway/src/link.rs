@@ -11,6 +11,14 @@ use veil_api::sequencer::{EPOCH_HEADER, SequencerClient};
 
 use crate::broadcast::Broadcast;
 use crate::last_receipt::LastReceipt;
+use crate::signed_block::SignedBlock;
+
+/// What each call shows of the past, in case the sequencers have gone back to a backup.
+#[derive(Clone)]
+pub struct Evidence {
+    pub receipt: LastReceipt,
+    pub block: SignedBlock,
+}
 
 /// One open call to a leader.
 pub struct Link {
@@ -24,7 +32,7 @@ pub struct Link {
     inbound: Streaming<Answers>,
     unanswered: usize,
     set_aside: usize,
-    last_receipt: LastReceipt,
+    evidence: Evidence,
     _in_use: oneshot::Sender<()>,
 }
 
@@ -57,7 +65,8 @@ impl Link {
         self.unanswered = self.unanswered.saturating_sub(message.answers.len());
         (self.heard_at, self.set_aside) = (Instant::now(), message.set_aside as usize);
         self.wants_broadcast = message.wants_broadcast;
-        self.last_receipt.note(&message);
+        self.evidence.receipt.note(&message);
+        self.evidence.block.note(&message);
         Some(message)
     }
 }
@@ -68,11 +77,11 @@ pub async fn stand_by(
     sequencer: SequencerClient,
     member: usize,
     links: mpsc::Sender<Link>,
-    last_receipt: LastReceipt,
+    evidence: Evidence,
 ) {
     loop {
         sequencer.replicas().directory().routes()[member].until_taken().await;
-        if let Err(status) = lend(&sequencer, member, &links, last_receipt.clone()).await {
+        if let Err(status) = lend(&sequencer, member, &links, evidence.clone()).await {
             tracing::debug!(member, "cannot submit to a sequencer: {}", status.message());
         }
         tokio::time::sleep(DIAL_PAUSE).await;
@@ -84,12 +93,13 @@ async fn lend(
     sequencer: &SequencerClient,
     member: usize,
     links: &mpsc::Sender<Link>,
-    last_receipt: LastReceipt,
+    evidence: Evidence,
 ) -> Result<(), Status> {
     let (outbound, parcels) = mpsc::unbounded_channel();
     let mut replica = sequencer.replicas().clients()[member].clone();
     let mut request = Request::new(UnboundedReceiverStream::new(parcels));
-    last_receipt.show_in(request.metadata_mut()).await;
+    evidence.receipt.show_in(request.metadata_mut()).await;
+    evidence.block.show_in(request.metadata_mut());
     let response = replica.order(request).await?;
     let header = response.metadata().get(EPOCH_HEADER);
     let epoch = header.and_then(|epoch| epoch.to_str().ok()?.parse().ok());
@@ -107,7 +117,7 @@ async fn lend(
         inbound,
         unanswered: 0,
         set_aside: 0,
-        last_receipt,
+        evidence,
         _in_use,
     };
     if links.send(link).await.is_ok() {

@@ -93,6 +93,15 @@ impl Room {
         fits_in(self.exchanges(), &self.by_sender[&sender]) && fits_in(1, &self.total)
     }
 
+    /// Whether a trader that has `held` rows may have another. It gets at most half of what the other
+    /// traders leave of the sender's share, so it never takes the last.
+    pub fn fits_trader(&self, sender: Sender, held: impl FnOnce() -> u64) -> bool {
+        let left =
+            (self.limits.rows / self.exchanges()).saturating_sub(self.by_sender[&sender].rows);
+        // This spares nearly every order a look-up.
+        self.by_sender[&sender].rows < left || held() < left
+    }
+
     /// Whether another mark fits in the first of so many `parts` of the sender's share.
     pub fn fits_mark(&self, sender: Sender, parts: u64) -> bool {
         self.by_sender[&sender].marks < self.limits.marks / parts / self.by_sender.len() as u64

@@ -12,7 +12,7 @@ use veil_protocol::{Height, PublicKey};
 use crate::earliest::{Earliest, NEVER};
 use crate::pages::Pages;
 use crate::row::{Listing, NoteKey, Row};
-use crate::traders::{Traders, hash_trader};
+use crate::traders::{TraderHash, Traders, hash_trader};
 
 /// Where a row is kept. Rows that lapse together end in this order, so a snapshot keeps each in its slot.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -84,6 +84,10 @@ impl Rows {
     ) -> impl Iterator<Item = (OrderId, Slot)> {
         let rows = self.by_trader.rows_of(&hash_trader(trader));
         rows.into_iter().flat_map(move |rows| rows.range(from..)).map(|(id, slot)| (*id, *slot))
+    }
+
+    pub fn count_of(&self, trader: &TraderHash) -> u64 {
+        self.by_trader.rows_of(trader).map_or(0, |rows| rows.len() as u64)
     }
 
     pub fn any_of(&self, trader: &PublicKey) -> Option<&Row> {

@@ -34,12 +34,30 @@ async fn share() -> Option<f64> {
         veil_host::give_way();
         let start = Instant::now();
         let carry_on = || (start.elapsed() < LENGTH).then_some(()).ok_or(());
-        let _ = Meter::start().top_up(Duration::MAX, carry_on);
-        // The scheduler's own figures leave out pauses, which say nothing of other work.
-        let times = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
-        let mut times = times.split(' ').map(|nanoseconds| nanoseconds.parse::<f64>().ok());
-        let (ran, waited) = (times.next()??, times.next()??);
-        (ran > 0.0).then(|| ran / (ran + waited))
+        let meter = Meter::start();
+        let _ = meter.top_up(Duration::MAX, carry_on);
+        let by_clock = meter.used().div_duration_f64(start.elapsed());
+        share_in(
+            &std::fs::read_to_string("/proc/thread-self/schedstat").unwrap_or_default(),
+            by_clock,
+        )
     };
-    veil_host::thread("probe", hashing).ok()?.await.ok()?
+    veil_host::thread("probe", hashing).ok()?.await.ok()
+}
+
+/// The scheduler's own figures leave out pauses, which say nothing of other work. Not every kernel keeps them.
+fn share_in(schedstat: &str, by_clock: f64) -> f64 {
+    let mut times = schedstat.split(' ').map_while(|nanoseconds| nanoseconds.parse::<f64>().ok());
+    let times = times.next().zip(times.next()).filter(|(ran, _)| *ran > 0.0);
+    times.map_or(by_clock, |(ran, waited)| ran / (ran + waited))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_kernel_with_no_figures_does_not_pass_for_a_full_core() {
+        assert_eq!(["50 50 3\n", "0 0 0\n", ""].map(|it| share_in(it, 0.125)), [0.5, 0.125, 0.125]);
+    }
 }

@@ -124,6 +124,7 @@ impl Worker {
             slots: jobs.usable(self.slots) as u32,
             room: self.room_beside(&jobs) as u32,
             proof_cost_ms: millis(cost),
+            is_short_of_cores: cost > self.proof_cost,
             working: JobId::to_wire(jobs.working.keys().copied()),
             finished: JobId::to_wire(jobs.finished.keys().copied()),
             stamp: None,

@@ -18,7 +18,7 @@ use crate::parting::Parting;
 use crate::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide, reign_of};
 use crate::testimony::Run;
 use crate::types::Position;
-use crate::{founding, port, resumption, tail};
+use crate::{founding, going_back, port, resumption, tail};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// What an [amended](crate::Amendment) member waits for.
@@ -54,7 +54,7 @@ impl<'a> Join<'a> {
         let Node { config, disk, growth, applied_index, .. } = self.node;
         self.listen_if_alone().await;
         self.accept_amendment_if_alone().await?;
-        let floor = loop {
+        let (floor, reports) = loop {
             let answers = self.ask_all().await;
             // A group that stops as an era begins has its command in most logs, and applied in few.
             let eras = answers.1.iter().flatten().filter_map(|(it, _)| Some((it.era, it.origin?)));
@@ -72,24 +72,19 @@ impl<'a> Join<'a> {
             }
             match self.judge(answers) {
                 Ok(floor) if tail::fetch(self.node, &reports, &floor).await? => {}
-                Ok(floor) if self.end_survey(&reports).await? => break floor,
+                Ok(floor) if self.end_survey(&reports).await? => break (floor, reports),
                 Ok(_) => continue,
                 Err(reason) => self.node.wait_for(reason),
             }
             sleep(RETRY_PAUSE).await;
         };
+        going_back::check(self.node, &reports, &floor).await?;
         if self.node.report().is_before(&floor) {
             tracing::warn!(
                 "the group has given up this data, so it will be copied from the others"
             );
             self.node.standing.lock().condition = Condition::Lost;
             damage = Some(Damage::State);
-        } else if floor.last < self.node.memo.applied() {
-            tracing::warn!(
-                "no member's disk has all that this one applied, so they are old copies"
-            );
-            self.node.standing.lock().has_gone_back = true;
-            self.node.memo.hold_applied(!self.past.lock().is_unbroken);
         }
         if let Some(damage) = damage {
             disk.discard(damage).await?;

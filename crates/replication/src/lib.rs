@@ -61,6 +61,7 @@ mod error;
 mod files;
 mod fitness;
 mod founding;
+mod going_back;
 mod growth;
 mod image;
 mod inspector;

@@ -13,6 +13,7 @@ use veil_rpc::Identity;
 
 use crate::disk::{Damage, Disk};
 use crate::error::is_full_disk;
+use crate::going_back::Recollection;
 use crate::growth::Growth;
 use crate::join::Join;
 use crate::knocking::keep_knocking;
@@ -98,6 +99,7 @@ impl Life {
             config: self.config.clone(),
             disk,
             roster,
+            recollection: Recollection::find(&self.config, &memo)?,
             memo,
             was_founded: founding::is_marked(&self.config)?,
             peers,

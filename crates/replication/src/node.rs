@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 use crate::applier::Raft;
 use crate::disk::Disk;
 use crate::fitness::{Fitness, Prospect};
+use crate::going_back::Recollection;
 use crate::growth::Growth;
 use crate::membership::{Membership, Seating, Seats};
 use crate::memo::Memo;
@@ -45,6 +46,7 @@ pub(crate) struct Node {
     pub memo: Arc<Memo>,
     /// Whether an earlier run saw the group [founded](crate::founding).
     pub was_founded: bool,
+    pub recollection: Recollection,
     /// One for each seat that a group can have.
     pub peers: Arc<[Arc<Peer>]>,
     pub shortener: Option<Arc<dyn EntryShortener>>,

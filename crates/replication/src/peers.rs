@@ -13,6 +13,7 @@ use tonic::{Response, Status, transport::Channel};
 use veil_rpc::{Identity, Route};
 
 use crate::Config;
+use crate::going_back::Recollection;
 use crate::memo::Memo;
 use crate::roster::{Roster, SETTLING_TIME, Stamp};
 use crate::survey::{ANSWER_TIMEOUT, Report};
@@ -41,6 +42,8 @@ pub(crate) struct Peer {
     pub needs_log_after: AtomicU64,
     pub member: usize,
     pub testimony: Mutex<Testimony>,
+    /// As of its last answer to a survey.
+    pub recollection: Mutex<Recollection>,
     roster: Arc<Roster>,
     memo: Arc<Memo>,
     hedge_after: Duration,
@@ -68,6 +71,7 @@ pub(crate) fn connect(
             needs_log_after: AtomicU64::new(0),
             member,
             testimony: Mutex::default(),
+            recollection: Mutex::default(),
             roster: roster.clone(),
             memo: memo.clone(),
             hedge_after: config.tuning.lease / 4,
@@ -142,10 +146,11 @@ impl Peer {
 
     /// Both ends learn of the changes that the other knows of.
     async fn swap_news(&self) -> Result<(Option<Report>, Option<Run>), Status> {
-        let SurveyReply { report, parted, roster, introduction, milestone } =
+        let SurveyReply { report, parted, roster, introduction, milestone, recollection } =
             self.call_survey().await?;
         self.roster.learn(roster).await?;
         self.memo.note_milestone(milestone);
+        *self.recollection.lock() = recollection;
         let report = report.filter(|_| self.roster.is_settled());
         self.hear(introduction.filter(|_| report.is_some()))?;
         Ok((report, parted))

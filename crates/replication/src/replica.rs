@@ -14,7 +14,6 @@ use tokio_util::sync::{CancellationToken, DropGuard};
 use tonic::service::Routes;
 use veil_rpc::{Identity, Route};
 
-use crate::breaks;
 use crate::disk::Disk;
 use crate::life::Life;
 use crate::log::Log;
@@ -25,6 +24,7 @@ use crate::snapshot::excerpt;
 use crate::survey::reign_of;
 use crate::types::{Command, Milestone};
 use crate::{Config, Error, Leadership, Need, Proposal, ReadError, StateMachine, Status};
+use crate::{breaks, going_back};
 
 /// Consensus has threads of its own, so that the caller's tasks cannot delay its timers.
 const CONSENSUS_THREADS: usize = 2;
@@ -205,10 +205,12 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.leadership.subscribe()
     }
 
-    /// Says that the caller has found the group's history to be whole.
-    pub fn mark_unbroken(&self) {
+    /// Says that the caller has found the group's history to be whole, or has logged its answer to the loss.
+    pub async fn mark_unbroken(&self) {
         self.shared.node.standing.lock().is_unbroken = true;
-        self.shared.node.memo.hold_applied(false);
+        if let Err(error) = going_back::forget(&self.shared.node).await {
+            tracing::warn!(%error, "the group's next start will be taken for a restore");
+        }
     }
 
     /// Whether this member is so marked, or joined one that was. The mark is never stored, so it
@@ -227,8 +229,8 @@ impl<O: Send + Sync + 'static> Replica<O> {
         breaks::is_unbroken_since(&self.shared.node, index).await
     }
 
-    /// Whether the group that this member joined lacked a command that it had applied in an earlier run.
-    /// A reboot erases that knowledge.
+    /// Whether the group that this member joined lacked a command that some member had applied in an earlier
+    /// run. A reboot erases a member's knowledge of that, unless the loss has been noticed already.
     pub fn has_gone_back(&self) -> bool {
         self.shared.node.standing.lock().has_gone_back
     }

@@ -167,6 +167,7 @@ impl Replication for Service {
             roster,
             introduction,
             milestone: self.node.memo.milestone(),
+            recollection: self.node.recollection,
         })
     }
 

@@ -9,6 +9,7 @@ use openraft::raft::{
 use tonic::Status;
 use veil_rpc::Member;
 
+use crate::going_back::Recollection;
 use crate::survey::Report;
 use crate::testimony::Run;
 use crate::types::{
@@ -58,6 +59,7 @@ pub(crate) struct SurveyReply {
     pub roster: Vec<Member>,
     pub introduction: Option<Incarnation>,
     pub milestone: Option<Milestone>,
+    pub recollection: Recollection,
 }
 
 /// Asks for the [end of a log](crate::tail).

@@ -36,7 +36,7 @@ impl Node {
             .builders
             .ask(|mut builder| async move { builder.open_leaves(request.clone()).await });
         let opened: GuideReply = opened.await?;
-        Ok(GuideReply::new(&self.receipt_signer.attest(opened.parse()?)))
+        Ok(GuideReply::new(&self.receipt_signer.attest(opened.parse()?)?))
     }
 
     /// The leader's cores and disk are for receipts, and while it leads some follower is up.

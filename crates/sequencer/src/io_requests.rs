@@ -10,7 +10,6 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
-use veil_api::limits::SILENCE_MAX;
 use veil_market::{Directory, Era, Time};
 use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
@@ -18,6 +17,7 @@ use veil_replication::{Leadership, ProposeError, Replica};
 use crate::builders::Builders;
 use crate::core::{FinalBlocks, Input, ShownReceipt, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
+use crate::ledger_clock::LedgerClock;
 use crate::log::Codec;
 use crate::ordering::OrderingState;
 use crate::saved_rules::{RulesFile, SavedRules};
@@ -26,7 +26,6 @@ const TICK: Duration = Duration::from_millis(20);
 const RULES_RETRY: Duration = Duration::from_secs(1);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
 const BREAK_SURVEYS: usize = 3;
-const CLOCK_PATIENCE: Duration = Duration::from_millis(250);
 const PURGE_BLOCKS: u32 = 10;
 
 /// Where each part of the core's [`Surroundings`] comes from.
@@ -84,7 +83,7 @@ impl Senses {
             if may_mark && core.read(|_| ()).await.is_some() {
                 let is_sure = core.summary.borrow().as_ref().is_some_and(|it| it.doubt.is_none());
                 if is_sure {
-                    self.replica.mark_unbroken();
+                    self.replica.mark_unbroken().await;
                 }
             }
             tokio::select! {
@@ -107,6 +106,7 @@ pub async fn run(
     codec: Codec,
     replica: Replica<()>,
     ledger: LedgerClient,
+    clock: LedgerClock,
 ) -> Infallible {
     let mut reads = JoinSet::new();
     while let Some(io_request) = io_requests.recv().await {
@@ -119,8 +119,8 @@ pub async fn run(
                 propose(&replica, entry.epoch, codec.encode_for_table(&entry)).await;
             }
             IoRequest::LookForBreak { epoch, since } => {
-                let (replica, ledger, core) = (replica.clone(), ledger.clone(), core.clone());
-                reads.spawn(look_for_break(replica, ledger, epoch, since, core));
+                let (replica, clock, core) = (replica.clone(), clock.clone(), core.clone());
+                reads.spawn(look_for_break(replica, clock, epoch, since, core));
             }
             IoRequest::ReadInbox { from } => {
                 reads.spawn(read_inbox(ledger.clone(), from, core.clone()));
@@ -140,7 +140,7 @@ async fn propose(replica: &Replica<()>, epoch: u64, entry: Bytes) {
 
 async fn look_for_break(
     replica: Replica<()>,
-    ledger: LedgerClient,
+    clock: LedgerClock,
     epoch: u64,
     since: Option<u64>,
     core: CoreHandle,
@@ -158,21 +158,12 @@ async fn look_for_break(
             );
         }
     }
-    let break_ended = if is_unbroken { None } else { Some(confirmed_time(&ledger).await) };
-    core.send(Input::LookedForBreak { epoch, break_ended, next_era: Era(rand::random()) }).await;
-}
-
-/// A time that both this machine's clock and the ledger's have reached. Only clocks can tell how
-/// long a break was, and the log's time never goes back, so no single one is believed.
-async fn confirmed_time(ledger: &LedgerClient) -> Time {
-    let mut patience = CLOCK_PATIENCE;
-    loop {
-        if let Some(theirs) = ledger.unix_time(patience).await {
-            return Time(0) + theirs.min(unix_time());
-        }
-        patience = SILENCE_MAX.min(2 * patience);
-        tokio::time::sleep(CLOCK_PATIENCE).await;
+    if !is_unbroken {
+        // This machine may have been suspended since the last reading.
+        clock.read().await;
     }
+    let (time, next_era) = (clock.confirmed_time().await, Era(rand::random()));
+    core.send(Input::LookedForBreak { epoch, is_unbroken, time, next_era }).await;
 }
 
 async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {

@@ -17,25 +17,29 @@ const STALLS_MAX: u32 = 16;
 /// A gateway answers a ping after each quiet second, unless its own end has stalled.
 const QUIET_MAX: Duration = Duration::from_millis(1200);
 
-/// Counts the gateways, each of which keeps a stream open to every replica. Clones share the count.
+/// Counts the gateways, each of which keeps a stream open to every replica. Clones share the counts.
 #[derive(Clone, Default)]
-pub struct Gateways(Arc<()>);
+pub struct Gateways {
+    sound: Arc<()>,
+    stalling: Arc<()>,
+}
 
 impl Gateways {
-    /// One more counts until this is dropped, but not while its `socket` keeps stalling.
+    /// One more counts until this is dropped, as sound unless its `socket` keeps stalling.
     pub async fn count_in(self, socket: Option<CallersSocket>) -> Infallible {
-        let (mut _counted, mut stalls) = (Some(Arc::downgrade(&self.0)), 0u64);
+        let (mut _counted, mut stalls) = (Arc::downgrade(&self.sound), 0u64);
         let Some(socket) = socket else { return std::future::pending().await };
         loop {
             tokio::time::sleep(CHECK_INTERVAL).await;
             let link = socket.state();
             stalls = stalls << 1 | u64::from(link.is_stalled || link.age_of_last_data > QUIET_MAX);
-            _counted = (stalls.count_ones() < STALLS_MAX).then(|| Arc::downgrade(&self.0));
+            let is_sound = stalls.count_ones() < STALLS_MAX;
+            _counted = Arc::downgrade(if is_sound { &self.sound } else { &self.stalling });
         }
     }
 
-    fn is_empty(&self) -> bool {
-        Arc::weak_count(&self.0) == 0
+    fn are_mostly_unreachable(&self) -> bool {
+        Arc::weak_count(&self.sound) < Arc::weak_count(&self.stalling).max(1)
     }
 }
 
@@ -48,7 +52,7 @@ pub async fn watch(
     let callers = async {
         loop {
             replica.set_lacking(Need::Builder, builders.working() == 0);
-            replica.set_lacking(Need::Gateway, gateways.is_empty());
+            replica.set_lacking(Need::Gateway, gateways.are_mostly_unreachable());
             tokio::time::sleep(CHECK_INTERVAL).await;
         }
     };

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tonic::Status;
+use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_builder::{Builder, RecoveryRoom};
 use veil_host::Workers;
@@ -23,7 +24,7 @@ use crate::links::Gateways;
 use crate::log::Codec;
 use crate::ordering::Placement;
 use crate::peers::Peers;
-use crate::receipt_signer::ReceiptSigner;
+use crate::receipt_signer::{LacksKey, ReceiptSigner};
 use crate::second_check::SecondCheck;
 use crate::witnesses::Witnesses;
 
@@ -45,6 +46,7 @@ pub struct Node {
     pub disks: DiskWatch,
     pub recovery_room: RecoveryRoom,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
+    pub ledger_client: LedgerClient,
     pub history: watch::Receiver<Option<History>>,
     pub second_check: SecondCheck,
     pub workers: Workers,
@@ -89,10 +91,14 @@ impl Node {
 
     /// The receipt of an action that was placed earlier. It may be the first that anyone gets, as the
     /// leader may have died before it answered.
-    pub fn past_receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {
-        let receipt = self.receipt_signer.receipt(placement, action);
+    pub fn past_receipt(
+        &self,
+        placement: Placement,
+        action: &PostedAction,
+    ) -> Result<Receipt, LacksKey> {
+        let receipt = self.receipt_signer.receipt(placement, action)?;
         self.witnesses.spread_if_later(&receipt);
-        receipt
+        Ok(receipt)
     }
 
     /// Why it could not store a batch, or the builder inside it settle one. A ledger that has yet to be
@@ -120,6 +126,7 @@ impl Node {
                 .or_else(|| summary.is_none().then(|| "its state to be loaded".into()))
                 .or_else(|| self.settling_need()),
             refusing: summary.map_or(loading, |it| it.refusing.clone()),
+            lacks_bond: self.builders.lack_bond(),
             batches: BatchCounts {
                 sealed: summary.map(|it| it.sealed_batches),
                 proven: included.and(included.max(proven)),

@@ -5,12 +5,16 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{join_all, select_ok};
 use tokio::time::timeout;
-use tonic::Status;
+use tonic::{Response, Status};
 use veil_api::building::SealedBatch;
+use veil_api::gateway::proto::{LookupReply, LookupRequest};
+use veil_api::limits::ANSWER_TIME_MAX;
 use veil_api::sequencer::Stub;
 use veil_api::sequencer::proto::{BatchRequest, DisputedReceipt, Nothing};
 use veil_protocol::{Encoded, Receipt};
 use veil_rpc::{Identity, Route};
+
+use crate::receipt_signer::LacksKey;
 
 const PATIENCE: Duration = Duration::from_secs(2);
 /// A full batch crosses a link of 0.5 Mbit/s in about half of this.
@@ -61,15 +65,32 @@ impl Peers {
 
     /// The encoded batch, from whichever of the others gives it first.
     pub async fn batch(&self, request: BatchRequest) -> Result<Bytes, Status> {
-        let ask =
-            |(_, mut peer): (usize, Stub)| Box::pin(async move { peer.get_batch(request).await });
-        let asked = Vec::from_iter(self.others().map(ask));
+        let ask = |mut peer: Stub| async move { peer.get_batch(request).await };
+        Ok(self.first_answer(BATCH_PATIENCE, ask).await?.batch)
+    }
+
+    /// For a replica that cannot sign the receipts itself.
+    pub async fn lookup(&self, request: LookupRequest) -> Result<LookupReply, Status> {
+        let request = &request;
+        let ask = |mut peer: Stub| async move { peer.lookup(request.clone()).await };
+        self.first_answer(ANSWER_TIME_MAX, ask).await.map_err(|_| LacksKey.into())
+    }
+
+    async fn first_answer<T, F>(
+        &self,
+        patience: Duration,
+        ask: impl Fn(Stub) -> F,
+    ) -> Result<T, Status>
+    where
+        F: Future<Output = Result<Response<T>, Status>>,
+    {
+        let asked = Vec::from_iter(self.others().map(|(_, peer)| Box::pin(ask(peer))));
         if asked.is_empty() {
             return Err(Status::unavailable("this is the only sequencer"));
         }
-        let first = timeout(BATCH_PATIENCE, select_ok(asked)).await;
+        let first = timeout(patience, select_ok(asked)).await;
         let (reply, _) = first.map_err(|_| Status::unavailable("none of them answers"))??;
-        Ok(reply.into_inner().batch)
+        Ok(reply.into_inner())
     }
 
     /// Each with its seat.

@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tonic::Status;
 use veil_api::building::{Endorsed, SealedBatch};
 use veil_api::guide::Leaves;
 use veil_market::{
     Answer, AnswerTree, Directory, Listing, Moment, MoveKey, Rules, SignedListing, SignedMoment,
 };
 use veil_node::{LedgerTip, SigningKeys};
-use veil_protocol::{Charter, PostedAction, Promise, PublicKey, Receipt, SigningKey};
+use veil_protocol::{Charter, Height, PostedAction, Promise, PublicKey, Receipt, SigningKey};
 
 use crate::core::Summary;
 use crate::ordering::Placement;
@@ -19,12 +20,20 @@ use crate::ordering::Placement;
 #[derive(Clone)]
 pub struct ReceiptSigner {
     pub keys: SigningKeys,
-    /// The key of genesis. Every replica has it, and the bond answers for it like any other.
-    pub first_key: Arc<SigningKey>,
     pub first_charter: Arc<Charter>,
     pub ledger: watch::Receiver<Option<LedgerTip>>,
     pub summary: watch::Receiver<Option<Summary>>,
     pub move_key: Arc<Mutex<Option<DerivedKey>>>,
+}
+
+/// This replica was left out when the receipt key was replaced. No other key will do in its place.
+#[derive(Clone, Copy)]
+pub struct LacksKey;
+
+impl From<LacksKey> for Status {
+    fn from(_: LacksKey) -> Self {
+        Self::unavailable("this sequencer lacks a receipt key that has replaced its own")
+    }
 }
 
 /// A move key, which is slow to derive.
@@ -34,7 +43,11 @@ pub struct DerivedKey {
 }
 
 impl ReceiptSigner {
-    pub fn receipt(&self, placement: Placement, action: &PostedAction) -> Receipt {
+    pub fn receipt(
+        &self,
+        placement: Placement,
+        action: &PostedAction,
+    ) -> Result<Receipt, LacksKey> {
         self.signing()(placement.promise(action))
     }
 
@@ -42,25 +55,27 @@ impl ReceiptSigner {
     ///
     /// A promise exists only once a majority has synced its action. Ed25519 is deterministic and
     /// the batch's height chooses the key, so every replica gives the same bytes for it.
-    pub fn signing(&self) -> impl FnMut(Promise) -> Receipt {
-        let (charter, mut last) = (self.charter(), None);
+    pub fn signing(&self) -> impl FnMut(Promise) -> Result<Receipt, LacksKey> {
+        let (charter, mut last) = (self.charter(), Err(LacksKey));
         move |promise: Promise| {
             let named = charter.receipt_key_at(promise.height());
-            last.take_if(|key: &mut Arc<SigningKey>| key.public() != named);
-            promise.sign(charter.chain(), last.get_or_insert_with(|| self.key(&named)))
+            if !last.as_ref().is_ok_and(|key: &Arc<SigningKey>| key.public() == named) {
+                last = self.key(&named);
+            }
+            Ok(promise.sign(charter.chain(), last.as_ref().map_err(|lack| *lack)?))
         }
     }
 
     /// Takes an encoded [`SealedBatch`].
-    pub fn endorse(&self, batch: Vec<u8>) -> std::io::Result<Endorsed> {
+    pub fn endorse(&self, batch: Vec<u8>) -> Result<Endorsed, Status> {
         let (charter, outline) = (self.charter(), SealedBatch::outline_of(&batch)?);
-        let key = self.key(&charter.receipt_key_at(outline.height));
+        let key = self.key(&charter.receipt_key_at(outline.height))?;
         Ok(Endorsed::new(batch.into(), &outline, charter.chain(), &key))
     }
 
-    pub fn attest(&self, leaves: Leaves) -> Leaves {
+    pub fn attest(&self, leaves: Leaves) -> Result<Leaves, LacksKey> {
         let charter = self.charter();
-        leaves.signed(charter.chain(), &self.key(&charter.receipt_key))
+        Ok(leaves.signed(charter.chain(), &*self.key(&charter.receipt_key)?))
     }
 
     /// Signs one entry's `answers`.
@@ -68,12 +83,12 @@ impl ReceiptSigner {
         &self,
         answers: impl Iterator<Item = &'a Answer>,
         moment: Moment,
-    ) -> (AnswerTree, SignedMoment) {
+    ) -> Result<(AnswerTree, SignedMoment), LacksKey> {
         let charter = self.charter();
-        let key = self.key(&charter.receipt_key_at(moment.height));
+        let key = self.key(&charter.receipt_key_at(moment.height))?;
         let tree = AnswerTree::new(answers, moment, &key);
         let stamp = tree.sign(moment, charter.chain(), &key);
-        (tree, stamp)
+        Ok((tree, stamp))
     }
 
     pub fn listing(
@@ -81,19 +96,21 @@ impl ReceiptSigner {
         moment: Moment,
         directory: Directory,
         rules: Vec<Rules>,
-    ) -> SignedListing {
+    ) -> Result<SignedListing, LacksKey> {
         let charter = self.charter();
         let listing = Listing { moment, directory, rules, move_key: self.move_key().public() };
-        listing.sign(charter.chain(), &self.key(&charter.receipt_key_at(moment.height)))
+        Ok(listing.sign(charter.chain(), &*self.key(&charter.receipt_key_at(moment.height))?))
     }
 
-    /// It also opens what is sealed to the key before.
+    /// That of the latest receipt key that this replica has. It also opens what is sealed to the one before.
     pub fn move_key(&self) -> Arc<MoveKey> {
         let charter = self.charter();
-        let latest = self.key(&charter.receipt_key);
+        let retired = charter.retired_receipt_keys.iter().rev().map(|(key, _)| key);
+        let mut held =
+            [&charter.receipt_key].into_iter().chain(retired).flat_map(|it| self.key(it));
+        let latest = held.next().expect("every replica has the key of genesis");
         let derive = || {
-            let earlier =
-                charter.retired_receipt_keys.last().map(|(key, _)| MoveKey::of(&self.key(key)));
+            let earlier = held.next().map(|key| MoveKey::of(&key));
             let move_key = earlier.into_iter().fold(MoveKey::of(&latest), MoveKey::or).into();
             DerivedKey { receipt_key: latest.public(), move_key }
         };
@@ -102,8 +119,12 @@ impl ReceiptSigner {
         derived.get_or_insert_with(derive).move_key.clone()
     }
 
-    fn key(&self, named: &PublicKey) -> Arc<SigningKey> {
-        self.keys.get(named).unwrap_or_else(|| self.first_key.clone())
+    pub fn key_at(&self, height: Height) -> Result<Arc<SigningKey>, LacksKey> {
+        self.key(&self.charter().receipt_key_at(height))
+    }
+
+    fn key(&self, named: &PublicKey) -> Result<Arc<SigningKey>, LacksKey> {
+        self.keys.get(named).ok_or(LacksKey)
     }
 
     /// The latest that the log or the ledger has shown.

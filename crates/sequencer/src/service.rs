@@ -22,7 +22,7 @@ use veil_api::sequencer::proto::{
     OverviewReply, OverviewRequest, Parcel, ParcelCopy, RebuildReply, RebuildRequest, Reports,
     ReportsRequest,
 };
-use veil_api::sequencer::{EPOCH_HEADER, RECEIPT_HEADER};
+use veil_api::sequencer::{BLOCK_HEADER, EPOCH_HEADER, RECEIPT_HEADER};
 use veil_protocol::{Encoded, Nullifier, Receipt};
 use veil_rpc::{Role, require_role};
 
@@ -30,8 +30,9 @@ use crate::archive::Found;
 use crate::history::Probe;
 use crate::node::Node;
 use crate::ordering::{NullifierStatus, OrderingState, Spender};
+use crate::receipt_signer::LacksKey;
 use crate::rounds::Rounds;
-use crate::session::{AT_ONCE, Session};
+use crate::session::{AT_ONCE, Session, Shown};
 
 const CALLERS: &[Role] = &[Role::Gateway, Role::Admin];
 const QUEUED_ANSWERS: usize = 64;
@@ -53,7 +54,7 @@ impl Service {
     /// [`Node::catch_up`], before a question about notes. The leader may have heard of a loss from a
     /// gateway or a builder that cannot reach this replica.
     async fn follow_leader<T>(&self, request: &Request<T>) -> Result<(), Status> {
-        require_role(request, CALLERS)?;
+        require_role(request, &[Role::Gateway, Role::Admin, Role::Sequencer])?;
         let node = self.node.clone();
         let barrier = async move {
             node.catch_up().await?;
@@ -95,18 +96,16 @@ impl Sequencer for Service {
         request: Request<Streaming<Parcel>>,
     ) -> Result<Response<Self::OrderStream>, Status> {
         require_role(&request, &[Role::Gateway])?;
-        let shown = request.metadata().get_bin(RECEIPT_HEADER);
-        let shown = shown.and_then(|it| Receipt::decode(&it.to_bytes().ok()?).ok());
-        let shown = match shown {
+        let header = |name| request.metadata().get_bin(name).and_then(|it| it.to_bytes().ok());
+        let (receipt, block) = (header(RECEIPT_HEADER), header(BLOCK_HEADER).unwrap_or_default());
+        let receipt = match receipt.and_then(|it| Receipt::decode(&it).ok()) {
             Some(receipt) => self.node.see_receipt(receipt).await,
             None => None,
         };
-        let mut leading = self.node.core.leading.clone();
-        // Followers answer questions about notes, so they too must know of a lost receipt.
+        let (shown, mut leading) = (Shown { receipt, block }, self.node.core.leading.clone());
+        // Followers answer questions about notes, so they too must know of a loss.
         let comparing = async {
-            if let Some(receipt) = &shown {
-                self.node.await_kept(receipt).await;
-            }
+            shown.until_found(&self.node).await;
             std::future::pending::<Infallible>().await
         };
         let epoch = tokio::select! {
@@ -210,11 +209,20 @@ impl Sequencer for Service {
             });
         }
         let sign = move |found: Found| match found {
-            Some((at, posted)) => Spend::Action { receipt: node.past_receipt(at, &posted), posted },
-            None => Spend::Other,
+            Some((at, posted)) => {
+                node.past_receipt(at, &posted).map(|receipt| Spend::Action { receipt, posted })
+            }
+            None => Ok(Spend::Other),
         };
-        let sign_all = move || found.into_iter().map(|found| found.map(&sign)).collect();
-        Ok(Response::new(self.node.workers.run(sign_all).await))
+        let sign_all = move || found.into_iter().map(|it| it.map(&sign).transpose()).collect();
+        match self.node.workers.run(sign_all).await {
+            Ok(reply) => Ok(Response::new(reply)),
+            // The gateway may reach no other replica. A call that was passed on goes no further.
+            Err(LacksKey) if require_role(&request, CALLERS).is_ok() => {
+                self.node.peers.lookup(request.into_inner()).await.map(Response::new)
+            }
+            Err(lack) => Err(lack.into()),
+        }
     }
 
     async fn are_spent(

@@ -7,6 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
+use bytes::Bytes;
+use futures::future::OptionFuture;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
@@ -40,8 +42,23 @@ pub struct Session {
     punctual: Punctual,
     /// The requests that are decided or parked.
     cleared: watch::Sender<usize>,
-    /// Until the log is known to have the gateway's receipt, no later one may make it forget that.
+    /// Until what the gateway has shown is found, nothing later may make it forget that.
     may_tell: AtomicBool,
+}
+
+/// What a gateway shows of the past when it calls.
+pub struct Shown {
+    pub receipt: Option<Receipt>,
+    /// Empty if it has none.
+    pub block: Bytes,
+}
+
+impl Shown {
+    /// Returns once neither has been lost.
+    pub async fn until_found(&self, node: &Node) {
+        let kept = OptionFuture::from(self.receipt.as_ref().map(|it| node.await_kept(it)));
+        tokio::join!(kept, node.await_block(&self.block));
+    }
 }
 
 impl Session {
@@ -50,19 +67,17 @@ impl Session {
         Self { node, stream, punctual, cleared, may_tell }
     }
 
-    /// Returns when the gateway leaves, or `epoch` ends. It has `shown` its latest receipt.
+    /// Returns when the gateway leaves, or `epoch` ends.
     pub async fn run(
         self,
         epoch: u64,
-        shown: Option<Receipt>,
+        shown: Shown,
         parcels: Streaming<proto::Parcel>,
         answers: mpsc::Sender<Answers>,
     ) {
         let replies = self.node.core.join(self.stream, epoch).await;
         let comparing = async {
-            if let Some(receipt) = shown {
-                self.node.await_kept(&receipt).await;
-            }
+            shown.until_found(&self.node).await;
             self.may_tell.store(true, Relaxed);
             std::future::pending::<Infallible>().await
         };
@@ -138,6 +153,7 @@ impl Session {
         let (mut retries, mut decided, mut last) = (JoinSet::new(), 0, StreamStanding::default());
         let (mut latest, mut is_quiet) = (self.node.witnesses.latest.subscribe(), false);
         latest.mark_changed();
+        let mut told_height = 0;
         loop {
             let (mut message, mut has_receipt) = (Answers::default(), false);
             tokio::select! {
@@ -164,6 +180,8 @@ impl Session {
                 Ok(()) = latest.changed(), if is_quiet => latest.mark_changed(),
             }
             if self.may_tell.load(Relaxed) {
+                message.final_block =
+                    self.node.sign_new_block(&mut told_height).unwrap_or_default();
                 let latest = latest.borrow_and_update();
                 is_quiet = !latest.has_changed();
                 if !is_quiet && !has_receipt {
@@ -216,7 +234,7 @@ fn receipts(node: &Node, placed: Vec<(u64, Placement, ActionRef)>) -> Vec<Action
     let sign = |(id, at, action): (_, Placement, ActionRef)| {
         let legs = action.legs().iter().map(|leg| (leg.nullifier, leg.successor));
         let promise = Promise::of_legs(at.batch, at.index, at.height, at.position, legs);
-        Outcome::Receipted(receipt(promise)).to_answer(id)
+        receipt(promise).map_or(Outcome::Unknown, Outcome::Receipted).to_answer(id)
     };
     placed.into_iter().map(sign).collect()
 }
@@ -248,7 +266,9 @@ async fn retry(
             let judge = move || {
                 let fee = shared.receipt_signer.charter().fee_at(placement.height);
                 match is_retry_of(&action, &posted, fee) {
-                    true => Outcome::Receipted(shared.past_receipt(placement, &posted)),
+                    true => shared
+                        .past_receipt(placement, &posted)
+                        .map_or(Outcome::Unknown, Outcome::Receipted),
                     false => Outcome::Refused(Refusal::Spent { leg: 0 }),
                 }
             };

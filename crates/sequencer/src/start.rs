@@ -2,7 +2,6 @@
 
 use std::convert::Infallible;
 use std::io;
-use std::path::Path;
 use std::sync::Arc;
 
 use tokio::sync::watch;
@@ -12,8 +11,8 @@ use veil_api::ledger::LedgerClient;
 use veil_builder::{Builder, Building, Placement, RecoveryRoom};
 use veil_disk::durable;
 use veil_host::Workers;
-use veil_node::{Custody, DiskWatch, KeyKind, SigningKeys};
-use veil_protocol::{Charter, Genesis, PublicKey, SigningKey};
+use veil_node::{Custody, DiskWatch, KeyKind};
+use veil_protocol::{Charter, Genesis};
 use veil_replication::Replica;
 use veil_settlement::ProofCheck;
 
@@ -23,6 +22,7 @@ use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
 use crate::driver::Driver;
 use crate::io_requests::{self, Senses};
+use crate::ledger_clock::LedgerClock;
 use crate::links::{self, Gateways};
 use crate::log::Codec;
 use crate::machine::Machine;
@@ -78,7 +78,10 @@ pub async fn start(
     let (genesis_rules, block_time) = (genesis.rules(), genesis.block_time());
     let codec = Codec { key: custody.data_key(&config.data_key)?, genesis_rules };
     let receipt_keys = custody.signing_keys(KeyKind::Receipt, &config.receipt_key)?;
-    let first_key = key_of_genesis(&receipt_keys, &genesis.receipt_key, &config.receipt_key)?;
+    // A key file keeps its first key for ever, so that tells which chain it is for.
+    if receipt_keys.get(&genesis.receipt_key).is_none() {
+        return Err(Error::WrongKey(config.receipt_key.clone()));
+    }
     let ledger = LedgerClient::new(&config.ledgers, Some(&config.identity))?;
     let mut shells = JoinSet::new();
 
@@ -95,7 +98,6 @@ pub async fn start(
     let parcel_cache = Arc::new(ParcelCache::new(workers.clone(), history.clone()));
     let receipt_signer = ReceiptSigner {
         keys: receipt_keys,
-        first_key,
         move_key: Arc::default(),
         first_charter: Charter::at_genesis(&genesis).into(),
         ledger: tip.clone(),
@@ -156,12 +158,15 @@ pub async fn start(
         saved_rules,
     };
     shells.spawn(senses.tick(core.clone()));
+    let clock = LedgerClock::new(ledger.clone());
+    shells.spawn(clock.clone().keep_reading());
     shells.spawn(io_requests::run(
         to_run,
         core.clone(),
         codec.clone(),
         replica.clone(),
         ledger.clone(),
+        clock,
     ));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
     shells.spawn(veil_replication::erase_old_keys(codec.key.clone(), replica.clone(), block_time));
@@ -189,7 +194,7 @@ pub async fn start(
     let node = Arc::new(Node {
         second_check: SecondCheck::start(parcel_cache, &peers, own),
         chain: genesis_rules.chain,
-        archive: Archive::new(batches.clone(), builders.clone(), ledger, tip.clone()),
+        archive: Archive::new(batches.clone(), builders.clone(), ledger.clone(), tip.clone()),
         bad_parcels: Default::default(),
         witnesses,
         rules_saved_at,
@@ -203,6 +208,7 @@ pub async fn start(
         gateways,
         disks,
         ledger: tip,
+        ledger_client: ledger,
         history,
         workers,
         receipt_signer,
@@ -214,15 +220,6 @@ pub async fn start(
     shells.spawn(node.clone().pursue_disputes());
     tracing::info!(listen = %config.listen, "sequencer started");
     Ok(Started { node, driver, shells })
-}
-
-/// A key file keeps its first key for ever, so that tells which chain it is for.
-fn key_of_genesis(
-    keys: &SigningKeys,
-    named: &PublicKey,
-    path: &Path,
-) -> Result<Arc<SigningKey>, Error> {
-    keys.get(named).ok_or_else(|| Error::WrongKey(path.into()))
 }
 
 fn keys_check(signer: ReceiptSigner) -> Arc<dyn Fn() -> bool + Send + Sync> {

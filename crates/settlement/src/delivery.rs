@@ -16,6 +16,8 @@ pub struct Delivery {
     /// The start of the first round since the last that got through.
     trying_since: Option<(Instant, Height)>,
     stuck_at: Option<Height>,
+    /// The settled batches when the ledger last refused the next under rule C5.
+    pub lacked_bond_at: Option<u64>,
 }
 
 impl Delivery {

@@ -123,6 +123,13 @@ impl Pipeline {
         height.is_some_and(|height| self.shared.delivery.lock().is_stuck(Instant::now(), height))
     }
 
+    /// Whether the ledger refuses the next batch until the bond can pay for its lateness.
+    pub fn lacks_bond(&self) -> bool {
+        let tip = self.shared.setup.statuses.borrow().clone();
+        let lacked_at = self.shared.delivery.lock().lacked_bond_at;
+        tip.is_some_and(|tip| lacked_at == Some(tip.status.head.rollup.batches))
+    }
+
     pub fn status(&self) -> Progress {
         Progress::of(&self.shared.state.lock().tracker, Instant::now())
     }

@@ -27,17 +27,12 @@ const PROBE_IDS: usize = 2048;
 
 pub(crate) async fn run(shared: &Shared) {
     let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None, operator: None };
-    let mut is_stranded = shared.setup.is_stranded.clone();
     loop {
         let status = shared.setup.statuses.borrow().clone().map(|tip| tip.status);
         let outcome = match status.filter(|_| shared.setup.leads()) {
             Some(status) => {
                 shared.delivery.lock().begin_round(Instant::now(), status.head.height);
-                tokio::select! {
-                    biased;
-                    Ok(_) = is_stranded.wait_for(|is_stranded| *is_stranded) => Ok(0),
-                    sent = poster.round(&status) => sent,
-                }
+                poster.round(&status).await
             }
             None => Ok(0),
         };
@@ -74,7 +69,7 @@ impl Poster<'_> {
         if self.operator.replace(status.operator) != Some(status.operator) {
             self.outbox = Outbox::default();
         }
-        let (wanted, waited) = {
+        let (mut wanted, waited) = {
             let tracker = &self.shared.state.lock().tracker;
             (tracker.to_post(), tracker.next_waited(Instant::now()))
         };
@@ -83,9 +78,13 @@ impl Poster<'_> {
                 self.outbox.forget_next_group(&wanted);
             }
             let questions = self.outbox.questions(&wanted);
-            self.outbox.take_answers(&ledger.progress(&questions).await?);
+            let answers = ledger.progress(&questions).await?;
+            note_lack_of_bond(self.shared, status, &answers);
+            self.outbox.take_answers(&answers);
             self.reviewed = Some(status.revision);
         }
+        let settles_before = *self.shared.setup.settles_before.borrow();
+        wanted.retain(|(post, _)| !matches!(post, Post::Group(job) if job.end > settles_before));
         let limits = status.settings.limits;
         let posts = self.outbox.next_round(&wanted, limits.max_block_bytes.into());
         let (shared, started, mut bytes) = (self.shared, Instant::now(), 0);
@@ -97,6 +96,7 @@ impl Poster<'_> {
                 .buffer_unordered(POSTS_AT_ONCE);
         while let Some((post, sent)) = sending.next().await {
             let (ids, answers, submitted) = sent?;
+            note_lack_of_bond(shared, status, &answers);
             self.outbox.sent(post, ids, &answers);
             bytes += submitted;
         }
@@ -107,6 +107,12 @@ impl Poster<'_> {
             note_sent(shared, size_of_val(&ids[..]) as u64, started);
         }
         Ok(posts.len())
+    }
+}
+
+fn note_lack_of_bond(shared: &Shared, status: &LedgerStatus, answers: &[Progress]) {
+    if answers.iter().any(|it| matches!(it, Progress::Refused(Refusal::LatenessUnpaid { .. }))) {
+        shared.delivery.lock().lacked_bond_at = Some(status.head.rollup.batches);
     }
 }
 

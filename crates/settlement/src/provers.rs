@@ -47,6 +47,7 @@ pub struct Claims {
     pub name: String,
     pub slots: usize,
     pub proof_cost: Duration,
+    pub is_short_of_cores: bool,
 }
 
 pub struct Prover {
@@ -56,8 +57,6 @@ pub struct Prover {
     /// A batch that it was given only to show that it delivers.
     pub trial: Option<JobId>,
     pub is_trial_called_off: bool,
-    /// The lowest cost that it has claimed.
-    least_cost: Duration,
     /// Its proofs of batches that were the first to arrive.
     pub proofs: u64,
     pub known_since: Instant,
@@ -91,11 +90,6 @@ impl Prover {
     /// Whether it was down just once in the last `time`. One that keeps going down is simply slow.
     pub fn hung_within(&self, now: Instant, time: Duration) -> bool {
         self.last_downs(now).map(|at| at.is_some_and(|at| now - at <= time)) == [true, false]
-    }
-
-    /// A prover raises its cost only while it gets too little of a core.
-    pub fn is_short_of_cores(&self) -> bool {
-        self.claims.proof_cost > self.least_cost
     }
 
     fn bar(&mut self, now: Instant) {
@@ -137,7 +131,6 @@ impl Provers {
             delivers: false,
             trial: None,
             is_trial_called_off: false,
-            least_cost: Duration::MAX,
             proofs: 0,
             known_since: now,
             seen: now,
@@ -147,7 +140,6 @@ impl Provers {
         });
         prover.claims =
             Claims { name: claims.name.chars().take(NAME_CHARS_MAX).collect(), ..*claims };
-        prover.least_cost = prover.least_cost.min(claims.proof_cost);
         prover.back_at = prover.last_downs(now);
         prover.seen = now;
         let barred_at = Self::certificate_barred_at(&self.wrong, now, worker.certificate);

@@ -178,7 +178,16 @@ fn worker_of<T>(request: &Request<T>, run: u64) -> Result<WorkerId, Status> {
 }
 
 fn read_report(worker: WorkerId, report: proto::Report) -> Result<Report, Status> {
-    let proto::Report { slots, proof_cost_ms, working, mut finished, name, room, .. } = report;
+    let proto::Report {
+        slots,
+        proof_cost_ms,
+        working,
+        mut finished,
+        name,
+        room,
+        is_short_of_cores,
+        ..
+    } = report;
     if slots as usize > SLOTS_MAX || working.len() > REPORTED_JOBS_MAX {
         return Err(Status::invalid_argument("the report has too many slots or jobs"));
     }
@@ -187,7 +196,7 @@ fn read_report(worker: WorkerId, report: proto::Report) -> Result<Report, Status
     let proof_cost = Duration::from_millis(proof_cost_ms.into());
     Ok(Report {
         worker,
-        claims: Claims { name, slots: slots as usize, proof_cost },
+        claims: Claims { name, slots: slots as usize, proof_cost, is_short_of_cores },
         room: room as usize,
         working: JobId::from_wire(working)?,
         finished: JobId::from_wire(finished)?,

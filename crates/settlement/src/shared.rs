@@ -24,8 +24,8 @@ pub struct Setup {
     pub statuses: watch::Receiver<Option<LedgerTip>>,
     /// Until when this builder is to grant jobs and post.
     pub leads_until: watch::Receiver<Option<Instant>>,
-    /// While it is set, even the posts that have been begun are given up.
-    pub is_stranded: watch::Receiver<bool>,
+    /// The first batch whose proof must not be posted yet, as the sequencers may have lost it.
+    pub settles_before: watch::Receiver<u64>,
     pub verifier: ProofCheck,
 }
 

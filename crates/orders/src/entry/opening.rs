@@ -10,6 +10,7 @@ use veil_protocol::{Breach, Refusal, TicketHash};
 
 use super::Entry;
 use super::marks::Mark;
+use crate::level::Level;
 use crate::prepared::{Declining, FundingMove, Opening, PreparedParcel};
 use crate::row::{NoteKey, Row, Shown};
 use crate::rows::Slot;
@@ -71,6 +72,9 @@ impl<R: Rollup> Entry<'_, R> {
         let (table, ticket) = (&*self.table, &opening.listing.ticket);
         let is_immediate = ticket.order.kind == Kind::ImmediateOrCancel && ticket.stop.is_none();
         let sender = Sender::Exchange(parcel.exchange);
+        let is_rationed =
+            matches!(table.level, Level::Second(_)) && !is_immediate && opening.replaces.is_none();
+        let held = || table.rows.count_of(&opening.listing.trader);
         Some(if let Some(reason) = self.lasting_refusal(ticket, opening.listing.ticket_hash) {
             reason
         } else if ticket.as_of > self.now() || ticket.deadline <= self.now() {
@@ -87,7 +91,9 @@ impl<R: Rollup> Entry<'_, R> {
             Misfit::Halted.into()
         } else if let Some(refusal) = &parcel.refusal {
             Decline::Unavailable(refusal.clone())
-        } else if !table.room.fits_order(sender, is_immediate, opening.replaces.is_some()) {
+        } else if !table.room.fits_order(sender, is_immediate, opening.replaces.is_some())
+            || (is_rationed && !table.room.fits_trader(sender, held))
+        {
             Decline::Full
         } else {
             return None;

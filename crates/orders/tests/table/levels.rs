@@ -54,6 +54,20 @@ fn m6_a_quotes_id_is_stored_unless_it_was_replaced() {
 }
 
 #[test]
+fn m32_a_trader_rests_at_most_half_of_what_the_others_leave_of_a_share() {
+    let mut scene = Scene::within(Limits { rows: 2 * 32, ..Limits::default() });
+    scene.log.commit([Input::Level(2)]);
+    let makers = Vec::from_iter((0..16).map(|_| scene.open_maker(|_| {})));
+    reload(&mut scene);
+    let more = scene.maker(|_| {}).opening();
+    assert_eq!(scene.send([more]), [Seen::Declined(Decline::Full)]);
+    let new = scene.replacement(&makers[0], |_| {});
+    scene.open(new);
+    scene.traders[ANN] = Trader::new(10, scene.log.chain());
+    (0..8).for_each(|_| drop(scene.open_maker(|_| {})));
+}
+
+#[test]
 fn m33_bars_in_bulk_leave_room_even_for_a_trader_with_no_row() {
     let mut scene = raised();
     scene.open_taker(|_| {});

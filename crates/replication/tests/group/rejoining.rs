@@ -368,7 +368,7 @@ fn a_member_counts_as_unbroken_only_once_it_has_the_log_of_one_that_is() {
     let (mut group, cables, _, stale) = with_a_stale_member();
     let holder = group.roles().0;
     let forgetful = 3 - holder - stale;
-    group.replica(stale).mark_unbroken();
+    block_on(group.replica(stale).mark_unbroken());
     group.kill(holder);
     group.kill(forgetful);
     group.start(holder).unwrap();

@@ -148,6 +148,29 @@ fn memos_show_that_a_whole_group_has_gone_back_but_not_that_one_member_has() {
     }
 }
 
+#[test]
+fn one_memo_shows_a_loss_to_all_and_they_know_of_it_until_it_is_dealt_with() {
+    veil_rpc::release::raise_format_level(veil_rpc::release::SECOND_LEVEL);
+    let (mut group, mut client) = backed_up(Group::plan(3, Tuning::default()).with_memos());
+    client.write(&group, 10);
+    client.check(&group);
+    (0..3).for_each(|member| group.kill(member));
+    (0..2).for_each(|member| group.reboot(member));
+    (0..3).for_each(|member| restart_with(Fault::OldCopy, &mut group, member));
+    for (has_gone_back, is_dealt_with) in [(true, false), (true, true), (false, true)] {
+        group.start_all();
+        client.write(&group, 30);
+        for member in 0..3 {
+            assert_eq!(group.replica(member).has_gone_back(), has_gone_back);
+            if is_dealt_with {
+                block_on(group.replica(member).mark_unbroken());
+            }
+        }
+        (0..3).for_each(|member| group.kill(member));
+        (0..3).for_each(|member| group.reboot(member));
+    }
+}
+
 /// For all that the others know, the witness still runs, and would speak for a copy of that disk.
 #[test]
 fn a_member_that_stopped_in_order_resumes_only_with_its_witness() {

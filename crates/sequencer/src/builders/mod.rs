@@ -79,6 +79,10 @@ impl Builders {
         self.roster.lock().most_built()
     }
 
+    pub fn lack_bond(&self) -> bool {
+        self.roster.lock().lacks_bond()
+    }
+
     fn is_chosen(&self, builder: u64) -> bool {
         self.roster.lock().is_chosen(builder)
     }
@@ -128,7 +132,8 @@ impl Builders {
 
     /// Returns whether the builder is to post, if this sequencer leads.
     fn take_report(&self, report: BuilderReport) -> Result<Option<bool>, Status> {
-        let BuilderReport { builder, url, outlook, posts, is_stuck, stamp, .. } = report;
+        let BuilderReport { builder, url, outlook, posts, is_stuck, lacks_bond, stamp, .. } =
+            report;
         let at = stamp.and_then(|stamp| self.stamps.date_report(Instant::now(), stamp));
         let Some(at) = at else { return Ok(None) };
         let malformed = || Status::invalid_argument("the report is malformed");
@@ -142,7 +147,7 @@ impl Builders {
             let stub = url.parse().and_then(|url| connect(&url, &self.identity));
             Some((url, stub.map_err(|_| malformed())?))
         };
-        Ok(roster.take_report(at, builder, way, outlook, Posting { posts, is_stuck }))
+        Ok(roster.take_report(at, builder, way, outlook, Posting { posts, is_stuck, lacks_bond }))
     }
 
     /// With the URLs of the builders that it should take batches from.

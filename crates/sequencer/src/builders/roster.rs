@@ -42,6 +42,7 @@ pub struct Posting {
     pub posts: bool,
     /// Whether its posts have lately not been getting through, while the ledger made blocks.
     pub is_stuck: bool,
+    pub lacks_bond: bool,
 }
 
 impl<Way> Heard<Way> {
@@ -160,6 +161,10 @@ impl<Way> Roster<Way> {
         self.builders.values().filter_map(|heard| Some(heard.outlook?.built)).max()
     }
 
+    pub fn lacks_bond(&self) -> bool {
+        self.builders.values().any(|heard| heard.posting.lacks_bond)
+    }
+
     pub fn all(&self) -> impl Iterator<Item = &Way> {
         self.builders.values().map(|heard| &heard.way)
     }
@@ -201,8 +206,8 @@ mod tests {
 
     const STEP: Duration = Duration::from_millis(100);
 
-    const IDLE: Posting = Posting { posts: false, is_stuck: false };
-    const POSTS: Posting = Posting { posts: true, is_stuck: false };
+    const IDLE: Posting = Posting { posts: false, is_stuck: false, lacks_bond: false };
+    const POSTS: Posting = Posting { posts: true, ..IDLE };
 
     struct World {
         roster: Roster<u64>,

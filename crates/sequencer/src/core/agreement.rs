@@ -94,8 +94,9 @@ impl Agreement {
             lost_receipt(surroundings, ordering) >= Some(head.height.max(last.height + 1));
         let has_lost = is_fresh
             && (lost_blocks || is_receipt_ahead || included.batches < logged.final_batches);
-        // If this log went back with the ledger, a builder may be the only one to know.
-        let is_missed = surroundings.holdings.iter().flatten().any(|holding| holding.misses_blocks);
+        // If this log went back with the ledger, a builder or a gateway may be the only one to know.
+        let is_missed = surroundings.testimony.missed_blocks > 0
+            || surroundings.holdings.iter().flatten().any(|holding| holding.misses_blocks);
         if has_lost || is_missed || is_anchored(surroundings, ordering) == Some(false) {
             return Some(Unavailable::LedgerRolledBack);
         }

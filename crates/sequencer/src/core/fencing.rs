@@ -57,18 +57,21 @@ impl Fencing {
         if ordering.state().height > first_height || has_sound_leader {
             self.is_contested = false;
             self.has_noticed_loss = false;
-        } else if surroundings.leading.is_some() {
+            return;
+        }
+        // The lost entry may have been a cancel, or a refusal for good. A follower doubts too, or it
+        // would vouch for the log before a leader has dealt with the loss.
+        self.has_noticed_loss |= surroundings.has_gone_back;
+        if surroundings.leading.is_some() {
             // Only a leader is sure to have applied the whole log.
             let doubt = agreement.doubt(surroundings, ordering, false);
             let age = block_time * (first_height - ordering.state().height);
             let is_old = ordering.state().height > 0 && age >= BACKUP_AGE && can_fence(status);
             let has_other_pieces = status.offered_batches > ordering.state().open.number;
-            // The lost entry may have been a cancel, or a refusal for good.
-            self.has_noticed_loss |= has_other_pieces
-                || surroundings.has_gone_back
-                || doubt == Some(Unavailable::BehindLedger);
-            self.is_contested |= is_old || self.has_noticed_loss;
+            self.has_noticed_loss |= has_other_pieces || doubt == Some(Unavailable::BehindLedger);
+            self.is_contested |= is_old;
         }
+        self.is_contested |= self.has_noticed_loss;
     }
 
     /// Why nothing may be said from this log yet, though it agrees with all who have been heard.

@@ -159,6 +159,8 @@ impl Leader {
         };
         // And the news of a ledger that has lost blocks would hide that.
         let news = (doubt.is_none() && admission.is_anchored(ordering)).then_some(&*ledger.status);
+        // A later height says that a loss has been dealt with, so the orders must end first.
+        let news = news.filter(|_| !self.table.breaks.owes_loss(admission.has_noticed_loss()));
         // With no outlook to wait by, a batch is sealed within a block.
         let leisure = outlook.filter(|_| !ledger.status.is_freeze_near);
         let chores = [

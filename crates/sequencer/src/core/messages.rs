@@ -45,8 +45,9 @@ pub enum Input {
     /// The reply to [`Output::LookForBreak`], with a random name for the next era.
     LookedForBreak {
         epoch: u64,
-        /// The time now, if there was a break.
-        break_ended: Option<Time>,
+        is_unbroken: bool,
+        /// Both this machine's clock and the ledger's have reached it.
+        time: Time,
         next_era: Era,
     },
     /// The keeper has stored the next batch.
@@ -87,7 +88,7 @@ pub struct Surroundings {
     pub reign: u64,
     /// See [`veil_replication::Replica::is_unbroken`].
     pub is_unbroken: bool,
-    /// Whether this machine remembers a committed entry that the log has lost.
+    /// See [`veil_replication::Replica::has_gone_back`].
     pub has_gone_back: bool,
     /// `None` until the first builder has reported.
     pub holdings: Option<Vec<Holding>>,
@@ -101,12 +102,14 @@ pub struct Surroundings {
     pub saved_rules: Arc<SavedRules>,
 }
 
-/// What the receipts that gateways have shown say of the log.
+/// What the receipts and blocks that gateways have shown say of the log.
 #[derive(Clone, Copy, Default)]
 pub struct Testimony {
     pub latest: Option<ShownReceipt>,
     /// The greatest height of one whose place the log has given to something else.
     pub displaced: Option<Height>,
+    /// How many gateways now show a final block that the ledger lacks.
+    pub missed_blocks: usize,
 }
 
 /// Where a receipt has put its action. The later of two is the greater.

@@ -80,9 +80,9 @@ impl Core {
                 leader.table.take(call, message, &self.ordering, now, outputs);
             }
             (Input::Call { call, .. }, _) => outputs.push(Output::Publish(Bulletin::Close(call))),
-            (Input::LookedForBreak { epoch, break_ended, next_era }, Some(leader)) => {
+            (Input::LookedForBreak { epoch, is_unbroken, time, next_era }, Some(leader)) => {
                 if epoch == leader.epoch {
-                    leader.table.learn_of_break(break_ended, next_era, now);
+                    leader.table.learn_of_break(is_unbroken, time, next_era, now);
                 }
             }
             (Input::Stored(frontiers), _) => self.ordering.mark_stored(frontiers, now),

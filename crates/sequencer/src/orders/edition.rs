@@ -8,7 +8,7 @@ use veil_orders::{Audience, Sender};
 use veil_protocol::Receipt;
 
 use crate::core::{AppliedEntry, CallId, CallVerdict, Callers, DueListing};
-use crate::receipt_signer::ReceiptSigner;
+use crate::receipt_signer::{LacksKey, ReceiptSigner};
 
 /// The exchanges that have a member on each kind of stream.
 #[derive(Clone, Default)]
@@ -20,8 +20,8 @@ pub struct Readers {
 pub struct Edition {
     pub time: Time,
     pub for_followers: BTreeMap<ExchangeId, Packed>,
-    /// Only on the leader that logged the entry.
-    pub signed: Option<Signed>,
+    /// Only on the leader that logged the entry. One that lacks the key gives the calls to end instead.
+    pub signed: Option<Result<Signed, Vec<CallId>>>,
 }
 
 pub struct Signed {
@@ -57,28 +57,34 @@ impl Edition {
         let followed = readers.following.iter().filter_map(entry_for);
         let pack = |(exchange, entry)| (exchange, Packed::new(&Followed::Entry(entry)));
         let sign = |Callers { verdicts, listing }| {
-            let (tree, stamp) = signer.stamp(answers_in(&events).map(|(_, answer)| answer), moment);
+            let (tree, stamp) =
+                signer.stamp(answers_in(&events).map(|(_, answer)| answer), moment)?;
             let list = |DueListing { calls, directory, rules }| {
-                (calls, Packed::new(&signer.listing(moment, directory, rules)))
+                signer.listing(moment, directory, rules).map(|it| (calls, Packed::new(&it)))
             };
             let mut signed = Signed {
                 answers: awaited_answers(&events, &verdicts),
                 verdicts,
-                listing: Option::map(listing, list),
+                listing: Option::map(listing, list).transpose()?,
                 for_leaders: BTreeMap::new(),
                 tree,
                 stamp,
                 last_receipt: None,
             };
             for (exchange, entry) in readers.leading.iter().filter_map(entry_for) {
-                signed.add_entry(exchange, entry, &events, signer);
+                signed.add_entry(exchange, entry, &events, signer)?;
             }
-            signed
+            Ok(signed)
+        };
+        let sign_or_end = |callers: Callers| {
+            let listing = callers.listing.iter().flat_map(|due| &due.calls).copied();
+            let calls = Vec::from_iter(callers.verdicts.iter().map(|it| it.call).chain(listing));
+            sign(callers).map_err(|LacksKey| calls)
         };
         Self {
             time: moment.time,
             for_followers: followed.map(pack).collect(),
-            signed: callers.map(sign),
+            signed: callers.map(sign_or_end),
         }
     }
 }
@@ -90,7 +96,7 @@ impl Signed {
         entry: Entry,
         events: &[(Audience, Event)],
         signer: &ReceiptSigner,
-    ) {
+    ) -> Result<(), LacksKey> {
         let mut sign = signer.signing();
         let mut signed =
             SignedEntry { entry, stamp: self.stamp, paths: Vec::new(), receipts: Vec::new() };
@@ -99,8 +105,8 @@ impl Signed {
                 Event::Answer(answer) => {
                     signed.paths.push(self.tree.attach(index, answer.clone(), self.stamp).into());
                 }
-                Event::Moved { promise, .. } => signed.receipts.push(sign(promise.clone())),
-                Event::Traded(trade) => signed.receipts.push(sign(trade.promise.clone())),
+                Event::Moved { promise, .. } => signed.receipts.push(sign(promise.clone())?),
+                Event::Traded(trade) => signed.receipts.push(sign(trade.promise.clone())?),
                 _ => {}
             }
         }
@@ -108,6 +114,7 @@ impl Signed {
         self.last_receipt =
             receipts.max_by_key(|receipt| veil_api::sequencer::recency(receipt)).cloned();
         self.for_leaders.insert(exchange, Packed::new(&FromLog::Entry(Box::new(signed))));
+        Ok(())
     }
 }
 

@@ -138,8 +138,10 @@ impl Publisher {
     }
 
     fn deliver(&mut self, Edition { time, for_followers, signed }: Edition) {
-        if let Some(signed) = signed {
-            self.deliver_signed(signed, time);
+        match signed {
+            Some(Ok(signed)) => self.deliver_signed(signed, time),
+            Some(Err(calls)) => calls.into_iter().for_each(|call| self.close(call)),
+            None => {}
         }
         let message_for = |call: &CallId| match &self.subscribers[call].interest {
             Interest::Follow(exchange) => Some((*call, for_followers.get(exchange)?.clone())),

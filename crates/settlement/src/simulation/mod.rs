@@ -274,7 +274,12 @@ impl World {
         let slots = if boasts { 4 * workers as usize * slots } else { slots };
         let report = Report {
             worker: worker.into(),
-            claims: Claims { name: worker.to_string(), slots, proof_cost: Duration::from_secs(30) },
+            claims: Claims {
+                name: worker.to_string(),
+                slots,
+                proof_cost: Duration::from_secs(30),
+                ..Claims::default()
+            },
             room: slots,
             working: jobs.keys().copied().collect(),
             finished: BTreeSet::new(),

@@ -19,7 +19,12 @@ impl World {
         }
         let report = Report {
             worker,
-            claims: Claims { name: "thief".into(), slots: SLOTS_MAX, proof_cost: Duration::MAX },
+            claims: Claims {
+                name: "thief".into(),
+                slots: SLOTS_MAX,
+                proof_cost: Duration::MAX,
+                ..Claims::default()
+            },
             room: if dawdles { SLOTS_MAX } else { usize::from(jobs.is_empty()) },
             working: jobs.keys().copied().collect(),
             finished: BTreeSet::new(),

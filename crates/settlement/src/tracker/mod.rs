@@ -311,8 +311,9 @@ impl Tracker {
     /// A worker that is short of cores may share them with the proofs that are waited for.
     fn call_off_trial(&mut self, worker: WorkerId) -> Option<JobId> {
         let prover = self.dispatcher.provers.get(worker)?;
-        let trial =
-            prover.trial.filter(|_| prover.is_short_of_cores() && !prover.is_trial_called_off)?;
+        let trial = prover
+            .trial
+            .filter(|_| prover.claims.is_short_of_cores && !prover.is_trial_called_off)?;
         let first = self.dispatcher.batches.get(&trial).and_then(|job| job.leases.first());
         if first.is_some_and(|lease| lease.worker == worker) {
             return None;

@@ -17,7 +17,7 @@ fn old_batches_are_excused_only_while_the_first_is_newly_proven_whoever_posts() 
         let (cost, work, rows) = (tracker.full_cost, Work::FULL, FULL_BATCH_ROWS);
         tracker.batch_built(at(built_at), Built { id, height: 0, actions: 1, cost, work, rows });
     }
-    let claims = Claims { name: "hung".into(), slots: 1, proof_cost: Duration::ZERO };
+    let claims = Claims { name: "hung".into(), slots: 1, ..Claims::default() };
     let (working, finished) = Default::default();
     let report = Report { worker: 1.into(), claims, room: 0, working, finished };
     // The builder loses the posting and gets it back, and no group is ever proven.
@@ -39,7 +39,7 @@ fn old_batches_are_excused_only_while_the_first_is_newly_proven_whoever_posts() 
 const BLOCK: Duration = Duration::from_secs(12);
 
 fn idle_report(worker: u64) -> Report {
-    let claims = Claims { name: "prover".into(), slots: 1, proof_cost: Duration::ZERO };
+    let claims = Claims { name: "prover".into(), slots: 1, ..Claims::default() };
     let (working, finished) = Default::default();
     Report { worker: worker.into(), claims, room: 1, working, finished }
 }
@@ -166,7 +166,7 @@ fn provers_that_are_short_of_cores_leave_a_batch_to_its_first_holder() {
     let abandoned = [1, 2].map(|worker| {
         let mut report = Report { working: [id].into(), ..idle_report(worker) };
         assert_eq!(tracker.check_in(now, &report, true).abandon, []);
-        report.claims.proof_cost = Duration::from_secs(60);
+        report.claims.is_short_of_cores = true;
         tracker.check_in(now, &report, true).abandon
     });
     assert_eq!(abandoned, [vec![], vec![id]]);

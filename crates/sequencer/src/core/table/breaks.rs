@@ -31,8 +31,7 @@ impl Breaks {
     /// The break to log now, if one is due.
     pub fn propose(&mut self, ordering: &OrderingState, has_noticed_loss: bool) -> Option<Input> {
         let era = self.next_era.filter(|_| !self.is_proposed)?;
-        let has_lost =
-            has_given_up(ordering) || (has_noticed_loss && !self.has_logged_noticed_loss);
+        let has_lost = has_given_up(ordering) || self.owes_loss(has_noticed_loss);
         if !has_lost && !self.is_broken {
             return None;
         }
@@ -41,6 +40,11 @@ impl Breaks {
         self.is_proposed = true;
         self.has_logged_noticed_loss |= has_noticed_loss;
         Some(Input::Break { era, has_lost })
+    }
+
+    /// Whether a noticed loss has yet to be proposed as a break.
+    pub fn owes_loss(&self, has_noticed_loss: bool) -> bool {
+        has_noticed_loss && !self.has_logged_noticed_loss
     }
 
     pub fn mark_applied(&mut self) {

@@ -142,11 +142,12 @@ impl TableLeader {
         }
     }
 
-    pub fn learn_of_break(&mut self, ended: Option<Time>, next_era: Era, now: Instant) {
-        self.breaks.learn(ended.is_none(), next_era);
-        if let Some(ended) = ended {
-            self.clock = LogClock { time: self.clock.time.max(ended), at: now };
-        }
+    /// The log's last entry may have been applied long after it was dated, as after an outage. So the
+    /// clock catches up with `time` now, before a timer can be set by it.
+    pub fn learn_of_break(&mut self, is_unbroken: bool, time: Time, next_era: Era, now: Instant) {
+        self.breaks.learn(is_unbroken, next_era);
+        let steady = self.clock.time + (now - self.clock.at);
+        self.clock = LogClock { time: steady.max(time), at: now };
     }
 
     /// Who waits for `entry`, if it is this leader's. One that has not yet heard of its fall applies

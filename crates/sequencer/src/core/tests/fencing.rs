@@ -45,6 +45,7 @@ impl World {
     #[track_caller]
     fn assert_fenced_at(&mut self, height: Height, action: &[ActionRef]) {
         assert_eq!(self.core.summary(self.now).sealed_batches, 1);
+        self.learn_of_break(true, 1);
         self.reach(height, |_| ());
         self.wait(TICK);
         self.commit();
@@ -107,6 +108,15 @@ fn a_replica_that_rejoins_a_running_group_awaits_no_builder() {
     let news = Chore::Observe { height: 6, final_batches: 1, charter, open_blocks_max: 9, block };
     world.step(Input::Committed(Command::Chore(news)));
     assert_eq!(world.core.summary(world.now).doubt, None);
+}
+
+#[test]
+fn a_follower_does_not_vouch_for_a_log_that_it_knows_to_have_gone_back() {
+    let (mut world, _) = World::settled();
+    world.restart();
+    (world.surroundings.leading, world.surroundings.has_gone_back) = (None, true);
+    world.hear(&[1, 2]);
+    assert_eq!(world.core.summary(world.now).doubt, Some(Unavailable::Fencing));
 }
 
 #[test]

@@ -34,10 +34,9 @@ impl World {
         );
     }
 
-    fn learn_of_break(&mut self, is_unbroken: bool, era: u64) {
+    pub(super) fn learn_of_break(&mut self, is_unbroken: bool, era: u64) {
         let epoch = self.surroundings.leading.unwrap();
-        let break_ended = (!is_unbroken).then_some(Time(0) + self.surroundings.unix_time);
-        self.step(Input::LookedForBreak { epoch, break_ended, next_era: Era(era) });
+        self.step(Input::LookedForBreak { epoch, is_unbroken, time: Time(0), next_era: Era(era) });
         self.commit();
     }
 
@@ -250,6 +249,30 @@ fn a_known_loss_ends_every_row_and_a_long_outage_ends_none() {
     assert_eq!(after(|world| world.surroundings.reign = 9), restored);
     assert_eq!(after(|world| world.status().offered_batches = 9), restored);
     assert_eq!(after(|world| world.status().finalized.height = 5000), (Vec::new(), 2));
+}
+
+#[test]
+fn a_noticed_loss_ends_every_row_however_late_the_leader_learns_of_the_break() {
+    let mut floor = Floor::new();
+    floor.world.reach(5, |_| ());
+    floor.world.restart();
+    floor.world.surroundings.has_gone_back = true;
+    floor.world.begin_epoch();
+    floor.world.reach(9, |_| ());
+    floor.world.learn_of_break(false, 20);
+    floor.pass(5 * TICK);
+    assert_eq!(floor.world.causes(), [Cause::Restored; 2]);
+}
+
+#[test]
+fn a_new_leaders_first_entry_counts_an_outage_that_was_no_break() {
+    let mut floor = Floor::new();
+    let time = floor.world.moment().time + Duration::from_secs(5);
+    floor.world.begin_epoch();
+    let (epoch, next_era) = (EPOCH + 1, Era(20));
+    floor.world.step(Input::LookedForBreak { epoch, is_unbroken: true, time, next_era });
+    floor.ask(Ask::Read(vec![floor.sell.ticket.id]));
+    assert_eq!(floor.world.moment().time, time);
 }
 
 #[test]

@@ -28,10 +28,11 @@ fn a_lost_receipt_stops_trading_until_it_is_given_up_and_the_chain_is_upgraded()
         let (mut world, chain) = World::under_the_third_rules();
         let position = world.core.ordering().state().notes;
         world.surroundings.testimony = match is_displaced {
-            true => Testimony { latest: None, displaced: Some(5) },
-            false => {
-                Testimony { latest: Some(ShownReceipt { height: 5, position }), displaced: None }
-            }
+            true => Testimony { displaced: Some(5), ..Testimony::default() },
+            false => Testimony {
+                latest: Some(ShownReceipt { height: 5, position }),
+                ..Testimony::default()
+            },
         };
         world.assert_in_doubt(&chain, Unavailable::BehindLedger);
         assert!(world.core.summary(world.now).lacks_receipt);

@@ -1,0 +1,98 @@
+//! Notices that a group has gone back to old copies of its disks.
+//!
+//! A starting member compares the group's longest log with what each member's memo says was applied. The
+//! first election hides that gap. So the member marks its disk before it votes, and the mark stays until
+//! the machine has [dealt with the loss](crate::Replica::mark_unbroken). It is on the old copy, so a group
+//! that is then started on its latest data has none.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use veil_disk::durable;
+use veil_rpc::release::{SECOND_LEVEL, format_level};
+
+use crate::Config;
+use crate::files::blocking;
+use crate::memo::Memo;
+use crate::node::Node;
+use crate::survey::{Floor, Report};
+use crate::types::Position;
+
+const MARK: &str = "gone-back";
+
+/// What a member knew of its earlier runs when it started.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Recollection {
+    applied: Position,
+    is_marked: bool,
+}
+
+impl Recollection {
+    pub fn find(config: &Config, memo: &Memo) -> io::Result<Self> {
+        Ok(Self { applied: memo.applied(), is_marked: config.data_dir.join(MARK).try_exists()? })
+    }
+
+    fn shows_loss(self, floor: &Floor) -> bool {
+        self.is_marked || floor.last < self.applied
+    }
+}
+
+/// For a member whose survey has ended with these `reports`.
+pub(crate) async fn check(
+    node: &Node,
+    reports: &[Option<Report>],
+    floor: &Floor,
+) -> io::Result<()> {
+    if reports.iter().flatten().any(|report| report.is_unbroken) {
+        // The group has dealt with all that its running members knew.
+        let is_news = !node.report().is_before(floor) && floor.last < node.recollection.applied;
+        node.standing.lock().has_gone_back = is_news;
+        return forget(node).await;
+    }
+    let recollection_of = |member: usize| match member == node.config.member {
+        true => node.recollection,
+        false => *node.peers[member].recollection.lock(),
+    };
+    let shows_loss = |(member, report): (usize, &Option<Report>)| {
+        report.is_some_and(|report| !report.is_before(floor))
+            && recollection_of(member).shows_loss(floor)
+    };
+    if !reports.iter().enumerate().any(shows_loss) {
+        return Ok(());
+    }
+    tracing::warn!("no member's disk has all that the group had applied, so they are old copies");
+    node.standing.lock().has_gone_back = true;
+    node.memo.hold_applied(true);
+    let mark = node.config.data_dir.join(MARK);
+    blocking(move || durable::write(&mark, &[])).await
+}
+
+/// For a group that has dealt with its loss, if it had one.
+pub(crate) async fn forget(node: &Node) -> io::Result<()> {
+    node.memo.hold_applied(false);
+    if !node.recollection.is_marked && !node.standing.lock().has_gone_back {
+        return Ok(());
+    }
+    let mark = node.config.data_dir.join(MARK);
+    blocking(move || durable::remove(&mark)).await
+}
+
+/// It ends a message. The first format level writes nothing, so that release 0.5.0 can read that.
+impl BorshSerialize for Recollection {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match format_level() >= SECOND_LEVEL {
+            true => (self.applied, self.is_marked).serialize(writer),
+            false => Ok(()),
+        }
+    }
+}
+
+impl BorshDeserialize for Recollection {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut rest = Vec::new();
+        if reader.read_to_end(&mut rest)? == 0 {
+            return Ok(Self::default());
+        }
+        borsh::from_slice(&rest).map(|(applied, is_marked)| Self { applied, is_marked })
+    }
+}

@@ -7,34 +7,20 @@
 
 use std::io;
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::durable;
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 
 use crate::Config;
 use crate::files::blocking;
 use crate::memo::Memo;
 use crate::node::Node;
+use crate::recollection::Recollection;
 use crate::survey::{Floor, Report};
-use crate::types::Position;
 
 const MARK: &str = "gone-back";
 
-/// What a member knew of its earlier runs when it started.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Recollection {
-    applied: Position,
-    is_marked: bool,
-}
-
-impl Recollection {
-    pub fn find(config: &Config, memo: &Memo) -> io::Result<Self> {
-        Ok(Self { applied: memo.applied(), is_marked: config.data_dir.join(MARK).try_exists()? })
-    }
-
-    fn shows_loss(self, floor: &Floor) -> bool {
-        self.is_marked || floor.last < self.applied
-    }
+pub(crate) fn recollect(config: &Config, memo: &Memo) -> io::Result<Recollection> {
+    let is_marked = config.data_dir.join(MARK).try_exists()?;
+    Ok(Recollection { applied: memo.applied(), is_marked })
 }
 
 /// For a member whose survey has ended with these `reports`.
@@ -55,7 +41,7 @@ pub(crate) async fn check(
     };
     let shows_loss = |(member, report): (usize, &Option<Report>)| {
         report.is_some_and(|report| !report.is_before(floor))
-            && recollection_of(member).shows_loss(floor)
+            && recollection_of(member).shows_loss(floor.last)
     };
     if !reports.iter().enumerate().any(shows_loss) {
         return Ok(());
@@ -75,24 +61,4 @@ pub(crate) async fn forget(node: &Node) -> io::Result<()> {
     }
     let mark = node.config.data_dir.join(MARK);
     blocking(move || durable::remove(&mark)).await
-}
-
-/// It ends a message. The first format level writes nothing, so that release 0.5.0 can read that.
-impl BorshSerialize for Recollection {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match format_level() >= SECOND_LEVEL {
-            true => (self.applied, self.is_marked).serialize(writer),
-            false => Ok(()),
-        }
-    }
-}
-
-impl BorshDeserialize for Recollection {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        let mut rest = Vec::new();
-        if reader.read_to_end(&mut rest)? == 0 {
-            return Ok(Self::default());
-        }
-        borsh::from_slice(&rest).map(|(applied, is_marked)| Self { applied, is_marked })
-    }
 }

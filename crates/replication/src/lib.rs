@@ -82,6 +82,7 @@ mod parting;
 mod peers;
 mod port;
 mod proposal;
+mod recollection;
 mod record;
 mod replica;
 mod resizing;

@@ -13,7 +13,7 @@ use veil_rpc::Identity;
 
 use crate::disk::{Damage, Disk};
 use crate::error::is_full_disk;
-use crate::going_back::Recollection;
+use crate::going_back::recollect;
 use crate::growth::Growth;
 use crate::join::Join;
 use crate::knocking::keep_knocking;
@@ -99,7 +99,7 @@ impl Life {
             config: self.config.clone(),
             disk,
             roster,
-            recollection: Recollection::find(&self.config, &memo)?,
+            recollection: recollect(&self.config, &memo)?,
             memo,
             was_founded: founding::is_marked(&self.config)?,
             peers,

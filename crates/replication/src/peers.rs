@@ -13,8 +13,8 @@ use tonic::{Response, Status, transport::Channel};
 use veil_rpc::{Identity, Route};
 
 use crate::Config;
-use crate::going_back::Recollection;
 use crate::memo::Memo;
+use crate::recollection::Recollection;
 use crate::roster::{Roster, SETTLING_TIME, Stamp};
 use crate::survey::{ANSWER_TIMEOUT, Report};
 use crate::testimony::{Run, Testimony};

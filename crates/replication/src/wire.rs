@@ -9,7 +9,7 @@ use openraft::raft::{
 use tonic::Status;
 use veil_rpc::Member;
 
-use crate::going_back::Recollection;
+use crate::recollection::Recollection;
 use crate::survey::Report;
 use crate::testimony::Run;
 use crate::types::{

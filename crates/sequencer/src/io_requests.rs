@@ -3,7 +3,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
@@ -17,7 +17,7 @@ use veil_replication::{Leadership, ProposeError, Replica};
 use crate::builders::Builders;
 use crate::core::{FinalBlocks, Input, ShownReceipt, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
-use crate::ledger_clock::LedgerClock;
+use crate::ledger_clock::{LedgerClock, unix_time};
 use crate::log::Codec;
 use crate::ordering::OrderingState;
 use crate::saved_rules::{RulesFile, SavedRules};
@@ -94,10 +94,6 @@ impl Senses {
             }
         }
     }
-}
-
-pub fn unix_time() -> Duration {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }
 
 pub async fn run(

@@ -4,15 +4,13 @@
 //! believes no single clock, and goes by a time that both its own and the ledger's have reached.
 
 use std::convert::Infallible;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::watch;
 use tokio::time::sleep;
 use veil_api::ledger::LedgerClient;
 use veil_api::limits::SILENCE_MAX;
 use veil_market::Time;
-
-use crate::io_requests::unix_time;
 
 const PATIENCE: Duration = Duration::from_millis(250);
 const READING_INTERVAL: Duration = Duration::from_secs(10);
@@ -57,4 +55,9 @@ impl LedgerClock {
         let (theirs, at) = reading.ok().flatten().expect("this holds the sender");
         Time(0) + unix_time().min(theirs + at.elapsed())
     }
+}
+
+/// By this machine's own clock.
+pub fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
 }

@@ -19,7 +19,7 @@ use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
 use crate::driver::CoreHandle;
 use crate::history::History;
-use crate::io_requests::unix_time;
+use crate::ledger_clock::unix_time;
 use crate::links::Gateways;
 use crate::log::Codec;
 use crate::ordering::Placement;

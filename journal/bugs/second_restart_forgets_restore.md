@@ -13,6 +13,8 @@ It is on the old copy, so sequencers that go on to start on their latest data ke
 - A follower that knew of the loss still vouched for the log as soon as it heard the ledger. It now doubts until the leader has dealt with it.
 - A leader could log a later block before it had logged the break, and then took the loss for handled. It now logs no block until it has proposed the end of the orders.
 
+**What failed.** At first a member passed on only the mark that it had found at its start. A rebooted member that joined after the first election then heard of no loss.
+
 **Cost.** A member that was marked and then stayed down can end the orders once more, if it returns during a stop of the whole group.
 
 **What remains.** Nothing is noticed if every machine that applied a lost entry has rebooted or is down.

@@ -23,6 +23,12 @@ pub(crate) fn recollect(config: &Config, memo: &Memo) -> io::Result<Recollection
     Ok(Recollection { applied: memo.applied(), is_marked })
 }
 
+/// What it tells the others. One that ends its survey after the first election finds no gap by itself.
+pub(crate) fn testimony(node: &Node) -> Recollection {
+    let is_marked = node.recollection.is_marked || node.standing.lock().has_gone_back;
+    Recollection { is_marked, ..node.recollection }
+}
+
 /// For a member whose survey has ended with these `reports`.
 pub(crate) async fn check(
     node: &Node,

@@ -26,7 +26,7 @@ use crate::wire::{
     Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Part, Piece,
     SurveyReply, SurveyRequest, VoteReply, VoteRequest,
 };
-use crate::{append, divergence, resizing, tail, takeover, trust};
+use crate::{append, divergence, going_back, resizing, tail, takeover, trust};
 
 type Answer = Result<Response<Frame>, Status>;
 
@@ -167,7 +167,7 @@ impl Replication for Service {
             roster,
             introduction,
             milestone: self.node.memo.milestone(),
-            recollection: self.node.recollection,
+            recollection: going_back::testimony(&self.node),
         })
     }
 

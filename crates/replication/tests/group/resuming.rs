@@ -157,6 +157,12 @@ fn one_memo_shows_a_loss_to_all_and_they_know_of_it_until_it_is_dealt_with() {
     (0..3).for_each(|member| group.kill(member));
     (0..2).for_each(|member| group.reboot(member));
     (0..3).for_each(|member| restart_with(Fault::OldCopy, &mut group, member));
+    group.start_all();
+    // A member that joins only when the log has hidden the gap must hear of it from the others.
+    client.write(&group, 30);
+    group.kill(0);
+    group.reboot(0);
+    restart_with(Fault::OldCopy, &mut group, 0);
     for (has_gone_back, is_dealt_with) in [(true, false), (true, true), (false, true)] {
         group.start_all();
         client.write(&group, 30);

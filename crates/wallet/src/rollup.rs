@@ -33,6 +33,7 @@ struct Terms {
     /// Of the final block.
     height: Height,
     settled: RollupState,
+    is_frozen: bool,
 }
 
 /// A receipt that the operator signed. Both sides of a trade can share one check.
@@ -160,6 +161,12 @@ impl Rollup {
     /// Whether its terms come from the folder, and so may be of any age.
     pub(crate) fn is_recalled(&self) -> bool {
         self.terms.load().pace.is_none()
+    }
+
+    /// Whether the rollup froze before the batch of `receipt`. The sequencers may still show its action.
+    pub(crate) fn froze_before(&self, receipt: &Receipt) -> bool {
+        let terms = self.terms.load();
+        terms.is_frozen && !receipt.promise.is_passed_by(&terms.settled)
     }
 
     /// What had settled by then.
@@ -298,7 +305,11 @@ impl Rollup {
 impl Terms {
     fn of(status: &LedgerStatus) -> Self {
         let LedgerStatus { charter, finalized, pace, .. } = status;
-        Self { pace: *pace, ..Self::at(charter.clone(), finalized.height, &finalized.rollup) }
+        Self {
+            pace: *pace,
+            is_frozen: finalized.frozen,
+            ..Self::at(charter.clone(), finalized.height, &finalized.rollup)
+        }
     }
 
     fn at(charter: Arc<Charter>, height: Height, settled: &RollupState) -> Self {
@@ -309,6 +320,7 @@ impl Terms {
             pace: None,
             height,
             settled: settled.clone(),
+            is_frozen: false,
         }
     }
 }

@@ -140,6 +140,7 @@ impl Wallet {
     }
 
     pub(super) async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
+        self.forget_broken_payments()?;
         let frozen = view.ledger.finalized.frozen;
         let demanded = self.intent().moved();
         // A receipted withdrawal of everything empties the view, and may still never settle.

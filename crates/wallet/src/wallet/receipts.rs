@@ -142,6 +142,9 @@ impl Wallet {
                 });
                 self.warn(Notice::Broken);
                 self.save()?;
+            } else if finalized.frozen {
+                // A desk that had yet to hear of the freeze has found it again.
+                self.sight_broken(&legs);
             }
             return Err(BadAnswer::False.into());
         }
@@ -255,15 +258,32 @@ impl Wallet {
         }
         let mut standing = Cost::default();
         for receipt in cost.moves {
-            match self.check_receipts_stand(&[&receipt]) {
-                Err(Error::BrokenReceipt | Error::Disowned) => continue,
-                checked => checked?,
+            if !self.stands(&receipt)? {
+                continue;
             }
             standing.fee += self.rollup().fee_of(&receipt).units().unsigned_abs();
             standing.moves.push(receipt);
         }
         self.intent_mut().cost = standing;
         Ok(true)
+    }
+
+    /// The same for its payments.
+    pub(super) fn forget_broken_payments(&mut self) -> Result<bool, Error> {
+        let mut standing = Vec::new();
+        for payment in &self.intent().payments {
+            standing.extend(self.stands(&payment.0)?.then(|| payment.clone()));
+        }
+        let had_broken = standing.len() < self.intent().payments.len();
+        self.intent_mut().payments = standing;
+        Ok(had_broken)
+    }
+
+    fn stands(&self, receipt: &Receipt) -> Result<bool, Error> {
+        match self.check_receipts_stand(&[receipt]) {
+            Err(Error::BrokenReceipt | Error::Disowned) => Ok(false),
+            checked => checked.map(|()| true),
+        }
     }
 
     /// Moves into the history the receipts whose notes `batch` spent, in `events`.

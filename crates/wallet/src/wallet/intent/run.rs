@@ -87,7 +87,10 @@ impl Wallet {
             }
             Some(Ok(effect)) => {
                 self.sync().await?;
-                if self.intent().request.revokes_one() && self.forget_broken_moves()? {
+                // Doing either of these again can pay nobody twice.
+                if (self.intent().request.revokes_one() && self.forget_broken_moves()?)
+                    || (matches!(effect, Effect::Exited(_)) && self.forget_broken_payments()?)
+                {
                     self.intent_mut().conclusion = None;
                     return Box::pin(self.carry_out(wait)).await;
                 }

@@ -100,7 +100,7 @@ impl Wallet {
     ) -> Verdict {
         // Its owner has been told to take a new id, so a saved refusal is barred whatever its cause.
         let is_saved = matches!(refusal, Error::RefusedEarlier { .. });
-        let unbarred = if note.is_some() { Verdict::Unknown } else { Verdict::Failed };
+        let unbarred = if note.is_some() || is_saved { Verdict::Unknown } else { Verdict::Failed };
         // The same id can be tried again when the cause has passed, which costs no fee.
         if refusal.retry_after_ms().is_some() && !is_saved {
             return unbarred;

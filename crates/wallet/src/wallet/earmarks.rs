@@ -57,16 +57,17 @@ impl Wallet {
         refusal: &Error,
     ) -> Result<Option<Verdict>, Error> {
         let mut view = self.sync_to_bar(&self.early_blanks(id)).await?;
+        // "All" may have taken several payments, of which only the last are broken.
+        self.forget_broken_payments()?;
+        if !self.intent().payments.is_empty() {
+            return Ok(None);
+        }
         let mut earmark = self.earmark(&view).await;
         if !matches!(earmark, Err(Error::RefusedElsewhere)) && self.is_withdrawn_elsewhere() {
-            // Those that it has are broken.
-            let broken = std::mem::take(&mut self.intent_mut().payments);
-            let adopted = self.adopt_withdrawals(&mut view, request).await;
+            self.adopt_withdrawals(&mut view, request).await?;
             if !self.intent().payments.is_empty() {
                 return Ok(None);
             }
-            self.intent_mut().payments = broken;
-            adopted?;
             earmark = self.earmark(&view).await;
         }
         let Earmark { note, next_blank, .. } = earmark?.ok_or(Error::Unknown)?;

@@ -8,6 +8,6 @@ A model found it on real processes, in 0.5.0.
 
 **Fix.** The archive is opened with redb's own check of every page's checksum, and a failure names the file. A cancel then runs on a copy of the desk that has no archive, and an exit needs no desk.
 
-**Cost.** Starting the desk reads the whole file, so that grows with the wallet's past. A check of each page as it is read would avoid that, but redb has none. Damage that comes while a daemon runs is certain to be found only at its next start.
+**What is still open.** The check covers only a file of up to 16 MiB, and only at a start. Checking every size made a crashed daemon read 205 MB before it cancelled its quotes, which `old_calls_delay_crash_cancel.py` forbids. The cure is a check of each page as it is read, which redb lacks. That needs a storage backend with checksums of its own, and so a new format.
 
 **Test.** `tests/repro/flipped_key_hides_fill.py`.

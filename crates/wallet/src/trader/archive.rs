@@ -1,7 +1,7 @@
 //! What is past: ended orders, request ids, fills and spends. It is only ever read by key.
 //!
 //! What the log has gained since its last checkpoint is in memory, and the rest is in a B-tree on
-//! disk. So the memory does not grow with the wallet's past.
+//! disk. So neither a start nor the memory grows with the wallet's past.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fs::OpenOptions;
@@ -32,6 +32,8 @@ const TABLE: TableDefinition<Key, &[u8]> = TableDefinition::new("past");
 const FILED: TableDefinition<(), u64> = TableDefinition::new("filed");
 const FLEETING_KEPT: u64 = 100_000;
 const CACHE_BYTES: usize = 32 << 20;
+/// A larger file is not checked at a start, which would delay the cancel of a crashed daemon's quotes.
+const CHECKED_BYTES_MAX: u64 = 16 << 20;
 /// Once this much waits in memory, the log waits for the archive.
 const UNFILED_BYTES_MAX: usize = 16 << 20;
 /// Larger values fill a page of the tree alone, so filing many of them together saves nothing.
@@ -107,8 +109,10 @@ impl Archive {
         let path = vault.dir().join(name);
         let tree = match (exists, is_owner) {
             (false, _) => Tree::Unmade,
-            (true, true) => Tree::Own(builder().open(&path).map_err(|error| failed(&path, error))?),
-            (true, false) => builder().open_read_only(&path).map_or(Tree::Lost, Tree::Shared),
+            (true, true) => {
+                Tree::Own(builder(&path).open(&path).map_err(|error| failed(&path, error))?)
+            }
+            (true, false) => builder(&path).open_read_only(&path).map_or(Tree::Lost, Tree::Shared),
         };
         Ok(Self {
             vault: vault.share(),
@@ -236,7 +240,7 @@ impl Archive {
             // After a failed write it takes no other until it is opened again.
             let mut tree = self.tree.write();
             *tree = Tree::Lost;
-            *tree = builder().open(&self.path).map_or(Tree::Lost, Tree::Own);
+            *tree = builder(&self.path).open(&self.path).map_or(Tree::Lost, Tree::Own);
             return Err(durable::at(&self.path)(io::Error::other(error)));
         }
         self.recent.lock().closed.pop_front();
@@ -249,7 +253,7 @@ impl Archive {
         options.open(&self.path).map_err(durable::at(&self.path))?;
         durable::sync_dir(self.vault.dir())?;
         let with_table = || {
-            let tree = builder().create(&self.path)?;
+            let tree = builder(&self.path).create(&self.path)?;
             let transaction = tree.begin_write()?;
             transaction.open_table(TABLE)?;
             transaction.commit()?;
@@ -262,7 +266,7 @@ impl Archive {
     fn write(&self, layer: &Layer) -> Result<(), redb::Error> {
         let Tree::Own(tree) = &*self.tree.read() else { return Err(redb::Error::PreviousIo) };
         let mut transaction = tree.begin_write()?;
-        // Damage to the last commit would otherwise pass for a torn write, and be rolled back.
+        // A start after a crash would otherwise read the whole tree.
         transaction.set_quick_repair(true);
         let mut table = transaction.open_table(TABLE)?;
         for (key, value) in &layer.values {
@@ -406,11 +410,12 @@ impl History for Facts {
     }
 }
 
-fn builder() -> redb::Builder {
+fn builder(path: &std::path::Path) -> redb::Builder {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_concurrency_mode(ConcurrencyMode::SingleWriter);
     // Reads check no page, so a damaged one would hide keys or cause a panic.
-    builder.set_check_integrity_on_open(true);
+    builder
+        .set_check_integrity_on_open(path.metadata().is_ok_and(|it| it.len() <= CHECKED_BYTES_MAX));
     builder
 }
 

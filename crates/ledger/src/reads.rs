@@ -1,7 +1,7 @@
 //! Reading the state, the archive and the index for a client, off the threads that serve calls.
 //!
-//! An answer about the present waits at a read barrier first. Final history needs none, except to
-//! say that there is no more of it.
+//! An answer about the present waits at a read barrier first. Once the replica has caught up, final
+//! history needs none, except to say that there is no more of it.
 
 use std::io;
 use std::ops::Range;
@@ -61,6 +61,10 @@ impl Reads {
             let page = self.archive_reads.run(move || read(&view.archive)).await?;
             page.map_err(|error| self.unreadable(error))
         };
+        // Until then, its archive may be one that the group has given up.
+        if !self.replica.leadership().borrow().ready {
+            return read_in(self.current_view().await?).await;
+        }
         let page = read_in(self.shared.view().ok_or_else(restoring)?).await?;
         if page.is_empty() { read_in(self.current_view().await?).await } else { Ok(page) }
     }

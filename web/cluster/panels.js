@@ -111,7 +111,12 @@ export function provers({ sequencer }) {
 
 /** @param {State} state */
 export function refusals({ gateway }) {
-  if (!gateway.refusals.length) return [note("None since it started.")];
+  if (!gateway.refusals.length)
+    return [
+      note(
+        "None since it started. A wallet that sees trouble in the status may send nothing, and is not counted.",
+      ),
+    ];
   const rows = gateway.refusals
     .toSorted((one, other) => one.seconds_ago - other.seconds_ago)
     .map(({ kind, count: total, seconds_ago: ago }) => [

@@ -175,18 +175,34 @@ test("an order whose answer is lost is unknown, and a reload does not place it t
   await cancelAll();
 });
 
+/** @param {string} name */
+async function pasteInvoice(name) {
+  await button("Pay", "main").click();
+  await page.getByRole("textbox", { name: "Invoice" }).fill(readFileSync(join(root, name), "utf8"));
+}
+
 test("an invoice is shown before it is paid, and is paid once", async () => {
   await veil("wallet --wallet friend invoice 25 USDC --out invoice.json");
+  // The second dialog gets the first one's answer, as if it had been open since then.
+  /** @type {import("playwright-core").APIResponse | undefined} */
+  let response;
+  await page.route("**/invoice/read", async (route) =>
+    route.fulfill({ response: (response ??= await route.fetch()) }),
+  );
   for (const outcome of ["Paid 25 USDC.", "not paid a second time"]) {
-    await button("Pay", "main").click();
-    await page
-      .getByRole("textbox", { name: "Invoice" })
-      .fill(readFileSync(join(root, "invoice.json"), "utf8"));
-    await shows("#pay-terms", "25 USDC");
+    await pasteInvoice("invoice.json");
+    await shows("#pay-terms", /25 USDC.*0\.0032 FEE.*own fee.*0\.0008 FEE/);
     await button("Pay", "dialog").dblclick();
     await shows("#outcomes", outcome);
     await shows("#balances tr", /USDC2,975/);
   }
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+});
+
+test("an invoice that has been paid is not shown as payable", async () => {
+  await pasteInvoice("invoice.json");
+  await shows("#pay-terms", "can no longer be paid");
+  await button("Close").click();
 });
 
 test("a requested payment arrives, and a withdrawal leaves", async () => {
@@ -195,6 +211,7 @@ test("a requested payment arrives, and a withdrawal leaves", async () => {
   writeFileSync(join(root, "asked.json"), await page.locator("#outcomes pre").innerText());
   await veil("wallet --wallet friend pay asked.json");
   await shows("#balances tr", /USDC3,015/);
+  await shows("#outcomes", "This invoice has been paid.");
 
   await fillInDialog("Withdraw", "15");
   await button("Withdraw", "dialog").click();
@@ -242,6 +259,22 @@ test("it fits a phone", async () => {
   await shows("#list tr", "Withdrawal");
   for (const part of ["html", "#list", "#balances", "#markets"]) {
     assert.ok(await page.locator(part).evaluate((box) => box.scrollWidth <= box.clientWidth), part);
+  }
+
+  await fillInBid("1e99");
+  await button("Buy ETH").click();
+  await shows("#outcomes .bad", "1e99");
+  app.child.kill("SIGSTOP");
+  try {
+    await shows("#alerts", "The wallet has not answered");
+    await page.locator("footer").scrollIntoViewIfNeeded();
+    const isInSight = await page.locator("#alerts").evaluate((alerts) => {
+      const { x, y } = alerts.getBoundingClientRect();
+      return alerts.contains(document.elementFromPoint(x + 100, y + 10));
+    });
+    assert.ok(isInSight);
+  } finally {
+    app.child.kill("SIGCONT");
   }
   await page.setViewportSize({ width: 1280, height: 720 });
 });

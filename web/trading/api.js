@@ -1,5 +1,7 @@
 // The wallet's API, and the token that opens it.
 
+import { state } from "./state.js";
+
 /** @import { Body, Done, Failure, GetPath, PostPath, Query, Report } from "./types.js" */
 
 /** The wallet ends an order's call sooner. A call that moves funds is simply repeated. */
@@ -17,6 +19,7 @@ function takeToken() {
 takeToken();
 addEventListener("hashchange", () => takeToken() && location.reload());
 const token = sessionStorage.getItem("token") ?? "none";
+const hexToken = token.replace(/./g, (character) => character.charCodeAt(0).toString(16));
 
 /** The wallet has answered, and not with a result. */
 export class Problem extends Error {
@@ -34,6 +37,8 @@ export class Problem extends Error {
 
 /** @param {unknown} error */
 export function causeOf(error) {
+  if (error instanceof DOMException && error.name === "TimeoutError" && state.link === "live")
+    return "the wallet has not finished yet, and may be waiting for the network";
   if (!(error instanceof Problem)) return "no answer came from the wallet";
   return error.status === 401 ? "the wallet has started anew, with another address" : error.message;
 }
@@ -58,7 +63,8 @@ function search(query = {}) {
  * @param {RequestInit} options
  */
 async function request(target, options) {
-  const headers = { Authorization: `Bearer ${token}` };
+  const headers = new Headers({ Authorization: `Bearer ${token}` });
+  if (state.wallet) headers.set("Veil-Account", state.wallet.account);
   const response = await fetch(target, {
     headers,
     signal: AbortSignal.timeout(PATIENCE_MS),
@@ -86,8 +92,8 @@ export const get = (path, query) => request(path + search(query), {});
 export const post = (path, body) => request(path, { method: "POST", body: JSON.stringify(body) });
 
 /**
- * A browser can add no header to a WebSocket but its list of protocols.
+ * A browser can add no header to a WebSocket but its list of protocols, which cannot have every character.
  * @param {Query<"/feed">} query
  */
 export const openFeed = (query) =>
-  new WebSocket(`ws://${location.host}/feed${search(query)}`, ["bearer", token]);
+  new WebSocket(`ws://${location.host}/feed${search(query)}`, ["bearer-hex", hexToken]);

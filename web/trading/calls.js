@@ -61,6 +61,7 @@ export const refuse = (title, cause) =>
  * @param {Call} call
  */
 export function send(source, title, call) {
+  if (state.link !== "live") refuse(title, "the page is not connected to the wallet");
   if (!maySend(source)) return false;
   const id = `page-${crypto.randomUUID()}`;
   const open = { id, source, title, call, repeatUntil: Date.now() + REPEAT_FOR_MS };

@@ -3,7 +3,7 @@
 import { el, note, show } from "../shared/dom.js";
 import { maySend, send } from "./calls.js";
 import { button, choiceOf, onPress, table } from "./controls.js";
-import { capital, clock, decimal, funds } from "./format.js";
+import { capital, clock, decimal, funds, sentence } from "./format.js";
 import { ROWS_MAX } from "./live.js";
 import { state } from "./state.js";
 
@@ -37,13 +37,16 @@ const direction = ({ side, market }) => el("span", el(`b.${side}`, capital(side)
 function cancelButton(subject, text) {
   const cancel = button("cancel", subject, text);
   cancel.ariaDisabled = String(!maySend(`cancel ${subject}`));
+  cancel.hidden = !state.wallet?.may_trade;
   return cancel;
 }
 
 /** @param {Order[]} orders */
 function orderList(orders) {
-  if (!orders.length)
-    return [note(state.doubts.has("orders") ? "None is known." : "You have no open orders.")];
+  if (!orders.length) {
+    const none = "You have no open orders, but a bot may have quotes or a mandate.";
+    return [note(state.doubts.has("orders") ? "None is known." : none)];
+  }
   const rows = orders
     .slice(-ROWS_MAX)
     .map((order) => [
@@ -51,17 +54,15 @@ function orderList(orders) {
       decimal(order.amount),
       decimal(order.price ?? order.limit) + (order.stop ? `, stop ${decimal(order.stop)}` : ""),
       decimal(order.filled),
-      Object.assign(
+      el(
+        "div",
         el(`span.pill.${order.status === "open" ? "calm" : "warn"}`, capital(order.status)),
-        { title: order.reason ?? "" },
+        ...(order.reason ? [note(sentence(order.reason))] : []),
       ),
       cancelButton(order.id, "Cancel"),
     ]);
   const more = orders.length > ROWS_MAX ? [note("veil wallet orders lists the rest.")] : [];
-  return [
-    table(["Order", "Amount", "Price", "Filled", "Status", "Action"], rows),
-    el("div.actions", ...more, cancelButton("all", "Cancel all")),
-  ];
+  return [table(["Order", "Amount", "Price", "Filled", "Status", "Action"], rows), ...more];
 }
 
 /** @param {Fill[]} fills */
@@ -115,8 +116,12 @@ function chosenList() {
   const { orders, fills, history } = state;
   switch (choiceOf("list-choice")) {
     case "orders":
-      if (state.balance?.watch_only) return [note("A view key does not show open orders.")];
-      return orders && orderList(orders);
+      if (state.wallet?.watch_only) return [note("A view key does not show open orders.")];
+      // It also ends what the list does not show, so it is there even if that is empty or unread.
+      return [
+        ...(orders ? orderList(orders) : [note("Reading…")]),
+        el("div.actions", cancelButton("all", "Cancel all")),
+      ];
     case "fills":
       return fills && fillList(fills);
     default:

@@ -17,6 +17,8 @@ const STALE_AFTER_MS = 5000;
 const READ_ALL_EVERY_MS = 10_000;
 /** However busy the wallet is, a part is read no more often than this. */
 const REST_MS = 400;
+/** The part that the feed keeps up to date. */
+const FEED = "prices and fills";
 
 /** @type {WebSocket | undefined} */
 let feed;
@@ -41,11 +43,12 @@ function reader(part, read) {
     while (isWanted) {
       isWanted = false;
       const late = setTimeout(
-        () => state.doubts.set(part, "the wallet is busy"),
+        () => state.doubts.set(part, "the wallet is still reading them"),
         2 * STALE_AFTER_MS,
       );
       try {
-        if (await read()) state.doubts.delete(part);
+        // All tabs share six connections, and readings that hang must leave some for a cancel.
+        if (await navigator.locks.request(`read ${part}`, read)) state.doubts.delete(part);
         else state.doubts.set(part, "the wallet could not confirm them with the network");
       } catch (error) {
         state.doubts.set(part, causeOf(error));
@@ -59,18 +62,17 @@ function reader(part, read) {
 }
 
 const readOrders = reader("orders", async () => {
-  if (state.balance?.watch_only) return true;
+  if (state.wallet?.watch_only) return true;
   const report = await get("/orders");
   state.orders = report.orders;
   return report.up_to_date;
 });
 
 const readFunds = reader("balances and history", async () => {
+  const askedAt = Date.now();
   const balance = await get("/balance");
-  // Another wallet is served here now, with the same token, so nothing on the page is its own.
-  if (state.balance && state.balance.account !== balance.account) location.reload();
   state.balance = balance;
-  if (balance.watch_only) void readOrders();
+  state.balanceAskedAt = askedAt;
   changed();
   const latest = await get("/history", { last: ROWS_MAX });
   state.history = latest.history;
@@ -101,7 +103,8 @@ function hear(message) {
   switch (message.type) {
     case "status":
       state.reach = message;
-      state.link = "live";
+      state.hasFeed = true;
+      state.doubts.delete(FEED);
       readAll();
       break;
     case "prices":
@@ -140,7 +143,9 @@ async function listen(markets) {
   const socket = openFeed({ markets, quiet: true, after: after + fills.length });
   socket.onmessage = (event) => hear(JSON.parse(event.data));
   socket.onclose = () => {
-    if (feed === socket && state.link === "live") state.link = "stale";
+    if (feed !== socket) return;
+    state.hasFeed = false;
+    state.doubts.set(FEED, "the wallet's feed has closed");
     changed();
   };
   feed = socket;
@@ -168,10 +173,9 @@ function listMarkets(markets) {
   return listed;
 }
 
-/** Shows that the wallet still answers, finds new markets, and mends the feed. */
-async function pulse() {
+/** Finds new markets, and mends the feed. */
+const readMarkets = reader("markets", async () => {
   const { tokens, markets } = await get("/markets");
-  state.heardAt = Date.now();
   state.tokens = new Map(tokens.map(({ symbol, decimals }) => [symbol, decimals]));
   const listed = markets ? listMarkets(markets) : [];
   const first = listed.find(({ market }) => !market.startsWith("FEE/")) ?? listed[0];
@@ -184,12 +188,17 @@ async function pulse() {
   const wanted = markets ? [...state.prices.keys()].join(",") : "";
   const isClosed = !feed || feed.readyState === WebSocket.CLOSED;
   if (isClosed || (markets && wanted !== feedMarkets)) await listen(wanted);
-  else if (feed?.readyState === WebSocket.OPEN && state.link === "stale") {
-    state.link = "live";
-    readAll();
-  }
-  if (Date.now() - readAllAt > READ_ALL_EVERY_MS) readAll();
   if (hasPrices()) sample(state.prices.values());
+  return true;
+});
+
+/** Shows that the wallet still answers, by a call that no outage of the cluster holds up. */
+async function pulse() {
+  state.wallet = await get("/wallet");
+  state.heardAt = Date.now();
+  if (state.link !== "live" || Date.now() - readAllAt > READ_ALL_EVERY_MS) readAll();
+  state.link = "live";
+  void readMarkets();
 }
 
 export async function stayLive() {
@@ -201,7 +210,10 @@ export async function stayLive() {
     try {
       await pulse();
     } catch (error) {
-      state.link = error instanceof Problem && error.status === 401 ? "locked" : "stale";
+      const status = error instanceof Problem && error.status;
+      // Another wallet is served here now, with the same token, so nothing on the page is its own.
+      if (status === 421) location.reload();
+      state.link = status === 401 ? "locked" : "stale";
     }
     clearTimeout(silence);
     changed();

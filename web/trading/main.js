@@ -1,7 +1,6 @@
 // The trading page. docs/app.md says what it promises.
 
 import "./payments.js";
-import "./transfers.js";
 
 import { paintBalances } from "./balances.js";
 import { paintChart } from "./chart.js";
@@ -11,6 +10,7 @@ import { paintMarkets } from "./markets.js";
 import { paintOrderForm } from "./order-form.js";
 import { changed, onChange } from "./state.js";
 import { paintStatus } from "./status.js";
+import { paintTokenLists } from "./transfers.js";
 
 // The first half of a double click may have moved another button under the pointer, such as the
 // one that cancels the next order.
@@ -34,9 +34,15 @@ document.addEventListener("pointerdown", ({ target, pointerId }) => {
   };
 });
 
-[paintStatus, paintMarkets, paintOrderForm, paintBalances, paintLists, paintChart].forEach(
-  onChange,
-);
+[
+  paintStatus,
+  paintMarkets,
+  paintOrderForm,
+  paintBalances,
+  paintLists,
+  paintChart,
+  paintTokenLists,
+].forEach(onChange);
 document.addEventListener("input", changed);
 addEventListener("resize", changed);
 changed();

@@ -30,7 +30,8 @@ export function paintMarkets() {
     term("Best ask", el("span.bad", decimal(ask))),
     term("Spread", spread),
   ]);
-  for (const id of ["markets", "best"]) byId(id).classList.toggle("dimmed", !state.reach.exchange);
+  for (const id of ["markets", "best"])
+    byId(id).classList.toggle("dimmed", state.link === "live" && !hasPrices());
 }
 
 onPress("market", (market) => chooseMarket(state.prices.get(market) ?? { market }));

@@ -398,6 +398,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/wallet": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Which wallet this is, and what the caller may do. It needs no node. */
+        get: operations["wallet"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/withdraw": {
         parameters: {
             query?: never;
@@ -926,6 +943,20 @@ export interface components {
             expires?: string | null;
             request_id: string;
         };
+        InvoiceReport: {
+            /** @description The FEE that the payer adds, so that a payee with none can spend the funds. */
+            allowance: components["schemas"]["Funds"];
+            /** @description In RFC 3339. */
+            expires_at?: string | null;
+            expires_at_height: components["schemas"]["u32"];
+            /** @description The payer's own fee. Each move that has to gather the funds first costs as much again. */
+            fee: components["schemas"]["Funds"];
+            funds: components["schemas"]["Funds"];
+            /** @description The payee's history names its payment by this. */
+            id: string;
+            /** @description False if it has been paid or revoked, or has expired. `null` if the wallet could not find out. */
+            payable?: boolean | null;
+        };
         /** @description What an invoice asks for. */
         InvoiceTerms: {
             /** @description The FEE that the payer adds, so that a payee with none can spend the funds. */
@@ -1396,6 +1427,15 @@ export interface components {
         Unfinished: {
             command: string;
             request_id?: string | null;
+        };
+        WalletReport: {
+            /** @description A call may name it in the header `Veil-Account`, and any other wallet then answers 421. */
+            account: string;
+            /** @description Whether it can deposit, withdraw and pay. */
+            may_move_funds: boolean;
+            /** @description Whether the caller's token can place and cancel orders. */
+            may_trade: boolean;
+            watch_only: boolean;
         };
         WithdrawCall: {
             /** @description A decimal, or "all". */
@@ -2589,7 +2629,7 @@ export interface operations {
                     [name: string]: unknown;
                 };
                 content: {
-                    "application/json": components["schemas"]["InvoiceTerms"];
+                    "application/json": components["schemas"]["InvoiceReport"];
                 };
             };
             /** @description `failed`: the call is malformed, or its request id has other terms. */
@@ -3629,6 +3669,89 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["RulesRow"];
+                };
+            };
+            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    wallet: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Done */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["WalletReport"];
                 };
             };
             /** @description `failed`: the call is malformed, or its request id has other terms. */

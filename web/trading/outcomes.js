@@ -8,6 +8,7 @@ import { account, changed } from "./state.js";
  * @property {string} title
  * @property {string[]} lines
  * @property {string} [text] Something to copy, such as an invoice.
+ * @property {{ id: string, madeAt: number }} [invoice] Which invoice that is.
  */
 
 const KEPT_MAX = 4;

@@ -53,6 +53,9 @@ export function describe(answer) {
   return {
     tone: warnings.length || isCutShort ? "warn" : "good",
     lines: [effect(answer), ...warnings.map(sentence)],
-    text: answer.path === "/invoice" ? JSON.stringify(answer.done.file, null, 2) : undefined,
+    ...(answer.path === "/invoice" && {
+      text: JSON.stringify(answer.done.file, null, 2),
+      invoice: { id: answer.done.id, madeAt: Date.now() },
+    }),
   };
 }

@@ -1,12 +1,16 @@
 // What the page knows. Whoever changes it calls `changed`, and every part is then drawn from it.
 
-/** @import { Balance, Book, Fill, HistoryRow, Order, Prices } from "./types.js" */
+/** @import { Balance, Book, Fill, HistoryRow, Order, Prices, Wallet } from "./types.js" */
 
 export const state = {
   /** @type {"connecting" | "live" | "stale" | "locked"} */
   link: "connecting",
   /** When the wallet last answered. */
   heardAt: Date.now(),
+  /** @type {Wallet | undefined} */
+  wallet: undefined,
+  /** Whether the feed is open, and has begun to speak. */
+  hasFeed: false,
   reach: { exchange: true, ledger: true, delayed_exchanges: /** @type {string[]} */ ([]) },
   /** Why a part could not be read, or may be out of date, by the part's name. @type {Map<string, string>} */
   doubts: new Map(),
@@ -21,6 +25,8 @@ export const state = {
   book: undefined,
   /** @type {Balance | undefined} */
   balance: undefined,
+  /** When that was asked for. */
+  balanceAskedAt: 0,
   /** @type {Order[] | undefined} */
   orders: undefined,
   /** The latest come last. @type {Fill[] | undefined} */
@@ -52,7 +58,7 @@ export function changed() {
  * @type {Promise<string>}
  */
 export const account = new Promise((resolve) =>
-  onChange(() => state.balance && resolve(state.balance.account)),
+  onChange(() => state.wallet && resolve(state.wallet.account)),
 );
 
 /**
@@ -65,4 +71,4 @@ export function availableOf(asset) {
 }
 
 /** Whether the prices are those of this moment. */
-export const hasPrices = () => state.link === "live" && state.reach.exchange;
+export const hasPrices = () => state.link === "live" && state.hasFeed && state.reach.exchange;

@@ -11,7 +11,19 @@ import { state } from "./state.js";
 /** @import { Saved } from "./types.js" */
 
 const LINKS = { connecting: "Connecting…", live: "Live", stale: "Stale", locked: "Locked" };
-const WATCH_ONLY = "This wallet is watch only. It cannot spend, and sees no open orders.";
+
+/** Why some buttons are missing, if they are. */
+function limits() {
+  const { wallet } = state;
+  if (!wallet || wallet.may_move_funds) return [];
+  if (wallet.watch_only)
+    return ["This wallet is watch only. It cannot spend, and sees no open orders."];
+  return [
+    wallet.may_trade
+      ? "This page may trade, but cannot move funds in or out."
+      : "This page may only read.",
+  ];
+}
 
 /** The wallet's interrupted commands, but for those that have a Repeat here. */
 function interrupted() {
@@ -49,8 +61,10 @@ function alerts() {
     texts.unshift("An exchange is crowded, so prices may be seconds old.");
   if (!state.reach.ledger) texts.unshift("The ledger is out of reach, so nothing becomes final.");
   if (!state.reach.exchange)
-    texts.unshift("An exchange is out of reach, so prices may be out of date.");
-  const mode = state.balance?.watch_only ? [el("p.alert.calm", WATCH_ONLY)] : [];
+    texts.unshift(
+      "An exchange or the sequencers behind it are out of reach, so prices may be out of date.",
+    );
+  const mode = limits().map((text) => el("p.alert.calm", text));
   return [...mode, ...[...texts, ...interrupted()].map((text) => el("p.alert.warn", text))];
 }
 
@@ -76,8 +90,29 @@ function openCall({ id, title, doubt }) {
   );
 }
 
+/**
+ * An invoice is not offered for sending once it has ended.
+ * @param {Outcome} told
+ * @returns {Outcome}
+ */
+function current(told) {
+  const { invoice } = told;
+  if (!invoice) return told;
+  const isPaid = state.history?.some(
+    (row) => row.invoice === invoice.id && row.status !== "broken",
+  );
+  const isClosed =
+    state.balance?.up_to_date &&
+    state.balanceAskedAt > invoice.madeAt &&
+    !state.balance.invoices.some(({ id }) => id === invoice.id);
+  if (!isPaid && !isClosed) return told;
+  const line = isPaid ? "This invoice has been paid." : "This invoice is no longer open.";
+  return { ...told, lines: [line], text: undefined };
+}
+
 /** @param {[string, Outcome]} entry */
-function outcome([key, { tone, title, lines, text }]) {
+function outcome([key, told]) {
+  const { tone, title, lines, text } = current(told);
   const close = button("dismiss", key, "×");
   close.ariaLabel = "Dismiss";
   const attached = text ? [el("pre", text), button("copy", key, "Copy")] : [];
@@ -100,8 +135,8 @@ export function paintStatus() {
     [...openCalls().map(openCall), ...[...outcomes].reverse().map(outcome)].map(keyed),
   );
   byId("desk").hidden = state.link === "locked";
-  for (const part of all("#order-card, [data-opens]"))
-    part.hidden = Boolean(state.balance?.watch_only);
+  byId("order-card").hidden = state.wallet?.may_trade === false;
+  for (const opener of all("[data-opens]")) opener.hidden = state.wallet?.may_move_funds === false;
   // A button that is really disabled would lose the keyboard's focus.
   for (const sender of all("[data-sends]"))
     sender.ariaDisabled = String(!maySend(sender.dataset.sends ?? ""));

@@ -8,18 +8,21 @@ import { state } from "./state.js";
 
 /** @import { Call } from "./types.js" */
 
+/** A dialog may be opened before the tokens are known. Once it lists them, its choice stays. */
+export function paintTokenLists() {
+  const held = state.balance?.balances.map(({ asset }) => asset) ?? [];
+  for (const list of all("dialog[open] [data-lists]:empty")) {
+    const assets = list.dataset.lists === "held" ? held : [...state.tokens.keys()];
+    // Few want FEE, so it is not the first choice.
+    const sorted = assets.toSorted((one, other) => Number(one === "FEE") - Number(other === "FEE"));
+    list.append(...sorted.map((asset) => new Option(asset)));
+  }
+}
+
 /** @param {HTMLFormElement} form */
 function open(form) {
   form.reset();
-  const held = state.balance?.available ?? [];
-  const lists = { tokens: [...state.tokens.keys()], held: held.map(({ asset }) => asset) };
-  for (const [name, assets] of Object.entries(lists)) {
-    // Few want FEE, so it is not the first choice.
-    const sorted = assets.toSorted((one, other) => Number(one === "FEE") - Number(other === "FEE"));
-    form
-      .querySelector(`[data-lists=${name}]`)
-      ?.replaceChildren(...sorted.map((asset) => new Option(asset)));
-  }
+  form.querySelector("[data-lists]")?.replaceChildren();
   if (form.id === "deposit" && state.balance) {
     const { account, ledger_balances } = state.balance;
     field(form, "source").value = ledger_balances.some(({ asset }) => asset !== "FEE")
@@ -31,6 +34,7 @@ function open(form) {
     ]);
   }
   form.closest("dialog")?.showModal();
+  paintTokenLists();
 }
 
 /**

@@ -14,6 +14,7 @@ export type HistoryRow = Schemas["HistoryRow"];
 export type Message = Schemas["Message"];
 export type Order = Schemas["OrderRow"];
 export type Prices = Schemas["PricesRow"];
+export type Wallet = Schemas["WalletReport"];
 
 type PathWith<Method extends "get" | "post"> = {
   [Path in keyof paths]: paths[Path][Method] extends object ? Path : never;

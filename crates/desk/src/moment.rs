@@ -39,7 +39,7 @@ impl MomentKey {
     /// What the taker's leg under `key` and `salt` has told.
     pub fn told(self, key: &PublicKey, salt: &Salt) -> Moment {
         let told = (u64::from_le_bytes(salt.0) >> TOLD_SHIFT) ^ self.mask(key);
-        Moment((told * TOLD_TICKS + TOLD_TICKS / 2) as u32)
+        Moment((told * TOLD_TICKS) as u32).as_told()
     }
 
     fn mask(self, key: &PublicKey) -> u64 {
@@ -62,6 +62,12 @@ impl Moment {
 
     pub fn of(seed: &Seed, key: &PublicKey, salt: &Salt) -> Self {
         Self(((u64::from_le_bytes(salt.0) ^ mask(seed, key)) % PERIOD_TICKS) as u32)
+    }
+
+    /// What the other side of a swap reads of it.
+    pub fn as_told(self) -> Self {
+        let step = TOLD_TICKS as u32;
+        Self(self.0 / step * step + step / 2)
     }
 
     /// The first time from `start` on that it can stand for.
@@ -87,6 +93,16 @@ mod tests {
 
     fn seed(owner: u8) -> Seed {
         Seed::from_entropy(&[owner])
+    }
+
+    #[test]
+    fn both_sides_of_a_swap_read_the_same_moment() {
+        let key = PublicKey([1; 32]);
+        let moment_key = MomentKey::of(&seed(2), &key, &Salt([3; 8]));
+        for ticks in [0, 1, 511, 512, 1023, 1024, PERIOD_TICKS as u32 - 1] {
+            let salt = moment_key.tell(Moment(ticks), &key, Salt([4; 8]));
+            assert_eq!(moment_key.told(&key, &salt).0, Moment(ticks).as_told().0);
+        }
     }
 
     #[test]

@@ -50,7 +50,7 @@ pub use vault::{Vault, VaultError};
 pub use veil_desk::{Mark, slot_for};
 pub use wallet::{
     Amount, BadRequestId, Balance, Challenged, Command, Connection, Cost, Effect, Entry, Error,
-    Exited, Happening, InvoiceRequest, Line, Notice, OfferRequest, OrderTag, Outcome, Request,
-    RequestId, RevokeRequest, Selection, Status, Unfinished, Untold, Verdict, Wallet,
+    Exited, Happening, InvoiceRequest, Line, Notice, OfferRequest, OrderTag, Outcome, Owner,
+    Request, RequestId, RevokeRequest, Selection, Status, Unfinished, Untold, Verdict, Wallet,
     WithdrawRequest, Withdrawn, may_have_run,
 };

@@ -72,7 +72,7 @@ pub enum BadAnswer {
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum FundsError {
     /// No token has the symbol.
-    #[error("this chain has no such asset; write the amount first and then one of {known}")]
+    #[error("this chain has no such asset; with any amount first, write one of {known}")]
     UnknownAsset {
         /// The first few symbols.
         known: String,

@@ -232,6 +232,13 @@ class Unfinished(TypedDict):
     request_id: NotRequired[str | None]
 
 
+class WalletReport(TypedDict):
+    account: str
+    may_move_funds: bool
+    may_trade: bool
+    watch_only: bool
+
+
 class WithdrawCall(TypedDict):
     amount: str
     asset: str
@@ -409,6 +416,16 @@ class HistoryRow(TypedDict):
     side: NotRequired[str | None]
     status: str
     time: NotRequired[str | None]
+
+
+class InvoiceReport(TypedDict):
+    allowance: Funds
+    expires_at: NotRequired[str | None]
+    expires_at_height: U32
+    fee: Funds
+    funds: Funds
+    id: str
+    payable: NotRequired[bool | None]
 
 
 class InvoiceTerms(TypedDict):

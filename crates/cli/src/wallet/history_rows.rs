@@ -128,8 +128,8 @@ fn of_entry(
 }
 
 fn of_trade(rollup: &Rollup, entry: &Entry, Swap { give, get }: Swap) -> Row {
-    let market =
-        entry.order.map_or_else(|| rollup.usual_market([give.asset, get.asset]), |it| it.market);
+    // Only some folders know which way round the order named it, and all must list the same row.
+    let market = rollup.usual_market([give.asset, get.asset]);
     let (side, base, quote) =
         if get.asset == market.base { ("buy", get, give) } else { ("sell", give, get) };
     let price = Rate::new(quote.amount.into(), base.amount.into());

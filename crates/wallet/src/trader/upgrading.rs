@@ -208,7 +208,7 @@ fn summary_of(order: &Order) -> Summary {
         is_fill_or_kill: false,
         terms: Some((order.exchange, order.terms)),
         status: order.status,
-        traded: Traded { fills: order.fills.len() as u32, gave, got, fees: 0 },
+        traded: Traded { fills: order.fills.len() as u32, gave, got, fees: order.fees },
         stop: None,
         has_opened: true,
         has_stood: true,

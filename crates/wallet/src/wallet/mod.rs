@@ -77,6 +77,7 @@ pub use self::intent::{
 };
 use self::state::{State, state_file, used_file};
 pub use self::statement::{Happening, Line, Selection};
+pub use self::watching::Owner;
 use crate::recovery::main_accounts;
 use crate::trader::Trader;
 use crate::{Rollup, Scanner, Vault, VaultError};

@@ -26,8 +26,6 @@ const FOLLOW_FOR: Duration = Duration::from_secs(20);
 const DESK_LEAD_MAX: u64 = 64;
 /// A ledger that is down must not hold up a receipt for long.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
-/// An action that turns up this soon after a look which lacked it counts as happening now.
-const FRESH_FOR: Duration = Duration::from_secs(5);
 
 impl Wallet {
     /// Checks `receipt` against `legs` and applies them. Returns what they did, if they were news.
@@ -111,8 +109,8 @@ impl Wallet {
         }
         let spent = legs.iter().filter_map(|leg| view.ahead.input(&Nullifier::of_key(&leg.key)));
         let (spent, disowned, order) = (Vec::from_iter(spent), false, None);
-        let is_fresh = view.followed_at.is_some_and(|at| at.elapsed() < FRESH_FOR);
-        let unix_ms = (is_fresh && !view.is_behind).then(unix_ms);
+        // When an action is found says nothing of when it was made. Its legs or the desk date it.
+        let unix_ms = None;
         let promise = &receipt.promise;
         let is_early = final_height.is_some_and(|height| promise.height() > height);
         let finalized = &view.ledger.finalized;
@@ -338,7 +336,6 @@ impl Wallet {
             view.knows_orders && !view.at_desk.is_empty() && view.notes().all(is_at_desk);
         let mut unexplained = None;
         while started.elapsed() < FOLLOW_FOR {
-            let asked = Instant::now();
             let (spends, spent) = self.next_spends(view).await?;
             // It may be a deposit that has become final since the ledger was read.
             if let Some(note) = spends
@@ -366,7 +363,7 @@ impl Wallet {
                 }
             }
             if behind.is_empty() || (agrees_with_desk && self.is_outpaced_by_desk().await) {
-                view.followed_at = Some(asked);
+                view.is_followed = true;
                 return Ok(());
             }
         }

@@ -8,7 +8,8 @@ use std::time::{Duration, SystemTime, UNIX_EPOCH};
 
 use veil_api::ledger::Clock;
 use veil_chain::{Cause, DEPOSIT_NOTES_MAX, FINALITY_DEPTH, Movement, final_height};
-use veil_protocol::{AccountId, Asset, DEADLINE_BLOCKS, Height, Nullifier};
+use veil_desk::Moment;
+use veil_protocol::{AccountId, Asset, DEADLINE_BLOCKS, Height, Nullifier, RulesVersion};
 
 use super::claims::{Claimed, claimed_funds, take_claims};
 use super::offer_times::OfferTimes;
@@ -324,7 +325,7 @@ impl<'a> Collator<'a> {
             let earlier = last.filter(|(batch, _)| *batch == entry.batch).map(|(_, time)| time);
             let deadline = entry.height.map(|height| height + DEADLINE_BLOCKS);
             let from = self.time_of(entry.height);
-            let (own, until) = match entry.signed {
+            let (own, until) = match self.moment_of(entry) {
                 Some(signed) => (from.map(|it| signed.first_from(it)), entry.block.or(deadline)),
                 None => {
                     (entry.unix_ms.map(|ms| UNIX_EPOCH + Duration::from_millis(ms)), entry.block)
@@ -336,6 +337,17 @@ impl<'a> Collator<'a> {
             Some(if own.is_some() { Seen::At(time) } else { Seen::NotBefore(time) })
         };
         entries.iter().map(seen_time).collect()
+    }
+
+    /// When the entry was signed, as everyone who can read that shows it.
+    fn moment_of(&self, entry: &Entry) -> Option<Moment> {
+        let signed = entry.signed?;
+        if self.wallet.rollup().charter().version_at(entry.height?) < RulesVersion::Fifth {
+            // Those moments are masked under the phrase, so a view key reads noise.
+            return (!self.wallet.is_watch_only()).then_some(signed);
+        }
+        let has_other_side = matches!(entry.event.activity, Activity::Trade(_) | Activity::Paid(_));
+        Some(if has_other_side { signed.as_told() } else { signed })
     }
 
     /// With its place: within a block, movements come first.

@@ -265,7 +265,7 @@ impl Wallet {
             unmade_legs: Vec::new(),
             knows_orders: !self.rollup().takes_orders(),
             is_upgraded: frozen || self.rollup().takes_orders(),
-            followed_at: None,
+            is_followed: false,
         };
         self.follow_transactions(&view).await?;
         self.follow_queued(&view)?;

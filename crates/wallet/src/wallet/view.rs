@@ -1,7 +1,6 @@
 //! The present, as a command works it out from the saved state.
 
 use std::collections::HashMap;
-use std::time::Instant;
 
 use veil_api::ledger::LedgerStatus;
 use veil_api::sequencer::SequencerStatus;
@@ -38,8 +37,8 @@ pub(super) struct View {
     pub is_upgraded: bool,
     /// The scan has not reached the last final batch of `ledger`.
     pub is_behind: bool,
-    /// When the view was found to have every action that the operator had taken.
-    pub followed_at: Option<Instant>,
+    /// The operator has been asked for the actions that this directory did not send.
+    pub is_followed: bool,
 }
 
 impl View {

@@ -5,12 +5,30 @@ use std::fs;
 
 use veil_api::ledger::Item;
 use veil_disk::durable;
-use veil_protocol::{DEADLINE_BLOCKS, KeyKind, RulesVersion, ViewKey};
+use veil_protocol::{AccountId, DEADLINE_BLOCKS, KeyKind, RulesVersion, ViewKey};
 
 use super::state::{Payout, chain_tag};
 use super::{Entry, Error, Wallet};
+use crate::phrase::seed_in;
 use crate::recovery::main_accounts;
-use crate::{Activity, OwnedNote, VaultError};
+use crate::{Activity, OwnedNote, Vault, VaultError};
+
+/// Whose directory it is.
+#[derive(Clone, Copy)]
+pub struct Owner {
+    /// As [`Wallet::account`].
+    pub account: AccountId,
+    /// As [`Wallet::is_watch_only`].
+    pub is_watched: bool,
+}
+
+impl Owner {
+    /// It needs neither the directory's lock nor any node.
+    pub fn of(vault: &Vault) -> Result<Self, Error> {
+        let seed = seed_in(vault.phrase())?;
+        Ok(Self { account: main_accounts(&seed)[0], is_watched: seed.watched().is_some() })
+    }
+}
 
 impl Wallet {
     /// What a directory needs to show this owner's balances and history, and to spend nothing.

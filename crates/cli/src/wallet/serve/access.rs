@@ -18,6 +18,8 @@ use super::connections::Caller;
 use super::limits::Limited;
 
 pub const TOKEN_SCHEME: &str = "bearer";
+/// A subprotocol cannot have every character that a token can, such as the `=` of base64.
+pub const HEX_TOKEN_SCHEME: &str = "bearer-hex";
 const TOKEN_VARIABLE: &str = "VEIL_TOKEN";
 const TOKEN_BYTES_MIN: usize = 32;
 
@@ -56,10 +58,10 @@ pub async fn require_token(
     next: Next,
 ) -> Result<Response, Problem> {
     let given = given_token(request.headers());
-    if !given.is_some_and(|given| given.as_bytes().ct_eq(token.0.as_bytes()).into()) {
+    if !given.as_ref().is_some_and(|given| given.as_bytes().ct_eq(token.0.as_bytes()).into()) {
         let message =
             "send the token that `veil wallet serve` printed, as `Authorization: Bearer TOKEN`";
-        let limited = Limited::find(&tokens, given.unwrap_or_default())?;
+        let limited = Limited::find(&tokens, &given.unwrap_or_default())?;
         let limited = limited.ok_or_else(|| Problem::new(StatusCode::UNAUTHORIZED, message))?;
         if request.extensions().get().is_some_and(|caller: &Caller| !caller.take_seat(&limited)) {
             let message = "this token has too many connections open; close some";
@@ -75,11 +77,14 @@ pub async fn require_token(
 }
 
 /// A browser can give a WebSocket no header but its list of protocols, so the token may come there.
-fn given_token(headers: &HeaderMap) -> Option<&str> {
+fn given_token(headers: &HeaderMap) -> Option<String> {
     let given =
         headers.get(header::AUTHORIZATION).or(headers.get(header::SEC_WEBSOCKET_PROTOCOL))?;
     let (scheme, token) = given.to_str().ok()?.split_once([' ', ','])?;
-    scheme.eq_ignore_ascii_case(TOKEN_SCHEME).then_some(token.trim())
+    if scheme == HEX_TOKEN_SCHEME {
+        return String::from_utf8(hex::decode(token.trim()).ok()?).ok();
+    }
+    scheme.eq_ignore_ascii_case(TOKEN_SCHEME).then(|| token.trim().into())
 }
 
 /// A browser names the page behind a call in `Origin`. A page whose name has been pointed at this

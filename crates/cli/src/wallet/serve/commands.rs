@@ -1,12 +1,15 @@
 //! The calls that run one of the wallet's commands, and take turns.
 
+use std::time::Duration;
+
 use anyhow::{Context, bail};
 use axum::Json;
 use axum::extract::State;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::Value;
+use tokio::time::timeout;
 use utoipa::ToSchema;
-use veil_protocol::Address;
+use veil_protocol::{Address, Asset};
 use veil_wallet::{
     Command, Daemon, Error, Invoice, InvoiceRequest, Offer, OfferRequest, Request, RequestId,
     RevokeRequest, Rollup, Swap, Wallet,
@@ -18,10 +21,23 @@ use crate::wallet::effects::{
     Accepted, EffectRow, Funded, Invoiced, Offered, Paid, Revoked, Withdrew,
 };
 use crate::wallet::outcome::{Done, Failure, judge_command};
-use crate::wallet::session::lifetime_ms;
+use crate::wallet::session::{Funds, lifetime_ms};
 use crate::wallet::{funding, payments, swaps};
 
+/// An invoice's terms are shown after this long, even if the operator has not said whether it is open.
+const INVOICE_PATIENCE: Duration = Duration::from_secs(5);
+
 type Ended = Answer<Done<EffectRow>>;
+
+#[derive(Serialize, ToSchema)]
+pub struct InvoiceReport {
+    #[serde(flatten)]
+    terms: InvoiceTerms,
+    /// The payer's own fee. Each move that has to gather the funds first costs as much again.
+    fee: Funds,
+    /// False if it has been paid or revoked, or has expired. `null` if the wallet could not find out.
+    payable: Option<bool>,
+}
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -196,14 +212,19 @@ pub async fn invoice(State(daemon): State<Daemon>, Body(call): Body<InvoiceCall>
 /// Check that an invoice is whole, and show what it asks for. It has no effect.
 #[utoipa::path(
     post, path = "/invoice/read", request_body = ReadInvoiceCall,
-    responses((status = 200, description = "Its terms", body = InvoiceTerms), Problems)
+    responses((status = 200, description = "Its terms", body = InvoiceReport), Problems)
 )]
 pub async fn read_invoice(
     State(daemon): State<Daemon>,
     Body(call): Body<ReadInvoiceCall>,
-) -> Answer<InvoiceTerms> {
+) -> Answer<InvoiceReport> {
     let rollup = daemon.trader().rollup();
-    Ok(Json(InvoiceTerms::of(&rollup, &invoice_in(&rollup, &call.file)?)))
+    let invoice = invoice_in(&rollup, &call.file)?;
+    let terms = InvoiceTerms::of(&rollup, &invoice);
+    let asked = daemon.with_wallet(async move |wallet| wallet.is_payable(&invoice).await);
+    let payable = timeout(INVOICE_PATIENCE, asked).await.ok().and_then(|it| it.flatten().ok());
+    let fee = Funds::new(&rollup, Asset::FEE, rollup.fee().into());
+    Ok(Json(InvoiceReport { terms, fee, payable }))
 }
 
 /// Pay an invoice.

@@ -20,7 +20,7 @@ use veil_protocol::Height;
 use veil_wallet::trader::{News, Reach};
 use veil_wallet::{Daemon, Notice, Rollup};
 
-use super::access::TOKEN_SCHEME;
+use super::access::{HEX_TOKEN_SCHEME, TOKEN_SCHEME};
 use super::answers::{Problem, Problems, Query};
 use super::connections::Caller;
 use super::fills::{NumberedFill, check_after};
@@ -159,7 +159,7 @@ pub async fn open(
         sends_pings: session.is_some(),
         limited,
     };
-    let upgrade = upgrade.protocols([TOKEN_SCHEME]);
+    let upgrade = upgrade.protocols([TOKEN_SCHEME, HEX_TOKEN_SCHEME]);
     let upgrade = upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX);
     let upgrade = upgrade.max_write_buffer_size(UNWRITTEN_BYTES_MAX);
     Ok(upgrade.on_upgrade(|socket| feed.serve(socket, session, first)))

@@ -9,6 +9,7 @@ mod connections;
 mod document;
 mod feed;
 mod fills;
+mod identity;
 mod inputs;
 mod limits;
 mod orders;
@@ -34,9 +35,10 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 use veil_rpc::NodeUrl;
-use veil_wallet::Daemon;
+use veil_wallet::{Daemon, Owner};
 
 use self::access::Token;
+use self::identity::WalletReport;
 use self::routing::UsualExchange;
 use super::Session;
 use crate::Target;
@@ -94,6 +96,7 @@ impl Command {
         // daemon opens, because its cancel of old quotes would also stop each call that was waiting.
         drop(listen().await?);
         let vault = session.unlock()?;
+        let served = WalletReport::new(Owner::of(&vault)?, self.trade_only);
         let notices = feed::Notices::default();
         // Before connecting, so that no move falls between the two.
         let nodes = Nodes::named_by(&session.target);
@@ -105,7 +108,7 @@ impl Command {
         let (url, stopped) =
             (format!("http://{}", listener.local_addr()?), crate::signal::on_interrupt()?);
         let hung_up = crate::signal::on_hangup()?;
-        let mut routes = self.routes(daemon.clone(), exchange, notices, token.clone())?;
+        let mut routes = self.routes(daemon.clone(), served, exchange, notices, token.clone())?;
         if self.has_page {
             routes = veil_explorer::with_page(routes, page::FILES);
             let address = page::address(&url, token.as_str());
@@ -132,6 +135,7 @@ impl Command {
     fn routes(
         &self,
         daemon: Daemon,
+        served: WalletReport,
         exchange: UsualExchange,
         notices: feed::Notices,
         token: Token,
@@ -150,6 +154,7 @@ impl Command {
             beyond_trading = beyond_trading.route_layer(middleware::from_fn(access::forbid));
         }
         let (routes, mut api) = OpenApiRouter::with_openapi(Api::openapi())
+            .routes(routes!(identity::wallet))
             .routes(routes!(reading::balance))
             .routes(routes!(reading::history))
             .routes(routes!(reading::markets))
@@ -180,6 +185,8 @@ impl Command {
             .method_not_allowed_fallback(answers::no_such_method)
             .layer(axum::Extension(notices))
             .layer(axum::Extension(exchange))
+            .layer(axum::Extension(served.clone()))
+            .layer(middleware::from_fn_with_state(served, identity::refuse_misdirected))
             .layer(middleware::from_fn_with_state(token, access::require_token))
             .layer(axum::Extension(Arc::new(daemon.trader().tokens())))
             .route("/openapi.json", get(async move || document))

@@ -98,6 +98,9 @@ pub async fn history(
     let count = latest.last.map_or(USUAL_ENTRIES, |last| last as usize);
     let since = latest.since.as_deref().map(times::start_of).transpose().context("since")?;
     let before = latest.until.as_deref().map(times::end_of).transpose().context("until")?;
+    if before.is_some() && since >= before {
+        return Err(anyhow::anyhow!("`until` is before `since`").into());
+    }
     let selection = Selection { since, before, moves: true, last: Some(count) };
     let (lines, up_to_date) = daemon.history(selection).await?;
     let HistoryReport { history } = HistoryReport::new(&daemon.trader().rollup(), &lines);

@@ -2,7 +2,7 @@
 //!
 //! Every step can be repeated, and the state keeps its remains until the desk has saved them all.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tokio::time::timeout;
 use tonic::Code;
@@ -108,7 +108,7 @@ impl Wallet {
         let Some(Remains { orders, intents, .. }) = self.state.remains.clone() else {
             return Ok(());
         };
-        let is_last = view.followed_at.is_some() || view.ledger.finalized.frozen;
+        let is_last = view.is_followed || view.ledger.finalized.frozen;
         let orders = self.end_old_orders(view, orders)?;
         if !view.is_upgraded && orders.values().any(|order| order.state.is_open()) {
             return Err(Error::OldOrdersOpen);
@@ -131,7 +131,7 @@ impl Wallet {
                 let intent = self.vault.load_earlier(name)?;
                 outcomes.extend(intent.and_then(|intent| outcome_of(intent, &orders)));
             }
-            self.trader.import(Imported { outcomes, ..Imported::default() }).await?;
+            self.import_with_fees(Imported { outcomes, ..Imported::default() }).await?;
         }
         // These are newer than their own files. One with no file left has been reported.
         let intents = intents.into_iter().filter(|intent| {
@@ -140,12 +140,27 @@ impl Wallet {
         });
         let outcomes = intents.filter_map(|intent| outcome_of(intent, &orders)).collect();
         let orders = orders.into_values().map(Into::into).collect();
-        self.trader.import(Imported { orders, outcomes, ..Imported::default() }).await?;
+        self.import_with_fees(Imported { orders, outcomes, ..Imported::default() }).await?;
         if is_last {
             self.state.remains = None;
             self.save()?;
         }
         Ok(())
+    }
+
+    /// Those releases kept a fill's fee only in the history.
+    async fn import_with_fees(&self, mut imported: Imported) -> Result<(), Error> {
+        let in_outcomes =
+            imported.outcomes.iter_mut().flat_map(|it| it.result.iter_mut().flatten());
+        let orders = Vec::from_iter(in_outcomes.chain(&mut imported.orders));
+        let notes = orders.iter().flat_map(|order| &order.fills).map(|fill| fill.spent);
+        let events = self.own_events_since(0, notes)?;
+        let fees = events.iter().map(|event| (event.id, event.fee.max(0).unsigned_abs()));
+        let fees = HashMap::<_, _>::from_iter(fees);
+        for order in orders {
+            order.fees = order.fills.iter().filter_map(|fill| fees.get(&fill.spent)).sum();
+        }
+        self.trader.import(imported).await
     }
 
     /// Counts the fills that the open `orders` have had since their release last caught up.

@@ -1,5 +1,6 @@
 //! Reading orders, fills, balances and prices.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
@@ -11,7 +12,7 @@ use super::handle::Trader;
 use super::listing;
 use super::messages::{Past, Present, Question, ask};
 use super::requests::OrderName;
-use super::views::{Order, Orders, RecordedFill};
+use super::views::{Order, OrderFill, Orders, RecordedFill};
 use crate::{Error, RequestId};
 
 impl Trader {
@@ -55,7 +56,9 @@ impl Trader {
                 if !is_caught_up && !matches!(summary.status, Status::Ended(_)) {
                     summary.status = Status::Unknown;
                 }
-                self.with_fills(&summary).await
+                let mut order = self.with_fills(&summary).await?;
+                self.add_receipts(order.fills.iter_mut().collect()).await;
+                Ok(order)
             }
             Some(summary) if summary.has_opened && is_caught_up => {
                 Err(TradeError::Forgotten(summary.id).into())
@@ -140,6 +143,33 @@ impl Trader {
         let fills = ask!(self, Question::Past(Past::Fills { after, most: most as u64 }) => Fills)?;
         let rollup = self.rollup();
         Ok(fills.into_iter().map(|fill| RecordedFill::of(fill, &rollup)).collect())
+    }
+
+    /// The same, with the receipts of those that were found on the ledger, if the operator gives them.
+    pub async fn receipted_fills(
+        &self,
+        after: u64,
+        most: usize,
+    ) -> Result<Vec<RecordedFill>, Error> {
+        let mut fills = self.fills(after, most).await?;
+        let trades = fills.iter_mut().filter(|recorded| recorded.voids.is_none());
+        let trades = Vec::from_iter(trades.map(|recorded| &mut recorded.fill));
+        self.add_receipts(trades).await;
+        Ok(fills)
+    }
+
+    /// The record never changes, so a fill that was found on the ledger has no receipt there.
+    async fn add_receipts(&self, mut fills: Vec<&mut OrderFill>) {
+        fills.retain(|fill| fill.receipt.is_none());
+        let notes = Vec::from_iter(fills.iter().map(|fill| fill.spent));
+        let mut lacking = HashMap::<_, _>::from_iter(notes.iter().copied().zip(fills));
+        for receipt in self.connection().past_receipts(&notes).await.unwrap_or_default() {
+            for leg in &receipt.promise.legs {
+                if let Some(fill) = lacking.remove(&leg.nullifier) {
+                    fill.receipt = Some(receipt.clone());
+                }
+            }
+        }
     }
 
     /// What the desk has of each asset, and how much of that is available. It asks nobody.

@@ -1,12 +1,7 @@
 //! Everything that has happened to a wallet, and how far each thing has come.
 
 use std::collections::{BTreeMap, HashMap, HashSet};
-use std::pin::pin;
-use std::time::Duration;
 
-use futures::{StreamExt, stream};
-use tokio::time::sleep;
-use veil_api::gateway;
 use veil_api::ledger::ScanLeg;
 use veil_chain::final_height;
 use veil_desk::{Moment, MomentKey};
@@ -20,11 +15,6 @@ use super::{Error, Wallet};
 use crate::note::decrypt;
 use crate::recovery::Succession;
 use crate::{Activity, Event, Mark, Swap, VaultError};
-
-/// The operator finds a look-up's settled actions one after another.
-const RECEIPTS_A_LOOKUP: usize = 32;
-const LOOKUPS_AT_ONCE: usize = 8;
-const FETCH_RECEIPTS_FOR: Duration = Duration::from_secs(3);
 
 /// What is known of a fill beyond its leg.
 pub(super) struct Label {
@@ -198,20 +188,9 @@ impl Wallet {
                 _ => true,
             });
         let lacking = actions.take(last).filter(|entry| entry.receipt.is_none());
-        let (lacking, gateway) =
-            (Vec::from_iter(lacking.map(|it| it.event.id)), self.connection.gateway()?);
-        let lookups =
-            Vec::from_iter(lacking.chunks(RECEIPTS_A_LOOKUP).map(|some| gateway.lookup(some)));
-        // They are final without one, so a missing receipt can wait for the next call.
-        let answers = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE);
-        let mut answers = pin!(answers.take_until(sleep(FETCH_RECEIPTS_FOR)));
-        while let Some(Ok(spends)) = answers.next().await {
-            for spend in spends.into_iter().flatten() {
-                if let gateway::Spend::Action { receipt, .. } = spend {
-                    let receipt = self.connection.rollup.verify(receipt)?;
-                    self.state.history.attach(&receipt, None, None);
-                }
-            }
+        let lacking = Vec::from_iter(lacking.map(|entry| entry.event.id));
+        for receipt in self.connection.past_receipts(&lacking).await? {
+            self.state.history.attach(&receipt, None, None);
         }
         Ok(())
     }

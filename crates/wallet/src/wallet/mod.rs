@@ -41,6 +41,7 @@ mod offers;
 mod openings;
 mod orphans;
 pub(crate) mod overview;
+mod past_receipts;
 mod payouts;
 mod queued;
 mod receipts;

@@ -74,8 +74,9 @@ pub async fn fills(State(daemon): State<Daemon>, Query(page): Query<Page>) -> An
     let trader = daemon.trader();
     let up_to_date = trader.catch_up().await? && trader.is_up_to_date().await?;
     let last = daemon.last_fill();
-    let fills =
-        trader.fills(page.after, page.limit.unwrap_or(PAGE_MAX).min(PAGE_MAX) as usize).await?;
+    let fills = trader
+        .receipted_fills(page.after, page.limit.unwrap_or(PAGE_MAX).min(PAGE_MAX) as usize)
+        .await?;
     let (more, rollup) = (page.after + (fills.len() as u64) < last, daemon.trader().rollup());
     let fills = fills.into_iter().map(|fill| NumberedFill::new(&rollup, fill)).collect();
     Ok(Json(FillsReport { fills, last, more, up_to_date }))

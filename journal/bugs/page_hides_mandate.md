@@ -8,6 +8,6 @@ A model found it on real processes, in 0.6.0-dev.
 
 **Cause, by reading.** `orderList` in `web/trading/lists.js` returns before it draws Cancel all if the list is empty. `orders` in `crates/cli/src/wallet/serve/reading.rs` leaves out every order with a `quote_limit`, which includes mandates.
 
-**Fix.** Cancel all is there whenever the token may trade, also while the list is empty or cannot be read. An empty list says that a bot may still have quotes or a mandate.
+**Fix.** Cancel all is there whenever the token may trade, also while the list is empty or cannot be read. An empty list says that a bot may still have quotes. The daemon [now lists mandates](daemon_hides_mandate.md).
 
 **Test.** `tests/repro/page_hides_mandate.py`.

@@ -1,4 +1,4 @@
-"""The sequencers and the gateway are killed while the trading page is open. The wallet still answers, so the page must not say that it is silent. In the control only the gateway is killed."""
+"""The sequencers are killed while the trading page is open. The wallet still answers, so the page must not say that it is silent. In the control the gateway is killed instead."""
 
 from browsing import *
 
@@ -16,7 +16,7 @@ def scenario():
             page.shows("#best", "2,000")
             page.shows("#balances", "ETH")
             page(PROMPT)
-            c.kill(*c.nodes("gateway"), *([] if CONTROL else c.nodes("sequencer")))
+            c.kill(*c.nodes("gateway" if CONTROL else "sequencer"))
             page.shows("#alerts", "out of date")
             blames = within(25, lambda: "has not answered" in page.text("#alerts"))
             check(not blames, "the page says that a running wallet has not answered")

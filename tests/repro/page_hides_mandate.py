@@ -16,7 +16,9 @@ def scenario():
             if within(30, lambda: "Cancel all" in page.text("#list")):
                 page.click("[data-subject=all]")
                 page.shows("#outcomes", "Cancelled")
+            page.shows("#list", "no open orders")
             shown = page.text("#list")
+            check("Cancel all" in shown, "an empty list has no Cancel all for a bot's quotes")
         sold = take(taker, "buy", 1, 2000)["filled"]
         check(
             sold == "0",

@@ -184,10 +184,10 @@ async function pasteInvoice(name) {
 test("an invoice is shown before it is paid, and is paid once", async () => {
   await veil("wallet --wallet friend invoice 25 USDC --out invoice.json");
   // The second dialog gets the first one's answer, as if it had been open since then.
-  /** @type {import("playwright-core").APIResponse | undefined} */
+  /** @type {Promise<import("playwright-core").APIResponse> | undefined} */
   let response;
   await page.route("**/invoice/read", async (route) =>
-    route.fulfill({ response: (response ??= await route.fetch()) }),
+    route.fulfill({ response: await (response ??= route.fetch()) }),
   );
   for (const outcome of ["Paid 25 USDC.", "not paid a second time"]) {
     await pasteInvoice("invoice.json");

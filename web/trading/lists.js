@@ -44,7 +44,7 @@ function cancelButton(subject, text) {
 /** @param {Order[]} orders */
 function orderList(orders) {
   if (!orders.length) {
-    const none = "You have no open orders, but a bot may have quotes or a mandate.";
+    const none = "You have no open orders, but a bot may have quotes.";
     return [note(state.doubts.has("orders") ? "None is known." : none)];
   }
   const rows = orders

@@ -12,8 +12,10 @@ const form = formById("pay");
 
 /** Only an invoice whose terms are on the screen can be paid. @type {{ file: string, title: string } | undefined} */
 let shown;
+let pasted = "";
 
 function clear() {
+  pasted = "";
   shown = undefined;
   show("pay-terms", []);
 }
@@ -51,8 +53,11 @@ async function read(file) {
 
 form.addEventListener("reset", clear);
 form.addEventListener("input", () => {
-  clear();
   const file = valueOf(form, "invoice");
+  // One paste can make many events, and each reading takes a turn at the wallet.
+  if (file === pasted) return;
+  clear();
+  pasted = file;
   if (!file) return;
   show("pay-terms", [note("Reading…")]);
   void read(file);

@@ -6,6 +6,7 @@ from browsing import *
 def scenario():
     with cluster("2s", *SMALL) as c:
         owner, taker = c.funded(owner="10 ETH 5 FEE", taker="90000 USDC 5 FEE")
+        c.accepting()
         id, file = mandate(owner, "sell", 1, 1900)
         Quoter(c, file).set(id, 2000, 1)
         app, taker = App(owner), Daemon(taker)

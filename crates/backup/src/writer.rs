@@ -204,7 +204,7 @@ impl Writer {
         if let Some(lost) = needed.iter().find(|name| !self.held.contains_key(*name)) {
             return Err(Error::Missing(lost.clone()));
         }
-        let kept = self.kept().await?;
+        let kept = self.kept().await;
         // The pieces of a later number are those of a writer that builds on this manifest.
         let needless = self.held.keys().filter(|name| {
             !needed.contains(*name)
@@ -220,14 +220,20 @@ impl Writer {
     }
 
     /// The objects of the earlier backups that are marked as kept.
-    async fn kept(&self) -> Result<BTreeSet<String>, Error> {
+    async fn kept(&self) -> BTreeSet<String> {
         let mut kept = BTreeSet::new();
         for number in self.held.keys().filter_map(|name| name.strip_prefix(KEPT)?.parse().ok()) {
-            if self.held.contains_key(&Manifest::name_for(number)) {
-                kept.extend(self.store.manifest(number).await?.pieces().map(Piece::name));
-                kept.insert(Manifest::name_for(number));
+            kept.insert(Manifest::name_for(number));
+            match self.store.manifest(number).await {
+                Ok(manifest) => kept.extend(manifest.pieces().map(Piece::name)),
+                Err(Error::Missing(_)) => {}
+                // It may name any object that is as old as it is.
+                Err(_) => {
+                    let is_older = |name: &&String| writer_of(name).is_some_and(|by| by <= number);
+                    kept.extend(self.held.keys().filter(is_older).cloned());
+                }
             }
         }
-        Ok(kept)
+        kept
     }
 }

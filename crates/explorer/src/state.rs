@@ -124,7 +124,9 @@ impl Snapshot {
         };
         let leader =
             survey.sequencer.as_ref().map(|(status, _)| status).filter(|status| status.leader);
-        let mut verdict = Verdict::of(&survey.nodes, leader, survey.table, status.map(Box::as_ref));
+        let level = Some(veil_rpc::release::format_level());
+        let mut verdict =
+            Verdict::of(&survey.nodes, leader, survey.table, status.map(Box::as_ref), level);
         if verdict.accepting && !survey.is_whole {
             // An exchange that the gateway has not heard of may be dead.
             verdict.trading = None;

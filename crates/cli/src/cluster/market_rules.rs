@@ -143,10 +143,19 @@ impl SavedRules {
         self.markets.iter().any(|market| market.among(tokens).is_none())
     }
 
+    /// Those that have only the number of a token that is being listed, and so may be another's.
+    pub fn unclaimed(&self, tokens: &Tokens) -> impl Iterator<Item = Rules> {
+        let unnamed = self.markets.iter().filter(|market| market.symbols.is_none());
+        unnamed.map(|market| market.rules).filter(|it| !tokens.cover(it) && tokens.of(it).is_some())
+    }
+
     /// What a log lacks that has the rules `logged`, of which it set the last at `set_at`.
     pub fn lacking(&self, logged: &[Rules], set_at: Option<Time>, tokens: &Tokens) -> Vec<Rules> {
         let strays = logged.iter().filter(|rules| !tokens.cover(rules));
         let mut due = by_market(strays.filter_map(|rules| tokens.usual_rules(rules)));
+        let halts = self.unclaimed(tokens).filter(|rules| rules.halted);
+        let halts = halts.filter_map(|it| Some(Rules { halted: true, ..tokens.usual_rules(&it)? }));
+        due.extend(by_market(halts));
         let logged = by_market(logged.iter().copied());
         for (pair, saved) in by_market(self.among(tokens)) {
             let rival = logged.get(&pair).filter(|rules| tokens.cover(rules));

@@ -60,8 +60,30 @@ impl<'a> OrderTable<'a> {
     /// Logs all that the cluster's directory has and the log lacks, as after a restore or an upgrade.
     pub async fn publish(&self) -> anyhow::Result<()> {
         let _turn = self.cluster.lock_markets().await?;
-        self.reconcile_rules().await?;
-        self.publish_directory().await
+        // It comes first, as the rules may need the ledger too.
+        self.publish_directory().await?;
+        self.reconcile_rules().await
+    }
+
+    /// Logs `saved` whatever the log has, and copies the result.
+    pub(super) async fn impose(&self, saved: &SavedRules) -> anyhow::Result<()> {
+        let _turn = self.cluster.lock_markets().await?;
+        let logged = self.listing().await?.rules;
+        let mut lacking = saved.among(&self.tokens(saved, &logged).await?);
+        lacking.retain(|rules| !logged.contains(rules));
+        if lacking.is_empty() {
+            return Ok(());
+        }
+        self.log_rules(lacking).await?;
+        notice!("The markets now have the rules that this directory had before the restore.");
+        self.save_rules().await
+    }
+
+    async fn log_rules(&self, markets: Vec<Rules>) -> anyhow::Result<()> {
+        futures::stream::iter(markets)
+            .map(|rules| Ok(OperatorCommand::Rules(rules)))
+            .try_for_each_concurrent(COMMANDS_AT_ONCE, |command| self.operate(command))
+            .await
     }
 
     /// Gives the later rules to both the log and the cluster's directory. The caller locks the markets.
@@ -88,10 +110,7 @@ impl<'a> OrderTable<'a> {
         };
         let lacking = saved.lacking(&logged, set_at, &tokens);
         if !lacking.is_empty() {
-            futures::stream::iter(lacking)
-                .map(|rules| Ok(OperatorCommand::Rules(rules)))
-                .try_for_each_concurrent(COMMANDS_AT_ONCE, |command| self.operate(command))
-                .await?;
+            self.log_rules(lacking).await?;
             (set_at, logged) = self.rules().await?;
         }
         let overruled = saved.among(&tokens).into_iter().filter(|rules| !logged.contains(rules));
@@ -99,6 +118,13 @@ impl<'a> OrderTable<'a> {
             notice!(
                 "warning: this directory had other rules for {market} than the sequencers, and has \
                  taken theirs; see `veil operator market {market}`"
+            );
+        }
+        for market in saved.unclaimed(&tokens).filter_map(|rules| tokens.symbols(&rules)) {
+            notice!(
+                "warning: a restore has left rules that may be meant for {0}, and only a halt among \
+                 them is kept; see `veil operator market {0}`",
+                market.join("/")
             );
         }
         let latest = saved.level_with(&logged, set_at, &tokens);

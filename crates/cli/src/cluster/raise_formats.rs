@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use veil_api::ledger::{LedgerClient, LedgerError};
 use veil_protocol::SigningKey;
@@ -54,6 +54,14 @@ pub async fn reach_format_level(cluster: &ClusterDir, level: u32) -> anyhow::Res
     let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), Some(&cluster.admin_identity()))?;
     if ledger.exchange_format_levels(NEWEST_LEVEL).await? >= level {
         return Ok(());
+    }
+    // The ledger's leader checks this too, but one that has just been elected has heard from nobody.
+    let releases =
+        join_all(cluster.nodes().iter().map(|node| veil_monitor::release_at(&node.monitor)));
+    for (node, found) in cluster.nodes().iter().zip(releases.await) {
+        if let Some(old) = found.filter(|found| found.newest_format_level < NEWEST_LEVEL) {
+            bail!("{} runs release {}; start it on {NAME}, or remove it", node.name, old.release);
+        }
     }
     order(&ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?)).await?;
     // These refuse what the new rules add until they have heard.

@@ -13,14 +13,12 @@ use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
 use veil_explorer::{Health, Verdict};
 use veil_replication::{Lacks, Need};
-use veil_rpc::release::{FIRST_LEVEL, Release};
+use veil_rpc::release::Release;
 use veil_rpc::{NodeUrl, Role};
 
 use super::dir::{ClusterDir, Node};
 
 const PATIENCE: Duration = Duration::from_secs(1);
-const AT_FIRST_LEVEL: &str = "This cluster is at format level 1, so it may give receipts just before \
-    the rollup freezes. Once every node runs this release, run `veil cluster raise-formats`.";
 
 #[derive(Serialize)]
 pub struct Status {
@@ -104,14 +102,12 @@ impl Status {
         let ledger = ledger.ok().and_then(Result::ok);
         let table = table.ok().and_then(Result::ok);
         let seen = Vec::from_iter(listed.into_iter().zip(healths));
-        let mut verdict = Verdict::of(&seen, leader.as_ref(), table, ledger.as_ref());
+        let level = releases.iter().flatten().map(|found| found.format_level).max();
+        let verdict = Verdict::of(&seen, leader.as_ref(), table, ledger.as_ref(), level);
         let nodes = cluster.nodes().iter().zip(pids).zip(seen).zip(releases);
         let nodes = Vec::from_iter(nodes.map(|(((node, pid), (_, health)), release)| {
             NodeStatus::new(cluster, node, pid, health, release)
         }));
-        if nodes.iter().flat_map(|node| node.format_level).max() == Some(FIRST_LEVEL) {
-            verdict.warnings.push(AT_FIRST_LEVEL.into());
-        }
         let gateways = nodes.iter().filter(|node| node.role == Role::Gateway && node.up);
         let page = gateways.min_by_key(|node| node.waiting_for.is_some());
         let page = page.map(|gateway| gateway.monitor.clone());

@@ -8,7 +8,9 @@ use futures::TryStreamExt;
 use serde_json::{Value, json};
 use veil_api::ledger::ScanBatch;
 
-use crate::harness::{Cluster, Trader, block_on, eventually, sentence, stderr, success, tokens};
+use crate::harness::{
+    Cluster, Trader, ask, block_on, eventually, sentence, stderr, success, tokens,
+};
 use crate::serve::Daemon;
 
 const FIXTURES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../tests/fixtures");
@@ -208,6 +210,10 @@ fn an_old_chain_says_that_it_lacks_the_sixth_rules_and_logs_their_decree_only_at
     cluster.json("cluster up --dir cluster --detach");
     let warns = || cluster.json("cluster status").to_string().contains("lacks the sixth rules");
     assert!(warns());
+    let gateway = cluster.nodes().into_iter().find(|node| node["role"] == "gateway").unwrap();
+    eventually("the page's warning", || {
+        ask(&gateway, "/api/state").filter(|(_, page)| page.contains("is at format level 1"))
+    });
     let refusal = block_on(async {
         let (ledger, key) = (cluster.ledger(), veil_protocol::SigningKey::from_bytes(&[1; 32]));
         let charter = ledger.status().await.unwrap().charter;

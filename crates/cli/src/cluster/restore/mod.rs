@@ -110,7 +110,7 @@ impl Restore {
                 .iter()
                 .try_for_each(|(name, saved)| durable::write(&cluster.path().join(name), saved))?;
             folders::prepare(&mut cluster, &files, placements)?;
-            markets::hand_rules(&cluster, &files, &decrees)?;
+            markets::hand_rules(&cluster, &files, &moment, &decrees)?;
             let export = self.export.as_deref().filter(|_| final_height > moment.final_height);
             folders::fill(&cluster, &backup, export).await?;
             durable::write(&mark_path, mark.as_bytes())?;

@@ -9,6 +9,7 @@ use veil_replication::{AMENDED, status_of, trust_disk};
 use veil_rpc::Role;
 
 use crate::cluster::dir::ClusterDir;
+use crate::cluster::market_rules::SavedRules;
 use crate::cluster::order_table::OrderTable;
 use crate::cluster::rebuild::rebuild;
 use crate::cluster::status::Status;
@@ -31,12 +32,18 @@ pub async fn open_for_trading(cluster: &ClusterDir, veil: &Path) -> anyhow::Resu
     if cluster.is_local() {
         try_join_all(cluster.nodes().iter().map(|node| cluster.start(veil, node, true))).await?;
     }
+    let rules = SavedRules::read(&cluster.market_rules_path())?;
     await_ledger(cluster).await?;
     // An export's blocks may have batches that the sequencers lack.
     rebuild(cluster, veil, true).await?;
     let status = wait_until_accepting(cluster).await?;
+    let table = OrderTable::of(cluster)?;
+    // The check has told the operator that a copy with no time is the one that counts.
+    if rules.set_at.is_none() {
+        table.impose(&rules).await?;
+    }
     // A token whose listing was in the backup, but not final yet, has its number by now.
-    OrderTable::of(cluster)?.publish().await?;
+    table.publish().await?;
     if cluster.is_local() && cluster.maker().is_some() {
         cluster.start_maker(veil, true).await?;
     }

@@ -62,10 +62,10 @@ impl<'a> OrderTable<'a> {
         let _turn = self.cluster.lock_markets().await?;
         // It comes first, as the rules may need the ledger too.
         self.publish_directory().await?;
-        self.reconcile_rules().await
+        self.reconcile(None).await
     }
 
-    /// Logs `saved` whatever the log has, and copies the result.
+    /// Logs `saved` whatever the log has, and makes it the directory's copy again.
     pub(super) async fn impose(&self, saved: &SavedRules) -> anyhow::Result<()> {
         let _turn = self.cluster.lock_markets().await?;
         let logged = self.listing().await?.rules;
@@ -76,7 +76,7 @@ impl<'a> OrderTable<'a> {
         }
         self.log_rules(lacking).await?;
         notice!("The markets now have the rules that this directory had before the restore.");
-        self.save_rules().await
+        Ok(saved.write(&self.cluster.market_rules_path())?)
     }
 
     async fn log_rules(&self, markets: Vec<Rules>) -> anyhow::Result<()> {
@@ -86,12 +86,16 @@ impl<'a> OrderTable<'a> {
             .await
     }
 
-    /// Gives the later rules to both the log and the cluster's directory. The caller locks the markets.
+    /// Gives the later rules to both the log and the cluster's directory, if the log tells its time.
+    /// The caller locks the markets.
     pub async fn reconcile_rules(&self) -> anyhow::Result<()> {
+        if self.sequencers.rules_time().await.map_err(unanswered)?.is_none() {
+            return Ok(());
+        }
         self.reconcile(None).await
     }
 
-    /// The same for a chain that is getting all of `tokens`, and had only the first `established`.
+    /// Reconciles the rules of a chain that is getting all of `tokens`, and had only the first `established`.
     pub async fn reconcile_rules_for(
         &self,
         tokens: &[Token],
@@ -110,6 +114,10 @@ impl<'a> OrderTable<'a> {
         };
         let lacking = saved.lacking(&logged, set_at, &tokens);
         if !lacking.is_empty() {
+            let halts = lacking.iter().filter(|rules| rules.halted);
+            for market in halts.filter_map(|rules| tokens.symbols(rules)) {
+                notice!("Halting {}, as this directory has it halted.", market.join("/"));
+            }
             self.log_rules(lacking).await?;
             (set_at, logged) = self.rules().await?;
         }
@@ -134,10 +142,17 @@ impl<'a> OrderTable<'a> {
         Ok(())
     }
 
-    /// Copies the log's rules, once the caller has reconciled and then changed them.
-    pub async fn save_rules(&self) -> anyhow::Result<()> {
+    /// Copies the log's rules, once the caller has reconciled them, and then logged `changed`.
+    pub async fn save_rules(&self, changed: Rules) -> anyhow::Result<()> {
         let path = self.cluster.market_rules_path();
         let (saved, (set_at, logged)) = (SavedRules::read(&path)?, self.rules().await?);
+        if set_at.is_none() {
+            // The copy may have the later rules of the other markets.
+            let mut markets = saved.as_set();
+            markets.retain(|rules| rules.market.pair() != changed.market.pair());
+            markets.push(changed);
+            return Ok(SavedRules::undated(markets).write(&path)?);
+        }
         let tokens = self.tokens(&saved, &logged).await?;
         Ok(saved.level_with(&logged, set_at, &tokens).write(&path)?)
     }

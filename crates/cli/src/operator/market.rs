@@ -86,7 +86,7 @@ impl Command {
         if self.changes_rules() {
             table.operate(OperatorCommand::Rules(rules)).await?;
             table
-                .save_rules()
+                .save_rules(rules)
                 .await
                 .context("the change is in force, but its copy is not saved")?;
         }

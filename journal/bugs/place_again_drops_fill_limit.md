@@ -6,4 +6,6 @@ A model found it on real processes, in 0.5.0. Open, and no fix has been tried.
 
 **Cause, traced by reading.** The new order takes neither that limit nor the exchange from the old one.
 
+**What stands in the way.** Release 0.4.0 kept `--fills` only in the file of a request that had an id. Otherwise the folder has just the length of the order's chain, which that release chose by itself if the owner gave no limit.
+
 **Test.** `tests/repro/place_again_drops_fill_limit.py`, which is expected to fail.

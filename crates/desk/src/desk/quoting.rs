@@ -276,6 +276,8 @@ impl Desk {
             filled_at_set: None,
             old_price: last_price,
             traded_max: 0,
+            fills_seen: 0,
+            fills: quote.fills.map(u32::from),
             lifetime,
             last_price,
             is_off_book: before.as_ref().is_none_or(|before| before.is_off_book),

@@ -149,7 +149,6 @@ impl Desk {
             order.wanted.order.size = draft.terms.size;
         }
         order.work.signings += 1;
-        order.work.signed_fills_max = order.fills_max;
         order.work.payer = self.calls.served;
         order.work.filled_at_signing = order.traded.filled(draft.terms.side);
         order.work.is_absent = false;

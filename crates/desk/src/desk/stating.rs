@@ -23,8 +23,8 @@ impl Desk {
         order.wanted.order.expiry = self.expiry(quote.lifetime);
     }
 
-    /// Tells the leader where the quote is to stand. A row that does not allow the price, or is being
-    /// cancelled, is taken off the book meanwhile.
+    /// Tells the leader where the quote is to stand. A row that does not allow the price, allows
+    /// too many fills, or is being cancelled, is taken off the book meanwhile.
     pub(super) fn state_quote(&mut self, order: &mut Order) {
         let (Some(row), Some((_, term))) = (order.open_row(), self.leader(order.wanted.exchange))
         else {
@@ -33,7 +33,9 @@ impl Desk {
         let Some(quote) = order.work.quote.as_ref().filter(|_| !row.is_suspended) else { return };
         let signed = row.ticket.order;
         // One that has traded its total keeps that, so that other devices can tell.
-        let stands = signed.improved_to(quote.price).is_some() && !order.is_cancelled;
+        let stands = signed.improved_to(quote.price).is_some()
+            && !order.is_cancelled
+            && !(order.has_outgrown_row() && order.has_steps_to_spare());
         let total =
             order.wanted.order.size.saturating_sub(order.work.filled_before).min(signed.size);
         let (price, total) = if stands { (quote.price, total) } else { (signed.price, 0) };

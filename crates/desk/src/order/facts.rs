@@ -9,7 +9,7 @@ use veil_market::{
 use veil_protocol::{Asset, PublicKey, Salt};
 
 use super::stating::{Statement, Stating};
-use super::tickets::{LIMITED, NONCE_BITS, generation_of, plain_ticket, root_of};
+use super::tickets::{LIMITED, NONCE_BITS, fills_signed, generation_of, plain_ticket, root_of};
 use super::work::{Position, Version, Work};
 use crate::call::{Failure, Fill, QUOTE_LIFETIME_MAX, Status, Summary, Traded};
 use crate::names::quote_tag;
@@ -255,6 +255,17 @@ impl Order {
         self.fills_max.map(|most| most.saturating_sub(self.traded.fills))
     }
 
+    /// How often its row can still fill, if that was signed with a limit of its owner's.
+    fn row_fills_left(&self) -> Option<u32> {
+        let row = self.open_row().filter(|row| row.ticket.attempt & LIMITED != 0)?;
+        Some(fills_signed(row).saturating_sub(self.row_fills()))
+    }
+
+    /// Whether its row can fill more often than its owner now allows.
+    pub fn has_steps_to_spare(&self) -> bool {
+        self.fills_left().is_some_and(|left| self.row_fills_left().is_none_or(|row| row > left))
+    }
+
     /// Whether it is over within a round trip or two.
     pub fn is_immediate(&self) -> bool {
         self.wanted.order.kind == Kind::ImmediateOrCancel && self.wanted.stop.is_none()
@@ -333,7 +344,7 @@ impl Order {
             && self.wanted.order.size <= self.work.filled_before + row.ticket.order.size
             && quote.lasts_until <= row.ticket.deadline
             && row.ticket.guard == self.wanted.guard
-            && self.work.signed_fills_max == self.fills_max
+            && self.row_fills_left() == self.fills_left()
             && !row.is_suspended;
         !allows && !quote.is_settled
     }

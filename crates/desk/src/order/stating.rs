@@ -23,6 +23,9 @@ pub(crate) struct Stating {
     pub old_price: Option<Rate>,
     /// The base units of the fills since that `Set` was sent, but for those at the old price.
     pub traded_max: u64,
+    /// How many fills those are, and how many the call allows.
+    pub fills_seen: u32,
+    pub fills: Option<u32>,
     pub lifetime: Duration,
     /// The row must last until then, or else be signed again.
     pub lasts_until: Time,
@@ -57,6 +60,7 @@ impl Stating {
         let is_earlier = self.old_price.is_some_and(is_at) && !is_at(self.price);
         if self.offered_in.is_some() && !is_earlier {
             self.traded_max = self.traded_max.saturating_add(size);
+            self.fills_seen += 1;
         }
     }
 

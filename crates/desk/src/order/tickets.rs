@@ -1,6 +1,6 @@
 //! How the desk fills tickets in, and reads them back.
 
-use veil_market::{Era, ExchangeId, LimitOrder, OrderId, Ticket, Time};
+use veil_market::{Era, ExchangeId, LimitOrder, OrderId, Row, Ticket, Time};
 use veil_protocol::{Fee, PublicKey, Slot};
 
 /// A ticket's `attempt` has its order's generation above this many bits of its salt's nonce.
@@ -17,6 +17,11 @@ pub(crate) fn generation_of(ticket: &Ticket) -> u32 {
 /// The id that the owner of `ticket` knows.
 pub(crate) fn root_of(ticket: &Ticket) -> OrderId {
     OrderId(ticket.id.0.wrapping_sub(generation_of(ticket).into()))
+}
+
+/// How often `row` can fill in all.
+pub(super) fn fills_signed(row: &Row) -> u32 {
+    row.progress.fills + row.last_step.saturating_sub(row.progress.step)
 }
 
 /// A ticket for `order` with no options, which still lacks its times.

@@ -6,7 +6,7 @@ use veil_market::{Cause, Decline, Ended, Moment, OrderId, Row, Time};
 use veil_protocol::{PublicKey, Refusal, TicketHash};
 
 use super::facts::{End, Order};
-use super::tickets::{LIMITED, generation_of};
+use super::tickets::{LIMITED, fills_signed, generation_of};
 use super::work::Position;
 use crate::call::Failure;
 
@@ -76,9 +76,8 @@ impl Order {
     /// A row's size and steps are only what the rows before it have left.
     fn add_earlier_rows(&mut self, row: &Row) {
         self.wanted.order.size = self.traded_before(row).saturating_add(row.ticket.order.size);
-        let in_row = row.progress.fills + row.last_step.saturating_sub(row.progress.step);
         let is_limited = row.ticket.attempt & LIMITED != 0;
-        self.fills_max = is_limited.then(|| self.fills_before(row) + in_row);
+        self.fills_max = is_limited.then(|| self.fills_before(row) + fills_signed(row));
     }
 
     /// It has caught up. A folder that was away sees the row first, and earlier rows' fills after it.
@@ -278,7 +277,7 @@ impl Order {
         self.work.earlier_cause = (self.generation > 0).then_some(cause);
     }
 
-    /// Makes up for the checked fills that overtook a quote's `Set`, so that its amount is open.
+    /// Makes up for the checked fills that overtook a quote's `Set`, so that its amount and its fills are left.
     pub fn make_up_for_fills(&mut self) {
         let Some(quote) = self.work.quote.as_ref().filter(|quote| !quote.is_settled) else {
             return;
@@ -287,6 +286,9 @@ impl Order {
         let filled = self.traded.filled(terms.side);
         let earlier = filled - quote.share_of(filled);
         terms.size = terms.size.max(earlier.saturating_add(quote.amount));
+        let own_fills = if earlier == filled { 0 } else { quote.fills_seen };
+        let earlier_fills = self.traded.fills.saturating_sub(own_fills);
+        self.fills_max = self.fills_max.max(quote.fills.map(|fills| earlier_fills + fills));
     }
 
     /// Ends a quote that cannot stand as its call asked.

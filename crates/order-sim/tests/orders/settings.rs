@@ -203,3 +203,38 @@ fn a_cancel_does_not_wait_with_the_settings_of_its_call() {
     assert_eq!(bought(&mut world, bob, "take", 1), 0);
     world.settle();
 }
+
+#[test]
+fn a_setting_has_just_its_own_fills_whatever_the_one_before_it_has_had() {
+    for (earlier, lead) in
+        [None, Some(1), Some(3)].into_iter().flat_map(|it| (0..8).map(move |lead| (it, lead)))
+    {
+        let (mut world, alice, bob) = scene();
+        let ask = |at, fills| {
+            set([("ask", Some(Quote { limit: price(1000), fills, ..quote(Sell, 9, at) }))])
+        };
+        bought(&mut world, bob, "ready", 1);
+        world.ask(alice, "first", ask(2000, earlier));
+        world.run(ms(50));
+        world.call(bob, "early", Wish::Place(immediate(Buy, 1, 2000)));
+        world.run(ms(lead));
+        done(&parts(world.ask(alice, "second", ask(2001, Some(2))))[0]);
+        let later: u64 = (0..4).map(|call| bought(&mut world, bob, &call.to_string(), 1)).sum();
+        assert_eq!(later, 2, "after {earlier:?} with a lead of {lead} ms");
+        world.settle();
+    }
+}
+
+#[test]
+fn a_setting_keeps_to_its_fills_while_it_waits_for_a_new_row() {
+    let (mut world, alice, bob) = scene();
+    world.deposit(alice, &[(ETH, 100 * UNIT)]);
+    bought(&mut world, bob, "ready", 1);
+    world.ask(alice, "small", asking(1, 2200));
+    world.set_gateways_up(false);
+    let once = Quote { limit: price(1000), fills: Some(1), ..quote(Sell, 150, 2000) };
+    world.call(alice, "large", set([("ask", Some(once))]));
+    world.run(ms(50));
+    let fills: u64 = (0..3).map(|call| bought(&mut world, bob, &call.to_string(), 1)).sum();
+    assert!(fills <= 1, "{fills} fills");
+}

@@ -34,7 +34,7 @@ def scenario():
         took = time.monotonic() - started - 0.5
         result = moved.json.get("results", [{}])[0]
         check(
-            result.get("outcome") == "done",
+            result.get("outcome") == "done" and took < 3,
             f"moving the bid in ETH/USDC behind it took {took:.1f} s, and was {result.get('outcome')}",
         )
         placed = answer(call)

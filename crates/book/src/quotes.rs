@@ -22,16 +22,10 @@ impl Book {
             // A later revision has the last word, and its own result.
             Some(order) if set.revision < order.revision => return,
             Some(order) if set.revision == order.revision => {
-                let result = order.off_book.map_or(Ok(()), Err);
-                self.change(id, |order| {
-                    if let Some(statement) = &mut order.statement {
-                        statement.until = statement.until.max(set.until);
-                    }
-                });
                 if self.unanswered.contains_key(&id) {
                     return;
                 }
-                result
+                order.off_book.map_or(Ok(()), Err)
             }
             Some(order) => {
                 let result = self.check_statement(order, &set);

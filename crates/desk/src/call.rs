@@ -55,6 +55,10 @@ pub struct Call {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Origin {
     Here,
+    /// The same, but it may have arrived as early as this. Any switch since then stops it.
+    Queued {
+        given: Duration,
+    },
     /// It comes from another program, so this one's guard does not cover its order. Its owner
     /// gave it at this time, and any switch since then stops it.
     Elsewhere {
@@ -330,7 +334,11 @@ impl LoanId {
 
 impl Call {
     pub(crate) fn given(&self) -> Duration {
-        if let Origin::Elsewhere { given } = self.origin { given } else { self.arrived }
+        if let Origin::Elsewhere { given } | Origin::Queued { given } = self.origin {
+            given
+        } else {
+            self.arrived
+        }
     }
 }
 

@@ -39,8 +39,7 @@ pub enum ToExchange {
 pub struct Set {
     pub id: OrderId,
     pub term: Term,
-    /// It counts from 1. A `Set` with no greater revision than the quote's last changes nothing,
-    /// but a repeat of the last can put off the `until` of a quote that still stands.
+    /// It counts from 1. A `Set` with no greater revision than the quote's last changes nothing.
     pub revision: u64,
     pub price: Rate,
     /// The base units that the row may have traded in all, with its past fills. One that is no

@@ -175,19 +175,6 @@ fn a_quote_that_is_used_up_fires_a_stop_at_once_and_a_cancelled_one_after_a_seco
 }
 
 #[test]
-fn a_repeat_puts_off_the_end_only_of_a_quote_that_still_stands() {
-    for (delay, ask) in [(499, Some(10)), (500, None)] {
-        let mut scene = quoted();
-        let until = scene.now + Duration::from_millis(500);
-        scene.send(trader(1), ToExchange::Set(Set { until, ..scene.setting(1, 2, 10, 4) }));
-        scene.wait(delay);
-        scene.set(1, 2, 10, 4);
-        scene.wait(1000);
-        assert_eq!(scene.prices()[1], ask);
-    }
-}
-
-#[test]
 fn a_delegate_is_told_what_its_ended_quote_had_traded() {
     let mut scene = quoted();
     scene.set(1, 2, 10, 20);

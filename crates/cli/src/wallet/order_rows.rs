@@ -150,10 +150,7 @@ impl OrderRow {
             fill_fees: Funds::new(rollup, Asset::FEE, order.fees.into()),
             standing: Standing::of(order.status),
             expires_at_height: terms.expiry,
-            expires_at: order
-                .expires_unix_ms
-                .map(super::times::shown_to_the_second)
-                .or_else(|| super::times::expires_at(rollup, terms.expiry)),
+            expires_at: super::times::ends_at(rollup, terms.expiry, order.expires_unix_ms),
             at_market: order.at_market,
             ioc: terms.kind == Kind::ImmediateOrCancel,
             fok: order.is_fill_or_kill,

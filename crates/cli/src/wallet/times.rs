@@ -14,8 +14,11 @@ pub fn shown(time: SystemTime) -> String {
     humantime::format_rfc3339_seconds(time).to_string()
 }
 
-pub fn shown_to_the_second(unix_ms: u64) -> String {
-    shown(SystemTime::UNIX_EPOCH + Duration::from_millis(unix_ms))
+/// The earlier of an order's signed `expiry` and its deadline.
+pub fn ends_at(rollup: &Rollup, expiry: Height, deadline_ms: Option<u64>) -> Option<String> {
+    let signed = rollup.expires_at(expiry)?;
+    let deadline = deadline_ms.map(|ms| SystemTime::UNIX_EPOCH + Duration::from_millis(ms));
+    Some(shown(deadline.map_or(signed, |deadline| deadline.min(signed))))
 }
 
 /// In RFC 3339, to the millisecond.

@@ -25,9 +25,12 @@ impl Desk {
     }
 
     /// Whether a payment that the desk lacks may have come before `call`. If so, it asks for those.
+    /// Orders need no ledger, so a call waits for only half of its time.
     pub(super) fn may_have_been_paid(&mut self, call: &Call) -> bool {
         let payments = &mut self.payments;
-        let is_unread = payments.are_awaited && payments.read < call.arrived;
+        let is_unread = payments.are_awaited
+            && payments.read < call.arrived
+            && self.now < call.arrived + call.wish.patience(call.patience) / 2;
         if is_unread {
             payments.wanted = payments.wanted.max(call.arrived);
         }

@@ -180,7 +180,8 @@ impl Desk {
         wanted.era = self.clock.past_era_at(call.given()).unwrap_or(moment.era);
         wanted.as_of = as_of;
         wanted.open_by = self.clock.at(gives_up).min(as_of + TICKET_LIFETIME);
-        wanted.guard = self.cover.filter(|_| call.origin == Origin::Here);
+        wanted.guard =
+            self.cover.filter(|_| matches!(call.origin, Origin::Here | Origin::Queued { .. }));
         let work = &mut order.work;
         work.is_visit = matches!(call.origin, Origin::Elsewhere { .. });
         work.is_own = true;

@@ -77,7 +77,9 @@ impl Desk {
         } else if let Some(set) = quote.short_set.filter(|_| quote.is_settled && is_acknowledged)
             && !std::mem::replace(&mut quote.is_extended, true)
         {
-            self.tell_leader(order.wanted.exchange, ToExchange::Set(Set { until, ..set }));
+            quote.revision += 1;
+            let extension = Set { revision: quote.revision, until, ..set };
+            self.tell_leader(order.wanted.exchange, ToExchange::Set(extension));
         }
     }
 
@@ -105,6 +107,13 @@ impl Desk {
             let earlier = order.work.filled_before.saturating_add(filled);
             quote.filled_at_set = quote.filled_at_set.max(Some(earlier));
         }
+        let is_short = |set: &mut Set| (set.id, set.term, set.revision) == (id, term, revision);
+        // It came late, or the `Set` that extends it did.
+        if result == Err(OffBook::Expired) && quote.short_set.take_if(is_short).is_some() {
+            quote.revision += 1;
+            quote.is_acknowledged = false;
+            return;
+        }
         let is_latest =
             |sent: &Statement| (sent.row, sent.term, quote.revision) == (id, term, revision);
         let Some(sent) = quote.sent.filter(is_latest) else { return };
@@ -126,11 +135,6 @@ impl Desk {
             }
             // A halt ends no quote that stood before it. The next revision is sent after a pause.
             Err(OffBook::Misfit(Misfit::Halted)) if quote.is_settled && sent.total > 0 => {
-                quote.revision += 1;
-                quote.is_acknowledged = false;
-            }
-            // The repeat that extends it came late, or its exchange is of a release that ignores those.
-            Err(OffBook::Expired) if quote.short_set.is_some() => {
                 quote.revision += 1;
                 quote.is_acknowledged = false;
             }

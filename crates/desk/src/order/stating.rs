@@ -33,7 +33,7 @@ pub(crate) struct Stating {
     pub sent: Option<Statement>,
     /// The latest `Set`, if it ends at its call's deadline. One that is held up must not stand later.
     pub short_set: Option<Set>,
-    /// Whether that has been repeated with the quote's own end.
+    /// Whether that has been followed by one with the quote's own end.
     pub is_extended: bool,
     /// The price of its latest `Set`, even if that was for an earlier call.
     pub last_price: Option<Rate>,

@@ -1,6 +1,7 @@
 //! States quotes under mandates, and states them again each second and to each new leader.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -9,8 +10,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 use veil_api::trading::{Event, Guest, Link, Member, Traders};
 use veil_market::{
-    Era, FromExchange, GUARD_LIFETIME, LimitOrder, Listing, OffBook, OrderId, Rate, Set, Term,
-    Time, ToExchange,
+    Era, FromExchange, GUARD_LIFETIME, LimitOrder, Listing, OffBook, OrderId, Rate, Rules, Set,
+    Term, Time, ToExchange,
 };
 
 use super::grant::{Grant, MandateError};
@@ -142,7 +143,13 @@ impl Delegate {
         let rules = self.listing.rules.iter().find(|it| it.market.pair() == terms.market.pair());
         let checked = match (terms.improved_to(price), rules.filter(|_| amount > 0)) {
             (None, _) => Err(MandateError::BeyondLimit),
-            (Some(setting), Some(rules)) => rules.check_setting(&setting).map_err(Into::into),
+            (Some(setting), Some(rules)) => {
+                // Fills can leave a mandate with any amount.
+                let is_rest =
+                    amount >= quote.grant.terms.size.saturating_sub(quote.filled.unwrap_or(0));
+                let lot = if is_rest { NonZeroU64::MIN } else { rules.lot };
+                Rules { lot, ..*rules }.check_setting(&setting).map_err(Into::into)
+            }
             (Some(_), None) => Ok(()),
         };
         match checked {

@@ -188,7 +188,9 @@ impl Clerk {
                     id,
                     request_id,
                     arrived: self.engine.time_at(arrival.at),
-                    patience: Some(Duration::from_millis(patience_ms)),
+                    patience: Some(
+                        Duration::from_millis(patience_ms).saturating_sub(arrival.doubt),
+                    ),
                     origin: self.origin_of(arrival),
                     wish,
                 };
@@ -246,6 +248,8 @@ impl Clerk {
             Origin::Elsewhere { given: self.engine.time_at(arrival.connected) }
         } else if self.last_lapse >= Some(known_since) {
             Origin::EndedSession
+        } else if !arrival.doubt.is_zero() {
+            Origin::Queued { given: self.engine.time_at(arrival.at - arrival.doubt) }
         } else {
             Origin::Here
         }

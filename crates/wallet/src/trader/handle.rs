@@ -108,7 +108,7 @@ impl Trader {
     /// `connected` since then. Its deadline counts from its arrival, and it places nothing after a
     /// later cancel of all, nor after that program's session has ended.
     pub fn for_call(&self, arrived: Instant, connected: Instant) -> Self {
-        Self { arrival: Some(Arrival { at: arrived, connected, is_visit: false }), ..self.clone() }
+        Self { arrival: Some(Arrival { at: arrived, connected, ..Arrival::now() }), ..self.clone() }
     }
 
     /// The same call, if it may have arrived as early as `earliest`. Orders then count from that
@@ -203,8 +203,9 @@ impl Trader {
         let connected = self.given.unwrap_or_else(Instant::now);
         let seat = self.seat_for(&question).await?;
         let mut arrival = self.arrival.unwrap_or(Arrival { connected, ..Arrival::now() });
-        if let Some(at) = self.earliest.filter(|_| !question.is_urgent()) {
-            arrival = Arrival { at, connected: arrival.connected.min(at), ..arrival };
+        if let Some(earliest) = self.earliest.filter(|_| !question.is_urgent()) {
+            arrival.doubt = arrival.at.saturating_duration_since(earliest);
+            arrival.connected = arrival.connected.min(earliest);
         }
         let replied = seat.ask(question.clone(), arrival).await;
         if !matches!((&seat, &replied), (Seat::Elsewhere(_), Err(TradeError::HostSilent))) {

@@ -111,6 +111,8 @@ pub(super) struct Called {
 #[derive(Clone, Copy)]
 pub(super) struct Arrival {
     pub at: Instant,
+    /// It may have come this much earlier.
+    pub doubt: Duration,
     /// When its caller connected, or its command was given.
     pub connected: Instant,
     /// It comes from another process, so this one's cancel on disconnect does not cover it.
@@ -179,7 +181,7 @@ impl Question {
 impl Arrival {
     pub fn now() -> Self {
         let at = Instant::now();
-        Self { at, connected: at, is_visit: false }
+        Self { at, doubt: Duration::ZERO, connected: at, is_visit: false }
     }
 }
 

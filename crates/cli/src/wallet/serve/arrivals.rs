@@ -1,8 +1,9 @@
 //! When each request reached this machine, even if the daemon was paused or busy then.
 //!
 //! The kernel dates only a socket's last data. So a request with another behind it is known only to
-//! have come after the socket was last seen empty.
+//! have come after the socket was last seen without it.
 
+use std::collections::VecDeque;
 use std::io;
 use std::os::fd::{AsRawFd, RawFd};
 use std::pin::Pin;
@@ -36,6 +37,9 @@ pub struct Reader {
     looks: Interval,
     /// Whatever the socket holds came after this.
     empty_at: Instant,
+    /// How many bytes it has given out, and how many had come at some earlier times.
+    given: u64,
+    counts: VecDeque<(u64, Instant)>,
     unread: Arc<Mutex<Unread>>,
     /// It is given up with the socket, which a feed keeps after its request is over.
     _seat: Arc<OnceLock<Seat>>,
@@ -50,7 +54,7 @@ pub struct Dater {
 
 #[derive(Clone, Copy)]
 struct Unread {
-    /// What is in the buffer came after this.
+    /// The latest head came after this.
     since: Instant,
     /// The bytes behind the last blank line.
     bytes: u64,
@@ -65,6 +69,8 @@ pub fn watch(half: OwnedReadHalf, empty_at: Instant, seat: Arc<OnceLock<Seat>>) 
     let mut looks = interval(LOOK_PERIOD);
     looks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let reader = Reader {
+        given: 0,
+        counts: VecDeque::new(),
         lines: BufReader::new(half),
         looks,
         empty_at,
@@ -113,10 +119,11 @@ impl AsyncRead for Reader {
         context: &mut Context<'_>,
         out: &mut ReadBuf<'_>,
     ) -> Poll<io::Result<()>> {
-        let Self { lines, looks, empty_at, unread, .. } = self.get_mut();
+        let Self { lines, looks, empty_at, given, counts, unread, .. } = self.get_mut();
         if lines.buffer().is_empty() {
             let filled = Pin::new(&mut *lines).poll_fill_buf(context)?.is_ready();
-            unread.lock().since = *empty_at;
+            let since = &mut unread.lock().since;
+            *since = (*empty_at).max(*since);
             look(lines.get_ref().as_ref().as_raw_fd(), empty_at);
             if !filled {
                 while looks.poll_tick(context).is_ready() {}
@@ -126,11 +133,18 @@ impl AsyncRead for Reader {
         let buffered = lines.buffer();
         let line = buffered.split_inclusive(|byte| *byte == b'\n').next().unwrap_or_default();
         let (line, behind) = buffered.split_at(line.len().min(out.remaining()));
+        *given += line.len() as u64;
         if matches!(line, b"\n" | b"\r\n") {
             let chunks = behind.windows(LAST_CHUNK.len()).position(|bytes| bytes == LAST_CHUNK);
             let mut unread = unread.lock();
+            while let Some((_, time)) = counts.pop_front_if(|(count, _)| count < given) {
+                unread.since = unread.since.max(time);
+            }
+            let now = Instant::now();
             unread.bytes =
                 behind.len() as u64 + rustix::io::ioctl_fionread(lines.get_ref().as_ref())?;
+            counts.pop_back_if(|(count, _)| *count == *given + unread.bytes);
+            counts.push_back((*given + unread.bytes, now));
             unread.chunks = chunks.map_or(behind.len(), |at| at + LAST_CHUNK.len()) as u64;
         }
         out.put_slice(line);

@@ -8,4 +8,6 @@ A model found it on real processes, in changes that had not been released. It br
 
 **Fix.** An order waits for news of payments for at most half of its call's time, and then goes by the funds that the desk knows.
 
+**What is left.** Such an order is 5 s late. If the whole ledger is down, the sequencers may refuse orders by then.
+
 **Tests.** `tests/repro/invoice_ties_orders_to_ledger.py`.

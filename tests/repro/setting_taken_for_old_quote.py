@@ -28,10 +28,10 @@ def scenario():
     with cluster() as c:
         maker, taker = c.funded(maker="20 ETH 5 FEE", taker="50000 USDC 5 FEE")
         bot, taker = Daemon(maker), Daemon(taker)
-        old = bot.quote(ask(2000, fills=1024))["results"][0]["id"]
+        old = bot.quote(ask(2000))["results"][0]["id"]
 
         def top_up():
-            return bot.quote(ask(PRICE, fills=1024), request_id="top-up", must=False)
+            return bot.quote(ask(PRICE), request_id="top-up", must=False)
 
         if (first := with_exchange_lost(c, taker, top_up)).code != 504:
             raise Broken(f"the call gave {first.code}, and not 504")

@@ -1,6 +1,6 @@
-# Two tests went on before their set-up had taken effect
+# Tests went on before their set-up had taken effect
 
-CI found both, on a commit that had passed twice.
+CI found these. The first two failed on a commit that had passed twice.
 
 **A pause that had not begun.** `repeating_a_call_that_timed_out_leaves_a_newer_quote_and_says_what_happened` got an answer from an exchange that it had just paused.
 `kill` returns before the process stops. On a loaded machine, the slowest of 300 pauses took 12 ms to stop every thread, which is time enough to answer a setting.
@@ -9,3 +9,7 @@ With a pause that had taken effect, six calls of six timed out. The Rust harness
 **A sale that had not filled.** `one_round_is_enough_for_a_maker_whose_quotes_were_filled_unseen` counted five fills and got three.
 With six copies on two cores, two runs had a sale that was `done` and still open. The maker's row was open too, and the prover had just taken a minute for a second's work.
 So the sale was probably waiting for room at the provers, as it should. The test now waits for each fill that it builds on.
+The daemon must also have heard of a fill before it quotes again, or that fill could use up one of the new setting's two.
+
+**A client that read too soon.** `a_client_that_reads_no_answers_is_cut_off` sent 10 MB and then read. By inference, most of that still lay in the stream's window, so the answers never piled up.
+It now sends enough more to fill the window.

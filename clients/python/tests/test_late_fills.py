@@ -34,8 +34,11 @@ class Record(Client):
         raise AssertionError("every answer is current")
 
 
+@pytest.mark.parametrize("goes_back", [False, True])
 @pytest.mark.parametrize("limit", [None, 1, 2, 1500])
-def test_paging_gives_each_fill_once_however_late_it_is_found(limit: int | None) -> None:
+def test_paging_gives_each_fill_once_however_late_it_is_found(
+    limit: int | None, goes_back: bool
+) -> None:
     bot, record = veilmarket({"token": "any"}), Record()
     bot._wallet, bot.markets = record, {"A/B": {}}
     since, ids = 10, []
@@ -43,5 +46,6 @@ def test_paging_gives_each_fill_once_however_late_it_is_found(limit: int | None)
         record.times += found
         while page := bot.fetch_my_trades(None, since, limit):
             ids += [int(trade["id"]) for trade in page]
-            since = page[-1]["timestamp"] + 1
+            assert len(ids) <= len(record.times)
+            since = max(page[-1]["timestamp"] + 1, 0 if goes_back else since)
         assert sorted(ids) == [id for id, time in enumerate(record.times, 1) if time >= 10]

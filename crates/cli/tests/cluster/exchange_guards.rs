@@ -1,7 +1,10 @@
 //! What an exchange withstands: bad orders, a node that poses as its trader, and a client that never reads.
 
+use std::time::Duration;
+
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic::{Code, Request, Response, Status, Streaming};
@@ -103,8 +106,11 @@ fn a_client_that_reads_no_answers_is_cut_off() {
         // Each rejection waits in over 100 bytes, so these are several times a client's share.
         let items = vec![Item::default(); MESSAGE_ITEMS_MAX];
         let message = TraderMessage { items, ..TraderMessage::default() };
-        for _ in 0..10_000 {
-            if outbound.send(message.clone()).await.is_err() {
+        // Half of them fill the stream's window, so the exchange has the others before any answer is read.
+        for _ in 0..20_000 {
+            // An exchange that has cut the client off may just stop reading.
+            let sent = timeout(Duration::from_secs(10), outbound.send(message.clone())).await;
+            if !matches!(sent, Ok(Ok(()))) {
                 break;
             }
         }

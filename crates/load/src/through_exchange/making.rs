@@ -120,6 +120,10 @@ impl ThroughExchange {
     ) -> Made {
         let place = self.book_of(sale.maker).lock().trade_in(sale.market);
         let claim = |stand: &Stand| stand.quote.clone().filter(|quote| quote.claim(&sale));
+        // Trades claim in turn. If each that finds the quote used up waited to sign the next one,
+        // each would also wait for the receipt of the one before it.
+        let turns = place.read().await.turns.clone();
+        let turn = turns.lock().await;
         let stand = place.read().await;
         let (quote, _stand) = match claim(&stand) {
             Some(quote) => (quote, stand),
@@ -133,6 +137,7 @@ impl ThroughExchange {
                 (quote, stand.downgrade())
             }
         };
+        drop(turn);
         let unclaimed = quote.unclaimed.load(Ordering::Relaxed);
         let is_later = unclaimed + sale.sold.amount < quote.terms.size;
         let deal = self.cross(sale, quote, sent).await?;

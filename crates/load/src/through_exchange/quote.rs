@@ -57,6 +57,7 @@ pub(super) struct Quote {
 pub(super) struct Stand {
     pub quote: Option<std::sync::Arc<Quote>>,
     pub signings: u32,
+    pub turns: std::sync::Arc<tokio::sync::Mutex<()>>,
 }
 
 impl Sale {

@@ -181,10 +181,10 @@ async def fetch_my_trades(
     page += structures.select(trades, None, None if since is None else start.time, limit)
     if page:
         next_since = page[-1]["timestamp"] + 1
-        exchange.cursors[symbol, next_since] = Cursor(
-            max(start.time, next_since), last, start.first_time
-        )
-        if len(exchange.cursors) > CURSORS_REMEMBERED:
+        end = Cursor(max(start.time, next_since), last, start.first_time)
+        # After a page of late fills alone, a bot may go on from its end or keep its later `since`.
+        exchange.cursors[symbol, next_since] = exchange.cursors[symbol, end.time] = end
+        while len(exchange.cursors) > CURSORS_REMEMBERED:
             exchange.cursors.popitem(last=False)
     return page
 

@@ -76,3 +76,9 @@ Pinning kept other pinned tests off a schedule's cores, but not the rest of the 
 
 So `.ci/run` now plays the pinned tests in a queue of their own. Each has the same cores, seed and limits as before. This gives those tests easier conditions than they had by accident, and it makes the run longer.
 The schedule that is starved on purpose still covers a cluster that is short of CPU.
+
+## Leaving slack
+
+The queue used to fill every core by the tests' declared averages, so each burst made some cluster's prover wait. A prover now notices that within a second, and its cluster rightly refuses trades.
+With blocks of one or two seconds, that failed a test now and then, and a different one each time. In one, a proof of deposits alone took 6.5 s.
+The queue now fills eight tenths of each core. No test's limits, seed or workload changed, and the pinned tests have the same cores as before. But the other tests do meet less load by accident.

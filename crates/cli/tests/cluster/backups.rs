@@ -75,6 +75,10 @@ fn a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_or
     assert!(last["new_bytes"].as_u64() < last["total_bytes"].as_u64(), "{last}");
 
     lose_data(&cluster);
+    // Without these marks, the empty nodes begin the chain again.
+    for ledger in 0..3 {
+        fs::remove_file(cluster.path(&format!("cluster/ledger-{ledger}/founded"))).unwrap();
+    }
     cluster.run("cluster up --detach", "");
     assert_fails(&cluster, BACKUP, &["left as it is"]);
     lose_data(&cluster);

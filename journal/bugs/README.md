@@ -21,7 +21,7 @@ The 62 bugs that were known at commit beddc04 have files named `known-N`, except
 | 59 | [The quick fault schedules failed on a machine that was short of CPU](known-54-starved-fault-schedules.md) |
 | 62 | [Rows of a history had wrong times](known-12-times-of-rows.md) |
 
-These scripts of open bugs have no file of their own either:
+These scripts have no file of their own either:
 
 | Script | File |
 |---|---|
@@ -45,6 +45,7 @@ These are in the order of their files' names.
 - [Preparing the move of every member began the chain again](all_moves_prepared.md)
 - [A flipped bit in the ledger's archive was copied until no sound replica was left](archive_damage_copied.md)
 - [Replicas that started without their log's disk erased their archives](archive_erased_without_log_disk.md)
+- [A backup passed although the bucket had archived its pieces](archived_pieces_pass_for_backup.md)
 - [The 97th rotation of the authority stopped the cluster for good](authority_rotated_too_often.md)
 - [A deposit was shown as available before an order could use it](available_before_taken_in.md)
 - [Restored sequencers gave receipts under a batch number that a builder held](backup_behind_builder.md)
@@ -63,6 +64,7 @@ These are in the order of their files' names.
 - [A daemon that was paused for under half a second passed the fence](briefly_paused_daemon.md)
 - [A refused withdrawal is paid after a rebuild](broken_bar_is_paid.md)
 - [A broken fill vanishes from its wallet](broken_fill_vanishes.md)
+- [A rerun of `cancel --hard` is done although its move was given up](broken_hard_cancel_called_done.md)
 - [A transfer that was broken off made the leader keep all its log](broken_off_transfer_keeps_log.md)
 - [A burst through exchanges stops all fills](burst_stops_fills.md)
 - [With a short exit delay, plain load froze the rollup](busy_freeze.md)
@@ -86,8 +88,11 @@ These are in the order of their files' names.
 - [One exchange's outage stops CCXT bots in every market](ccxt_needs_every_exchange.md)
 - [`watch_orders` listed a quote and never told of its end](ccxt_quote_never_ends.md)
 - [The CCXT client rounded a price past its limit](ccxt_slippage_rounded_up.md)
+- [The Python clients differed from what CCXT bots expect](ccxt_small_mismatches.md)
 - [CCXT's streams missed an order that was sent as they started](ccxt_stream_misses_first_trade.md)
+- [A CCXT trigger was checked against another exchange's book](ccxt_trigger_reads_wrong_book.md)
 - [A CCXT trigger order traded at once](ccxt_trigger_trades_at_once.md)
+- [CCXT tells a viewer that it may not read its trades](ccxt_viewer_denied_trades.md)
 - [`watch_orders` failed for good after an order that never opened](ccxt_watch_orders_stuck.md)
 - [`challenge` tied a note to the account that had deposited](challenge_names_depositor.md)
 - [`cluster status --check` passes while an exchange that has lost the ledger refuses every order](check_misses_exchange_without_ledger.md)
@@ -100,6 +105,7 @@ These are in the order of their files' names.
 - [Closed feeds used up a daemon's 1,024 markets](closed_feeds_use_up_markets.md)
 - [A `cluster.toml` in UTF-16 was called missing](cluster_toml_utf16.md)
 - [A ledger replica whose cold disk was replaced could never start](cold_disk_lost_stops_start.md)
+- [Sequencers that went back unnoticed replaced the good backup](compacted_rollback_replaces_backup.md)
 - [A copied folder made an order or an offer again under a used request id](copied_folder_orders_again.md)
 - [An offer under one request id was taken twice, from a folder and its copy](copied_offer_on_second_note.md)
 - [After a crash, a daemon for another exchange left the old quotes standing](crash_leftover_on_other_exchange.md)
@@ -110,6 +116,7 @@ These are in the order of their files' names.
 - [A daemon took another exchange at the same address for its own](daemon_changes_exchange.md)
 - [A daemon that had lost only the ledger signed quotes that had expired](daemon_checks_heights.md)
 - [A failed write to standard error left a daemon deaf to fills](daemon_deaf_after_full_disk.md)
+- [A daemon does not list an open mandate](daemon_hides_mandate.md)
 - [A daemon lists a fill that a restore has undone](daemon_keeps_undone_fill.md)
 - [A daemon refuses to spend a payment that it has just received](daemon_refuses_paid_funds.md)
 - [The daemon ignores an expiry, and misnames three causes](daemon_small_slips.md)
@@ -120,6 +127,7 @@ These are in the order of their files' names.
 - [One damaged follower stops all backups](damaged_follower_stops_backups.md)
 - [A damaged leader kept a group of five from catching up](damaged_snapshot_source.md)
 - [A damaged cache file blocked a cancel](damaged_terms_block_cancel.md)
+- [A delayed transfer is paid twice after a reorganization](delayed_transfer_pays_twice.md)
 - [`quote` left a bot wrong about its prices](delegate_misleads_bot.md)
 - [`DELETE /quotes` succeeded while a crashed daemon's quote stood](delete_misses_leftover_quotes.md)
 - [Idle HTTP connections used up a replica's file descriptors](descriptors_used_up.md)
@@ -171,6 +179,7 @@ These are in the order of their files' names.
 - [Followers called a note unspent after the leader had named the loss of its receipt](follower_answers_after_displaced_receipt.md)
 - [Reading a forgotten order blamed a request id](forgotten_order_reused_id.md)
 - [`balance` paid a finished transfer again](forgotten_transfer.md)
+- [Free calls could run every ledger replica out of memory](free_calls_exhaust_ledger_memory.md)
 - [`withdraw` without `--to` paid the first account](fresh_payee_ignored.md)
 - [A daemon that was frozen dated most missed fills at its waking](frozen_daemon_misdates_fills.md)
 - [A call that waited in a frozen daemon's socket passed the fence](frozen_daemon_passes_fence.md)
@@ -182,7 +191,7 @@ These are in the order of their files' names.
 - [A daemon refuses to spend a deposit that it called usable](funded_daemon_refuses_order.md)
 - [A gateway that had seen lost final blocks let trading go on](gateway_misses_lost_blocks.md)
 - [A gateway's restart during a `replace` lost the order](gateway_outage_loses_replaced_order.md)
-- [A ledger replica serves cold parts of a history that was given up](given_up_cold_parts_served.md)
+- [A ledger replica served cold parts of a history that was given up](given_up_cold_parts_served.md)
 - [A ledger replica kept the index of a chain that was given up](given_up_ledger_keeps_index.md)
 - [A new governor voided the revocations of an unfinished move](governor_replaced_during_move.md)
 - [81 small orders locked a whole wallet](grid_locks_wallet.md)
@@ -204,6 +213,7 @@ These are in the order of their files' names.
 - [A hard cancel of another device's order spent the note that its exchange named](hard_cancel_trusts_note.md)
 - [A hard cancel left its orders on the book while the ledger was silent](hard_cancel_waits_for_ledger.md)
 - [One client's copies of a write all but stopped a ledger with slow links](hedged_writes_clog_ledger.md)
+- [A setting that is held up stands after its call's deadline](held_setting_stands_late.md)
 - [A short cut during a rolling restart ended every order](hiccup_in_restart_ends_orders.md)
 - [At the highest fee, one order burns hundreds of fees](high_fee_burns_funds.md)
 - [One ledger replica's hung cold disk held up deposits](hung_cold_disk_stops_deposits.md)
@@ -215,8 +225,8 @@ These are in the order of their files' names.
 - [A cancel that named its market in the wrong place cancelled every market](ignored_input.md)
 - [An interrupted immediate order traded twice](immediate_trades_twice.md)
 - [One flipped bit made immediate orders' request ids trade again](immediates_cut_after_bit_flip.md)
-- [An import into a ledger's founder outranks later disks](import_after_growth_voids_disks.md)
-- [A ledger that was resized crashes after an import](import_after_resize_crashes.md)
+- [An import into a ledger's founder outranked later disks](import_after_growth_voids_disks.md)
+- [A ledger that was resized crashed after an import](import_after_resize_crashes.md)
 - [An interrupted offer that another folder had finished was made a second time](interrupted_offer_taken_twice.md)
 - [A node starts on a folder that a killed restore left](interrupted_restore_unmarked.md)
 - [`pay` refuses a whole invoice in an ordinary mail](invoice_in_saved_mail.md)
@@ -230,13 +240,7 @@ These are in the order of their files' names.
 - [A killed fill-or-kill order was shown as filled](killed_fok_shown_filled.md)
 - [A killed hard cancel reran as refused, though it took effect](killed_hard_cancel_refused.md)
 - [A `replace` stays unknown after a crash](killed_replace_stays_unknown.md)
-- [One stolen machine can void the receipts in flight](known-2-one-machine-holds-both-keys.md)
-- [After an upgrade, the operator's key alone could fork an idle chain](known-3-idle-fork.md)
-- [Losing most of a group's disks loses receipts](known-4-most-disks-lost.md)
-- [A fill that the exchange has forgotten never reaches the record](known-5-forgotten-fill.md)
-- [A restored exchange revives cancelled orders](known-6-restored-exchange.md)
-- [A copied folder paid a request id again](known-8-copied-folder.md)
-- [`Purse` took a gateway's refusal on trust](known-9-purse-trusts-refusals.md)
+- [A payment from several accounts stays unknown](killed_shares_stay_unknown.md)
 - [A lying gateway could show funds that were spent](known-10-gateway-shows-spent-funds.md)
 - [Wallets took receipts that the bond does not cover](known-11-uncovered-receipts.md)
 - [Rows of a history had wrong times](known-12-times-of-rows.md)
@@ -246,6 +250,7 @@ These are in the order of their files' names.
 - [A lying ledger replica can show a wallet a false balance](known-17-lying-ledger.md)
 - [A refused ledger transaction could take effect later](known-18-refused-transaction.md)
 - [A receipt rested on one follower's word that the signatures were good](known-19-dishonest-sequencer.md)
+- [One stolen machine can void the receipts in flight](known-2-one-machine-holds-both-keys.md)
 - [The bond pays a fixed sum for a false receipt](known-20-receipts-deter-little.md)
 - [A flood of valid exits delayed another without bound](known-21-flood-of-exits.md)
 - [An operator could hold a quoting wallet's exit for three exit delays](known-22-exit-after-quotes.md)
@@ -255,6 +260,7 @@ These are in the order of their files' names.
 - [Some sixty addresses can shrink every client's share of memory](known-27-shrunken-shares.md)
 - [A dishonest operator or exchange can fill an order that was cancelled or has just expired](known-28-signed-terms.md)
 - [A chain of orders that buys the fee token cannot be run down](known-29-fee-token-chain.md)
+- [After an upgrade, the operator's key alone could fork an idle chain](known-3-idle-fork.md)
 - [A moved replica's old certificate went on working](known-30-keys-outlive-machines.md)
 - [The cryptography has had no outside audit](known-31-unaudited-cryptography.md)
 - [A ledger replica could tell which batches held a wallet's trades](known-32-replica-learns-batches.md)
@@ -265,6 +271,7 @@ These are in the order of their files' names.
 - [Core dumps and swap could hold notes and keys](known-37-dumps-and-swap.md)
 - [A false exchange can learn a trader's key at another](known-38-false-exchange-learns-key.md)
 - [With one of three replicas down, a restart of a second stops the group](known-39-restart-beside-a-dead-member.md)
+- [Losing most of a group's disks loses receipts](known-4-most-disks-lost.md)
 - [Losing every builder's disk on a long chain can make receipts late](known-40-every-builder-wiped.md)
 - [Admission did not count the builder's memory](known-41-builders-memory.md)
 - [Followers could fill their disks while the leader took trades](known-42-followers-fill-up.md)
@@ -274,13 +281,17 @@ These are in the order of their files' names.
 - [Some short stalls and some memory were never explained](known-46-unexplained-stalls.md)
 - [A new pool was believed in all that it claimed](known-47-cold-pool.md)
 - [A long outage spent the honest receipt key](known-48-outage-spends-key.md)
+- [A fill that the exchange has forgotten never reaches the record](known-5-forgotten-fill.md)
 - [Refusals on a cluster that looks healthy](known-50-needless-refusals.md)
 - [The fee does not always cover the cost](known-51-fee-below-cost.md)
 - [The README understated the delay of an exit](known-52-delay-of-an-exit.md)
 - [Tests that were loosened, failures that were never traced, and what was not run](known-53-weak-tests.md)
 - [The quick fault schedules failed on a machine that was short of CPU](known-54-starved-fault-schedules.md)
+- [A restored exchange revives cancelled orders](known-6-restored-exchange.md)
 - [A wiped sequencer filled its cache's disk while it caught up](known-60-cache-disk-fills.md)
 - [Six of 10,000 simulator seeds failed](known-61-simulator-seeds.md)
+- [A copied folder paid a request id again](known-8-copied-folder.md)
+- [`Purse` took a gateway's refusal on trust](known-9-purse-trusts-refusals.md)
 - [One flipped bit in a list of known nodes stranded a gateway](known_nodes_unchecked.md)
 - [A gateway could take the time out of an offer](lapsed_offer.md)
 - [A taker pays a move for an offer that only the clock has ended](lapsed_offer_costs_taker.md)
@@ -311,6 +322,7 @@ These are in the order of their files' names.
 - [The load's idle clients did not finish connecting](load_crowd_waits_for_old_leader.md)
 - [A load run with many traders never closed](load_leaves_unguarded_quote.md)
 - [A load through an exchange never traded again after its lease lapsed](load_never_renews_lease.md)
+- [`veil load` sends one maker's trades one at a time, and they wait longer and longer](load_queues_behind_poor_maker.md)
 - [A steered trade filled on other terms](load_steers_to_another_maker.md)
 - [A lone prover that slowed to a fifth made receipts late](lone_prover_slows.md)
 - [Hundreds of moves on a slow link block a wallet](long_flight_blocks_wallet.md)
@@ -350,6 +362,7 @@ These are in the order of their files' names.
 - [A new least value ends a resting order](new_least_ends_resting_order.md)
 - [After a new tick, a change of leader ends a quote](new_tick_ends_quote_at_failover.md)
 - [A restarted voter waited for ever behind a newcomer's longer log](newcomer_ahead_stops_group.md)
+- [No backup is made while the sequencers have no majority](no_backup_without_majority.md)
 - [A replica that once could not start a thread never took a snapshot again](no_snapshots_after_thread_limit.md)
 - [An order's odd rest locks its proceeds](odd_rest_locks_proceeds.md)
 - [A restart invented a fill of a cancelled quote](offer_as_fill.md)
@@ -359,6 +372,7 @@ These are in the order of their files' names.
 - [A replaced data key went on reading an exchange's disk](old_data_key_reads_on.md)
 - [On an idle chain, a replaced data key went on reading the sequencers' disks](old_data_key_reads_sequencer.md)
 - [An old copy of the cluster's directory lifts a halt](old_directory_lifts_halt.md)
+- [An old copy of the cluster's directory moves a market's home](old_directory_moves_home.md)
 - [A sequencer on a given-up disk fed a builder, and a later receipt was broken](old_disk_feeds_builder.md)
 - [After an upgrade from 0.3.0, `/fills` lacked the earlier fills](old_fills_unnumbered.md)
 - [A cluster from before a new data key overwrote the backup](old_key_overwrites_backup.md)
@@ -448,7 +462,8 @@ These are in the order of their files' names.
 - [A refused `replace` lost the old order if another device spent meanwhile](raced_replace_loses_order.md)
 - [Raising the best bid fired a sell stop](raised_bid_fires_stop.md)
 - [A reader's idle connections block the owner's cancel](reader_uses_up_files.md)
-- [An orderly reboot in a group of five waits for two stopped members](reboot_in_five_waits.md)
+- [An orderly reboot in a group of five waited for two stopped members](reboot_in_five_waits.md)
+- [After a rebuild, earlier notes cannot be merged or cancelled with `--hard`](rebuild_blocks_old_notes.md)
 - [A restart soon after a rebuild counted sound sequencers as lost](rebuild_half_applied.md)
 - [A post that waited in the ledger's pool overtook a rebuild](rebuild_overtaken_by_pool.md)
 - [`cluster rebuild` started nodes without `--yes`](rebuild_starts_nodes.md)
@@ -527,6 +542,7 @@ These are in the order of their files' names.
 - [Restored sequencers lacked the operator's key](restore_lacks_operator_key.md)
 - [After a restore, a wallet cannot challenge its broken receipts](restore_locks_up_receipts.md)
 - [A restore gives one token's rules to another](restore_moves_rules_to_other_token.md)
+- [A restore brought the old authority's certificates back](restore_revives_old_authority.md)
 - [A halted market trades during a restore](restore_trades_in_halted_market.md)
 - [A restore wrote any path that its backup named](restore_writes_any_path.md)
 - [A restored folder showed a wrong balance as up to date](restored_maker_misses_fills.md)
@@ -614,6 +630,7 @@ These are in the order of their files' names.
 - [An order that crossed was signed without fees, and a failing exchange then ended it](taker_signed_without_fees.md)
 - [A taker passed an order that was being replaced](taker_skips_replaced_order.md)
 - [A test's feed ended by itself](test_feed_ends_on_a_signal.md)
+- [Tests went on before their set-up had taken effect](tests_outrun_their_faults.md)
 - [A thread of a node could die alone](thread_dies_alone.md)
 - [A read that timed out ended the Python feed silently](timed_read_ends_feed.md)
 - [A timer fires early after an outage](timer_fires_early.md)
@@ -623,6 +640,7 @@ These are in the order of their files' names.
 - [One tiny bid ended every sale in its market](tiny_bid_blocks_sellers.md)
 - [A token is checked too late, and only once](token_small_slips.md)
 - [A power cut and a flipped bit silently dropped a lone replica's final blocks](torn_tail_hides_damage.md)
+- [A bot that polls `fetch_my_trades` loses trades](trade_pages_skip_fills.md)
 - [An exchange's leader kept the lead though only traders could not reach it](traders_cannot_reach_leader.md)
 - [Paging trades by time lost most of them](trades_paging.md)
 - [Trials made a starved cluster's receipts late](trials_starve_first_proof.md)
@@ -650,12 +668,15 @@ These are in the order of their files' names.
 - [A moved replica's old machine gave advice that did not work](undo_move_as_told.md)
 - [The folder of an undone move revoked the replica that stayed](undone_move_revokes.md)
 - [A settled withdrawal stayed unknown once the operator was gone](unknown_for_ever.md)
+- [A ledger whose disks were all unmounted began the chain again](unmounted_ledger_founds_chain.md)
 - [A timer, and a cancel with no ledger, skipped an exchange that only the wallet remembered](unnamed_exchange_skipped.md)
+- [A CCXT stream whose first connection fails loses what follows](unopened_stream_drops_trades.md)
 - [An exchange closed a connection that had about 4,500 unread cancels](unread_cancels_close_stream.md)
 - [A quote moved before its call was saved, so the repeat sold again](unsaved_move_sells_twice.md)
 - [A folder cannot name an order that it never saw open](unseen_order_unnamed.md)
 - [Ledger replicas that were added and not started stopped wallets](unstarted_ledgers_stop_wallets.md)
 - [A power cut just after a restore lost a receipt with all sequencers](unsynced_restore.md)
+- [A node that could not write its keys' disk trusted removed nodes](unwritable_trust_keeps_removed_node.md)
 - [`cluster up` hung on an old cluster with a maker](up_waits_for_maker.md)
 - [Sequencers that an earlier release had rebuilt did not start after the upgrade](upgrade_after_rebuild.md)
 - [Unreleased changes kept the data of beddc04 from opening](upgrade_from_beddc04.md)
@@ -665,6 +686,7 @@ These are in the order of their files' names.
 - [A pasted view key leaks to the shell](view_key_terminal.md)
 - [A view key adopted strangers' accounts](viewer_adopts_strangers.md)
 - [A view key gives some old rows a wrong time](viewer_misdates_old_rows.md)
+- [A voided fill still uses up a token's volume](voided_fill_keeps_volume.md)
 - [A command that waited for a stalled daemon placed its order after a cancel of all](waiting_command_outlives_cancel.md)
 - [A waiting withdrawal kept all of a wallet's funds from other commands](waiting_withdrawal_holds_all.md)
 - [A waking daemon placed an order after its feed had closed](waking_daemon_passes_closed_feed.md)

@@ -63,11 +63,13 @@ These are in the order of their files' names.
 - [A daemon's book lacked a quote that had just been confirmed](book_lags_a_quote.md)
 - [A daemon that was paused for under half a second passed the fence](briefly_paused_daemon.md)
 - [A refused withdrawal is paid after a rebuild](broken_bar_is_paid.md)
+- [A rerun of `exit` reports withdrawals that a rebuild gave up](broken_exit_called_done.md)
 - [A broken fill vanishes from its wallet](broken_fill_vanishes.md)
 - [A rerun of `cancel --hard` is done although its move was given up](broken_hard_cancel_called_done.md)
 - [A transfer that was broken off made the leader keep all its log](broken_off_transfer_keeps_log.md)
 - [A burst through exchanges stops all fills](burst_stops_fills.md)
 - [With a short exit delay, plain load froze the rollup](busy_freeze.md)
+- [A busy connection fails its orders at once](busy_pipeline_misses_deadlines.md)
 - [Members of two groups could take each other for their own](calls_name_no_group.md)
 - [A cancel of all listed no orders if one had a fill under way](cancel_all_hides_fill.md)
 - [A cancel of all listed only 256 of its 400 orders](cancel_all_omits_filled_orders.md)
@@ -161,6 +163,7 @@ These are in the order of their files' names.
 - [A new leader traded past quotes whose makers were slow](failover_passes_slow_maker.md)
 - [An exchange made a sale of 1 ETH sell 1.9](false_out_of_links.md)
 - [An exchange made one quote sell again and again](false_refill.md)
+- [A far expiry panics the wallet](far_expiry_panics_wallet.md)
 - [A feed keeps the price of a market's former home](feed_keeps_old_home_price.md)
 - [On a slow link a builder never got a batch](feed_livelock_slow_link.md)
 - [A fence waited for a batch that no trade could fill](fence_waits_for_open_batch.md)
@@ -185,9 +188,11 @@ These are in the order of their files' names.
 - [A call that waited in a frozen daemon's socket passed the fence](frozen_daemon_passes_fence.md)
 - [A leader whose text log blocked was never replaced](frozen_disk_keeps_leader.md)
 - [Sequencers wait for ever for a fence on a frozen rollup](frozen_fence_never_ends.md)
+- [After a freeze, a daemon announces each broken fill again and again](frozen_fill_comes_back.md)
 - [At 4,096 quotes, one new name failed the whole call](full_board_keeps_old_quotes.md)
 - [A full disk showed an order's funds as available](full_disk_frees_ordered_funds.md)
 - [A full disk blocked a resize in silence](full_folder_stops_resize.md)
+- [A ledger that is out of memory refuses the operator's commands too](full_ledger_refuses_operator.md)
 - [A daemon refuses to spend a deposit that it called usable](funded_daemon_refuses_order.md)
 - [A gateway that had seen lost final blocks let trading go on](gateway_misses_lost_blocks.md)
 - [A gateway's restart during a `replace` lost the order](gateway_outage_loses_replaced_order.md)
@@ -231,6 +236,7 @@ These are in the order of their files' names.
 - [A node starts on a folder that a killed restore left](interrupted_restore_unmarked.md)
 - [`pay` refuses a whole invoice in an ordinary mail](invoice_in_saved_mail.md)
 - [Two invoices can share a key](invoice_keys_shared.md)
+- [An open invoice makes orders wait for the ledger](invoice_ties_orders_to_ledger.md)
 - [A ledger replica with no vote stopped trades](joining_ledger_stops_trades.md)
 - [`--json` printed nothing for a mistyped account, and left out what stayed behind](json_gaps.md)
 - [A flipped bit in a key file's version kept a sequencer down](key_file_version_flipped.md)
@@ -316,6 +322,7 @@ These are in the order of their files' names.
 - [A restored ledger went unnoticed, and receipts were given that could not settle](ledger_backup_forgotten.md)
 - [A ledger leader that alone was short of disk refused every post](ledger_leader_short_of_disk.md)
 - [A daemon that restarted with another exchange's URL forgot its quotes](leftover_on_unnamed_exchange.md)
+- [The warning of format level 1 named only the freeze](level_warning_understates.md)
 - [One trader's lists failed other clients' reads](lists_fail_other_readers.md)
 - [A mandate that could still trade was called filled](live_mandate_called_filled.md)
 - [A quote that could trade was called off the book](live_quote_called_off_book.md)
@@ -337,6 +344,7 @@ These are in the order of their files' names.
 - [The sample maker stopped quoting when its exchange was removed](maker_outlives_exchange.md)
 - [A malformed write was told to try again](malformed_write_called_unavailable.md)
 - [A mandate's old price trades after a line that cannot be parsed](mandate_bad_line_keeps_price.md)
+- [A mandate cannot be moved with the amount that it has left](mandate_cannot_move_odd_rest.md)
 - [`quote` printed a total that went back](mandate_filled_goes_back.md)
 - [`quote` misses a mandate's last fill](mandate_last_fill_untold.md)
 - [A mandate does not follow a member that has moved](mandate_misses_moved_member.md)
@@ -409,14 +417,19 @@ These are in the order of their files' names.
 - [The page's advice made a deposit twice](page_advice_pays_twice.md)
 - [The page showed nothing as available during an outage](page_available_zero.md)
 - [Visitors behind a proxy used up the health check's allowance](page_behind_proxy.md)
+- [The page blamed the wallet for the cluster's outage](page_blames_wallet.md)
+- [The trading page cannot cancel if it is loaded while the ledger is down](page_cancel_needs_ledger.md)
 - [The page had a verdict and a list of nodes of its own](page_differs_from_status.md)
 - [Later notices pushed an invoice off the page](page_drops_invoice.md)
+- [The trading page has no Cancel all when only mandates or quotes are open](page_hides_mandate.md)
 - [The page's market order traded at twice the price that it showed](page_late_market_order.md)
 - [A stranger's markets could stop everyone's trading page](page_lists_every_market.md)
 - [The page lost clicks while a list changed](page_loses_clicks.md)
 - [The page bought ten for 0 010](page_misreads_numbers.md)
 - [The web page called moved replicas down](page_misses_moves.md)
 - [After a node was removed, the page named the wrong one as down](page_names_wrong_node.md)
+- [The page sent a retry to another wallet, and could not use a base64 token](page_retries_at_other_wallet.md)
+- [The page showed a paid or expired invoice as payable](page_shows_ended_invoice.md)
 - [The page showed another wallet's invoice](page_shows_other_wallet.md)
 - [The page called a stop open that had traded](page_stop_trades_unsaid.md)
 - [A second tab sent a withdrawal whose first outcome was unknown](page_tabs_share_no_calls.md)
@@ -429,6 +442,7 @@ These are in the order of their files' names.
 - [A signature for 25 USDC settled as 198,025](payment_drains_note.md)
 - [The two sides of a payment show different times](payment_times_differ.md)
 - [A pipelined order passes a cancel of all](pipelined_call_passes_cancel.md)
+- [A pipelined setting loses to an earlier call](pipelined_setting_refused.md)
 - [`--place-again` drops an order's limit on fills](place_again_drops_fill_limit.md)
 - [`orders --place-again` brought back an order that another device had cancelled](place_again_revives_cancelled.md)
 - [A planted defect could be no defect](planted_deposit_leaves_no_trace.md)
@@ -452,6 +466,7 @@ These are in the order of their files' names.
 - [A quote filled at its limit](quote_fills_at_its_limit.md)
 - [Quotes ignore the lot](quote_ignores_lot.md)
 - [A quote shows a limit that was not signed](quote_limit_not_signed.md)
+- [A quote loses its place at an exchange of 0.5.0](quote_loses_place_on_old_exchange.md)
 - [A quote was done on a note that a command had spent](quote_on_note_spent_by_command.md)
 - [A quote was done on a note that the daemon had spent](quote_on_spent_note.md)
 - [A quote that was set to 1 ETH sold 11 after the sequencers' leader hung](quote_oversells_after_failover.md)
@@ -490,6 +505,7 @@ These are in the order of their files' names.
 - [A gateway refused a settled action under an old log's charter](refused_under_old_charter.md)
 - [Another folder paid a refused request](refused_withdrawal_paid_by_standby.md)
 - [A member that died as a candidate waited for a dead one](rejoining_as_a_candidate.md)
+- [Listing a token again lifted its halt below format level 2](relisting_lifts_halt.md)
 - [A node that was removed after a restore kept its access](removal_ignored_after_restore.md)
 - [`cluster remove` left only a replica whose disk hung](remove_leaves_lagging_voter.md)
 - [The rerun of `cluster remove` leaves an exchange in the log](remove_rerun_keeps_exchange.md)
@@ -536,6 +552,7 @@ These are in the order of their files' names.
 - [With a builder down, a rolling restart of the sequencers stopped trading](restart_with_dead_builder.md)
 - [A young backup went unnoticed if the gateways restarted too](restarted_gateway_misses_backup.md)
 - [A restore's check passed with keys that the chain had replaced](restore_accepts_old_keys.md)
+- [A restore from a machine with a fast clock let a restart lift later halts](restore_clock_lifts_halt.md)
 - [A restore onto new hosts drops the markets' homes](restore_drops_homes.md)
 - [The first trials of backups and restores found seven faults](restore_first_trials.md)
 - [A restore left old keys in the nodes' folders](restore_keeps_old_node_keys.md)
@@ -553,6 +570,7 @@ These are in the order of their files' names.
 - [Parts stayed on a retired cold disk](retired_disk_keeps_parts.md)
 - [Other gateways were not told of a receipt that was first given to a resend](retry_receipt_not_spread.md)
 - [A device that catches up gives trades wrong times](returning_device_misdates_trades.md)
+- [A returning ledger replica served blocks that had been given up](returning_ledger_serves_lost_blocks.md)
 - [Wallets stopped when old ledger machines became gateways](reused_ledger_host_stops_wallets.md)
 - [`revoke` passed over an offer that could still be taken](revoke_after_clock_jump.md)
 - [A lying gateway made `revoke --all` leave an offer open](revoke_all_believes_gateway.md)
@@ -575,12 +593,14 @@ These are in the order of their files' names.
 - [OpenAPI's `Done_Cancelled` lacked the order's fields](schema_lacks_fields.md)
 - [A second folder shrank an order that had been signed again](second-folder-shrinks-order.md)
 - [A deposit vanished from another device's `balance`](second_device_balance.md)
+- [Changing one market halted another, below format level 2](second_directory_halts_again.md)
 - [Fills on a second exchange never reached the record](second_exchange_fills.md)
 - [A second exit floods the inbox, and fails](second_exit_floods.md)
 - [Opening a feed hid a price change from other feeds](second_feed_hides_price.md)
 - [A second restart makes sequencers forget a restore](second_restart_forgets_restore.md)
 - [A leading sequencer that alone had lost a link kept the lead](sequencer_leader_cut_off.md)
 - [A new setting was lost when its daemon was late for a new leader](setting_after_outage_is_lost.md)
+- [A setting gets more or fewer fills than it asked for](setting_miscounts_fills.md)
 - [A repeated setting was `done` though it never took effect](setting_taken_for_old_quote.md)
 - [Other work on the provers' cores made every receipt late](shared_cores_make_receipts_late.md)
 - [Moving bid and ask past each other could lose the bid](shift_meets_own_quote.md)
@@ -680,6 +700,7 @@ These are in the order of their files' names.
 - [`cluster up` hung on an old cluster with a maker](up_waits_for_maker.md)
 - [Sequencers that an earlier release had rebuilt did not start after the upgrade](upgrade_after_rebuild.md)
 - [Unreleased changes kept the data of beddc04 from opening](upgrade_from_beddc04.md)
+- [`operator upgrade` goes ahead past a running node of 0.5.0](upgrade_passes_old_node.md)
 - [After an upgrade, history listed deposits after what spent them](upgraded_history_order.md)
 - [An order of 0.4.0 loses its fees](upgraded_order_loses_fees.md)
 - [A withdrawal that 0.5.0 left unknown is still paid twice](upgraded_standby_withdraws_twice.md)

@@ -329,18 +329,12 @@ impl Order {
         self.open_row().is_some() && !self.is_immediate() && has_entered
     }
 
-    /// Whether a call waits for a quote to stand as its row does not allow, or wants less signed than that has.
+    /// Whether a call waits for a quote to stand as its row does not allow, or wants a tighter limit signed.
     pub fn has_outgrown_row(&self) -> bool {
         let (Some(quote), Some(row)) = (&self.work.quote, self.open_row()) else { return false };
         let signed = row.ticket.order;
-        let signed_left = self
-            .work
-            .filled_before
-            .saturating_add(signed.size)
-            .saturating_sub(self.traded.filled(signed.side));
         let allows = signed.improved_to(quote.price).is_some()
             && self.wanted.order.improved_to(signed.price).is_some()
-            && signed_left <= quote.amount.max(self.left()).saturating_mul(QUOTE_ROOM)
             && self.wanted.order.size <= self.work.filled_before + row.ticket.order.size
             && quote.lasts_until <= row.ticket.deadline
             && row.ticket.guard == self.wanted.guard

@@ -42,4 +42,5 @@ Two models that wrote none of the changes read them, and said whether each test 
 - `a_client_that_reads_no_answers_is_cut_off` [sends twice as much](bugs/tests_outrun_their_faults.md).
 - `a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_order` deletes the ledger's `founded` marks, or no empty chain would begin for the backup to refuse.
 - The queue [leaves more cores free](test-queue.md#leaving-slack).
+- `setting_taken_for_old_quote.py` no longer sets `fills`, as such a setting is now refused before it can time out. The new `invoice_ties_orders_to_ledger.py` accepts the sequencers' own refusal.
 - Whatever was changed in answer to the verdicts above.

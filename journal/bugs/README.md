@@ -458,6 +458,7 @@ These are in the order of their files' names.
 - [A prover that was starved from its start did not count as short of cores](prover_starved_from_start.md)
 - [A prover that held over 16,384 proofs was never heard again](prover_with_too_many_proofs.md)
 - [Provers never learned of a revocation](provers_miss_revocations.md)
+- [`cluster publish` needs the ledger](publish_needs_ledger.md)
 - [An order that another device put back stayed `cancelled` after it filled](put_back_order_shown_cancelled.md)
 - [A builder's last post breaks a receipt after a quick restore](quick_restore_breaks_receipt.md)
 - [A restart left a busy maker's quiet quotes on the book](quiet_quote_survives_crash.md)

@@ -80,5 +80,5 @@ The schedule that is starved on purpose still covers a cluster that is short of 
 ## Leaving slack
 
 The queue used to fill every core by the tests' declared averages, so each burst made some cluster's prover wait. A prover now notices that within a second, and its cluster rightly refuses trades.
-With blocks of one or two seconds, that failed a test now and then, and a different one each time. In one, a proof of deposits alone took 6.5 s.
+With blocks of one or two seconds, that can fail any test, as it probably did [one](bugs/tests_outrun_their_faults.md). On a full machine, a small proof has taken 6.5 s.
 The queue now fills eight tenths of each core. No test's limits, seed or workload changed, and the pinned tests have the same cores as before. But the other tests do meet less load by accident.

@@ -127,8 +127,11 @@ impl Terms {
             side: Side::Sell,
             size,
             price,
-            // The limit that was signed stays in force unless the desk has to sign again.
-            limit: if self.has_value(size, self.limit) { self.limit } else { price },
+            // The desk would sign a tighter limit, and later trades could then not be shown.
+            limit: match self.has_value(size, self.limit) {
+                true => self.limit,
+                false => rounded(self.limit, size, Side::Buy).unwrap_or(price),
+            },
             lifetime_ms: self.lifetime.as_millis() as u64,
             fills: self.fills,
             exchange: None,

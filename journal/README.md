@@ -190,6 +190,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [reference-run](reference-run.md) | Thirty minutes of the reference traffic with faults, on a starved machine |
 | [promises-checked](promises-checked.md) | Which promises were tried on real processes after beddc04, and which were not |
 | [changed-tests-after-0.5.0](changed-tests-after-0.5.0.md) | Tests that changed with the fixes to 0.5.0 |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes to 0.5.0 cost in speed |
 | [pad-review](pad-review.md) | The pads of pinned orders |
 | [fifth-rules-soundness-review](fifth-rules-soundness-review.md) | The soundness of the fifth rules and of short masks |
 | [fifth-rules-privacy-review](fifth-rules-privacy-review.md) | Their privacy, and that of the new order path's messages |

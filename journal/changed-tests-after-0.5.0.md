@@ -43,4 +43,5 @@ Two models that wrote none of the changes read them, and said whether each test 
 - `a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_order` deletes the ledger's `founded` marks, or no empty chain would begin for the backup to refuse.
 - The queue [leaves more cores free](test-queue.md#leaving-slack).
 - `setting_taken_for_old_quote.py` no longer sets `fills`, as such a setting is now refused before it can time out. The new `invoice_ties_orders_to_ledger.py` accepts the sequencers' own refusal.
+- `price_overflow.py` reads each history row's side, as [rows now name their market the usual way round](bugs/restored_rows_swap_side.md). Its tolerance is the same.
 - Whatever was changed in answer to the verdicts above.

@@ -37,9 +37,10 @@ def scenario():
                 fill["quote"]["amount"],
             )
         for row in buyer.history("trade"):
-            judge(
-                f"`history` in {row['market']}", row["price"], row["got_amount"], row["gave_amount"]
-            )
+            # A history writes each market the usual way round, so a purchase may show as a sale.
+            got, gave = row["got_amount"], row["gave_amount"]
+            base, quote = (got, gave) if row["side"] == "buy" else (gave, got)
+            judge(f"`history` in {row['market']}", row["price"], base, quote)
         return "every price is the ratio of its trade's amounts"
 
 

@@ -689,6 +689,7 @@ These are in the order of their files' names.
 - [A moved replica's old machine gave advice that did not work](undo_move_as_told.md)
 - [The folder of an undone move revoked the replica that stayed](undone_move_revokes.md)
 - [A settled withdrawal stayed unknown once the operator was gone](unknown_for_ever.md)
+- [An empty group can be founded again if one member lacks its mark](unmarked_member_founds_again.md)
 - [A ledger whose disks were all unmounted began the chain again](unmounted_ledger_founds_chain.md)
 - [A timer, and a cancel with no ledger, skipped an exchange that only the wallet remembered](unnamed_exchange_skipped.md)
 - [A CCXT stream whose first connection fails loses what follows](unopened_stream_drops_trades.md)

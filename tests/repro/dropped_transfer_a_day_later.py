@@ -32,7 +32,8 @@ def scenario():
         c.ledger("set", "--reorg-rate", "0")
         bare(phone, "faucet", 1, "ETH", "--wait", ledger=ledgers)
         goal = height() + IDLE_BLOCKS
-        until(lambda: height() >= goal, f"{IDLE_BLOCKS} blocks", 300, 1)
+        while (left := goal - height()) > 0:
+            c.blocks(min(left, 500))
         looked = bare(laptop, "balance", ledger=ledgers)
         again = bare(laptop, *pay, "--wait", ledger=ledgers, must=False)
         c.blocks(10)

@@ -114,9 +114,9 @@ fn a_client_that_reads_no_answers_is_cut_off() {
                 break;
             }
         }
+        // The client keeps its side open, so only the exchange can end the stream.
+        timeout(Duration::from_secs(120), end_of(inbound)).await.expect("the client is cut off");
         drop(outbound);
-        let end = end_of(inbound).await;
-        assert_ne!(end.message(), "the stream has closed");
         assert!(refusal(&venue.members[0], &Traders::onlooker()).await.is_none());
     });
 }

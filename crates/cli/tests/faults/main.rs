@@ -12,10 +12,9 @@ use veil_faults::Scenario::*;
 use veil_faults::campaign::Outcome;
 use veil_faults::{Options, Promise, RunDir, Scenario, Schedule};
 
-/// A cluster is up to 15 nodes, four of which prove. With fewer than four cores it rightly refuses trades.
-const HEALTHY_CORES: usize = 5;
-/// Wallet commands and the nodes that answer them take over three cores, beside the four provers.
-const CORES_WITH_WALLETS: usize = 8;
+/// A cluster is up to 15 nodes, four of which prove. On four cores it rightly refuses trades, and a
+/// shared machine can be slower by a half.
+const HEALTHY_CORES: usize = 8;
 const STARVED_CORES: usize = 2;
 
 /// Fails unless every promise is kept, and then leaves the run's files in place.
@@ -123,7 +122,7 @@ fn no_fill_or_cancel_is_undone_when_the_sequencers_run_on_backups() {
 
 #[test]
 fn what_killed_wallet_commands_report_is_what_settles() {
-    let dir = play_on(CORES_WITH_WALLETS, &[], 300, &[KillWallets, Reorgs]);
+    let dir = play(300, &[KillWallets, Reorgs]);
     defects::plant(defects::IN_COMMANDS, &RunDir(dir.path().into()));
 }
 

@@ -82,3 +82,27 @@ The schedule that is starved on purpose still covers a cluster that is short of 
 The queue used to fill every core by the tests' declared averages, so each burst made some cluster's prover wait. A prover now notices that within a second, and its cluster rightly refuses trades.
 With blocks of one or two seconds, that can fail any test, as it probably did [one](bugs/tests_outrun_their_faults.md). On a full machine, a small proof has taken 6.5 s.
 The queue now fills eight tenths of each core. No test's limits, seed or workload changed, and the pinned tests have the same cores as before. But the other tests do meet less load by accident.
+
+## Starting by measured load
+
+CI then failed five tests on another machine. Both of its pinned failures were refusals for a proving backlog, and the simulator's first tests took three times as long as here.
+A run on this machine beside other builds failed six, all in the first third of the queue. That third holds the heaviest tests, and no core was idle in it. Three of the six were refusals or late receipts, one a wait for blocks,
+one probably a bar that was refused, and one [a fault of the test](bugs/tests_outrun_their_faults.md). With three copies on four shared cores, `raised_bid_fires_stop.py` failed 8 of 15 runs, and seven of those were refusals.
+
+| Question | Built | Weighed and dropped |
+|---|---|---|
+| How many tests run at once? | A test starts only when two fifths of the cores have been idle for half a second. Stolen time is not idle | Lower declared shares fit one machine, and every new test would need a figure |
+| Where does the simulator run? | By itself, before the rest | At idle priority it still filled the machine for eight minutes, and hid the load from any measurement |
+| How many cores does a healthy schedule get? | Eight, where it had five. The check from outside and the demo had six | See below |
+
+**The schedules' cores are a change to their limits.** Their check that a healthy cluster takes every trade assumes that it has enough CPU. Seed 202 was played once on four cores with each program, side by side on a busy machine.
+
+| Program | Cores used | Trades refused while healthy | Slowest receipt |
+|---|---|---|---|
+| 0.5.0 | 3.3 | 881 of 2,330 | 29 blocks |
+| 564b2c39 | 3.2 | 533 of 2,329 | 26 blocks |
+
+So five cores left about a quarter to spare, with or without the fixes since 0.5.0, and the check measured the machine's speed. In CI's failure the slowest receipt took 21 blocks, and admission shuts at 22. So the backlog was real, and the refusals were right.
+Seeds, workloads, limits and checks are unchanged, and the starved schedule keeps its two cores. The gate no longer notices a cluster that needs six or seven cores, so `.ci/long tight` plays the schedules on five.
+
+`dropped_transfer_a_day_later.py` waited 300 s for 7,250 blocks, which also timed the machine. It now waits for each 500, and is in the `busy` group.

@@ -13,3 +13,5 @@ The daemon must also have heard of a fill before it quotes again, or that fill c
 
 **A client that read too soon.** `a_client_that_reads_no_answers_is_cut_off` sent 10 MB and then read. By inference, most of that still lay in the stream's window, so the answers never piled up.
 It now sends enough more to fill the window.
+That was not all, as it failed once more. In 3 of 16 runs the exchange cut the client off while it was still sending. By inference, the client's library can then report a plain end of the stream, which the test took for no cut.
+The client now keeps its side open, so that any end is the exchange's doing.

@@ -18,8 +18,8 @@ const SLOWNESS_MAX: f64 = 1000.0;
 pub(crate) struct Cores {
     jobs_max: usize,
     jobs: usize,
-    /// The part of a core that each job gets, once it runs fewer of them. `None` while none runs.
-    share: Option<f64>,
+    /// The part of a core that each job got in the last two windows, the latest first. `None` if none ran.
+    shares: [Option<f64>; 2],
     /// The part of a core that the last two probes got, the latest first.
     probed: [Option<f64>; 2],
     /// The window's start, and the process's CPU time by then.
@@ -35,7 +35,7 @@ impl Cores {
         Self {
             jobs_max: jobs,
             jobs,
-            share: None,
+            shares: [None; 2],
             probed: [None; 2],
             start: (now, cpu_time),
             wanted: Duration::ZERO,
@@ -51,8 +51,9 @@ impl Cores {
     /// The cost to claim for a proof of this `cpu_time`. So a share of a core counts within seconds, and not
     /// only when the first proofs come in.
     pub fn cost_of(&self, cpu_time: Duration) -> Duration {
-        // One probe may have met a short burst, so the better of two counts.
-        let share = self.share.or(self.probed.into_iter().flatten().reduce(f64::max));
+        // One measurement may have met a short burst, so the better of the last two counts.
+        let of_jobs = self.shares.into_iter().map_while(|share| share);
+        let share = of_jobs.chain(self.probed.into_iter().flatten()).take(2).reduce(f64::max);
         match share.map(slowness).filter(|slowness| *slowness > 1.0) {
             Some(slowness) => cpu_time.max(REAL_PROVING).mul_f64(slowness),
             None => cpu_time,
@@ -80,7 +81,7 @@ impl Cores {
             self.jobs = self.jobs_max.min(2 * self.jobs);
         }
         let is_telling = span < LEASE && wanted >= FULL_SHARE;
-        self.share = is_telling.then(|| got / wanted.min(self.jobs as f64));
+        self.shares = [is_telling.then(|| got / wanted.min(self.jobs as f64)), self.shares[0]];
         (self.start, self.wanted) = ((now, cpu_time), Duration::ZERO);
     }
 }
@@ -119,13 +120,16 @@ mod tests {
     fn a_prover_with_a_small_share_of_a_core_claims_a_higher_cost() {
         let (mut now, mut cpu_time) = (Instant::now(), Duration::ZERO);
         let mut cores = Cores::new(1, now, cpu_time);
-        let after = |(seconds, computing, eighths): (u32, usize, u32)| {
+        let mut after = |(seconds, computing, eighths): (u32, usize, u32)| {
             (now, cpu_time) = (now + WINDOW * seconds, cpu_time + WINDOW * eighths / 8);
             cores.note(computing, now, cpu_time);
             cores.cost_of(Duration::from_secs(30)).as_secs()
         };
-        let windows = [(1, 1, 8), (1, 1, 4), (1, 1, 1), (1, 2, 1), (1, 0, 0), (60, 1, 1)];
-        assert_eq!(windows.map(after), [30, 30, 480, 960, 30, 30]);
+        let windows = [(1, 1, 8), (1, 1, 4), (1, 1, 1), (1, 1, 1), (1, 2, 1), (1, 2, 1)];
+        assert_eq!(windows.map(&mut after), [30, 30, 30, 480, 480, 960]);
+        assert_eq!([(1, 0, 0), (60, 1, 1)].map(&mut after), [30, 30]);
+        let hiccups = [(1, 1, 8), (1, 1, 1), (1, 1, 8), (1, 1, 1)];
+        assert_eq!(hiccups.map(after), [30; 4], "one bad second refuses no trade");
     }
 
     #[test]

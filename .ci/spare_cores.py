@@ -3,7 +3,7 @@
 What a test needs depends on the machine and on its other guests, so no declared figure is enough.
 Callers take turns, so that each sees the load of the test that started before it.
 
-Usage: spare_cores.py LOCK_FILE
+Usage: spare_cores.py LOCK_FILE PATIENCE_IN_SECONDS
 """
 
 import fcntl
@@ -15,8 +15,6 @@ from pathlib import Path
 # The rest is for the bursts of the clusters that run.
 BUSY_SHARE_MAX = 0.6
 SAMPLE_SECONDS = 0.5
-# Other programs may keep the machine busy for good, and the tests must still run.
-SAMPLES_MAX = 20
 
 
 def ticks() -> tuple[int, int]:
@@ -31,12 +29,14 @@ def busy_share() -> float:
     idle_before, total_before = ticks()
     time.sleep(SAMPLE_SECONDS)
     idle, total = ticks()
-    return 1 - (idle - idle_before) / (total - total_before)
+    return 1 - (idle - idle_before) / max(total - total_before, 1)
 
 
 if __name__ == "__main__":
+    deadline = time.monotonic() + float(sys.argv[2])
     with open(sys.argv[1], "w") as turn:
         fcntl.flock(turn, fcntl.LOCK_EX)
-        for _ in range(SAMPLES_MAX):
-            if busy_share() <= BUSY_SHARE_MAX:
+        while busy_share() > BUSY_SHARE_MAX:
+            if time.monotonic() > deadline:
+                print("This test starts on a busy machine.", file=sys.stderr)
                 break

@@ -45,3 +45,20 @@ Two models that wrote none of the changes read them, and said whether each test 
 - `setting_taken_for_old_quote.py` no longer sets `fills`, as such a setting is now refused before it can time out. The new `invoice_ties_orders_to_ledger.py` accepts the sequencers' own refusal.
 - `price_overflow.py` reads each history row's side, as [rows now name their market the usual way round](bugs/restored_rows_swap_side.md). Its tolerance is the same.
 - Whatever was changed in answer to the verdicts above.
+
+## The queue's start and the pinned cores
+
+A model that did not write these changes read them at aaeaad7c. It ran nothing.
+
+| Change | Justified, and as strict? | What it could hide, and what is left to do |
+|---|---|---|
+| Healthy schedules get eight cores, where they had five | It is not as strict. The premise of enough CPU was marginal, but one run of each program on four busy cores does not show that eight are needed. | The gate misses a rise of up to 60% in CPU use, and faults meet a smaller backlog. It is acceptable only once `.ci/long tight` exists and has passed. That part must leave out seed 300, which already had eight cores. |
+| The check from outside, the demo, the sweeps and `groups_grow_and_shrink` get eight cores, where they had six | It is not as strict, and no measurement is given for them. | Playing only the schedules on five cores does not restore this. Keep these on six, or play them on six in `.ci/long`. |
+| The faults themselves, on eight cores | None becomes vacuous. Proxies throttle the bursts, the starved schedule keeps two cores, and the demo's load rises from 120 to 160 swaps a second. | Nodes start more threads. Seeds 222 and 237 have used up to 823 of their 1,024 MiB, so their peaks need measuring again. |
+| The queue fills eight tenths, the pinned tests run last, and the simulator runs alone | Yes. The four filters are disjoint and cover every test, and `report.py` reads all four reports. | Races that only accidental load reached become rarer. The extra phase has yet to be timed against the aim of 35 minutes. |
+| A test waits for spare cores | It is justified, and changes no check. No test inherits the lock, and the default profile, which macOS uses, never reaches it. | Each wait of up to 10 s begins only once the lock is held, so the waits add up. On a machine that stays busy, 540 tests would use all of CI's 90 minutes. Count the 10 s from before the lock, or cap the total. It also gives up silently, and divides by zero if `/proc/stat` does not advance. |
+| The client that reads no answers keeps its side open | It is justified, and still fails if nobody is cut off. It is slightly weaker, as a plain end of the stream now passes. | The exchange could lose its "too much lies unread" status unnoticed. That the client's library loses it is only inferred. Check the reason in another test. |
+| The dropped transfer waits for 500 blocks at a time, in the `busy` group | Yes. The wait is set-up, and the count of blocks and the final check are unchanged. | The wait may now take 1,800 s, where it had 300, so a ledger that slows with height could pass. |
+| A prover takes the better of its last two measurements | It is not shown to be justified, and it is not as strict. It changes the product, its benefit is unmeasured, and its unit test now accepts a claim that comes one window later. | It can make a receipt late. Admission stays open for one more window of one to three seconds, in which an old probe may outvote the job. Shares that alternate between a half and almost nothing never raise the claim, although proofs then take four times as long and the deadline bears two. Use the mean of the two, or undo it. `shared_cores_make_receipts_late.py` cannot show this, as its shortage is steady from the start. |
+
+In answer, a job's share is now a mean, and the wait for spare cores counts from a test's arrival. `.ci/long` plays each pinned test on as few cores as it had. No second model has read those changes.

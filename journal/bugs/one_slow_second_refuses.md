@@ -5,10 +5,11 @@ A model found this by reading, while it traced refusals for a proving backlog in
 **Cause.** A prover with a job measured its share of a core each second, and claimed a cost by the last second alone. A burst of other work, or a pause of the machine, then raised that cost many times over, and admission shut.
 An idle prover already took the better of two probes.
 
-**Fix.** The better of the last two measurements counts, of either kind.
+**Fix.** The mean of a job's last two seconds counts.
 
-**Test.** `a_prover_with_a_small_share_of_a_core_claims_a_higher_cost`. Its lasting shortages give the same costs as before, one window later.
+**Test.** `a_prover_with_a_small_share_of_a_core_claims_a_higher_cost`. Its lasting shortages give the same costs as before.
 
-**Cost.** A real shortage is reported a second later.
+**Cost.** A shortage that begins during a job is reported in full a second later.
 
-**What failed.** Two comparisons on real processes gave nothing, as the clusters of both builds were too starved to start. So it is not known how many refusals this removes.
+**What failed.** The first version took the better of the two seconds. Another model saw that a share which alternates between a half and nothing would then never count.
+Two comparisons on real processes gave nothing, as the clusters of both builds were too starved to start. So it is not known how many refusals this removes.

@@ -51,9 +51,11 @@ impl Cores {
     /// The cost to claim for a proof of this `cpu_time`. So a share of a core counts within seconds, and not
     /// only when the first proofs come in.
     pub fn cost_of(&self, cpu_time: Duration) -> Duration {
-        // One measurement may have met a short burst, so the better of the last two counts.
-        let of_jobs = self.shares.into_iter().map_while(|share| share);
-        let share = of_jobs.chain(self.probed.into_iter().flatten()).take(2).reduce(f64::max);
+        // One measurement may have met a short burst. Jobs feel every window, so their mean counts.
+        let share = match self.shares {
+            [Some(last), before] => Some(last.midpoint(before.unwrap_or(last))),
+            [None, _] => self.probed.into_iter().flatten().reduce(f64::max),
+        };
         match share.map(slowness).filter(|slowness| *slowness > 1.0) {
             Some(slowness) => cpu_time.max(REAL_PROVING).mul_f64(slowness),
             None => cpu_time,
@@ -125,8 +127,10 @@ mod tests {
             cores.note(computing, now, cpu_time);
             cores.cost_of(Duration::from_secs(30)).as_secs()
         };
-        let windows = [(1, 1, 8), (1, 1, 4), (1, 1, 1), (1, 1, 1), (1, 2, 1), (1, 2, 1)];
-        assert_eq!(windows.map(&mut after), [30, 30, 30, 480, 480, 960]);
+        let windows = [(1, 1, 8), (1, 1, 4), (1, 1, 0), (1, 1, 4), (1, 1, 0), (1, 1, 2)];
+        assert_eq!(windows.map(&mut after), [30, 30, 120, 120, 120, 480]);
+        assert_eq!([(1, 0, 0), (1, 1, 1)].map(&mut after), [30, 480]);
+        assert_eq!([(1, 0, 0), (1, 2, 1)].map(&mut after), [30, 960]);
         assert_eq!([(1, 0, 0), (60, 1, 1)].map(&mut after), [30, 30]);
         let hiccups = [(1, 1, 8), (1, 1, 1), (1, 1, 8), (1, 1, 1)];
         assert_eq!(hiccups.map(after), [30; 4], "one bad second refuses no trade");

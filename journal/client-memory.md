@@ -25,4 +25,4 @@ that queues answers counts them in the same account, so the gateway's own count,
 ## What is left
 
 Callers from some sixty addresses can together bring every share down to 256 KiB. Small calls still work then, and larger messages
-are refused until the hoarders leave.
+are refused until the hoarders leave. The rule [has changed since](bugs/known-27-shrunken-shares.md).

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::net::{IpAddr, Ipv6Addr};
 use std::num::{NonZeroU16, NonZeroU32};
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tonic::{Request, Status};
 
-use crate::memory::Held;
+use crate::memory::{ClientHeld, Held};
 
 /// The most clients remembered at once.
 const CLIENTS_MAX: usize = 1 << 20;
@@ -21,6 +21,11 @@ const BURST: Duration = Duration::from_secs(1);
 
 /// The items of one client's slow queries that are worked on at once.
 const TURNS: usize = 128;
+
+/// An IPv6 host chooses the rest of its address freely, so that identifies nobody.
+const NETWORK_BITS: u32 = 64;
+/// One customer may be given every network under a prefix of this length.
+const SITE_BITS: u32 = 48;
 
 const TIDY_INTERVAL: Duration = Duration::from_secs(10);
 
@@ -58,7 +63,7 @@ pub struct Client {
     streams: Arc<Semaphore>,
     turns: Arc<Semaphore>,
     /// The memory that the node holds for this client.
-    pub(crate) held: Arc<Held>,
+    pub(crate) held: Arc<ClientHeld>,
 }
 
 impl Client {
@@ -118,6 +123,7 @@ pub struct Clients {
 
 struct Known {
     by_address: HashMap<IpAddr, Arc<Client>>,
+    sites: HashMap<IpAddr, Weak<Held>>,
     tidied_at: Instant,
 }
 
@@ -129,7 +135,8 @@ impl Clients {
 
     /// For a service with units of its own.
     pub fn with_rate(per_second: NonZeroU32, streams: usize) -> Self {
-        let known = Known { by_address: HashMap::new(), tidied_at: Instant::now() };
+        let (by_address, sites) = Default::default();
+        let known = Known { by_address, sites, tidied_at: Instant::now() };
         Self { per_second, streams, known: Mutex::new(known) }
     }
 
@@ -141,22 +148,25 @@ impl Clients {
 
     /// The allowance of the client at `address`.
     pub fn get(&self, address: IpAddr, now: Instant) -> Result<Arc<Client>, Status> {
-        let network = network_of(address);
+        let network = prefix_of(address, NETWORK_BITS);
         let mut known = self.known.lock();
         if now > known.tidied_at + TIDY_INTERVAL {
             known.forget_idle(now);
         }
-        let clients = &mut known.by_address;
+        let Known { by_address: clients, sites, .. } = &mut *known;
         if clients.len() >= CLIENTS_MAX && !clients.contains_key(&network) {
             return Err(Status::unavailable("this node has too many clients; try another"));
         }
         let client = clients.entry(network).or_insert_with(|| {
+            let known_site = sites.entry(prefix_of(address, SITE_BITS)).or_default();
+            let site = known_site.upgrade().unwrap_or_default();
+            *known_site = Arc::downgrade(&site);
             Arc::new(Client {
                 cost_of_one: (BURST / self.per_second.get()).max(Duration::from_nanos(1)),
                 paid_up_at: Mutex::new(now),
                 streams: Arc::new(Semaphore::new(self.streams)),
                 turns: Arc::new(Semaphore::new(TURNS)),
-                held: Arc::default(),
+                held: Arc::new(ClientHeld { own: Held::default(), site }),
             })
         });
         Ok(client.clone())
@@ -169,13 +179,14 @@ impl Known {
         self.tidied_at = now;
         self.by_address
             .retain(|_, client| Arc::strong_count(client) > 1 || *client.paid_up_at.lock() > now);
+        self.sites.retain(|_, site| site.strong_count() > 0);
     }
 }
 
-/// An IPv6 host chooses the last 64 bits of its address freely, so they identify nobody.
-fn network_of(address: IpAddr) -> IpAddr {
+/// The first `bits` of an IPv6 address, or the whole of an IPv4 one.
+fn prefix_of(address: IpAddr, bits: u32) -> IpAddr {
     match address.to_canonical() {
-        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() & !(u128::MAX >> bits)).into(),
         v4 => v4,
     }
 }

@@ -7,8 +7,12 @@ use tonic::Status;
 
 /// What all of a node's clients may hold together, in each direction.
 const NODE_BYTES: usize = 512 << 20;
-/// A client's share is this fraction of what is left of that, so some is always left for the next.
-const SHARES: usize = 8;
+/// Large shares come out of this much. The rest is given out one full message at a time.
+const AMPLE_BYTES: usize = 336 << 20;
+/// A large share is this fraction of what is left for those, so some is always left for the next.
+const SHARES: usize = 5;
+/// The largest public message, with a little room beside it.
+const FULL_MESSAGE_BYTES: usize = (4 << 20) + (64 << 10);
 /// The least share, so that small calls are served however many clients hoard.
 const LEAN_SHARE_BYTES: usize = 256 << 10;
 /// What a call's buffers cost beside a message.
@@ -24,11 +28,18 @@ pub(crate) enum Direction {
 /// The bytes held for a client, or for all of a node's, in each direction.
 pub(crate) type Held = [AtomicUsize; 2];
 
+/// The bytes held for a client, and for all the clients of its site.
+#[derive(Default)]
+pub(crate) struct ClientHeld {
+    pub own: Held,
+    pub site: Arc<Held>,
+}
+
 /// The bytes held for one direction of one connection.
 pub(crate) struct Account {
     direction: Direction,
     node: Arc<Held>,
-    client: Arc<Held>,
+    client: Arc<ClientHeld>,
     own: AtomicUsize,
 }
 
@@ -39,13 +50,14 @@ pub(super) struct Charge {
 }
 
 impl Account {
-    pub fn new(direction: Direction, node: Arc<Held>, client: Arc<Held>) -> Arc<Self> {
+    pub fn new(direction: Direction, node: Arc<Held>, client: Arc<ClientHeld>) -> Arc<Self> {
         Arc::new(Self { direction, node, client, own: AtomicUsize::new(0) })
     }
 
-    /// The node's, the client's and the connection's.
-    fn counters(&self) -> [&AtomicUsize; 3] {
-        [&self.node[self.direction as usize], &self.client[self.direction as usize], &self.own]
+    /// The node's, the site's, the client's and the connection's.
+    fn counters(&self) -> [&AtomicUsize; 4] {
+        let (way, ClientHeld { own: client, site }) = (self.direction as usize, &*self.client);
+        [&self.node[way], &site[way], &client[way], &self.own]
     }
 
     pub(super) fn own_bytes(&self) -> usize {
@@ -58,13 +70,18 @@ impl Account {
         charge
     }
 
+    /// The clients of a site have one share between them, but each is sure of the least.
     pub(super) fn share(&self) -> usize {
-        let [node, ..] = self.counters();
-        (NODE_BYTES.saturating_sub(node.load(Relaxed)) / SHARES).max(LEAN_SHARE_BYTES)
+        let [node, site, client, _] = self.counters().map(|counter| counter.load(Relaxed));
+        let of_site = match node < NODE_BYTES {
+            true => (AMPLE_BYTES.saturating_sub(node) / SHARES).max(FULL_MESSAGE_BYTES),
+            false => 0,
+        };
+        of_site.saturating_sub(site.saturating_sub(client)).max(LEAN_SHARE_BYTES)
     }
 
     pub(super) fn has_room_for(&self, bytes: usize) -> bool {
-        let [_, client, _] = self.counters();
+        let [_, _, client, _] = self.counters();
         client.load(Relaxed) + bytes < self.share()
     }
 

@@ -133,12 +133,16 @@ impl http_body::Body for Metered {
 
 #[cfg(test)]
 mod tests {
-    use super::super::{Direction, Held};
+    use std::net::Ipv6Addr;
+    use std::time::Instant;
+
+    use super::super::{ClientHeld, Direction, Held};
     use super::*;
+    use crate::{ClientLimits, Clients};
 
     const MIB: usize = 1 << 20;
 
-    fn stream(node: &Arc<Held>, client: &Arc<Held>) -> Unsent {
+    fn stream(node: &Arc<Held>, client: &Arc<ClientHeld>) -> Unsent {
         Unsent(Account::new(Direction::Answers, node.clone(), client.clone()).charge(0))
     }
 
@@ -149,7 +153,7 @@ mod tests {
 
     #[test]
     fn one_clients_streams_share_a_bound_that_leaves_other_clients_alone() {
-        let [node, hoarder, other] = Default::default();
+        let (node, hoarder, other) = Default::default();
         let (mut first, mut second) = (fill(stream(&node, &hoarder)), stream(&node, &hoarder));
         assert!((32 * MIB..=64 * MIB).contains(&first.0.bytes()));
         assert!(second.add(MIB).is_err() && stream(&node, &other).add(MIB).is_ok());
@@ -168,11 +172,22 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "a crowd has left no room for a full message")]
     fn many_hoarders_leave_room_for_a_full_message() {
         let node = Arc::default();
         let _hoarders = Vec::from_iter((0..60).map(|_| fill(stream(&node, &Arc::default()))));
-        let fits = stream(&node, &Arc::default()).add(2 * MIB).is_ok();
+        let fits = stream(&node, &Arc::default()).add(4 * MIB).is_ok();
         assert!(fits, "a crowd has left no room for a full message");
+    }
+
+    #[test]
+    fn the_networks_of_one_ipv6_site_have_one_share_and_each_can_make_small_calls() {
+        let (node, clients) = (Arc::default(), Clients::new(ClientLimits::default()));
+        let stream_from = |site, network| {
+            let address = Ipv6Addr::new(0x2001, 0xdb8, site, network, 0, 0, 0, 1);
+            stream(&node, &clients.get(address.into(), Instant::now()).unwrap().held)
+        };
+        let _hoarders = Vec::from_iter((0..256).map(|network| fill(stream_from(1, network))));
+        assert!(stream_from(2, 0).add(32 * MIB).is_ok());
+        assert!(stream_from(1, 256).add(200_000).is_ok());
     }
 }

@@ -4,7 +4,7 @@ mod account;
 mod answers;
 mod requests;
 
-pub(crate) use account::{Account, Direction, Held};
+pub(crate) use account::{Account, ClientHeld, Direction, Held};
 pub use answers::Unsent;
 pub(crate) use answers::{hoards, meter_answer};
 pub(crate) use requests::meter_request;

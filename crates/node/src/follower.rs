@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use tokio::sync::watch;
 use veil_api::ledger::{LedgerClient, LedgerStatus, trust_in};
-use veil_rpc::Identity;
+use veil_rpc::{Identity, Trust};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
@@ -34,10 +34,12 @@ pub(crate) async fn follow(
     identity: Identity,
     tips: watch::Sender<Option<LedgerTip>>,
 ) -> Infallible {
-    // These run side by side, so that a disk that hangs does not make the ledger look stalled.
+    // These run side by side, so that a disk that hangs neither makes the ledger look stalled
+    // nor keeps a revocation out.
     tokio::select! {
         biased;
-        never = keep_trust(identity, tips.subscribe()) => never,
+        never = hold_trust(&identity, tips.subscribe()) => never,
+        never = store_trust(&identity, tips.subscribe()) => never,
         never = keep_tip(ledger, &tips) => never,
     }
 }
@@ -67,21 +69,36 @@ async fn keep_tip(ledger: LedgerClient, tips: &watch::Sender<Option<LedgerTip>>)
     }
 }
 
-/// Stores the revoked certificates at every tip, so that a damaged or lost file is repaired.
-async fn keep_trust(
-    identity: Identity,
+async fn hold_trust(
+    identity: &Identity,
     mut tips: watch::Receiver<Option<LedgerTip>>,
 ) -> Infallible {
+    loop {
+        identity.hold(&next_trust(&mut tips).await);
+    }
+}
+
+/// Stores the revoked certificates at every tip, so that a damaged or lost file is repaired.
+async fn store_trust(
+    identity: &Identity,
+    mut tips: watch::Receiver<Option<LedgerTip>>,
+) -> Infallible {
+    loop {
+        let (own, trust) = (identity.clone(), next_trust(&mut tips).await);
+        match veil_host::blocking(move || own.adopt(&trust)).await {
+            Ok(Ok(())) => {}
+            Ok(Err(error)) => tracing::error!("revoked certificates may still work: {error}"),
+            Err(crash) => tracing::error!("{crash}"),
+        }
+    }
+}
+
+async fn next_trust(tips: &mut watch::Receiver<Option<LedgerTip>>) -> Trust {
     loop {
         tips.changed().await.expect("the sender outlives this");
         let status = tips.borrow_and_update().as_ref().map(|tip| tip.status.clone());
         if let Some(status) = status.filter(|it| it.charter.revision > 0) {
-            let (own, trust) = (identity.clone(), trust_in(&status.charter));
-            match veil_host::blocking(move || own.adopt(&trust)).await {
-                Ok(Ok(())) => {}
-                Ok(Err(error)) => tracing::error!("revoked certificates may still work: {error}"),
-                Err(crash) => tracing::error!("{crash}"),
-            }
+            return trust_in(&status.charter);
         }
     }
 }

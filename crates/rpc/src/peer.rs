@@ -32,7 +32,7 @@ pub(crate) enum Judge {
 impl Judge {
     async fn trust(self) -> Result<Trust, Arc<Error>> {
         match self {
-            Self::Node(files) => files.current().await.trust.clone(),
+            Self::Node(files) => files.trust().await,
             Self::Client(authority) => Ok(Trust::heeded(authority)),
         }
     }

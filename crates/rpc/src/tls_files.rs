@@ -40,7 +40,7 @@ pub(crate) struct Contents {
     /// The last that could be read.
     credentials: Arc<(Chain, PrivateKeyDer<'static>)>,
     pub authorities: Option<Chain>,
-    pub trust: Result<Trust, Arc<Error>>,
+    trust: Result<Trust, Arc<Error>>,
 }
 
 /// The one read that may be under way. Dropping it lets the next begin, even if it never ran.
@@ -82,6 +82,12 @@ impl TlsFiles {
         };
         let _ = timeout_at(waiting_since + DISK_PATIENCE, reading).await;
         self.latest()
+    }
+
+    /// The [current](Self::current) list, with the revocations that the disk has yet to take.
+    pub async fn trust(self: Arc<Self>) -> Result<Trust, Arc<Error>> {
+        let contents = self.clone().current().await;
+        Ok(self.identity.with_unstored(contents.trust.as_ref().map_err(Arc::clone)?))
     }
 
     fn begin_read_if_idle(self: &Arc<Self>) {

@@ -112,17 +112,28 @@ impl Identity {
         let (Stored::Sound(stored) | Stored::Unchecked(stored)) = self.stored_trust()? else {
             return Err(Error::MalformedTrust { path: self.trust_path() });
         };
+        Ok(self.with_unstored(&stored))
+    }
+
+    /// `stored`, with what this process holds beyond it. This does not touch the disk.
+    pub(crate) fn with_unstored(&self, stored: &Trust) -> Trust {
         let unstored = UNSTORED.lock().get(&self.trust_path()).map(|news| stored.joined(news));
-        Ok(unstored.unwrap_or(stored))
+        unstored.unwrap_or_else(|| stored.clone())
+    }
+
+    /// [`Self::adopt`] for this process alone, which works even while the disk hangs. Returns all that
+    /// has yet to be stored.
+    pub fn hold(&self, trust: &Trust) -> Trust {
+        let mut unstored = UNSTORED.lock();
+        let news = unstored.get(&self.trust_path()).unwrap_or(trust).joined(trust);
+        unstored.insert(self.trust_path(), news.clone());
+        news
     }
 
     /// Takes effect at once for new connections, and within a second for those that are open.
     /// No answer brings a revoked certificate back. After an error, it holds until this process ends.
     pub fn adopt(&self, trust: &Trust) -> Result<(), Error> {
-        let mut unstored = UNSTORED.lock();
-        let news = unstored.get(&self.trust_path()).unwrap_or(trust).joined(trust);
-        unstored.insert(self.trust_path(), news.clone());
-        drop(unstored);
+        let news = self.hold(trust);
         self.add_to_stored(&news)?;
         UNSTORED.lock().retain(|path, held| *path != self.trust_path() || *held != news);
         Ok(())

@@ -160,6 +160,10 @@ impl Governed {
     }
 }
 
+fn revoking(own: &Identity) -> Trust {
+    Trust { revision: 2, revoked: vec![own.fingerprint().unwrap()], ..Trust::default() }
+}
+
 async fn call_until_cut_off(open: Channel) {
     let calls = async {
         while call(open.clone()).await.is_ok() {
@@ -177,11 +181,6 @@ async fn a_revoked_certificate_loses_its_open_connections_and_gets_no_new_ones()
     let open = [&retired, &other].map(|own| channel(&url, Some(own)).unwrap());
     futures::future::try_join_all(open.clone().map(call)).await.unwrap();
 
-    let revoking = |own: &Identity| Trust {
-        revision: 2,
-        revoked: vec![own.fingerprint().unwrap()],
-        ..Trust::default()
-    };
     node.server.adopt(&revoking(&retired)).unwrap();
     node.server.adopt(&Trust { revision: 1, ..Trust::default() }).unwrap();
     assert!(call_as(&url, Some(&retired)).await.is_err());
@@ -229,7 +228,7 @@ async fn the_thief_of_a_replaced_authority_is_shut_out_and_old_urls_go_on_workin
 /// A pipe that nobody writes to stands for a disk that hangs. The node has one thread, so a read in
 /// any poll would stop it.
 #[test]
-fn old_and_new_connections_work_while_a_read_of_the_trust_file_hangs() {
+fn connections_work_until_they_are_revoked_while_a_read_of_the_trust_file_hangs() {
     let (passed, verdict) = std::sync::mpsc::channel();
     let scenario = async move {
         let node = Governed::start().await;
@@ -245,7 +244,11 @@ fn old_and_new_connections_work_while_a_read_of_the_trust_file_hangs() {
         call_as(&url, Some(&caller)).await.unwrap();
         // An open connection is reviewed every second.
         tokio::time::sleep(Duration::from_millis(1500)).await;
-        call(open).await.unwrap();
+        call(open.clone()).await.unwrap();
+
+        node.server.hold(&revoking(&caller));
+        assert!(call_as(&url, Some(&caller)).await.is_err());
+        call_until_cut_off(open).await;
         passed.send(()).unwrap();
     };
     std::thread::spawn(|| {

@@ -16,6 +16,8 @@ use crate::speed::{Pace, Work};
 const AGGREGATING: Duration = Duration::from_secs(5);
 /// An idle prover takes over another's job after this many times the reported cost of a full batch.
 const PATIENCE_BATCHES: u32 = 3;
+/// A prover's slots count in full unless it reports a cost of over this many times the pool's.
+const SLOWNESS_BORNE: u32 = 2;
 
 pub struct Report {
     pub worker: WorkerId,
@@ -67,7 +69,7 @@ impl Dispatcher {
         let up: BTreeSet<_> = self.provers.up(now).map(|(worker, _)| worker).collect();
         self.batches.end_leases(now, |worker| !up.contains(&worker));
         self.groups.end_leases(now, |worker| !up.contains(&worker));
-        let cost = self.provers.claimed_cost(now).max(REAL_PROVING);
+        let cost = self.assumed_cost(now);
         for jobs in [&mut self.batches, &mut self.groups] {
             jobs.set_patience(cost.saturating_mul(PATIENCE_BATCHES));
         }
@@ -149,17 +151,10 @@ impl Dispatcher {
         let any_delivers = self.any_delivers(now);
         let believed = |worker| !any_delivers || self.provers.delivers(worker);
         let working = self.working_slots(now, first);
-        let slots_where = |delivers| {
-            let chosen = working.iter().filter(|(id, _)| self.provers.delivers(**id) == delivers);
-            chosen.map(|(_, slots)| slots).sum::<usize>()
-        };
-        let (shown, claimed) = (slots_where(true), slots_where(false));
-        // A prover's slots are only its own claim until it returns a proof. With this cap, receipts
-        // are still on time if every such claim is false.
-        let trusted_slots = match any_delivers {
-            true => (shown + claimed.min(shown / 2)).max(self.first_round(now, first, working)),
-            false => self.plausible_slots(now, &working),
-        };
+        // A slow prover is still better than none.
+        let any_slot = self.trusted_slots(now, first, working.clone()).min(1);
+        let trusted_slots =
+            self.trusted_slots(now, first, self.at_pace(now, working)).max(any_slot);
         Pool {
             slots: self.slots(now),
             trusted_slots: trusted_slots.min(self.provers.credible_slots(now)),
@@ -168,6 +163,41 @@ impl Dispatcher {
             backlog: self.batches.backlog(now, first, believed)
                 + self.groups.backlog(now, first, believed),
         }
+    }
+
+    fn trusted_slots(&self, now: Instant, first: u64, working: BTreeMap<WorkerId, usize>) -> usize {
+        let slots_where = |delivers| {
+            let chosen = working.iter().filter(|(id, _)| self.provers.delivers(**id) == delivers);
+            chosen.map(|(_, slots)| slots).sum::<usize>()
+        };
+        let (shown, claimed) = (slots_where(true), slots_where(false));
+        // A prover's slots are only its own claim until it returns a proof. With this cap, receipts
+        // are still on time if every such claim is false.
+        match self.any_delivers(now) {
+            true => (shown + claimed.min(shown / 2)).max(self.first_round(now, first, working)),
+            false => self.plausible_slots(now, &working),
+        }
+    }
+
+    /// What the `working` slots are worth at the pool's pace. That is a median, so it hides a starved half.
+    fn at_pace(
+        &self,
+        now: Instant,
+        mut working: BTreeMap<WorkerId, usize>,
+    ) -> BTreeMap<WorkerId, usize> {
+        let usual = self.assumed_cost(now).max(self.batches.pace().time_for(Work::FULL));
+        let borne = usual.saturating_mul(SLOWNESS_BORNE);
+        for (worker, prover) in self.provers.up(now) {
+            let speed = borne.div_duration_f64(prover.claims.proof_cost.max(borne));
+            working
+                .entry(worker)
+                .and_modify(|slots| *slots = (*slots as f64 * speed).round() as usize);
+        }
+        working
+    }
+
+    fn assumed_cost(&self, now: Instant) -> Duration {
+        self.provers.claimed_cost(now).max(REAL_PROVING)
     }
 
     fn any_delivers(&self, now: Instant) -> bool {

@@ -329,6 +329,21 @@ fn a_certificate_outweighs_all_others_only_as_far_as_it_has_proven_at_once() {
 }
 
 #[test]
+fn a_starved_half_of_a_pool_counts_for_what_it_can_prove_and_a_busy_half_in_full() {
+    let trusted = [15, 30, 240].map(|seconds| {
+        let now = Instant::now();
+        let mut tracker = idle_tracker(now, 128 << 20);
+        for (worker, cost) in [(1, 15), (2, seconds)] {
+            let mut report = idle_report(worker);
+            (report.claims.slots, report.claims.proof_cost) = (8, Duration::from_secs(cost));
+            tracker.check_in(now, &report, true);
+        }
+        tracker.outlook(now).pool.trusted_slots
+    });
+    assert_eq!(trusted, [16, 16, 9]);
+}
+
+#[test]
 fn no_one_claim_inflates_a_pool_that_has_yet_to_deliver() {
     let now = Instant::now();
     let mut tracker = idle_tracker(now, 128 << 20);

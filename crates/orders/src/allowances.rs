@@ -1,4 +1,4 @@
-//! What each held note has taken of the marks that are kept for traders with rows (rule M33).
+//! What each held note has taken of the last room for orders and for marks (rules M32 and M33).
 //!
 //! Keys cost nothing, and one note can open a row under each of them in turn. A new note costs a fee.
 //! So the count goes by note, and not by trader.

@@ -8,6 +8,9 @@ use veil_market::ExchangeId;
 /// One part in this many of an exchange's room is only for immediate orders.
 const RESERVE_PARTS: u64 = 16;
 
+/// The last part in this many of the room for orders is rationed by note.
+const RATIONED_PARTS: u64 = 8;
+
 /// Verdicts depend on these, so every replica must have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Limits {
@@ -91,6 +94,13 @@ impl Room {
         };
         // A new exchange shrinks the shares, which the others may already have outgrown.
         fits_in(self.exchanges(), &self.by_sender[&sender]) && fits_in(1, &self.total)
+    }
+
+    /// Whether the sender's open and lately ended rows have nearly filled its share, or the table.
+    pub fn is_crowded(&self, sender: Sender) -> bool {
+        let is_near = |limit: u64, usage: &Usage| usage.orders >= limit - limit / RATIONED_PARTS;
+        is_near(self.limits.orders / self.exchanges(), &self.by_sender[&sender])
+            || is_near(self.limits.orders, &self.total)
     }
 
     /// Whether a trader that has `held` rows may have another. It gets at most half of what the other

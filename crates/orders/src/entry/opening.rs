@@ -30,7 +30,7 @@ impl<R: Rollup> Entry<'_, R> {
             None => self.refusal_of_notes(opening, old, parcel)?,
             refusal => refusal,
         };
-        match refusal {
+        match refusal.or_else(|| self.take_ration(opening, sender)) {
             Some(reason) => self.void(ticket, listing.ticket_hash, reason, sender),
             None => self.insert(opening, old, sender)?,
         }
@@ -98,6 +98,14 @@ impl<R: Rollup> Entry<'_, R> {
         } else {
             return None;
         })
+    }
+
+    /// Rule M32. To open a row and end it costs nothing, so one note could otherwise fill the whole share.
+    fn take_ration(&mut self, opening: &Opening, sender: Sender) -> Option<Decline> {
+        let now = self.now();
+        let Level::Second(allowances) = &mut self.table.level else { return None };
+        let fits = !self.table.room.is_crowded(sender) || allowances.spend(opening.key, 1, now);
+        (!fits).then_some(Decline::Full)
     }
 
     /// Rule M10.

@@ -68,6 +68,34 @@ fn m32_a_trader_rests_at_most_half_of_what_the_others_leave_of_a_share() {
 }
 
 #[test]
+fn m32_one_note_that_opens_and_cancels_without_end_leaves_room_for_other_notes() {
+    let mut scene = Scene::within(Limits { orders: 2 * 1024, ..Limits::default() });
+    scene.log.commit([Input::Level(2)]);
+    let (order, held) = (scene.maker(|_| {}).open.ticket.order, scene.note(ANN));
+    let mut open_and_cancel = || {
+        let order = scene.sign_on(ANN, &held, order, |_| {});
+        let has_opened = scene.send([order.opening()]) != [Seen::Declined(Decline::Full)];
+        scene.cancel(&order);
+        has_opened
+    };
+    assert_eq!((0..1024).take_while(|_| open_and_cancel()).count(), 1024 / 8 * 7 + 32);
+    scene.open_maker(|_| {});
+}
+
+/// See journal/bugs/new_keys_fill_the_marks.md.
+#[test]
+#[should_panic(expected = "strangers have left no room for a first timer")]
+fn m33_a_flood_under_new_keys_leaves_a_timer_for_a_trader_with_no_row() {
+    let mut scene = raised();
+    for key in 10..13 {
+        scene.traders[BOB] = Trader::new(key, scene.log.chain());
+        (0..200).for_each(|name| drop(timer(&mut scene, BOB, name, 60)));
+    }
+    let is_set = timer(&mut scene, ANN, 0, 60) == [Seen::Done];
+    assert!(is_set, "strangers have left no room for a first timer");
+}
+
+#[test]
 fn m33_bars_in_bulk_leave_room_even_for_a_trader_with_no_row() {
     let mut scene = raised();
     scene.open_taker(|_| {});

@@ -17,7 +17,7 @@ The test that it replaces was expected to fail, and had to win a race with settl
 
 **Cost.** Under 2 MB/s of reads at the default block time.
 
-**What remains.** A group's only sequencer has no other copy of a batch that is not final.
+A group's only sequencer [keeps a spare](lone_sequencer_mends_batch.md).
 
 | Not chosen | Why |
 |---|---|

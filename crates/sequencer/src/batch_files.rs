@@ -3,11 +3,13 @@
 //! Snapshots link these files, so the log can be cut long before its batches settle. The folder itself
 //! is derived from the last snapshot and the log, and is never synced. Only the latest files stay in the
 //! page cache, because a block makes hundreds final at once.
+//!
+//! A group's only replica has no other to mend a file from, so it keeps a spare of each.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::{fs, io};
 
 use parking_lot::Mutex;
@@ -25,15 +27,23 @@ const MENDED: &str = "mended";
 /// By the time that this many more are written, a batch has reached the disk and the builders.
 const CACHED_BATCHES: u64 = 64;
 
+/// Which of a batch's files is meant. Both are sealed under the name of the main one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Slot {
+    Main,
+    Spare,
+}
+
 pub struct BatchFiles {
     dir: PathBuf,
     key: DataKey,
     stored: watch::Sender<Range<u64>>,
     rebuilt_at: AtomicU64,
     generation: AtomicU64,
+    keeps_spares: AtomicBool,
     /// Taken as each is written, so that no snapshot has to read it back. A file is replaced
     /// only under this lock, which a deletion takes once it has changed `stored`.
-    hashes: Mutex<BTreeMap<u64, HashedFile>>,
+    hashes: Mutex<BTreeMap<(u64, Slot), HashedFile>>,
 }
 
 impl BatchFiles {
@@ -44,8 +54,21 @@ impl BatchFiles {
             stored: watch::Sender::new(0..0),
             rebuilt_at: 0.into(),
             generation: 0.into(),
+            keeps_spares: false.into(),
             hashes: Mutex::default(),
         }
+    }
+
+    pub fn keep_spares(&self, is_wanted: bool) {
+        self.keeps_spares.store(is_wanted, Relaxed);
+    }
+
+    pub fn has_spare(&self, number: u64) -> bool {
+        self.path(number, Slot::Spare).exists()
+    }
+
+    fn path(&self, number: u64, slot: Slot) -> PathBuf {
+        self.dir.join(slot.name(number))
     }
 
     pub fn stored(&self) -> Range<u64> {
@@ -69,29 +92,32 @@ impl BatchFiles {
 
     /// Adds the next batch. `buffer` is scratch space, which is worth keeping from one to the next.
     pub fn write(&self, batch: &SealedBatch, buffer: &mut Vec<u8>) -> io::Result<()> {
-        let (name, number) = (file_name(batch.outline.number), batch.outline.number);
-        let path = self.dir.join(&name);
+        let number = batch.outline.number;
         buffer.clear();
-        self.key.seal_onto(buffer, name.as_bytes(), |plain| batch.encode_onto(plain));
-        fs::write(&path, &buffer).map_err(at(&path))?;
+        let context = Slot::Main.name(number);
+        self.key.seal_onto(buffer, context.as_bytes(), |plain| batch.encode_onto(plain));
         let (length, hash) = (buffer.len() as u64, blake3::hash(buffer).into());
-        self.hashes.lock().insert(number, HashedFile { name, length, hash });
+        let slots = &Slot::ALL[..=usize::from(self.keeps_spares.load(Relaxed))];
+        for &slot in slots {
+            let (name, path) = (slot.name(number), self.path(number, slot));
+            fs::write(&path, &buffer).map_err(at(&path))?;
+            self.hashes.lock().insert((number, slot), HashedFile { name, length, hash });
+        }
         self.stored.send_modify(|stored| stored.end = number + 1);
         // The first starts on its way to the disk, and the second has arrived.
         for number in [number, number.saturating_sub(CACHED_BATCHES)] {
-            uncached::release(&self.dir.join(file_name(number)));
+            slots.iter().for_each(|slot| uncached::release(&self.path(number, *slot)));
         }
         Ok(())
     }
 
     /// The encoded batch, or `None` if it is not here. It blocks.
-    pub fn read(&self, number: u64) -> io::Result<Option<Vec<u8>>> {
+    pub fn read(&self, number: u64, slot: Slot) -> io::Result<Option<Vec<u8>>> {
         if !self.stored().contains(&number) {
             return Ok(None);
         }
-        let name = file_name(number);
-        let path = self.dir.join(&name);
-        let read = self.key.read_file(&path, name.as_bytes());
+        let path = self.path(number, slot);
+        let read = self.key.read_file(&path, Slot::Main.name(number).as_bytes());
         let stored = self.stored();
         if number + CACHED_BATCHES < stored.end {
             uncached::release(&path);
@@ -101,17 +127,23 @@ impl BatchFiles {
 
     /// Puts an `encoded` batch in the place of its damaged file, unless that has been deleted or is of
     /// another `generation` by now. It blocks.
-    pub fn replace(&self, number: u64, generation: u64, encoded: &[u8]) -> io::Result<()> {
+    pub fn replace(
+        &self,
+        number: u64,
+        slot: Slot,
+        generation: u64,
+        encoded: &[u8],
+    ) -> io::Result<()> {
         // It is a new file, as a snapshot must not change under its hash.
-        let (name, mended) = (file_name(number), self.dir.join(MENDED));
-        fs::write(&mended, self.key.seal(name.as_bytes(), encoded)).map_err(at(&mended))?;
+        let (context, mended) = (Slot::Main.name(number), self.dir.join(MENDED));
+        fs::write(&mended, self.key.seal(context.as_bytes(), encoded)).map_err(at(&mended))?;
         let mut hashes = self.hashes.lock();
         if generation != self.generation() || !self.stored().contains(&number) {
             return durable::remove(&mended);
         }
         // The next snapshot then hashes and syncs it.
-        hashes.remove(&number);
-        fs::rename(&mended, self.dir.join(name)).map_err(at(&mended))
+        hashes.remove(&(number, slot));
+        fs::rename(&mended, self.path(number, slot)).map_err(at(&mended))
     }
 
     /// Waits for a batch from `number` on, and returns the first such.
@@ -126,12 +158,14 @@ impl BatchFiles {
         let Range { start, end } = self.stored();
         (start..end.min(batches)).try_for_each(|number| {
             self.stored.send_modify(|stored| stored.start = number + 1);
-            self.hashes.lock().remove(&number);
-            let path = self.dir.join(file_name(number));
-            match fs::remove_file(&path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                removed => removed.map_err(at(&path)),
-            }
+            Slot::ALL.into_iter().try_for_each(|slot| {
+                self.hashes.lock().remove(&(number, slot));
+                let path = self.path(number, slot);
+                match fs::remove_file(&path) {
+                    Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                    removed => removed.map_err(at(&path)),
+                }
+            })
         })
     }
 
@@ -139,7 +173,10 @@ impl BatchFiles {
     /// those that no earlier snapshot has taken.
     pub fn save(&self, batches: Range<u64>, snapshot: &Path) -> io::Result<Vec<HashedFile>> {
         let saved = share_latest(batches, &self.dir, snapshot)?;
-        let new = Vec::from_iter(self.hashes.lock().extract_if(saved, |_, _| true).map(|it| it.1));
+        let saved = (saved.start, Slot::Main)..(saved.end, Slot::Main);
+        let mut new =
+            Vec::from_iter(self.hashes.lock().extract_if(saved, |_, _| true).map(|it| it.1));
+        new.retain(|file| snapshot.join(&file.name).exists());
         for path in new.iter().map(|file| snapshot.join(&file.name)) {
             fs::File::open(&path).and_then(|file| file.sync_all()).map_err(at(&path))?;
         }
@@ -165,20 +202,35 @@ impl BatchFiles {
     }
 }
 
-fn file_name(batch: u64) -> String {
-    format!("{PREFIX}{batch}")
+impl Slot {
+    const ALL: [Self; 2] = [Self::Main, Self::Spare];
+
+    fn name(self, batch: u64) -> String {
+        match self {
+            Self::Main => format!("{PREFIX}{batch}"),
+            Self::Spare => format!("{PREFIX}{batch}-spare"),
+        }
+    }
 }
 
-/// Links files from the latest back to the first that is missing, and returns the batches linked.
+/// Links files from the latest batch back to the first that has none, and returns the batches linked.
 /// Files are deleted from the oldest on, so that leaves no gap even if some go meanwhile.
 fn share_latest(batches: Range<u64>, from: &Path, to: &Path) -> io::Result<Range<u64>> {
     for batch in batches.clone().rev() {
-        let [from, to] = [from, to].map(|dir| dir.join(file_name(batch)));
-        // Links cannot cross disks.
-        match fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop)) {
-            Err(_) if !from.exists() => return Ok(batch + 1..batches.end),
-            shared => shared.map_err(at(&to))?,
+        let [main, spare] = Slot::ALL.map(|slot| share(&slot.name(batch), from, to));
+        if !(main? | spare?) {
+            return Ok(batch + 1..batches.end);
         }
     }
     Ok(batches)
+}
+
+/// Returns whether the file exists.
+fn share(name: &str, from: &Path, to: &Path) -> io::Result<bool> {
+    let [from, to] = [from, to].map(|dir| dir.join(name));
+    // Links cannot cross disks.
+    match fs::hard_link(&from, &to).or_else(|_| fs::copy(&from, &to).map(drop)) {
+        Err(_) if !from.exists() => Ok(false),
+        shared => shared.map(|()| true).map_err(at(&to)),
+    }
 }

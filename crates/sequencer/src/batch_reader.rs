@@ -1,4 +1,4 @@
-//! Reads the stored batches, and mends a damaged file from another replica.
+//! Reads the stored batches, and mends a damaged file from its spare or from another replica.
 //!
 //! The log is cut long before a batch is final, so the replicas' files are then its only copies.
 
@@ -13,7 +13,7 @@ use tonic::Status;
 use veil_api::sequencer::proto::BatchRequest;
 use veil_replication::Replica;
 
-use crate::batch_files::BatchFiles;
+use crate::batch_files::{BatchFiles, Slot};
 use crate::core::Summary;
 use crate::peers::Peers;
 
@@ -70,6 +70,7 @@ impl BatchReader {
     ) -> Infallible {
         let mut next = 0;
         loop {
+            self.files.keep_spares(self.peers.is_alone());
             sleep(block_time / CHECKS_PER_BLOCK).await;
             let final_batches = summary.borrow().as_ref().map_or(0, |state| state.final_batches);
             let stored = self.files.stored();
@@ -78,9 +79,31 @@ impl BatchReader {
             if needed.contains(&number) {
                 // A failure has been logged, and the next round tries again.
                 let _ = self.read(number).await;
+                if let Err(error) = self.check_spare(number).await {
+                    tracing::error!(%error, "cannot write a batch's spare file; check the disk");
+                }
             }
             next = number + 1;
         }
+    }
+
+    /// It also makes one for a batch that was stored before this replica was alone.
+    async fn check_spare(&self, number: u64) -> io::Result<()> {
+        let (files, is_alone) = (self.files.clone(), self.peers.is_alone());
+        let _turn = self.mending.lock().await;
+        let mended = veil_host::blocking(move || {
+            let (generation, exists) = (files.generation(), files.has_spare(number));
+            if (exists || is_alone)
+                && let Err(damage) = files.read(number, Slot::Spare)
+                && let Ok(Some(batch)) = files.read(number, Slot::Main)
+            {
+                files.replace(number, Slot::Spare, generation, &batch)?;
+                return Ok(exists.then_some(damage));
+            }
+            io::Result::Ok(None)
+        });
+        mended.await??.iter().for_each(|damage| self.report_mended(damage, "its main file"));
+        Ok(())
     }
 
     async fn mend(&self, number: u64) -> io::Result<Option<Vec<u8>>> {
@@ -89,24 +112,36 @@ impl BatchReader {
             Ok(batch) => return Ok(batch),
             Err(damage) => damage,
         };
-        let batch = match self.peers.batch(BatchRequest { number, rebuilt_at }).await {
-            Ok(batch) => batch,
-            Err(status) => {
-                let reason = status.message();
-                tracing::error!(%damage, reason, "no other replica gives a damaged batch");
-                return Err(damage);
-            }
+        let (batch, source) = match self.read_slot(number, Slot::Spare).await {
+            Ok(Some(batch)) => (batch.into(), "its spare"),
+            _ => match self.peers.batch(BatchRequest { number, rebuilt_at }).await {
+                Ok(batch) => (batch, "another replica"),
+                Err(status) => {
+                    let reason = status.message();
+                    tracing::error!(%damage, reason, "no other replica gives a damaged batch");
+                    return Err(damage);
+                }
+            },
         };
         let files = self.files.clone();
-        veil_host::blocking(move || files.replace(number, generation, &batch)).await??;
-        tracing::error!(%damage, "a batch was mended from another replica; check the disk");
-        // The last snapshot still links the damaged file.
-        self.replica.request_snapshot();
+        veil_host::blocking(move || files.replace(number, Slot::Main, generation, &batch))
+            .await??;
+        self.report_mended(&damage, source);
         self.read_own(number).await
     }
 
+    fn report_mended(&self, damage: &io::Error, source: &str) {
+        tracing::error!(%damage, "a batch was mended from {source}; check the disk");
+        // The last snapshot still links the damaged file.
+        self.replica.request_snapshot();
+    }
+
     async fn read_own(&self, number: u64) -> io::Result<Option<Vec<u8>>> {
+        self.read_slot(number, Slot::Main).await
+    }
+
+    async fn read_slot(&self, number: u64, slot: Slot) -> io::Result<Option<Vec<u8>>> {
         let files = self.files.clone();
-        veil_host::blocking(move || files.read(number)).await?
+        veil_host::blocking(move || files.read(number, slot)).await?
     }
 }

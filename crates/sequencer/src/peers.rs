@@ -93,6 +93,10 @@ impl Peers {
         Ok(reply.into_inner())
     }
 
+    pub fn is_alone(&self) -> bool {
+        self.others().next().is_none()
+    }
+
     /// Each with its seat.
     fn others(&self) -> impl Iterator<Item = (usize, Stub)> {
         let taken = self.other_seats().filter(|(_, (route, _))| !route.is_vacant());

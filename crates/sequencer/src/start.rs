@@ -87,6 +87,7 @@ pub async fn start(
 
     let tip = custody.ledger_tips();
     let files = Arc::new(BatchFiles::new(config.data_dir.join("batches"), codec.key.clone()));
+    files.keep_spares(config.replication.members.len() == 1);
     // Up to release 0.3.0, this folder had copies of a snapshot's witnesses.
     let _ = std::fs::remove_dir_all(config.data_dir.join("witnesses"));
 

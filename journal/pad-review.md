@@ -45,3 +45,15 @@ What remains, all by reading:
 2. Both histories' successors still have one id. If an exit opens one, a watcher can try likely balances against the other's commitment. That is not new.
 3. A fill that is repeated exactly posts the same commitment and ciphertext, which shows only that it was repeated.
 4. The salt's mask, plain orders and orders with no pin are as [the bug's entry](bugs/refilled_step_shows_amounts.md) says.
+
+## A third model's reading
+
+A third model, which wrote neither the change nor the review above, read the circuit and the native code. It ran nothing for this. **It found no flaw in soundness and no new leak, and agrees with the four points above.**
+
+- **The flag is bound in a fill that continues a run.** There the digest's first block is free, but `order_chain` hashes the flags after it, and `W8 signed message` checks the signature on the result. To flip `pinned`, a prover would need a second preimage of that digest.
+- **Both summands are fixed.** `input` is the root that `L2 note` opens, and `commitment` equals the posted one (`L11 posted commitment`). A standing fill cannot spend an empty note (`O2 not empty`), so `input` is always a commitment that the owner knows.
+- **The mask is opened wherever it is used.** `O5 hash` and `fill_pad` are both switched by `stands`, so no row can use a mask that was not hashed.
+- **A prover that steers the sum gains nothing.** It can choose among a fill's amounts, and so try many masks. But it knows the pad and the amounts already, and could tell them outright.
+- **Known amounts do not give the pad.** A counterparty learns the low bits of one mask. The pad has seven secret elements and is added to the permutation's output, so it cannot run the hash backwards to the masks of other fills.
+
+The salt of a later fill still uses its step's mask again, as [the bug's entry](bugs/refilled_step_shows_amounts.md) says. The same sum could key that mask for a pinned order, since the circuit leaves that salt free. It was not built.

@@ -8,7 +8,7 @@ A model found it on real processes, in 0.5.0.
 
 **Fix.** Under the sixth rules, the mask of a pinned order's fill is hashed from the sum of the two commitments that the leg spends and makes (rule O4). Different fills therefore have different pads.
 The owner knows the first commitment and the leg posts the second, so the phrase alone still opens every fill. The mask is still keyed by the order's pad, and the circuit still fixes it, so an operator cannot hide a successor.
-The specification and the Python vectors were changed first. One model designed and built this, and no other has reviewed it yet.
+The specification and the Python vectors were changed first. One model designed and built this, and [two others reviewed it](../pad-review.md).
 
 | Not chosen | Why |
 |---|---|

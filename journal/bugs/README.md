@@ -67,6 +67,7 @@ These are in the order of their files' names.
 - [A broken fill vanishes from its wallet](broken_fill_vanishes.md)
 - [A rerun of `cancel --hard` is done although its move was given up](broken_hard_cancel_called_done.md)
 - [A transfer that was broken off made the leader keep all its log](broken_off_transfer_keeps_log.md)
+- [A builder that showed a lost batch late neither ended the orders nor kept the refusals](builder_shows_loss_late.md)
 - [A burst through exchanges stops all fills](burst_stops_fills.md)
 - [With a short exit delay, plain load froze the rollup](busy_freeze.md)
 - [A busy connection fails its orders at once](busy_pipeline_misses_deadlines.md)
@@ -76,6 +77,7 @@ These are in the order of their files' names.
 - [A rerun of `cancel --all` could leave the first run unfinished for ever](cancel_alone_leaves_unfinished.md)
 - [After `rotate-key authority`, `cancel --all` was done and the order then filled](cancel_as_wrong_trader.md)
 - [A cancel by name is `done` while a crashed daemon's quote stands on an exchange that is away](cancel_by_name_misses_leftover.md)
+- [A restore that lost only a cancel went unnoticed if every machine had rebooted](cancel_lost_as_all_reboot.md)
 - [Another device's cancel by id missed a quote's refill](cancel_misses_refill.md)
 - [A cancel said more than it knew when a node was out of reach](cancel_rerun_says_failed.md)
 - [On a full disk `cancel` ended the order and said `failed`](cancel_says_failed.md)
@@ -144,6 +146,7 @@ These are in the order of their files' names.
 - [An exchange's leader that had lost the ledger kept the lead, and refused every order after a change of fee](exchange_leader_without_ledger.md)
 - [Replacing the gateways stopped the exchange](exchange_loses_gateways.md)
 - [An exchange's member with no data reported 0 open orders](exchange_metrics_zero.md)
+- [Only the exchange that had seen lost blocks stopped](exchange_proves_lost_blocks.md)
 - [`balance` counted an exit twice](exit_counted_twice.md)
 - [`exit --wait` reported twice the funds after a freeze](exit_demands_twice.md)
 - [`exit` showed notes to everyone though the operator worked](exit_forced_by_blip.md)
@@ -332,6 +335,7 @@ These are in the order of their files' names.
 - [`veil load` sends one maker's trades one at a time, and they wait longer and longer](load_queues_behind_poor_maker.md)
 - [A steered trade filled on other terms](load_steers_to_another_maker.md)
 - [A lone prover that slowed to a fifth made receipts late](lone_prover_slows.md)
+- [The only sequencer could not mend a damaged batch file](lone_sequencer_mends_batch.md)
 - [Hundreds of moves on a slow link block a wallet](long_flight_blocks_wallet.md)
 - [A restored long history counted a claim twice](long_history_claim.md)
 - [A gateway forgot a receipt that it had looked up](looked_up_receipt_forgotten.md)
@@ -367,6 +371,7 @@ These are in the order of their files' names.
 - [Under a name with only an IPv6 address, nodes ran and could not be reached](name_with_only_ipv6.md)
 - [After a rebuild, `/fills` never became `up_to_date`](never_up_to_date_after_rebuild.md)
 - [A young backup went unnoticed soon after the receipt key was replaced](new_key_hides_backup.md)
+- [A flood under new keys leaves no timer for a trader with no order](new_keys_fill_the_marks.md)
 - [A new least value ends a resting order](new_least_ends_resting_order.md)
 - [After a new tick, a change of leader ends a quote](new_tick_ends_quote_at_failover.md)
 - [A restarted voter waited for ever behind a newcomer's longer log](newcomer_ahead_stops_group.md)
@@ -394,6 +399,7 @@ These are in the order of their files' names.
 - [One order that cannot be funded holds up the others](one_call_blocks_others.md)
 - [One member on a copy ended every order](one_copy_ends_orders.md)
 - [Only the gateways that had seen lost blocks stopped](one_gateway_proves_lost_blocks.md)
+- [One note could fill the room for orders that have just ended](one_note_fills_ended_rows.md)
 - [One trader can fill an exchange's share of the order table](one_trader_fills_table.md)
 - [`replace` says that an open order has ended](open_order_called_ended.md)
 - [An order was reported as open, and then ended while it waited to enter](open_order_dies_in_line.md)
@@ -628,6 +634,7 @@ These are in the order of their files' names.
 - [Two folders paid one transfer from different accounts](standby_transfers_twice.md)
 - [Two folders paid one withdrawal twice](standby_withdraws_twice.md)
 - [An order that a standby had placed and ended on another exchange was placed again](standbys_ended_order_placed_again.md)
+- [A starved half of the provers counted at full speed](starved_half_counts_in_full.md)
 - [One small call in each block stopped settlement](starved_pieces.md)
 - [A wallet that had lost its state file paid a request again](state_file_lost.md)
 - [`cluster status` blamed a missing key when a trader ran it](status_blames_missing_key.md)

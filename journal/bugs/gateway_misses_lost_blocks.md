@@ -20,5 +20,5 @@ It cannot shut a sound cluster. Only an answer counts as a loss, and silence doe
 | An exchange keeps a file too | It promises to write nothing to its disk, and tests hold it to that |
 | A gateway serves only once the ledger has confirmed its block | One that cannot reach the ledger works today, and would be shut |
 
-**What remains.** A gateway can [now prove the loss](one_gateway_proves_lost_blocks.md) to the sequencers. An exchange cannot, and forgets the block when it restarts. The status warns of the loss while any node objects.
+**What remains.** A gateway can [now prove the loss](one_gateway_proves_lost_blocks.md) to the sequencers. So can [an exchange](exchange_proves_lost_blocks.md), until it restarts. The status warns of the loss while any node objects.
 If no running node has seen the blocks, [nothing can notice](../limits-going-back.md#a-ledger-that-loses-final-blocks).

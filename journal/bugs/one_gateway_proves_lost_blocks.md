@@ -11,6 +11,6 @@ While the ledger says that it lacks a block that a connected gateway has shown, 
 
 **Cost.** One signature and one small file for each block and gateway. A gateway that still has a block which the operator gave up now stops all trading, until it is emptied, stopped or removed. The status names it.
 
-**What remains.** Trades are taken until that gateway has called and the ledger has answered. An exchange still stops only its own clients.
+**What remains.** Trades are taken until that gateway has called and the ledger has answered. An exchange [can now prove it too](exchange_proves_lost_blocks.md).
 
 **Test.** `tests/repro/one_gateway_proves_lost_blocks.py`.

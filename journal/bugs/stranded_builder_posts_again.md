@@ -14,6 +14,6 @@ No time limit is involved, so this also fixes [the quick restore](quick_restore_
 
 **Not chosen.** A fence after every start of the whole group would add two minutes to each power cut.
 
-**What remains.** A builder that reconnects with a lost batch of the same height as the new receipts is not known to be the older, and may settle it (by reading). One of the two sets of receipts breaks either way.
+A builder that reconnects with a lost batch of the same height as the new receipts [was dealt with later](builder_shows_loss_late.md).
 
 **Tests.** `tests/repro/stranded_builder_posts_again.py`, and `a_new_builder_posts_alone_only_once_the_ledger_would_expose_a_backup_that_lacks_it`.

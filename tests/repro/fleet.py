@@ -127,6 +127,11 @@ class Fleet(Cluster):
         for name in names:
             shutil.rmtree(self.home(name) / "data")
 
+    def erase_evidence(self, gateway):
+        """Deletes the files with which a gateway could show the sequencers that they have gone back."""
+        for file in "keys/last-receipt", "data/signed-block":
+            (self.home(gateway) / file).unlink(missing_ok=True)
+
     def http(self, name, path):
         text = (self.home(name) / "node.toml").read_text()
         address = text.split(".monitor]")[1].split('listen = "')[1].split('"')[0]

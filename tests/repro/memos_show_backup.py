@@ -15,8 +15,7 @@ def scenario():
         others = ["prover-0", "gateway-0", *c.named("builder")]
         c.kill(*others, *group)
         c.wipe(*c.named("builder"))
-        for receipt in c.home("gateway-0").rglob("last-receipt"):
-            receipt.unlink()
+        c.erase_evidence("gateway-0")
         for name in group:
             c.restore(name)
         c.start(*others, *group)

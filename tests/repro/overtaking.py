@@ -35,7 +35,7 @@ def restore_behind_builder(c, to_sequencers, to_ledger, absent):
     until(lambda: c.log("builder-0").count("aggregated") > groups, "a proof", 120)
     c.cut_power(*sequencers, "gateway-0")
     # Or their memos or the gateway would show them the receipt that they have lost.
-    (c.home("gateway-0") / "keys" / "last-receipt").unlink(missing_ok=True)
+    c.erase_evidence("gateway-0")
     for link in to_sequencers:
         link.cut()
     for name in sequencers:

@@ -39,7 +39,7 @@ def scenario():
         began = time.monotonic()
         c.cut_power("sequencer-0", "gateway-0")
         # Or the gateway would show the receipt that is lost.
-        (c.home("gateway-0") / "keys" / "last-receipt").unlink()
+        c.erase_evidence("gateway-0")
         time.sleep(4 if CONTROL else 0)
         c.restore("sequencer-0")
         c.start("sequencer-0", "builder-1", "gateway-0")

@@ -31,7 +31,7 @@ def scenario():
         to_sequencer.cut()
         c.cut_power("sequencer-0", "gateway-0")
         # Or the gateway would show the receipt that is lost.
-        (c.home("gateway-0") / "keys" / "last-receipt").unlink()
+        c.erase_evidence("gateway-0")
         time.sleep(6)
         c.restore("sequencer-0")
         c.start("sequencer-0", "builder-1", "gateway-0")

@@ -1,7 +1,7 @@
-//! Lets a gateway prove that the ledger has lost final blocks.
+//! Lets a gateway or an exchange prove that the ledger has lost final blocks, or that the log has lost entries.
 //!
-//! If the sequencers went back with the ledger, only a gateway may know. Blocks are not signed, and a
-//! gateway is not trusted. So the leader signs each final block for the gateways, which show the latest.
+//! It may be the only node that knows. Blocks are not signed, and neither kind of node is trusted. So the
+//! leader signs each final block for them once its log has that, and they show the latest.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
@@ -9,24 +9,26 @@ use tokio::sync::watch;
 use veil_chain::Hash;
 use veil_protocol::{Height, Signature};
 
-use crate::core::Testimony;
+use crate::core::{Summary, Testimony};
 use crate::node::Node;
+use crate::ordering::OrderingState;
 
 const DOMAIN: &str = "veil/final-block";
 
 #[derive(BorshSerialize, BorshDeserialize)]
-struct SignedBlock {
+struct Block {
     height: Height,
     hash: Hash,
-    signature: Signature,
+    /// The log's height before this one. A log that has gone back may jump to the same block.
+    previous: Height,
 }
 
-/// One more gateway misses a block until this is dropped.
+/// One more node misses a block until this is dropped.
 struct Objection<'a>(&'a watch::Sender<Testimony>);
 
 impl<'a> Objection<'a> {
     fn raise(testimony: &'a watch::Sender<Testimony>) -> Self {
-        tracing::error!("a gateway has a final block that the ledger has lost");
+        tracing::error!("a gateway or an exchange has a final block that the ledger has lost");
         testimony.send_modify(|it| it.missed_blocks += 1);
         Self(testimony)
     }
@@ -39,40 +41,85 @@ impl Drop for Objection<'_> {
 }
 
 impl Node {
-    /// The ledger's final block, if it is above the one that a gateway was last `told` of.
+    /// The ledger's final block, if it is above the one that a node was last `told` of. Only a leader
+    /// signs, as a follower may apply an entry first, and the leader would then seem to have lost it.
     pub fn sign_new_block(&self, told: &mut Height) -> Option<Bytes> {
         let status = self.ledger.borrow().as_ref()?.status.clone();
         let height = status.finalized.height;
-        if height <= *told || self.check_has_no_doubt().is_err() {
+        if height <= *told {
             return None;
         }
-        let (hash, key) = (status.finalized.hash(), self.receipt_signer.key_at(height).ok()?);
-        let signature = key.sign(DOMAIN, &(self.chain, height, hash));
+        let has_it =
+            |it: &&Summary| it.leading.is_some() && it.doubt.is_none() && it.anchor == Some(height);
+        let previous = self.core.summary.borrow().as_ref().filter(has_it)?.previous_height;
+        let block = Block { height, hash: status.finalized.hash(), previous };
+        let signature =
+            self.receipt_signer.key_at(height).ok()?.sign(DOMAIN, &(self.chain, &block));
         *told = height;
-        borsh::to_vec(&SignedBlock { height, hash, signature }).ok().map(Bytes::from)
+        borsh::to_vec(&(block, signature)).ok().map(Bytes::from)
     }
 
-    /// Returns once the ledger has the block that a gateway has `shown`, or if that is not genuine. While
-    /// the ledger says that it lacks the block, nothing is decided.
-    pub async fn await_block(&self, shown: &[u8]) {
-        let Ok(SignedBlock { height, hash, signature }) = borsh::from_slice(shown) else {
-            return;
+    /// Waits for [`Self::await_block`], and then until it can sign a later one.
+    pub async fn block_after(&self, shown: &[u8]) -> Bytes {
+        let mut told = self.await_block(shown).await;
+        loop {
+            drop(self.core.leading.clone().wait_for(Option::is_some).await);
+            match self.sign_new_block(&mut told) {
+                Some(block) => return block,
+                None => self.pause().await,
+            }
+        }
+    }
+
+    /// Returns the height of a block that was `shown`, once the ledger has it and the log has either had it
+    /// or answered its loss. One that is not genuine gives zero.
+    pub async fn await_block(&self, shown: &[u8]) -> Height {
+        let Ok((block, signature)) = borsh::from_slice::<(Block, Signature)>(shown) else {
+            return 0;
         };
         // A replica that has just started may not know that the key was replaced.
         drop(self.ledger.clone().wait_for(Option::is_some).await);
-        let key = self.receipt_signer.charter().receipt_key_at(height);
-        if !key.has_signed(DOMAIN, &(self.chain, height, hash), &signature) {
-            return;
+        let key = self.receipt_signer.charter().receipt_key_at(block.height);
+        if !key.has_signed(DOMAIN, &(self.chain, &block), &signature) {
+            return 0;
         }
+        self.await_on_ledger(&block).await;
+        self.await_in_log([block.height, block.previous]).await;
+        block.height
+    }
+
+    /// While the ledger says that it lacks the block, nothing is decided.
+    async fn await_on_ledger(&self, block: &Block) {
         let mut objection = None;
         loop {
-            if let Ok(header) = self.ledger_client.header(height).await {
-                if header.is_some_and(|header| header.hash() == hash) {
+            if let Ok(header) = self.ledger_client.header(block.height).await {
+                if header.is_some_and(|header| header.hash() == block.hash) {
                     return;
                 }
                 objection.get_or_insert_with(|| Objection::raise(&self.witnesses.testimony));
             }
-            tokio::time::sleep(self.block_time / 4).await;
+            self.pause().await;
         }
+    }
+
+    /// The core is told of the earlier one, which the log cannot reach by taking the ledger's next block.
+    async fn await_in_log(&self, heights: [Height; 2]) {
+        let look = move |ordering: &OrderingState| {
+            heights.into_iter().filter(|height| ordering.lacks_height(*height)).min()
+        };
+        loop {
+            match self.core.read(look).await {
+                Some(None) => return,
+                Some(lacking) => {
+                    self.witnesses.testimony.send_modify(|it| it.logged_height = lacking)
+                }
+                None => {}
+            }
+            self.pause().await;
+        }
+    }
+
+    async fn pause(&self) {
+        tokio::time::sleep(self.block_time / 4).await;
     }
 }

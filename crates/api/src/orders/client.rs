@@ -93,6 +93,17 @@ impl OrdersClient {
         Ok(stream)
     }
 
+    /// How many replicas the group can have.
+    pub fn seats(&self) -> usize {
+        self.replicas.clients().len()
+    }
+
+    /// Shows a signed `block` to the replica in `seat`, and waits until that gives a later one.
+    pub async fn witness(&self, seat: usize, block: Packed) -> Result<Packed, Status> {
+        self.replicas.directory().routes()[seat].until_taken().await;
+        Ok(self.replicas.clients()[seat].clone().witness(block).await?.into_inner())
+    }
+
     /// Has a trader's request logged. The stream ends after the request's reply.
     pub async fn ask_log(
         &self,

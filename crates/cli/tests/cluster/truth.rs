@@ -228,10 +228,12 @@ fn a_rerun_does_not_report_a_withdrawal_whose_receipt_the_operator_has_forgotten
     copy_dir(&old, &data);
     memos.iter().for_each(|memo| fs::remove_file(memo).unwrap());
     // The gateways must forget too, or they would show the sequencer what it has lost.
-    for keys in fs::read_dir(cluster.path("cluster/keys")).unwrap() {
-        let last_receipt = keys.unwrap().path().join("last-receipt");
-        if last_receipt.exists() {
-            fs::remove_file(last_receipt).unwrap();
+    for (folders, name) in [("cluster/keys", "last-receipt"), ("cluster", "data/signed-block")] {
+        for folder in fs::read_dir(cluster.path(folders)).unwrap() {
+            let evidence = folder.unwrap().path().join(name);
+            if evidence.exists() {
+                fs::remove_file(evidence).unwrap();
+            }
         }
     }
     cluster.json("cluster up --dir cluster --detach");

@@ -4,6 +4,7 @@
 mod claiming;
 mod following;
 mod news;
+mod witnessing;
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -33,9 +34,11 @@ pub async fn run(
         Claimer { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
     let measuring =
         distance::measure(claimer.sequencers.clone(), &config.identity, &shared.distance);
+    let witnessing = witnessing::run(claimer.sequencers.clone());
     tokio::select! {
         failed = measuring => Ok(failed?),
         never = follower.run() => Ok(never),
         never = claimer.run() => Ok(never),
+        never = witnessing => Ok(never),
     }
 }

@@ -69,7 +69,7 @@ impl Admission {
 
     /// See [`Fencing::has_noticed_loss`].
     pub(super) fn has_noticed_loss(&self) -> bool {
-        self.fencing.has_noticed_loss
+        self.fencing.has_noticed_loss()
     }
 
     /// Why nothing may be said from this log, if that is so.

@@ -22,12 +22,19 @@ pub struct Agreement {
     /// See [`Self::supersedes`]. All other builders that have been heard are `cleared` to work.
     pub has_superseded: bool,
     pub cleared: Arc<[u64]>,
+    /// The greatest height of a superseded builder's batches, if it cannot merely be ahead of this replica.
+    pub lost_batch_height: Option<Height>,
+    /// The log's nullifiers when this replica was first sure to have all that it had before the start.
+    first_nullifiers: Option<u64>,
 }
 
 impl Agreement {
     pub fn observe(&mut self, surroundings: &Surroundings, ordering: &OrderingState) {
         let tip = surroundings.ledger.as_ref();
         self.first_inbox = self.first_inbox.or(tip.map(|it| it.status.finalized.inbox_entries));
+        if surroundings.leading.is_some() || surroundings.is_unbroken {
+            self.first_nullifiers.get_or_insert(ordering.state().nullifiers);
+        }
         let holdings = surroundings.holdings.iter().flatten();
         let follows = holdings.filter(|it| {
             let built = it.built.as_deref();
@@ -40,6 +47,12 @@ impl Agreement {
         let (superseded, cleared): (Vec<_>, Vec<_>) =
             holdings.partition(|holding| self.supersedes(holding, surroundings, ordering));
         self.has_superseded = !superseded.is_empty();
+        let built = superseded.iter().filter_map(|holding| holding.built.as_deref());
+        let lost = built.filter(|built| {
+            built.batches <= ordering.state().open.number
+                || Some(built.height) < latest_receipt(ordering)
+        });
+        self.lost_batch_height = lost.map(|built| built.height).max();
         self.cleared = cleared.into_iter().map(|holding| holding.builder).collect();
     }
 
@@ -61,8 +74,16 @@ impl Agreement {
         ordering: &OrderingState,
     ) -> bool {
         let last = surroundings.ledger.as_ref().map(|tip| &tip.status.finalized.rollup);
-        is_older(holding, ordering)
+        self.is_older(holding, ordering)
             && last.is_some_and(|last| !self.accepts(holding, ordering, last))
+    }
+
+    /// Whether the log has a receipt that is not final, and is later than all of the builder's batches.
+    /// At the same height, that is one which it has given since the start.
+    fn is_older(&self, holding: &Holding, ordering: &OrderingState) -> bool {
+        let has_gone_on = self.first_nullifiers.is_some_and(|it| it < ordering.state().nullifiers);
+        let heights = holding.built.as_ref().map(|it| it.height).zip(latest_receipt(ordering));
+        heights.is_some_and(|(built, latest)| built < latest || (built == latest && has_gone_on))
     }
 
     /// Whether every deposit that an earlier log can have called live has its note again.
@@ -104,18 +125,17 @@ impl Agreement {
             return Some(Unavailable::BehindLedger);
         }
         let Some(holdings) = &surroundings.holdings else { return Some(Unavailable::NoBuilder) };
-        let holds_other_batches = holdings
-            .iter()
-            .any(|held| !self.accepts(held, ordering, &last.rollup) && !is_older(held, ordering));
+        let holds_other_batches = holdings.iter().any(|held| {
+            !self.accepts(held, ordering, &last.rollup) && !self.is_older(held, ordering)
+        });
         holds_other_batches.then_some(Unavailable::BehindLedger)
     }
 }
 
-/// Whether the log has a receipt that is not final, and is later than all of the builder's batches.
-fn is_older(holding: &Holding, ordering: &OrderingState) -> bool {
+/// The height of the log's latest receipt that is not final.
+fn latest_receipt(ordering: &OrderingState) -> Option<Height> {
     let State { open, backlog, .. } = ordering.state();
-    let latest = if open.actions.is_empty() { backlog.latest_receipt() } else { Some(open.height) };
-    holding.built.as_ref().is_some_and(|built| Some(built.height) < latest)
+    if open.actions.is_empty() { backlog.latest_receipt() } else { Some(open.height) }
 }
 
 /// The height of a gateway's receipt whose place the log has not reached.

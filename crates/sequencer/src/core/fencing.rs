@@ -2,7 +2,7 @@
 //!
 //! A rebuild and `trust_disk` are known losses. But a group that has gone back to a backup looks like
 //! one that lost power. So when all have started, every builder that the log knows must show what it holds.
-//! A log that is long out of date is taken for a backup.
+//! A log that is long out of date is taken for a backup. A witness may also prove a loss long after the start.
 //!
 //! Rules with no empty batch cannot make a fence. A known loss then stops trading until the chain is
 //! upgraded. Age and silent builders do not count there, as the upgrade itself stops every node for a while.
@@ -13,7 +13,7 @@ use std::time::Duration;
 use veil_api::ledger::LedgerStatus;
 use veil_protocol::{Height, Unavailable};
 
-use super::agreement::Agreement;
+use super::agreement::{Agreement, lost_receipt};
 use super::messages::Surroundings;
 use crate::ordering::{BuilderName, Lineage, OrderingState};
 
@@ -33,10 +33,18 @@ pub struct Fencing {
     /// The log is old, or another batch has shown itself, if only by a piece in the ledger's pool.
     is_contested: bool,
     /// It is contested by more than its age, which a long power cut gives it too.
-    pub has_noticed_loss: bool,
+    has_noticed_loss: bool,
+    /// The epoch in which this replica was given proof of a lost history, and a height that that reached.
+    /// It ends with the epoch, as a deposed leader takes its successor's history for a lost one.
+    proof: Option<(u64, Height)>,
 }
 
 impl Fencing {
+    /// Whether entries are known to be lost, so that every order must end.
+    pub fn has_noticed_loss(&self) -> bool {
+        self.has_noticed_loss || self.proof.is_some()
+    }
+
     pub fn observe(
         &mut self,
         surroundings: &Surroundings,
@@ -52,6 +60,9 @@ impl Fencing {
         let (known, present) = (&ordering.state().lineage.builders, sound.filter_map(|it| it.name));
         self.answered.retain(|it| known.contains(it));
         self.answered.extend(present);
+        self.proof.take_if(|(epoch, _)| Some(*epoch) != surroundings.leading);
+        let proven = proven_loss(surroundings, ordering, agreement, first_height);
+        self.proof = self.proof.max(surroundings.leading.zip(proven));
         // A leader hears of its successor's receipts and batches before it hears that it is deposed.
         let has_sound_leader = surroundings.is_unbroken && surroundings.leading.is_none();
         if ordering.state().height > first_height || has_sound_leader {
@@ -136,6 +147,7 @@ impl Fencing {
     fn lacks_fence(&self, surroundings: &Surroundings, lineage: &Lineage) -> bool {
         surroundings.reign > lineage.reign
             || (self.is_contested && Some(lineage.fence) <= self.first_height)
+            || self.proof.is_some_and(|(_, height)| lineage.fence <= height)
     }
 
     fn lacks_roll_call(&self, surroundings: &Surroundings, ordering: &OrderingState) -> bool {
@@ -144,6 +156,22 @@ impl Fencing {
             && Some(state.height.max(lineage.roll_call)) <= self.first_height
             && !lineage.builders.is_subset(&self.answered)
     }
+}
+
+/// A height that a lost history is shown to have reached, if a leader has yet to answer that. A lost
+/// receipt is left to the operator, who may still have the data.
+fn proven_loss(
+    surroundings: &Surroundings,
+    ordering: &OrderingState,
+    agreement: &Agreement,
+    first_height: Height,
+) -> Option<Height> {
+    let state = ordering.state();
+    let logged = surroundings.testimony.logged_height;
+    let logged =
+        logged.filter(|it| *it <= first_height.max(state.height) && ordering.lacks_height(*it));
+    let built = agreement.lost_batch_height.filter(|height| *height >= state.lineage.fence);
+    logged.max(built).filter(|_| lost_receipt(surroundings, ordering).is_none())
 }
 
 /// It goes by the ledger's charter, as the log may be a backup from before an upgrade.

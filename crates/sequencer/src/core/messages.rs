@@ -102,13 +102,15 @@ pub struct Surroundings {
     pub saved_rules: Arc<SavedRules>,
 }
 
-/// What the receipts and blocks that gateways have shown say of the log.
+/// What the receipts and blocks that gateways and exchanges have shown say of the log.
 #[derive(Clone, Copy, Default)]
 pub struct Testimony {
     pub latest: Option<ShownReceipt>,
     /// The greatest height of one whose place the log has given to something else.
     pub displaced: Option<Height>,
-    /// How many gateways now show a final block that the ledger lacks.
+    /// A height that a leader has logged, and that this log was last found to lack.
+    pub logged_height: Option<Height>,
+    /// How many nodes now show a final block that the ledger lacks.
     pub missed_blocks: usize,
 }
 
@@ -223,6 +225,8 @@ pub struct Summary {
     pub has_earlier_deposits: bool,
     /// The height of the block that the ledger must be seen to have.
     pub anchor: Option<Height>,
+    /// The height that the log had before that one, or zero.
+    pub previous_height: Height,
     pub height: Height,
     pub charter: Arc<Charter>,
     /// Those of the open batch.

@@ -123,6 +123,7 @@ impl Core {
             cleared_builders: self.admission.agreement.cleared.clone(),
             has_earlier_deposits: self.admission.agreement.has_earlier_deposits(ordering),
             anchor: state.anchor.map(|(height, _)| height),
+            previous_height: ordering.previous_height(),
             height: state.height.max(ledger_height),
             charter: state.charter.clone(),
             rules: *ordering.rules(),

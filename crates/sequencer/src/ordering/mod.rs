@@ -11,6 +11,7 @@ mod draft;
 mod ended_ids;
 mod filling;
 mod frontiers;
+mod heights;
 mod lineage;
 mod orders;
 mod spent;
@@ -35,6 +36,7 @@ pub use self::command::{Chore, Command, Entry, FinalBlock};
 pub use self::draft::{Draft, LiveNote, Load, Placement};
 pub use self::ended_ids::{EndedIds, id_key};
 pub use self::frontiers::Frontiers;
+use self::heights::Heights;
 pub use self::lineage::{BuilderName, Lineage};
 pub use self::orders::{Orders, TableRecord, empty_table};
 use self::spent::Spent;
@@ -91,6 +93,7 @@ pub struct OrderingState {
     stored_at: VecDeque<Instant>,
     /// Of the batches that the keeper has stored.
     frontiers: Frontiers,
+    heights: Heights,
     /// Sealed, and not yet taken for the keeper.
     newly_sealed: Vec<(Arc<Draft>, Rules)>,
     tombstones_max: usize,
@@ -112,6 +115,7 @@ impl OrderingState {
             recent: VecDeque::new(),
             stored_at: VecDeque::new(),
             frontiers,
+            heights: Heights::default(),
             orders,
             newly_sealed: Vec::new(),
             tombstones_max: TOMBSTONES_MAX,
@@ -156,6 +160,16 @@ impl OrderingState {
     pub fn leads_to(&self, rollup: &RollupState) -> bool {
         self.state.nullifiers_before.get(rollup.batches as usize) == Some(&rollup.nullifiers)
             && !self.frontiers.contradict(rollup)
+    }
+
+    /// See [`Heights::previous`].
+    pub fn previous_height(&self) -> Height {
+        self.heights.previous
+    }
+
+    /// See [`Heights::lacks`].
+    pub fn lacks_height(&self, height: Height) -> bool {
+        self.heights.lacks(height, &self.state)
     }
 
     /// The sealed batches that wait for the keeper.

@@ -190,6 +190,12 @@ impl Orders for Service {
         Ok(Response::new(ReceiverStream::new(to_send).boxed()))
     }
 
+    async fn witness(&self, request: Request<Packed>) -> Result<Response<Packed>, Status> {
+        let _counted = self.member(&member_name(&request)?).await?;
+        let object = self.node.block_after(&request.get_ref().object).await;
+        Ok(Response::new(Packed { object }))
+    }
+
     type AskLogStream = Messages;
 
     async fn ask_log(&self, request: Request<Packed>) -> Result<Response<Messages>, Status> {

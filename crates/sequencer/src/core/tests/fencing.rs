@@ -231,6 +231,20 @@ fn a_log_that_has_displaced_a_receipt_decides_nothing_but_seals_what_it_has_prom
     assert_eq!(world.core.summary(world.now).doubt, None);
 }
 
+#[test]
+fn a_height_that_a_lost_log_had_sets_off_a_fence_which_keeps_its_refusals() {
+    let (mut world, chain) = World::settled();
+    world.restart();
+    world.surroundings.testimony.logged_height = Some(6);
+    world.status().finalized.height = 7;
+    world.hear(&[1, 2]);
+    world.assert_fenced_at(8, &chain);
+    assert!(!world.core.ordering().lacks_height(6));
+    world.submit(0, 0, &chain, true);
+    world.commit();
+    assert!(matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore)));
+}
+
 /// A known limit, see journal/bugs/young_backup_lacks_receipt.md.
 #[test]
 #[should_panic(expected = "a backup was taken for the latest data")]

@@ -265,6 +265,24 @@ fn a_noticed_loss_ends_every_row_however_late_the_leader_learns_of_the_break() {
 }
 
 #[test]
+fn a_height_that_the_log_jumped_over_ends_every_row_once_however_late_it_is_shown() {
+    let after_showing = |height| {
+        let mut floor = Floor::new();
+        for height in [5, 9, 10] {
+            floor.world.reach(height, |_| ());
+        }
+        floor.world.surroundings.testimony.logged_height = Some(height);
+        floor.pass(5 * TICK);
+        floor.world.begin_epoch();
+        assert!(!floor.world.core.admission.has_noticed_loss());
+        floor.world.causes()
+    };
+    assert_eq!(after_showing(6), [Cause::Restored; 2]);
+    // The last may be a successor's, of which this leader has yet to hear.
+    assert_eq!([5, 9, 10, 11].map(after_showing), [[]; 4]);
+}
+
+#[test]
 fn a_new_leaders_first_entry_counts_an_outage_that_was_no_break() {
     let mut floor = Floor::new();
     let time = floor.world.moment().time + Duration::from_secs(5);

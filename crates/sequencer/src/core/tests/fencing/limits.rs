@@ -35,21 +35,43 @@ fn a_cut_off_builder_that_a_backup_knows_breaks_no_later_receipt() {
 /// `cut_off_builder_overtakes.md`. While it is cut off, its mandate keeps it from posting.
 #[test]
 fn a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt() {
-    let (mut backup, chain) = World::settled();
-    let lost = RollupState { batches: 2, height: 5, ..backup.status().head.rollup.clone() };
-    backup.restart();
-    backup.hear(&[1, 2]);
-    backup.reach(8, |_| ());
-    backup.send(0, 0, &chain);
-    backup.commit();
-    assert_eq!(backup.placed(), 1);
+    // A quick restore gives the later receipt the height of the lost batch.
+    for height in [8, 5] {
+        let (mut backup, chain) = World::settled();
+        let lost = RollupState { batches: 2, height: 5, ..backup.status().head.rollup.clone() };
+        backup.restart();
+        backup.hear(&[1, 2]);
+        backup.reach(height, |_| ());
+        backup.send(0, 0, &chain);
+        backup.commit();
+        assert_eq!(backup.placed(), 1);
 
-    backup.surroundings.holdings.as_mut().unwrap().push(holding(3, &lost));
-    backup.wait(Duration::from_mins(3));
-    backup.commit();
-    let summary = backup.core.summary(backup.now);
-    assert_eq!((summary.doubt, summary.sealed_batches), (Some(Unavailable::BehindLedger), 2));
-    assert_eq!(*summary.cleared_builders, [1, 2]);
+        let lost = RollupState { nullifiers: lost.nullifiers + 1, ..lost };
+        backup.surroundings.holdings.as_mut().unwrap().push(holding(3, &lost));
+        for time in [Duration::from_mins(3), TICK] {
+            backup.wait(time);
+            backup.commit();
+        }
+        let summary = backup.core.summary(backup.now);
+        assert_eq!((summary.doubt, summary.sealed_batches), (Some(Unavailable::Fencing), 2));
+        assert_eq!(*summary.cleared_builders, [1, 2]);
+
+        // The proof counts even once the builder has dropped its batch.
+        backup.hear(&[1, 2]);
+        assert!(backup.core.admission.has_noticed_loss());
+        assert!(backup.core.ordering().state().lineage.fence > lost.height);
+    }
+}
+
+#[test]
+fn a_builder_that_may_only_be_ahead_of_a_slow_leader_proves_no_loss() {
+    let (mut world, chain) = World::settled();
+    world.send(0, 0, &chain);
+    world.commit();
+    let ahead = RollupState { batches: 2, height: 5, ..world.status().head.rollup.clone() };
+    world.surroundings.holdings.as_mut().unwrap().push(holding(3, &ahead));
+    world.wait(TICK);
+    assert!(!world.core.admission.has_noticed_loss() && world.log.is_empty());
 }
 
 /// `known-19-dishonest-sequencer.md`

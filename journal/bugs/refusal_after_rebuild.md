@@ -39,3 +39,6 @@ The second trades a rare wrong answer for a certain outage. The first is right, 
 
 A third design would put the signer's ledger height inside each sealed leg, and treat an action whose legs are all older than the fence as a resend. It needs no change to the circuit, and only the owner or a gateway could alter that height.
 It changes the sealed format and every client, protects no client that leaves it out, and refuses new actions of a signer whose view of the ledger is stale. It was not built either.
+
+A fourth would refuse an action on earlier notes if it expires within a time `W` of the fence, or more than `W` from now. An action that was signed for longer than `W` only has to wait until its last `W`, and is then taken.
+To close that, the sequencers would have to leave such actions without any final refusal, and every client that signs for less than `W` would still be shut out after each fence.

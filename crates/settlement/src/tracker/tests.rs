@@ -366,3 +366,16 @@ fn another_posters_group_is_left_alone_until_the_ledger_has_its_batches() {
     tracker.observe(now, LedgerView { height: 1, included: 1, ..tracker.ledger() });
     assert_eq!(tracker.check_in(now, &report, true).abandon, [group]);
 }
+
+/// See journal/bugs/slow_link_to_ledger.md.
+#[test]
+#[should_panic(expected = "the probes hide a slow link")]
+fn a_link_that_lets_only_short_bursts_through_quickly_counts_as_slow() {
+    let now = Instant::now();
+    let uplink = &mut idle_tracker(now, 128 << 20).uplink;
+    for _ in 0..10 {
+        uplink.record(now, 64 << 10, Duration::from_millis(5));
+        uplink.record(now, 1 << 20, Duration::from_secs(8));
+    }
+    assert!(uplink.time_for(1 << 20) > Duration::from_secs(4), "the probes hide a slow link");
+}

@@ -48,8 +48,9 @@ fn a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt() {
 
         let lost = RollupState { nullifiers: lost.nullifiers + 1, ..lost };
         backup.surroundings.holdings.as_mut().unwrap().push(holding(3, &lost));
-        for time in [Duration::from_mins(3), TICK] {
-            backup.wait(time);
+        for _ in 0..180 {
+            backup.surroundings.ledger.as_mut().unwrap().asked_at = backup.now;
+            backup.wait(Duration::from_secs(1));
             backup.commit();
         }
         let summary = backup.core.summary(backup.now);

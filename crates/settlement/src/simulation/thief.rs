@@ -22,7 +22,8 @@ impl World {
             claims: Claims {
                 name: "thief".into(),
                 slots: SLOTS_MAX,
-                proof_cost: Duration::MAX,
+                // This is the most that it can claim and still have all of its slots count.
+                proof_cost: Duration::from_secs(60),
                 ..Claims::default()
             },
             room: if dawdles { SLOTS_MAX } else { usize::from(jobs.is_empty()) },

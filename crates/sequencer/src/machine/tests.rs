@@ -78,7 +78,10 @@ impl Replica {
     async fn stored(&mut self) -> Vec<SealedBatch> {
         self.save(tempfile::tempdir().unwrap().path()).await;
         let files = &self.machine.files;
-        let read = |number| SealedBatch::decode(&files.read(number, batch_files::Slot::Main).unwrap().unwrap()).unwrap();
+        let read = |number| {
+            SealedBatch::decode(&files.read(number, batch_files::Slot::Main).unwrap().unwrap())
+                .unwrap()
+        };
         files.stored().map(read).collect()
     }
 

@@ -13,7 +13,7 @@ A release reads all earlier formats anyway. So it only has to be told when it ma
 | **The ledger's state, by an admin's order** | Every role already reaches the ledger, and no block depends on it |
 
 Each node tells the ledger's leader which level it knows, in the call that fetches the cluster's. The command asks the listed nodes as well, since one that is down tells nobody. A new leader has heard
-from no node for two seconds, so its check is only a second guard. The third is that a node stops at a level that it does not know.
+from no node, so it [listens for six seconds first](bugs/upgrade_passes_old_node.md). The last guard is that a node stops at a level that it does not know.
 
 The release and the level are served on the HTTP port, because that is the only port that every role has.
 

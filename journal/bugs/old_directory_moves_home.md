@@ -10,6 +10,9 @@ A model found it by reading, and a script then showed it on real processes.
 
 **Cost.** `cluster publish` needs a leading sequencer before it sends the list of nodes.
 
-**What remains.** `add`, `remove` and `replace` must work while the sequencers are down. They then warn, and take their copy for the latest.
+**While no sequencer answers.** `add`, `remove` and `replace` must work then too, and at first they warned and took their copy for the latest. Revisions are dates in milliseconds, and such a change now only adds one to its copy's revision.
+It therefore passes the log's if the copy was the latest, and otherwise `cluster publish` refuses it.
 
-**Test.** `tests/repro/old_directory_moves_home.py`.
+**What remains.** If two copies both make such changes from one revision, the one that made more of them wins. Dating a revision as it is published would close that, but an old copy would then beat the latest one after a rebuild.
+
+**Tests.** `tests/repro/old_directory_moves_home.py`, `tests/repro/unheard_old_directory_wins.py`, and `a_change_that_no_sequencer_has_seen_passes_only_the_revision_that_it_was_made_from`.

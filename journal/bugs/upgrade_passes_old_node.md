@@ -8,6 +8,7 @@ A model found it on real processes, in 0.6.0-dev. It breaks K3, and `docs/govern
 
 **Fix.** The command first asks every listed node for its release, and refuses if one that answers lacks the level. That costs nothing.
 
-**What remains.** An old node that is not listed, or whose HTTP port does not answer the command, is known only to the leader. A new leader can still miss it.
+An old node that is not listed, or whose HTTP port does not answer the command, is known only to the leader. So a leader now raises the level only once it has led, and been reached by calls, for 6 s without a break.
+That delays the command by up to 6 s after an election or a pause. A node that cannot reach the ledger at all counts as down, and stops when it returns.
 
-**Test.** `tests/repro/upgrade_passes_old_node.py`.
+**Tests.** `tests/repro/upgrade_passes_old_node.py`, and `a_leader_that_is_new_or_was_paused_listens_before_it_vouches_for_the_nodes`.

@@ -73,6 +73,14 @@ impl Writer {
                     self.store.place.delete(&piece.name()).await?;
                     flaws.push(flaw);
                 }
+                // The fault may pass, so the piece stays until a whole backup does without it.
+                Err(
+                    flaw @ (Error::Io(_)
+                    | Error::Bucket(object_store::Error::PermissionDenied { .. })),
+                ) => {
+                    self.held.remove(&piece.name());
+                    flaws.push(flaw);
+                }
                 read => drop(read?),
             }
         }
@@ -235,5 +243,26 @@ impl Writer {
             }
         }
         kept
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_protocol::SigningKey;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_kept_backup_whose_manifest_is_damaged_keeps_all_that_it_may_name() {
+        let dir = tempfile::tempdir().unwrap();
+        let older = ["manifest-2", "piece-1-aa", "piece-2-bb"];
+        for name in older.into_iter().chain(["kept-2", "piece-3-cc"]) {
+            std::fs::write(dir.path().join(name), "damaged").unwrap();
+        }
+        let place = Place::Folder(dir.path().into());
+        let keys = Keys { data: DataKey::new([1; 32]), admin: SigningKey::from_bytes(&[2; 32]) };
+        let held = place.list().await.unwrap();
+        let writer = Writer { store: Store { place, keys }, latest: None, number: 3, held };
+        assert_eq!(Vec::from_iter(writer.kept().await), older);
     }
 }

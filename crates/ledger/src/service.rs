@@ -421,7 +421,8 @@ impl ledger_server::Ledger for Service {
             let tell = |mut stub: Stub| async move { stub.exchange_format_levels(told).await };
             return self.peers.forward(leader, tell).await;
         }
-        self.releases.hear(told.newest_level, Instant::now());
+        let epoch = self.replica.leadership().borrow().leading;
+        self.releases.hear(told.newest_level, epoch, Instant::now());
         let view = self.reads.current_view().await?;
         let logged = view.format_level;
         // An imported export can have the sixth rules, and has no level.
@@ -446,6 +447,8 @@ impl ledger_server::Ledger for Service {
                 .await;
         }
         if let AdminOrder::RaiseFormatLevel(level) = order.order {
+            let epoch = self.replica.leadership().borrow().leading;
+            self.releases.ensure_has_listened(epoch, Instant::now())?;
             self.releases.ensure_all_know(level, Instant::now())?;
         }
         let Output::Admin(result) = self.propose(Command::Admin(order)).await? else {

@@ -134,7 +134,7 @@ pub fn create(
     let proof_cost = options.proof_cost.unwrap_or(PROOF_COST);
     let scrapers = options.scrapers.clone();
     let manifest = Manifest { local, proof_cost, scrapers, ..Manifest::default() };
-    let mut cluster = ClusterDir { path: std::path::absolute(path)?, manifest };
+    let mut cluster = ClusterDir::new(path, manifest)?;
 
     let genesis = new_genesis(&cluster, options, block_time_ms, tokens)?;
     veil_disk::durable::write(&path.join(GENESIS), &genesis.encode())?;

@@ -101,9 +101,15 @@ pub(super) struct Growth {
 pub struct ClusterDir {
     pub(super) path: PathBuf,
     pub(super) manifest: Manifest,
+    /// Whether the sequencers were asked for later exchanges and homes than these, and did not answer.
+    pub(super) may_be_outdated: bool,
 }
 
 impl ClusterDir {
+    pub(super) fn new(path: &Path, manifest: Manifest) -> anyhow::Result<Self> {
+        Ok(Self { path: std::path::absolute(path)?, manifest, may_be_outdated: false })
+    }
+
     pub fn exists(path: &Path) -> bool {
         path.join(MANIFEST).exists()
     }
@@ -114,8 +120,7 @@ impl ClusterDir {
             "no cluster in {0}; create one with `veil cluster up --dir {0}`",
             path.display()
         );
-        let manifest = settings::read(&path.join(MANIFEST))?;
-        Ok(Self { path: std::path::absolute(path)?, manifest })
+        Self::new(path, settings::read(&path.join(MANIFEST))?)
     }
 
     pub(super) fn save(&self) -> anyhow::Result<()> {

@@ -41,7 +41,7 @@ impl ClusterDir {
     /// Takes the log's directory, if that is later. With no file of its own, it takes any exchanges.
     pub fn adopt_directory(&self, logged: Directory) -> anyhow::Result<()> {
         let (own, path) = (self.directory()?, self.path.join(DIRECTORY_FILE));
-        if logged.revision <= own.revision {
+        if logged.revision < own.revision || logged == own {
             return Ok(());
         }
         ensure!(
@@ -94,9 +94,13 @@ impl ClusterDir {
 
     fn save_directory(&self, mut directory: Directory) -> anyhow::Result<()> {
         if directory != self.directory()? || directory.revision == 0 {
-            // A count alone would fall behind the log's if this folder came back from a backup.
-            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-            directory.revision = now.max(directory.revision + 1);
+            // A count passes the revision that this copy has, and not the date of one that it has missed.
+            directory.revision += 1;
+            if !self.may_be_outdated {
+                // A count alone would fall behind the log's if this folder came back from a backup.
+                let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
+                directory.revision = directory.revision.max(now);
+            }
             durable::write(&self.path.join(DIRECTORY_FILE), &directory.encode())?;
         }
         self.copy_to_folders(Role::Sequencer, DIRECTORY_FILE, &directory.encode())

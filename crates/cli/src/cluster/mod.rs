@@ -317,7 +317,7 @@ impl Command {
                     .any(|it| it.role == Role::Exchange)
                 {
                     cluster.ensure_upgraded()?;
-                    OrderTable::of(&cluster)?.catch_up_directory().await?;
+                    cluster.catch_up_directory().await?;
                 }
                 let added = add(&mut cluster, &hosts)?;
                 cluster.send_listing(&added).await?;

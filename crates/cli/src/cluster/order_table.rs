@@ -110,7 +110,13 @@ impl<'a> OrderTable<'a> {
         let (mut set_at, mut logged) = self.rules().await?;
         let tokens = match tokens {
             Some(tokens) => tokens,
-            None => self.tokens(&saved, &logged).await?,
+            None => match self.tokens(&saved, &logged).await {
+                // The ledger is needed only to find the tokens of rules that the log lacks.
+                Err(_) if saved.as_set().iter().all(|rules| logged.contains(rules)) => {
+                    return Ok(());
+                }
+                tokens => tokens?,
+            },
         };
         let lacking = saved.lacking(&logged, set_at, &tokens);
         if !lacking.is_empty() {
@@ -172,21 +178,6 @@ impl<'a> OrderTable<'a> {
         Ok(Tokens::new([&first.all[..], &status.charter.listed].concat()))
     }
 
-    /// For a command that will change the exchanges. Its change gets the latest revision, and
-    /// so would undo whatever this copy of the cluster's directory lacks.
-    pub async fn catch_up_directory(&self) -> anyhow::Result<()> {
-        if self.is_stopped() {
-            return Ok(());
-        }
-        let Ok(Ok(listing)) = tokio::time::timeout(LEADER_PATIENCE, self.listing()).await else {
-            notice!(
-                "warning: no sequencer answers, so this copy of the cluster's directory is taken for the latest"
-            );
-            return Ok(());
-        };
-        self.cluster.adopt_directory(listing.directory)
-    }
-
     /// Orders go where the log says, so it must have just the exchanges that the status has looked at.
     pub(super) async fn ensure_homes(&self) -> anyhow::Result<()> {
         let (listed, logged) = (self.cluster.listed_exchanges()?, self.listing().await?.directory);
@@ -210,12 +201,32 @@ impl<'a> OrderTable<'a> {
         if self.is_stopped() {
             return;
         }
-        if let Err(error) = self.publish_directory().await {
+        let announced = async {
+            self.cluster.adopt_directory(self.listing().await?.directory)?;
+            self.publish_directory().await
+        };
+        if let Err(error) = announced.await {
             notice!(
                 "warning: the sequencers do not know of this change to the exchanges yet; run `veil \
                  cluster publish` once they lead. The cause: {error:#}"
             );
         }
+    }
+}
+
+impl ClusterDir {
+    /// For a command that will change the exchanges. Its change must not undo whatever this copy of
+    /// the cluster's directory lacks.
+    pub(super) async fn catch_up_directory(&mut self) -> anyhow::Result<()> {
+        let table = OrderTable::of(self)?;
+        if table.is_stopped() {
+            return Ok(());
+        }
+        match tokio::time::timeout(LEADER_PATIENCE, table.listing()).await {
+            Ok(Ok(listing)) => self.adopt_directory(listing.directory)?,
+            _ => self.may_be_outdated = true,
+        }
+        Ok(())
     }
 }
 

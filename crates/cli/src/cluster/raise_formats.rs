@@ -12,8 +12,8 @@ use veil_rpc::{Role, keyfile};
 use super::dir::ClusterDir;
 use super::up::POLL;
 
-/// The ledger remembers for a few seconds the last node that ran the earlier release.
-const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+/// The ledger's leader must have listened for a few seconds, and heard no node of an earlier release.
+const LEDGER_PATIENCE: Duration = Duration::from_secs(30);
 const NODE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Raises the cluster to this build's newest format level. Returns whether it was lower.
@@ -55,7 +55,7 @@ pub async fn reach_format_level(cluster: &ClusterDir, level: u32) -> anyhow::Res
     if ledger.exchange_format_levels(NEWEST_LEVEL).await? >= level {
         return Ok(());
     }
-    // The ledger's leader checks this too, but one that has just been elected has heard from nobody.
+    // The ledger's leader checks this too, but it cannot name the node.
     let releases =
         join_all(cluster.nodes().iter().map(|node| veil_monitor::release_at(&node.monitor)));
     for (node, found) in cluster.nodes().iter().zip(releases.await) {

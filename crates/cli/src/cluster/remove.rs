@@ -29,7 +29,7 @@ pub(super) async fn remove(
     let is_leaving = |node: &Node| names.contains(&&node.name);
     nodes.iter().try_for_each(|node| check_spare(cluster, node, is_leaving))?;
     if has_exchange {
-        OrderTable::of(cluster)?.catch_up_directory().await?;
+        cluster.catch_up_directory().await?;
     }
 
     let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;

@@ -61,7 +61,7 @@ pub async fn replace(
     let new = Node { url: Some(url.clone()), monitor, ..old.clone() };
 
     if old.role == Role::Exchange {
-        OrderTable::of(cluster)?.catch_up_directory().await?;
+        cluster.catch_up_directory().await?;
     }
     if cluster.manifest.local {
         restart::ensure_spare(cluster, &old).await?;

@@ -42,6 +42,19 @@ fn an_unlisted_folder_is_written_again_unless_it_holds_data() {
 }
 
 #[test]
+fn a_change_that_no_sequencer_has_seen_passes_only_the_revision_that_it_was_made_from() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = new_cluster(dir.path());
+    let own = cluster.directory().unwrap();
+    cluster.may_be_outdated = true;
+    add(&mut cluster, &hosts_file(dir.path(), "exchange 127.0.0.4")).unwrap();
+    assert_eq!(cluster.directory().unwrap().revision, own.revision + 1);
+    let rival = veil_market::Directory { revision: own.revision + 1, ..own.clone() };
+    cluster.adopt_directory(own).unwrap();
+    assert!(cluster.adopt_directory(rival).is_err_and(|it| it.to_string().contains("latest copy")));
+}
+
+#[test]
 fn after_an_unfinished_rotation_urls_keep_their_authority_and_no_certificate_is_overlooked() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = new_cluster(dir.path());

@@ -143,6 +143,12 @@ fn a_later_backup_keeps_what_is_sound_and_mends_what_is_not() {
     }
     cluster.json(&format!("{BACKUP} --check"));
     assert_fails(&cluster, RESTORE, &["is whole"]);
+    // A link to a folder gives an I/O error when it is read.
+    let unreadable = pieces().remove(0);
+    fs::remove_file(&unreadable).unwrap();
+    std::os::unix::fs::symlink(".", &unreadable).unwrap();
+    cluster.json(&format!("{BACKUP} --check"));
+    assert_fails(&cluster, RESTORE, &["is whole"]);
     let manifest =
         entries(&cluster.path("backup")).into_iter().find(|path| !pieces().contains(path));
     let (manifest, held) = (manifest.unwrap(), pieces());

@@ -165,7 +165,7 @@ fn directory(dir: &Path, files: &Files) -> anyhow::Result<ClusterDir> {
     let saved = files.get(MANIFEST).context("the backup has no list of nodes")?;
     if !ClusterDir::exists(dir) {
         let manifest = settings::from_text(&crate::pasted::read_text(&saved[..])?)?;
-        return Ok(ClusterDir { path: std::path::absolute(dir)?, manifest });
+        return ClusterDir::new(dir, manifest);
     }
     ClusterDir::open(dir)
 }

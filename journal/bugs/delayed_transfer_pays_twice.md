@@ -10,4 +10,4 @@ A model found it by reading, and another showed it on real processes.
 
 **Cost.** An entry takes about 400 bytes more, and each renewal of a payment takes another entry.
 
-**Test.** `tests/repro/delayed_transfer_pays_twice.py` and `generated_repeats.py`.
+**Test.** `tests/repro/delayed_transfer_pays_twice.py` and the scripts whose names start with `generated_repeats`.

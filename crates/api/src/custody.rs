@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tonic::Status;
+use tonic::{Code, Status};
 use veil_chain::encode;
 use veil_protocol::{Approval, ChainId, Charter, SigningKey};
 use veil_rpc::{Channel, Directory, Failover, Identity, NodeUrl};
@@ -43,6 +43,11 @@ impl Delivery {
     }
 }
 
+/// What stands for a secret key in a backup.
+pub fn hash_of_key(key: &[u8; 32]) -> Vec<u8> {
+    veil_protocol::hash_of("veil/backup/key", key).into()
+}
+
 /// A client for one node.
 pub struct CustodyClient(Failover<proto::custody_client::CustodyClient<Channel>>);
 
@@ -66,5 +71,16 @@ impl CustodyClient {
         let reply =
             self.0.call(Duration::ZERO, |mut stub| async move { stub.get_revision(request).await });
         Ok(reply.await?.get_ref().revision)
+    }
+
+    /// The [hashes](hash_of_key) of the node's data keys. A node of 0.5.0 names none.
+    pub async fn data_keys(&self) -> Result<Vec<Vec<u8>>, Status> {
+        let list = |mut stub: proto::custody_client::CustodyClient<Channel>| async move {
+            match stub.list_data_keys(proto::DataKeysRequest {}).await {
+                Err(status) if status.code() == Code::Unimplemented => Ok(Vec::new()),
+                reply => Ok(reply?.get_ref().hashes.iter().map(|hash| hash.to_vec()).collect()),
+            }
+        };
+        self.0.call(Duration::ZERO, list).await
     }
 }

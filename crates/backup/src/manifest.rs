@@ -11,6 +11,10 @@ use veil_replication::Image;
 pub(crate) const PIECE_BYTES: u64 = 16 << 20;
 /// The last pieces are written anew as one if that is so many times larger than each of them.
 const MERGE_FACTOR: u64 = 8;
+/// How much of a piece's hash is in its name.
+const NAME_HASH_BYTES: usize = 16;
+/// It follows an object's name in that of the file which is still being written.
+pub(crate) const DRAFT: &str = "-draft-";
 
 /// Small files by their paths.
 pub type Files = BTreeMap<String, Vec<u8>>;
@@ -85,7 +89,7 @@ impl Manifest {
 
 impl Piece {
     pub fn name(&self) -> String {
-        format!("piece-{}-{}", self.backup, hex::encode(&self.hash[..16]))
+        format!("piece-{}-{}", self.backup, hex::encode(&self.hash[..NAME_HASH_BYTES]))
     }
 
     pub fn stored_bytes(&self) -> u64 {
@@ -95,8 +99,12 @@ impl Piece {
 
 /// The number of the backup that wrote an object. `None` if it belongs to no backup.
 pub(crate) fn writer_of(name: &str) -> Option<u64> {
-    let rest = name.strip_prefix("manifest-").or(name.strip_prefix("piece-"))?;
-    rest.split('-').next()?.parse().ok()
+    let is_hash = |text: &str| hex::decode(text).is_ok_and(|bytes| bytes.len() == NAME_HASH_BYTES);
+    match Vec::from_iter(name.split(DRAFT).next()?.split('-'))[..] {
+        ["manifest", number] => number.parse().ok(),
+        ["piece", number, hash] if is_hash(hash) => number.parse().ok(),
+        _ => None,
+    }
 }
 
 /// How many of these pieces to keep. Following adds a small one every few seconds, and without merging
@@ -118,6 +126,17 @@ pub(crate) fn unmerged(pieces: &[Piece]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_only_starts_like_an_object_belongs_to_no_backup() {
+        let piece = Piece { backup: 7, hash: [1; 32], bytes: 0, end: 0 }.name();
+        for name in [Manifest::name_for(7), piece] {
+            assert_eq!(writer_of(&name), Some(7));
+            assert_eq!(writer_of(&format!("{name}{DRAFT}x1Yz")), Some(7));
+            assert_eq!(writer_of(&format!("{name}-copy")), None);
+        }
+        assert_eq!(writer_of("piece-7-notes"), None);
+    }
 
     #[test]
     fn a_day_of_following_leaves_few_pieces_and_writes_each_byte_a_few_times() {

@@ -12,6 +12,7 @@ use tokio::task::spawn_blocking;
 use veil_disk::durable::{self, at};
 
 use crate::Error;
+use crate::manifest::DRAFT;
 
 /// How long a server may be silent. For a put, the client counts the time of sending too.
 const SILENCE_MAX: &str = "30s";
@@ -150,7 +151,7 @@ fn list_files(dir: &Path) -> io::Result<BTreeMap<String, u64>> {
 fn write_file(dir: &Path, name: &str, bytes: &[u8], mode: PutMode) -> io::Result<()> {
     durable::create_dir(dir)?;
     let path = dir.join(name);
-    let mut draft = tempfile::NamedTempFile::with_prefix_in(format!("{name}-draft-"), dir)?;
+    let mut draft = tempfile::NamedTempFile::with_prefix_in(format!("{name}{DRAFT}"), dir)?;
     draft.write_all(bytes).and_then(|()| draft.as_file().sync_all()).map_err(at(&path))?;
     let kept = match mode {
         PutMode::Create => draft.persist_noclobber(&path),

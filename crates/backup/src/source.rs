@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use futures::future::join_all;
+use veil_api::custody::CustodyClient;
 use veil_api::ledger::LedgerClient;
 use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
@@ -28,12 +29,14 @@ pub struct Source {
 /// The first gave the latest image.
 struct Members {
     sources: Vec<ImageSource>,
+    custodies: Vec<CustodyClient>,
     addresses: Vec<String>,
 }
 
 impl Members {
     fn turn_to_next(&mut self) {
         self.sources.rotate_left(1);
+        self.custodies.rotate_left(1);
         self.addresses.rotate_left(1);
     }
 }
@@ -43,6 +46,8 @@ pub struct Capture {
     /// As of the final block.
     pub charter: Arc<Charter>,
     pub format_level: u32,
+    /// The hashes of the keys under which the sequencers' data may be encrypted.
+    pub data_keys: Vec<Vec<u8>>,
     /// What [`ORDERS_ERA`](crate::ORDERS_ERA) holds, if the sequencers know it.
     pub(crate) orders_era: Option<Vec<u8>>,
     pub(crate) moment: Moment,
@@ -106,6 +111,9 @@ impl Source {
             }
             // A backup is no node, so it must not hold the level down.
             let format_level = self.ledger.exchange_format_levels(u32::MAX).await?;
+            // The member has applied all of its image, so it holds every key of that.
+            let data_keys =
+                self.groups[Group::Sequencers as usize].custodies[0].data_keys().await?;
             let moment = Moment {
                 unix_seconds,
                 final_height: last.height,
@@ -113,7 +121,7 @@ impl Source {
                 final_batches: last.rollup.batches,
             };
             let (charter, groups) = (status.charter, [ledger, sequencers]);
-            return Ok(Capture { charter, format_level, orders_era, moment, groups });
+            return Ok(Capture { charter, format_level, data_keys, orders_era, moment, groups });
         }
         Err(Error::TooSlow)
     }
@@ -164,5 +172,7 @@ async fn followers_first(urls: &[NodeUrl], admin: &Identity) -> Result<Members, 
     ranked.sort_by_key(|(rank, _)| *rank);
     let sources = ranked.iter().map(|(_, url)| ImageSource::new(url, admin));
     let addresses = ranked.iter().map(|(_, url)| url.address().into()).collect();
-    Ok(Members { sources: sources.collect::<Result<_, _>>()?, addresses })
+    let custodies = ranked.iter().map(|(_, url)| CustodyClient::new(url, admin));
+    let custodies = custodies.collect::<Result<_, _>>()?;
+    Ok(Members { sources: sources.collect::<Result<_, _>>()?, custodies, addresses })
 }

@@ -255,8 +255,9 @@ mod tests {
     #[tokio::test]
     async fn a_kept_backup_whose_manifest_is_damaged_keeps_all_that_it_may_name() {
         let dir = tempfile::tempdir().unwrap();
-        let older = ["manifest-2", "piece-1-aa", "piece-2-bb"];
-        for name in older.into_iter().chain(["kept-2", "piece-3-cc"]) {
+        let piece = |backup| Piece { backup, hash: [0; 32], bytes: 0, end: 0 }.name();
+        let older = [Manifest::name_for(2), piece(1), piece(2)];
+        for name in older.iter().chain(&[format!("{KEPT}2"), piece(3)]) {
             std::fs::write(dir.path().join(name), "damaged").unwrap();
         }
         let place = Place::Folder(dir.path().into());

@@ -4,6 +4,7 @@ use tokio::sync::watch;
 use veil_monitor::{Monitor, Samples};
 use veil_replication::Leadership;
 
+use crate::index::Index;
 use crate::machine::{Shared, View};
 use crate::room::Room;
 
@@ -18,6 +19,9 @@ pub fn report_to(
         // A replica that replays its log would show past events, such as a burn, as new ones.
         if let Some(view) = shared.view().filter(|_| leadership.borrow().ready) {
             report(&view, samples);
+            let indexed = shared.indexes.borrow().as_ref().map_or(0, Index::batches);
+            let unindexed = view.archive.batches().saturating_sub(indexed);
+            samples.gauge("ledger_unindexed_batches", "Final, and not in its index", unindexed);
         }
     });
 }

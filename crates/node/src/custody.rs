@@ -15,8 +15,10 @@ use tokio_util::task::AbortOnDropHandle;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
 use veil_api::custody::proto::custody_server::{self, CustodyServer};
-use veil_api::custody::proto::{DeliverRequest, Delivered, RevisionReply, RevisionRequest};
-use veil_api::custody::{Delivery, KeyKind};
+use veil_api::custody::proto::{
+    DataKeysReply, DataKeysRequest, DeliverRequest, Delivered, RevisionReply, RevisionRequest,
+};
+use veil_api::custody::{Delivery, KeyKind, hash_of_key};
 use veil_api::ledger::LedgerClient;
 use veil_disk::DataKey;
 use veil_protocol::UnsealingKey;
@@ -152,6 +154,21 @@ impl custody_server::Custody for Service {
         require_role(&request, &[Role::Admin])?;
         let revision = self.custody.identity.trust().map_err(unusable)?.revision;
         Ok(Response::new(RevisionReply { revision }))
+    }
+
+    async fn list_data_keys(
+        &self,
+        request: Request<DataKeysRequest>,
+    ) -> Result<Response<DataKeysReply>, Status> {
+        require_role(&request, &[Role::Admin])?;
+        let custody = self.custody.clone();
+        // A delivery holds the lock while it writes to the disk.
+        let held = veil_host::blocking(move || {
+            custody.files.get(&KeyKind::Data).map_or(Vec::new(), |file| file.held.lock().clone())
+        });
+        let held = held.await.map_err(|crash| Status::internal(crash.to_string()))?;
+        let hashes = held.iter().map(|key| hash_of_key(key).into()).collect();
+        Ok(Response::new(DataKeysReply { hashes }))
     }
 }
 

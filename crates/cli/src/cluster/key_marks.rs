@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
-use veil_api::custody::KeyKind;
+use veil_api::custody::{KeyKind, hash_of_key};
 use veil_backup::{Capture, Files};
 use veil_chain::Decree;
 use veil_disk::durable::at;
 use veil_protocol::{SigningKey, UnsealingKey};
 use veil_rpc::Authority;
-use veil_rpc::keyfile::{self, Secret};
+use veil_rpc::keyfile;
 use veil_rpc::release::SECOND_LEVEL;
 
 use super::dir::ClusterDir;
@@ -32,12 +32,18 @@ pub(super) fn of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<File
             Some(public) if !holds(&path, &public)? => marks.push((path, public)),
             // Its decree may be in the backup and not final yet. A file never loses an earlier key.
             _ if exists(&path)? => {
-                let newest = hash_of(&keyfile::read_newest(&path)?);
+                let newest = hash_of_key(&*keyfile::read_newest(&path)?);
                 marks.push((path, newest));
             }
             _ => {}
         }
     }
+    // No charter names the data key. So the sequencers say which they hold.
+    let path = cluster.key_path(KeyKind::Data);
+    let own = Vec::from_iter(keyfile::read_all(&path)?.iter().map(|key| hash_of_key(key)));
+    let newest = hash_of_key(&*keyfile::read_newest(&path)?);
+    let lacking = capture.data_keys.iter().find(|hash| !own.contains(hash));
+    marks.push((path, lacking.cloned().unwrap_or(newest)));
     // Release 0.5.0 would restore only with these files at hand.
     if let Some(governor) = charter.governor.filter(|_| capture.format_level >= SECOND_LEVEL) {
         for (path, public) in cluster.governor_key_paths().into_iter().zip(governor.0) {
@@ -102,7 +108,7 @@ fn holds(path: &Path, mark: &[u8]) -> anyhow::Result<bool> {
     }
     for key in keyfile::read_all(path)? {
         let marks = [
-            hash_of(&key),
+            hash_of_key(&key),
             borsh::to_vec(&SigningKey::from_bytes(&key).public())?,
             borsh::to_vec(&UnsealingKey::from_bytes(&key).public())?,
             Authority::from_seed(&key)?.lineage().concat(),
@@ -116,8 +122,4 @@ fn holds(path: &Path, mark: &[u8]) -> anyhow::Result<bool> {
 
 fn exists(path: &Path) -> std::io::Result<bool> {
     path.try_exists().map_err(at(path))
-}
-
-fn hash_of(key: &Secret) -> Vec<u8> {
-    veil_protocol::hash_of("veil/backup/key", &**key).into()
 }

@@ -32,6 +32,7 @@ mod trust_disk;
 mod up;
 mod upgrade;
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use anyhow::ensure;
@@ -341,7 +342,9 @@ fn add(cluster: &mut ClusterDir, hosts: &Path) -> anyhow::Result<Vec<Node>> {
     let line =
         |node: create::Placement| format!("{} {}", node.role, node.address.unwrap_or(node.monitor));
     let lines = Vec::from_iter(hosts::read(hosts, Default::default())?.into_iter().map(line));
-    if let Some(last) = cluster.manifest.last_growth.as_ref().filter(|last| last.lines == lines) {
+    let is_same =
+        |last: &&dir::Growth| BTreeSet::from_iter(&last.lines) == BTreeSet::from_iter(&lines);
+    if let Some(last) = cluster.manifest.last_growth.as_ref().filter(is_same) {
         let made = cluster.nodes().iter().filter(|node| last.monitors.contains(&node.monitor));
         if made.clone().count() == lines.len() {
             notice!("These nodes were added before. For more on the same hosts, name their ports.");

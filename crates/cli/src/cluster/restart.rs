@@ -14,6 +14,8 @@ use super::up::{POLL, START_PATIENCE};
 
 /// How long a replica's peers get to become ready. It covers an election.
 const PEER_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a ledger replica's index may stand still before the restart goes on without it.
+const INDEX_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Restarts the named nodes, or all that are running, with the program `veil`.
 pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> anyhow::Result<()> {
@@ -31,6 +33,9 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
         cluster.stop(node).await?;
         cluster.start(veil, node, true).await?;
         wait_until_ready(cluster, node, START_PATIENCE).await.context("the restart stops here")?;
+        if node.role == Role::Ledger {
+            await_index(&node.monitor).await;
+        }
         // The restart of one of fewer than three sequencers is a break, at which no backup can have come back.
         let was_break = node.role == Role::Sequencer && cluster.members(node).count() < 3;
         if was_break && status.verdict.suspended_orders == Some(0) {
@@ -38,6 +43,25 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
         }
     }
     Ok(())
+}
+
+/// A ledger replica is ready before it has made its index. Were none to have one, wallets would read every batch.
+async fn await_index(monitor: &str) {
+    let lacking = async || {
+        let metrics = veil_monitor::fetch(monitor, "/metrics", None).await.ok()?.text;
+        let mut lines = metrics.lines();
+        lines.find_map(|line| line.strip_prefix("veil_ledger_unindexed_batches ")?.parse().ok())
+    };
+    let (mut least, mut progressed) = (u64::MAX, Instant::now());
+    while let Some(batches @ 1..) = lacking().await {
+        if batches < least {
+            (least, progressed) = (batches, Instant::now());
+        } else if progressed.elapsed() > INDEX_PATIENCE {
+            notice!("warning: its index still lacks {batches} batches, and is not catching up");
+            return;
+        }
+        tokio::time::sleep(POLL).await;
+    }
 }
 
 /// A restarted replica may need all the others to rejoin, so none may be missing.
@@ -72,5 +96,33 @@ pub(super) async fn wait_until_ready(
             bail!("{} is not ready: {}", node.name, reason.trim());
         }
         tokio::time::sleep(POLL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+    use tokio_util::sync::CancellationToken;
+    use veil_monitor::{Config, Monitor};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_restart_waits_until_the_index_has_every_batch() {
+        let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
+        let (stop, scrapes) = (CancellationToken::new(), Arc::new(AtomicU64::new(0)));
+        let (monitor, counted) =
+            (Monitor::start(Some(Config::new(address)), &stop), scrapes.clone());
+        monitor.sample(move |samples| {
+            let lacking = 3_u64.saturating_sub(counted.fetch_add(1, Relaxed));
+            samples.gauge("ledger_unindexed_batches", "", lacking);
+        });
+        while veil_monitor::fetch(&address.to_string(), "/ready", None).await.is_err() {
+            tokio::time::sleep(POLL).await;
+        }
+        await_index(&address.to_string()).await;
+        assert_eq!(scrapes.load(Relaxed), 4);
     }
 }

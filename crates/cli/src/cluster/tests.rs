@@ -42,6 +42,16 @@ fn an_unlisted_folder_is_written_again_unless_it_holds_data() {
 }
 
 #[test]
+fn a_repeated_add_makes_no_more_replicas_if_its_lines_were_sorted() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = new_cluster(dir.path());
+    for hosts in ["ledger 127.0.0.5\nledger 127.0.0.4", "ledger 127.0.0.4\nledger 127.0.0.5"] {
+        add(&mut cluster, &hosts_file(dir.path(), hosts)).unwrap();
+        assert_eq!(cluster.with_role(Role::Ledger).count(), 3);
+    }
+}
+
+#[test]
 fn a_change_that_no_sequencer_has_seen_passes_only_the_revision_that_it_was_made_from() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = new_cluster(dir.path());

@@ -1,0 +1,5 @@
+"""Plays the cases of `repeats.py` with a `transfer` that draws on two accounts."""
+
+from repeats import *
+
+main(lambda: repeat(transfer_in_shares))

@@ -1,0 +1,1 @@
+"""A load with requests of every kind, and the checks of its record. See ../README.md."""

@@ -8,7 +8,7 @@ describes the product as it is.
 others were weighed on paper. *Reasoned* means that the choice was made by argument. Reviews are by language models, and are no audit.
 
 The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](bugs) has a file for each bug that was taken up, and
-[leads](leads) says what became of each suspicion.
+[leads](leads) says what became of each suspicion, with [one table](leads/after-0.5.0.md) for those of release 0.5.0.
 
 ## Protocol and proofs
 

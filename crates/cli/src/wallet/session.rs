@@ -88,7 +88,7 @@ impl Session {
     pub async fn trader(&self) -> anyhow::Result<Trader> {
         let vault = self.peek()?;
         let given = std::time::Instant::now();
-        Ok(self.caught_up(vault).await?.for_command(given))
+        Ok(self.catch_up(vault, false).await?.for_command(given))
     }
 
     /// [`Self::trader`], for a command that only reads, and so goes on after a freeze.
@@ -96,18 +96,18 @@ impl Session {
         self.catch_up(self.peek()?, true).await
     }
 
-    /// [`Self::trader`], for a `vault` from [`Self::peek`].
+    /// [`Self::trader`], for a cancel with a `vault` from [`Self::peek`]. A freeze does not stop that.
     pub async fn caught_up(&self, vault: Vault) -> anyhow::Result<Trader> {
-        self.catch_up(vault, false).await
+        self.catch_up(vault, true).await
     }
 
-    async fn catch_up(&self, mut vault: Vault, only_reads: bool) -> anyhow::Result<Trader> {
+    async fn catch_up(&self, mut vault: Vault, may_be_frozen: bool) -> anyhow::Result<Trader> {
         let connection = self.connect().await?;
         let trader = Trader::new(&vault, &connection);
         if !trader.is_served().await {
             vault.take_back().await?;
             match Wallet::open_with(vault, connection, trader.clone()).await?.catch_up().await {
-                Err(veil_wallet::Error::Frozen) if only_reads => {}
+                Err(veil_wallet::Error::Frozen) if may_be_frozen => {}
                 caught_up => caught_up?,
             }
         }

@@ -184,6 +184,8 @@ impl Desk {
             return;
         }
         let doomed = match pending.shape {
+            // No signature can settle after a freeze, and no move could spend its note.
+            _ if self.is_frozen => return self.conclude(call),
             Shape::Cancel { order, is_hard: true } => self.notes_signed_for(order),
             Shape::Sweep { market, is_hard: true, .. } => self.shown_notes(market),
             _ => return self.conclude(call),

@@ -75,7 +75,8 @@ impl Desk {
     pub(super) fn sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
         let request = self.pending(call.id).request;
         // The log has taken an earlier run's sweep, so later orders are none of this call's business.
-        let has_swept = self.journal.get(swept_memo(request)).is_some();
+        // A freeze has ended every order too, and the log may never answer again.
+        let has_swept = self.is_frozen || self.journal.get(swept_memo(request)).is_some();
         if !has_swept {
             self.stop(Stopped::All, market, call.arrived);
         }

@@ -146,6 +146,7 @@ impl Desk {
 
     /// The ledger says so, and the sequencers may never answer again.
     fn end_frozen_orders(&mut self) {
+        self.is_frozen = true;
         self.search.has_everything = true;
         let opened = self.orders.iter().filter(|order| order.row.is_some());
         for id in Vec::from_iter(opened.map(|order| order.id)) {

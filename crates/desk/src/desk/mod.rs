@@ -85,6 +85,7 @@ impl Desk {
             asks: BTreeMap::new(),
             search: Search { is_wanted: true, ..Search::default() },
             payments: Payments::default(),
+            is_frozen: false,
             guard: None,
             cover: None,
             // Two devices must not take each other's replies for their own.

@@ -52,6 +52,8 @@ pub struct Desk {
     pub(super) asks: BTreeMap<(Question, Route), Vec<OrderId>>,
     pub(super) search: Search,
     pub(super) payments: Payments,
+    /// The ledger has said that no action can settle any more.
+    pub(super) is_frozen: bool,
     /// The guard that the desk keeps present, and when it next says so.
     pub(super) guard: Option<(GuardId, Duration)>,
     /// The one that its orders are to name. A withdrawn guard stays present for the rows that still do.

@@ -1097,6 +1097,11 @@ export interface components {
             delayed_exchanges: string[];
             /** @description Whether the exchange that the feed or the daemon names does, or else every one. */
             exchange: boolean;
+            /**
+             * Format: int64
+             * @description The `sequence` that the feed's next fill follows. Give it as `after` if none has come since.
+             */
+            last_fill: number;
             ledger: boolean;
             /** @description The names of the exchanges that do not. */
             silent_exchanges: string[];

@@ -12,6 +12,7 @@ from harness import PATIENCE_SECONDS, TOKEN
 from veilmarket import OutcomeUnknown, Refused, Unavailable, Wallet
 from veilmarket.ccxt import veilmarket
 from veilmarket.ccxt.base import class_of
+from veilmarket.client import error_of
 from veilmarket.schemas import ErrorRow
 
 
@@ -89,3 +90,26 @@ def test_a_repeat_that_cannot_connect_leaves_the_outcome_unknown(port: socket.so
 def test_only_a_refusal_that_passes_is_worth_another_try(wait: int | None, error: type) -> None:
     details = cast(ErrorRow, {"code": "operator_unavailable", "retry_after_ms": wait})
     assert class_of(Refused("no prover is working", details)) is error
+
+
+def test_a_batch_or_a_ccxt_cancel_stays_in_doubt_when_its_repeat_cannot_connect(
+    port: socket.socket,
+) -> None:
+    bot = hasty(port)
+
+    async def run() -> None:
+        async with Wallet(url_of(port), TOKEN, timeout=1, repeat_for=0) as wallet:
+            port.listen()
+            for _ in range(2):
+                with pytest.raises(OutcomeUnknown):
+                    calls = [{"cancel": {"request_id": "inner", "all": True}}]
+                    await wallet.call("POST", "/batch", {"calls": calls})
+                with pytest.raises(ccxt.RequestTimeout):
+                    bot.cancel_order("1")
+                port.close()
+
+    asyncio.run(run())
+
+
+def test_too_many_connections_say_nothing_of_an_earlier_attempt() -> None:
+    assert isinstance(error_of(429, "too many connections"), Unavailable)

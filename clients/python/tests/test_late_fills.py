@@ -49,3 +49,12 @@ def test_paging_gives_each_fill_once_however_late_it_is_found(
             assert len(ids) <= len(record.times)
             since = max(page[-1]["timestamp"] + 1, 0 if goes_back else since)
         assert sorted(ids) == [id for id, time in enumerate(record.times, 1) if time >= 10]
+
+
+def test_a_bot_that_went_back_once_gets_a_still_earlier_fill_once() -> None:
+    bot, record = veilmarket({"token": "any"}), Record()
+    bot._wallet, bot.markets = record, {"A/B": {}}
+    for time, since in (20, 10), (15, 21), (12, 16):
+        record.times.append(time)
+        assert [trade["timestamp"] for trade in bot.fetch_my_trades(None, since)] == [time]
+    assert bot.fetch_my_trades(None, 16) == []

@@ -4,7 +4,7 @@ import json
 import time
 import uuid
 from abc import ABC, abstractmethod
-from collections import deque
+from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
 from typing import Any, Unpack, cast
@@ -16,7 +16,7 @@ from .errors import Denied, Malformed, OutcomeUnknown, Refused, Unavailable, Wal
 REPEAT_FOR_SECONDS = 30.0
 PAUSE_SECONDS = 0.25
 DOUBTS_REMEMBERED = 10_000
-ERRORS = {401: Denied, 403: Denied, 409: Refused, 503: Unavailable}
+ERRORS = {401: Denied, 403: Denied, 409: Refused, 429: Unavailable, 503: Unavailable}
 
 
 class NoOutcome(WalletError):
@@ -25,6 +25,17 @@ class NoOutcome(WalletError):
 
 def new_request_id() -> str:
     return uuid.uuid4().hex
+
+
+def request_ids_in(part: object) -> Iterator[str]:
+    """A batch has one for each of its calls."""
+    if isinstance(part, Mapping):
+        if isinstance(own := part.get("request_id"), str):
+            yield own
+        part = list(part.values())
+    if isinstance(part, list | tuple):
+        for inner in part:
+            yield from request_ids_in(inner)
 
 
 def target_of(path: str, **query: str | int | None) -> str:
@@ -63,7 +74,7 @@ class Client(ABC):
 
     def __init__(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
         self.configure(url, token, timeout, repeat_for)
-        self._doubted: deque[str] = deque(maxlen=DOUBTS_REMEMBERED)
+        self._doubted: OrderedDict[object, None] = OrderedDict()
 
     def configure(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
         """Holds from the next attempt on."""
@@ -80,14 +91,30 @@ class Client(ABC):
     async def pause(self, seconds: float) -> None: ...
 
     @contextmanager
-    def repeating(self, request_id: str | None) -> Iterator[None]:
-        """A request whose outcome was unknown stays so when a repeat fails to get through."""
+    def repeating(self, request_id: str | None, names: Sequence[object] = ()) -> Iterator[None]:
+        """A request whose outcome was unknown stays so when a repeat fails to get through.
+
+        It is known by its id, or else by any of these `names`.
+        """
+        names = names if request_id is None else [request_id]
         try:
             yield
+        except OutcomeUnknown:
+            self._doubted.update(dict.fromkeys(names))
+            while len(self._doubted) > DOUBTS_REMEMBERED:
+                self._doubted.popitem(last=False)
+            raise
         except (Unavailable, Denied) as error:
-            if request_id in self._doubted:
+            if any(name in self._doubted for name in names):
                 raise OutcomeUnknown(request_id, error) from error
             raise
+
+    @contextmanager
+    def repeating_unchanged(self, *terms: object) -> Iterator[None]:
+        """The same for a call that has no id of its caller's. Once it is done, the next is a new one."""
+        with self.repeating(None, [terms]):
+            yield
+        self._doubted.pop(terms, None)
 
     async def call(
         self, method: str, target: str, body: Mapping[str, Any] | None = None, repeat: bool = True
@@ -95,9 +122,19 @@ class Client(ABC):
         """Makes any call. One with no outcome is repeated unchanged, so it takes effect once."""
         text = None if body is None else json.dumps(body)
         request_id = body.get("request_id") if body else None
+        ids = list(request_ids_in(body))
+        with (
+            self.repeating(request_id, ids)
+            if ids
+            else self.repeating_unchanged(method, target, text)
+        ):
+            return await self._persist(method, target, text, request_id, repeat)
+
+    async def _persist(
+        self, method: str, target: str, text: str | None, request_id: str | None, repeat: bool
+    ) -> Any:
         try:
-            with self.repeating(request_id):
-                return await self._attempt(method, target, text)
+            return await self._attempt(method, target, text)
         except NoOutcome as error:
             doubt: WalletError = error
         deadline = time.monotonic() + self.repeat_for
@@ -110,8 +147,6 @@ class Client(ABC):
                 doubt = error
         if method == "GET":
             raise Unavailable(str(doubt), doubt.details)
-        if request_id is not None:
-            self._doubted.append(request_id)
         raise OutcomeUnknown(request_id, doubt)
 
     async def _get(self, path: str, **query: str | int | None) -> Any:

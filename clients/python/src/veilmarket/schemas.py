@@ -123,6 +123,7 @@ class PricesMessage(TypedDict):
 class StatusMessage(TypedDict):
     delayed_exchanges: list[str]
     exchange: bool
+    last_fill: int
     ledger: bool
     silent_exchanges: list[str]
     type: Literal["status"]

@@ -183,7 +183,8 @@ async def fetch_my_trades(
         next_since = page[-1]["timestamp"] + 1
         end = Cursor(max(start.time, next_since), last, start.first_time)
         # After a page of late fills alone, a bot may go on from its end or keep its later `since`.
-        exchange.cursors[symbol, next_since] = exchange.cursors[symbol, end.time] = end
+        for later in next_since, max(next_since, since or 0), end.time:
+            exchange.cursors[symbol, later] = end
         while len(exchange.cursors) > CURSORS_REMEMBERED:
             exchange.cursors.popitem(last=False)
     return page

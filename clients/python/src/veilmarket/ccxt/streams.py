@@ -2,15 +2,13 @@
 
 import asyncio
 from abc import ABC, abstractmethod
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import Sequence
 from itertools import islice
 from typing import Any
 
 import ccxt
 
 from ..errors import WalletError
-from ..schemas import Message
 from . import account, structures
 from .async_support import veilmarket
 from .base import Structure, class_of
@@ -105,18 +103,16 @@ class Books(Tickers):
 
 
 class Events(Stream):
-    """A stream of what happens from the moment when its feed first opens."""
+    """A stream of what happens from the moment when it first knows where it stands."""
 
     def __init__(self, exchange: veilmarket, symbols: Sequence[str]) -> None:
         super().__init__(exchange, symbols)
         self._opened: asyncio.Future[None] = asyncio.Future()
 
-    @asynccontextmanager
-    async def feed(self, after: int | None = None) -> AsyncIterator[AsyncIterator[Message]]:
-        async with self.exchange.wallet().feed(after=after, quiet=True) as feed:
-            if not self._opened.done():
-                self._opened.set_result(None)
-            yield feed
+    def begin(self) -> None:
+        """Call it once a later run could find all that happens from now on."""
+        if not self._opened.done():
+            self._opened.set_result(None)
 
     async def opening(self) -> None:
         """Waits until that moment, or until the stream has failed once more."""
@@ -129,12 +125,12 @@ class Trades(Events):
     sequence: int | None = None
 
     async def follow(self) -> None:
-        async with self.feed(self.sequence) as feed:
-            # This read is slow, so it only says where to go on if the feed brings no fill.
-            if self.sequence is None:
-                self.sequence = (await self.exchange.wallet().fills(limit=0))["last"]
+        async with self.exchange.wallet().feed(after=self.sequence, quiet=True) as feed:
             async for message in feed:
-                if message["type"] == "fill":
+                if message["type"] == "status":
+                    self.sequence = message["last_fill"]
+                    self.begin()
+                elif message["type"] == "fill":
                     self.sequence = message["sequence"]
                     await self.publish(str(self.sequence), structures.trade(self.exchange, message))
 
@@ -150,13 +146,18 @@ def progress(order: Structure) -> tuple[bool, float]:
 class Orders(Events):
     def __init__(self, exchange: veilmarket, symbols: Sequence[str]) -> None:
         super().__init__(exchange, symbols)
-        # Those that the first list had as ended. Only the feed can tell that one of them is news.
-        self.past: set[str] | None = None
+        # Those that had ended when the stream began. Only the feed can tell that one of them is news.
+        self.past: set[str] = set()
         # The latest orders, as they were last published.
         self.told: dict[str, Structure] = {}
 
     async def follow(self) -> None:
-        async with self.feed() as feed:
+        async with self.exchange.wallet().feed(quiet=True) as feed:
+            if not self._opened.done():
+                # A stale list will do, as what it has as ended stays so.
+                rows = (await self.exchange.wallet().orders(all=True))["orders"]
+                self.past = {row["id"] for row in rows if row["status"] in structures.ENDINGS}
+                self.begin()
             await self.catch_up()
             async for message in feed:
                 if message["type"] == "order":
@@ -166,8 +167,6 @@ class Orders(Events):
         # The open ones in the list of all include quotes, which this stream does not follow.
         orders = await account.listed(self.exchange, all=False)
         orders += filter(has_ended, await account.listed(self.exchange, all=True))
-        if self.past is None:
-            self.past = {order["id"] for order in orders if has_ended(order)}
         # The list has only the orders that have ended lately.
         were_open = {id for id, order in self.told.items() if not has_ended(order)}
         for id in were_open - {order["id"] for order in orders}:

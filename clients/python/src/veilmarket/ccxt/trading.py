@@ -1,11 +1,13 @@
 """Creating, editing and cancelling orders. A `clientOrderId` is the call's request id."""
 
+from contextlib import suppress
 from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal
 
 import ccxt
 
 from ..client import new_request_id
-from ..schemas import CancelCall, OrderCall, ReplaceCall
+from ..errors import WalletError
+from ..schemas import CancelCall, DoneOrderDetails, OrderCall, ReplaceCall
 from . import structures
 from .account import id_of, listed
 from .base import Base, Number, Params, Structure, decimal, meant, read_params
@@ -70,7 +72,16 @@ async def create_order(
             with exchange.wallet().repeating(request_id):
                 await check_trigger(exchange, call, Decimal(stop), "stopPrice" in given)
     trader = await exchange.trader()
-    return structures.order(exchange, await trader.place(**call))
+    return await as_it_stands(exchange, await trader.place(**call))
+
+
+async def as_it_stands(exchange: Base, done: DoneOrderDetails) -> Structure:
+    """A repeat gets the first call's answer, and the order may have traded since."""
+    if done["repeated"] and done["status"] not in structures.ENDINGS:
+        # The call has taken effect, so it must not fail now.
+        with suppress(WalletError):
+            return structures.order(exchange, await exchange.wallet().order(done["id"]))
+    return structures.order(exchange, done)
 
 
 async def check_trigger(exchange: Base, call: OrderCall, trigger: Decimal, is_stop: bool) -> None:
@@ -118,7 +129,7 @@ async def edit_order(
     if price is not None:
         call["price"] = exchange.price_on_tick(symbol, meant("price", price), LIMIT_ROUNDING[side])
     trader = await exchange.trader()
-    return structures.order(exchange, await trader.replace(**call))
+    return await as_it_stands(exchange, await trader.replace(**call))
 
 
 async def cancel_order(
@@ -131,10 +142,11 @@ async def cancel_order(
         call["placed_as"] = str(options["clientOrderId"])
     else:
         call["id"] = await id_of(exchange, id, options)
-    if symbol and (market := await market_of(exchange, call)) not in (symbol, None):
-        raise ccxt.BadSymbol(f"veilmarket: that order is in {market}, so it was not cancelled")
-    trader = await exchange.trader()
-    ended = await trader.cancel(**call)
+    with exchange.wallet().repeating_unchanged("cancel", call.get("id"), call.get("placed_as")):
+        if symbol and (market := await market_of(exchange, call)) not in (symbol, None):
+            raise ccxt.BadSymbol(f"veilmarket: that order is in {market}, so it was not cancelled")
+        trader = await exchange.trader()
+        ended = await trader.cancel(**call)
     if not ended or ended[0]["status"] != "cancelled":
         raise ccxt.OrderNotFound("veilmarket: the order had already ended in another way")
     return structures.order(exchange, ended[0])
@@ -153,7 +165,8 @@ async def cancel_all_orders(
 ) -> list[Structure]:
     read_params(params)
     trader = await exchange.trader()
-    ended = await trader.cancel(request_id=new_request_id(), all=True, market=symbol)
+    with trader.repeating_unchanged("cancel all", symbol):
+        ended = await trader.cancel(request_id=new_request_id(), all=True, market=symbol)
     return [structures.order(exchange, row) for row in ended]
 
 

@@ -88,6 +88,8 @@ pub enum Message {
         /// The names of the exchanges that are so crowded that their prices on the feed may be old.
         delayed_exchanges: Vec<String>,
         ledger: bool,
+        /// The `sequence` that the feed's next fill follows. Give it as `after` if none has come since.
+        last_fill: u64,
     },
     /// Something that a person should read, such as that a receipt was broken.
     Notice { message: String },
@@ -140,7 +142,7 @@ pub async fn open(
     check_after(&daemon, last_fill)?;
     let trader = daemon.trader();
     let exchange = trader.chosen_exchange(usual.unless(wanted.exchange.as_deref())?).await?;
-    let mut first = status(&daemon.reach(), exchange);
+    let mut first = status(&daemon.reach(), exchange, last_fill);
     for &market in &markets {
         let prices = trader.prices(market, exchange).await?;
         first.push(Message::Prices(PricesRow::new(&rollup, market, prices)));
@@ -249,7 +251,7 @@ impl Feed {
                 return if is_wanted { self.prices(rollup, pair, prices) } else { Vec::new() };
             }
             News::Final { height, batches } => Message::Final { height, batches },
-            News::Reach(reach) => return status(&reach, self.exchange),
+            News::Reach(reach) => return status(&reach, self.exchange, self.last_fill),
         }]
     }
 
@@ -264,7 +266,7 @@ impl Feed {
 }
 
 /// A message for a program, and one for a person if anything is out of reach.
-fn status(reach: &Reach, chosen: Option<ExchangeId>) -> Vec<Message> {
+fn status(reach: &Reach, chosen: Option<ExchangeId>, last_fill: u64) -> Vec<Message> {
     let exchange = chosen.map_or(reach.exchange, |chosen| !reach.silent.contains(&chosen));
     let ledger = reach.ledger;
     let silent_exchanges = reach.silent.iter().map(ToString::to_string).collect();
@@ -273,7 +275,7 @@ fn status(reach: &Reach, chosen: Option<ExchangeId>) -> Vec<Message> {
         [(exchange, "exchange"), (ledger, "ledger")].into_iter().filter(|(answers, _)| !answers);
     let notices =
         lost.map(|(_, node)| Message::Notice { message: format!("the {node} is out of reach") });
-    [Message::Status { exchange, silent_exchanges, delayed_exchanges, ledger }]
+    [Message::Status { exchange, silent_exchanges, delayed_exchanges, ledger, last_fill }]
         .into_iter()
         .chain(notices)
         .collect()

@@ -531,6 +531,37 @@ test("an old call waits for Repeat, and is forgotten in all tabs at once", async
   await cancelAll();
 });
 
+test("a call outlasts the loss of what the browser had yet to write out", async () => {
+  await settle();
+  await page.route("**/orders", (route) =>
+    route.request().method() === "POST" ? route.abort() : route.continue(),
+  );
+  await fillInBid("911");
+  await button("Buy ETH").click();
+  await shows("#outcomes", "The outcome is unknown");
+  await page.addInitScript(() => location.search === "?killed" && localStorage.clear());
+  await page.goto(`${app.printed.api}/?killed`);
+  await shows("#outcomes", /911.*the browser stopped/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.goto(`${app.printed.api}/`);
+  await repeatUntil(/911.*The order is open/);
+  assert.deepEqual(await openPrices(), ["911"]);
+  await cancelAll();
+});
+
+test("a refusal says what to change", async () => {
+  await settle();
+  await fillInBid("912");
+  await page.route("**/orders", (route) => {
+    if (route.request().method() !== "POST") return route.continue();
+    return route.continue({ postData: { ...route.request().postDataJSON(), amount: "1000000" } });
+  });
+  await button("Buy ETH").click();
+  await shows("#outcomes .bad", /912Not done.*Lower the amount, or deposit more/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await dismissAll();
+});
+
 test("the page does not pass on advice to run a command again", async () => {
   const message =
     "it is not confirmed; try again\nThe command may have taken effect, or may yet. Run it again to find out; it takes effect only once.";

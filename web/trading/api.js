@@ -31,6 +31,7 @@ export class Problem extends Error {
     // The page already shows what such a command would.
     super(failure.error.message.replace(/; see `veil wallet (balance|orders)[^`]*`$/, ""));
     this.status = status;
+    this.code = failure.error.code;
     this.warnings = failure.error.warnings;
   }
 }

@@ -3,11 +3,12 @@
 // A call is saved with its request id before it is sent, and stays saved until its outcome is known.
 // Every repeat has that id. All tabs follow the saved calls, and a lock lets one at a time send each.
 
-import { Problem, causeOf, isNews, post } from "./api.js";
+import { Problem, causeOf, get, isNews, post } from "./api.js";
+import { keep, kept, release } from "./durable.js";
 import { sentence } from "./format.js";
 import { readAll, sleep } from "./live.js";
 import { dismiss, tell } from "./outcomes.js";
-import { describe } from "./results.js";
+import { ADVICE, describe } from "./results.js";
 import { account, changed, state } from "./state.js";
 
 /** @import { Answer, Call, Saved } from "./types.js" */
@@ -69,11 +70,14 @@ export function send(source, title, call) {
   starting.add(source);
   // It is saved under the lock, or another tab could make the first attempt.
   void withLock(id, async () => {
-    starting.delete(source);
     try {
+      await keep(prefix + id, open);
       save(open);
     } catch {
+      void release(prefix + id);
       return refuse(title, "the browser could not save it first");
+    } finally {
+      starting.delete(source);
     }
     await attempt(open, true);
     await sleep(REPEAT_EVERY_MS);
@@ -123,7 +127,13 @@ async function attempt(open, isFirst) {
   const { id, title, call } = open;
   try {
     const done = await post(call.path, { ...call.body, request_id: id });
-    tell(id, { title, ...describe(/** @type {Answer} */ ({ path: call.path, done })) });
+    const answer = /** @type {Answer} */ ({ path: call.path, done });
+    // A repeat gets the first answer, and the order may have traded since.
+    if (answer.path === "/orders" && answer.done.repeated) {
+      const latest = await get("/orders", { request_id: id }).catch(() => undefined);
+      Object.assign(answer.done, latest?.orders[0]);
+    }
+    tell(id, { title, ...describe(answer) });
   } catch (error) {
     // Most failures speak of this attempt alone, so they cannot lift an earlier doubt.
     const isCertain =
@@ -134,20 +144,33 @@ async function attempt(open, isFirst) {
       if (openCall(id)) save({ ...open, doubt: causeOf(error).split(/[;\n]/)[0] });
       return changed();
     }
-    tell(id, {
-      tone: "bad",
-      title,
-      lines: [`Not done: ${error.message}`, ...error.warnings.filter(isNews)].map(sentence),
-    });
+    const advice = ADVICE[error.code];
+    const lines = [`Not done: ${error.message}`, ...error.warnings.filter(isNews)].map(sentence);
+    tell(id, { tone: "bad", title, lines: advice ? lines.toSpliced(1, 0, advice) : lines });
   }
-  forget(id);
+  await forget(id);
   readAll();
 }
 
 /** @param {string} id */
-export function forget(id) {
+export async function forget(id) {
+  // The copy goes first, or a tab that opens meanwhile would bring the call back.
+  const released = release(prefix + id);
   localStorage.removeItem(prefix + id);
   changed();
+  await released;
+}
+
+/** Brings back the calls that the browser lost when it was killed. Their owner decides what to do. */
+async function recover() {
+  const doubt = "the browser stopped before the wallet answered";
+  for (const { id } of await kept(prefix)) {
+    void navigator.locks.request(id, async () => {
+      const [open] = await kept(prefix + id);
+      if (open && !openCall(id)) save({ ...open, repeatUntil: 0, doubt });
+      changed();
+    });
+  }
 }
 
 function resume() {
@@ -161,6 +184,7 @@ function resume() {
 void account.then((account) => {
   prefix = `call ${account} `;
   resume();
+  void recover();
   addEventListener("storage", ({ key, oldValue, newValue }) => {
     if (!key?.startsWith(prefix)) return;
     /** @type {Saved | null} */

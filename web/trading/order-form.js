@@ -58,8 +58,10 @@ function flaw() {
   if (!limitPrice()) return `the limit price ${NUMBER_RULE}`;
   if (type === "limit") return undefined;
   if (!stop) return `the stop price ${NUMBER_RULE}`;
+  if (!best && !hasPrices()) return "the best price is not known";
+  // A price that may be old still counts, as a stop that is reached would trade at once.
   const gap = Number(stop) - Number(best);
-  const isReached = best && hasPrices() && (side === "buy" ? gap <= 0 : gap >= 0);
+  const isReached = best && (side === "buy" ? gap <= 0 : gap >= 0);
   return isReached ? "the stop is already reached; to trade now, use a limit order" : undefined;
 }
 

@@ -4,7 +4,22 @@ import { isNews } from "./api.js";
 import { assetsOf, decimal, funds, sentence } from "./format.js";
 
 /** @import { Outcome } from "./outcomes.js" */
-/** @import { Answer, Order } from "./types.js" */
+/** @import { Answer, Failure, Order } from "./types.js" */
+
+/**
+ * What to change after each refusal. The wallet's own advice names commands, so its API leaves that out.
+ * @type {Partial<Record<Failure["error"]["code"], string>>}
+ */
+export const ADVICE = {
+  insufficient_funds: "Lower the amount, or deposit more.",
+  insufficient_fee: "Deposit some FEE.",
+  insufficient_ledger_funds: "Lower the amount, or pay more into the ledger account.",
+  funds_locked: "Lower the amount, or cancel an open order.",
+  fee_locked: "Deposit more FEE, or cancel an open order.",
+  deposit_pending: "Wait until the deposit is available.",
+  would_take: "Move the price away from the other side of the book.",
+  self_trade: "Cancel your order on the other side, or change the price.",
+};
 
 /** @param {Order} order */
 function ofOrder(order) {

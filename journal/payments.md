@@ -19,8 +19,6 @@ needs a path of about 1 KB. By calculation, 1,000 keys cost every wallet 64 requ
 
 So a phrase starts with 64 keys, which cost four requests and 64 KB, and gains one with each payment. The keys are the first unspent ones, and not a gap after the highest that is paid. A gap would leave skipped keys to be watched for ever.
 
-Two folders cannot agree on who uses which key, as an unpaid invoice leaves no trace. Each starts at a random key and goes on from there. With three open invoices each, they meet with a chance of 5 in 64, against 14% if each key were chosen at random.
-
 ## What else changed
 
 - A folder whose account had never been used started at the present, because every note descended from a deposit. That is no longer so, and every new folder starts at the first batch. A birthday in the folder was weighed and dropped: it would rest on the machine's clock, and a wrong one would hide funds.
@@ -32,12 +30,14 @@ Two folders cannot agree on who uses which key, as an unpaid invoice leaves no t
 
 ## Keys that two invoices share
 
-We looked for a cure of both ways in which two invoices get one key, and built none. `tests/repro/invoice_keys_shared.py` shows both.
+At first, folders picked keys at random, and an expired invoice's key was used again. [That leaked, and made invoices that could not be paid](bugs/invoice_keys_shared.md).
+A restore can look up only a finite set of keys, and only a spend on the ledger changes that set. So with enough unpaid invoices a wallet must reuse a key, pay to spend one, or refuse. It now pays, and refuses if it cannot.
 
-| Option | Why not |
+| Option | Why not, or why |
 |---|---|
 | Give each folder a random series of keys | A restore could not find that series from the phrase |
 | Give each folder a part of the 64 keys | Folders cannot count each other, so two could still draw the same part, and each would have fewer keys |
-| Record each open invoice at the sequencers | Issuing needs no funds, so strangers could fill that table. It would also show the operator every unpaid invoice |
-| Never use an expired invoice's key again | A payee with 64 unpaid invoices could never issue another |
-| Spend an expired invoice's key in a move | Each unpaid invoice would cost a fee, which a new payee lacks. `revoke` lets an owner choose that |
+| Record each key in a ledger account, as a request's register does | It would outlast a rebuild. But a replica would see who issues an invoice and when, and an invoice's holder could match that |
+| **Bar an id for each key in the order table** | The table already takes that from any key, within its bounds. The operator knows a phrase's invoice keys anyway |
+| Spend each key as soon as its invoice expires | Most payees never run low, and would pay for nothing |
+| **Spend expired keys when unused ones run low** | Only a payee with dozens of unpaid invoices pays |

@@ -88,6 +88,7 @@ These are in the order of their files' names.
 - [The asyncio CCXT class kept its first token](ccxt_async_keeps_old_token.md)
 - [A cancel by `clientOrderId` missed an order that was waiting](ccxt_cancel_misses_waiting_order.md)
 - [A busy CCXT bot has no balance while an unrelated exchange is down](ccxt_crowded_has_no_balance.md)
+- [`watch_orders` loses orders if its feed opens and its first list fails](ccxt_first_list_loses_order.md)
 - [The CCXT client gave stale balances and trades as current](ccxt_hides_stale_reads.md)
 - [One exchange's outage stops CCXT bots in every market](ccxt_needs_every_exchange.md)
 - [`watch_orders` listed a quote and never told of its end](ccxt_quote_never_ends.md)
@@ -115,6 +116,7 @@ These are in the order of their files' names.
 - [After a crash, a daemon for another exchange left the old quotes standing](crash_leftover_on_other_exchange.md)
 - [A crashed daemon's quote arrived after the restart, and stood unlisted](crashed_quote_lands_late.md)
 - [A crash during a `replace` loses both orders](crashed_replace_loses_order.md)
+- [A retry that got 429 said that an open order had not been placed](crowded_retry_denies_order.md)
 - [A batch that was given up could break later receipts](cut_off_builder_overtakes.md)
 - [A daemon that was cut off called a sold order open](cut_off_order_called_current.md)
 - [A daemon took another exchange at the same address for its own](daemon_changes_exchange.md)
@@ -135,6 +137,7 @@ These are in the order of their files' names.
 - [`quote` left a bot wrong about its prices](delegate_misleads_bot.md)
 - [`DELETE /quotes` succeeded while a crashed daemon's quote stood](delete_misses_leftover_quotes.md)
 - [Idle HTTP connections used up a replica's file descriptors](descriptors_used_up.md)
+- [An offer is done, and its file keeps one that nobody can take](done_offer_keeps_dead_file.md)
 - [Settled requests were called refused after a freeze](done_order_refused_after_freeze.md)
 - [A dropped transfer was called done a day later](dropped_transfer_a_day_later.md)
 - [A payment of nothing made a wallet name its fresh account](dusted_account.md)
@@ -192,6 +195,7 @@ These are in the order of their files' names.
 - [A leader whose text log blocked was never replaced](frozen_disk_keeps_leader.md)
 - [Sequencers wait for ever for a fence on a frozen rollup](frozen_fence_never_ends.md)
 - [After a freeze, a daemon announces each broken fill again and again](frozen_fill_comes_back.md)
+- [After a freeze, `cancel --hard` stays `unknown`](frozen_hard_cancel_unknown.md)
 - [At 4,096 quotes, one new name failed the whole call](full_board_keeps_old_quotes.md)
 - [A full disk showed an order's funds as available](full_disk_frees_ordered_funds.md)
 - [A full disk blocked a resize in silence](full_folder_stops_resize.md)
@@ -427,6 +431,7 @@ These are in the order of their files' names.
 - [The trading page cannot cancel if it is loaded while the ledger is down](page_cancel_needs_ledger.md)
 - [The page had a verdict and a list of nodes of its own](page_differs_from_status.md)
 - [Later notices pushed an invoice off the page](page_drops_invoice.md)
+- [The page can forget a call when the browser is killed](page_forgets_call.md)
 - [The trading page has no Cancel all when only mandates or quotes are open](page_hides_mandate.md)
 - [The page's market order traded at twice the price that it showed](page_late_market_order.md)
 - [A stranger's markets could stop everyone's trading page](page_lists_every_market.md)
@@ -437,13 +442,16 @@ These are in the order of their files' names.
 - [The page sent a retry to another wallet, and could not use a base64 token](page_retries_at_other_wallet.md)
 - [The page showed a paid or expired invoice as payable](page_shows_ended_invoice.md)
 - [The page showed another wallet's invoice](page_shows_other_wallet.md)
+- [The page sends a stop that is already reached while an unrelated exchange is down](page_stop_fires_in_outage.md)
 - [The page called a stop open that had traded](page_stop_trades_unsaid.md)
 - [A second tab sent a withdrawal whose first outcome was unknown](page_tabs_share_no_calls.md)
 - [A watching wallet's page offered every way to spend](page_watch_only_spends.md)
 - [With no builder, the web page said that no receipt was overdue](page_with_no_builder.md)
+- [A payment that another folder made anew is called refused](paid_anew_called_refused.md)
 - [Resends that fell due together held up receipts in a slow log](parked_resends_fill_log.md)
 - [Two folders that ran one request at once made two orders, or refused one that stood](paused_folder_orders_twice.md)
 - [A paused gateway got a refused action a receipt after a rebuild](paused_gateway_revives_refused.md)
+- [`pay` is refused as locked although its funds are available](pay_beside_order_lacks_fees.md)
 - [A new payee that had traded once could not withdraw](payee_cannot_withdraw.md)
 - [A signature for 25 USDC settled as 198,025](payment_drains_note.md)
 - [The two sides of a payment show different times](payment_times_differ.md)
@@ -503,6 +511,7 @@ These are in the order of their files' names.
 - [A client with no funds fills the ledger's memory](refusals_fill_ledger_memory.md)
 - [The ledger keeps refused transactions with no bound](refusals_have_no_bound.md)
 - [A feed that was refused cancelled the daemon's earlier orders](refused_feed_cancels_orders.md)
+- [A refused `pay` or `accept` is paid by another folder](refused_pay_paid_by_standby.md)
 - [A wait for pieces never ended](refused_piece_never_resent.md)
 - [A setting was refused although it had traded](refused_quote_trades.md)
 - [A refused `replace` ended the old order](refused_replace.md)
@@ -523,8 +532,10 @@ These are in the order of their files' names.
 - [A removed gateway stayed connected after a failed rotation](removed_gateway_stays.md)
 - [An exchange went on calling a removed gateway after `rotate-key authority`](removed_gateway_under_new_authority.md)
 - [A setting that had sold was `refused` at a daemon that had restarted on another exchange](repeat_asks_other_exchange.md)
+- [The page and CCXT call a sold order open after a repeat](repeat_calls_sold_order_open.md)
 - [A repeated transfer names a wallet's unused accounts](repeat_names_unused_accounts.md)
 - [After a crash, the repeat of a quotes call is `unknown` while an exchange that was never used is down](repeat_needs_unused_exchange.md)
+- [The repeat of a batch or of a CCXT cancel says that it has not taken effect](repeated_batch_denied.md)
 - [A repeated cancel of all ends later orders](repeated_cancel_all_sweeps_again.md)
 - [A repeated request wrote a mandate with other terms](repeated_mandate_has_other_terms.md)
 - [A quote whose call was repeated was never put back](repeated_quote_not_refilled.md)
@@ -605,6 +616,7 @@ These are in the order of their files' names.
 - [A second exit floods the inbox, and fails](second_exit_floods.md)
 - [Opening a feed hid a price change from other feeds](second_feed_hides_price.md)
 - [A second restart makes sequencers forget a restore](second_restart_forgets_restore.md)
+- [A folder that saw a broken withdrawal cannot resolve its request id](seen_broken_withdrawal_unknown.md)
 - [A leading sequencer that alone had lost a link kept the lead](sequencer_leader_cut_off.md)
 - [A new setting was lost when its daemon was late for a new leader](setting_after_outage_is_lost.md)
 - [A setting gets more or fewer fills than it asked for](setting_miscounts_fills.md)
@@ -651,6 +663,7 @@ These are in the order of their files' names.
 - [One trader used up the room for marks](stranger_fills_marks.md)
 - [A client with no funds deposes an exchange's leader](stranger_moves_the_lead.md)
 - [A stranger made a request id pay twice after a reorg](stranger_resends_dropped_payment.md)
+- [A CCXT stream whose first read fails loses news](stream_start_loses_news.md)
 - [A survivor's finished move was called unfinished](survivor_called_unmoved.md)
 - [`quote` showed a price for a suspended mandate](suspended_mandate_called_open.md)
 - [A suspended order outlived cancel on disconnect](suspended_order_escapes_guard.md)

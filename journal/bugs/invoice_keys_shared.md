@@ -1,11 +1,16 @@
 # Two invoices can share a key
 
-A model found it. Open, and no fix has been tried. [The design](../payments.md#keys-that-two-invoices-share) says which were weighed.
+A model found it. [The design](../payments.md#keys-that-two-invoices-share) says which fixes were weighed.
 
 **How it showed.** Two folders of one phrase had open invoices under one key, so only one could be paid. An expired invoice also named the note of a later one.
 
-**Cause, known from the design.** A phrase has 64 keys for invoices at a time. Its folders cannot know which the others have used, and an expired invoice's key is used again.
+**Cause, known from the design.** A phrase has 64 keys for invoices at a time. Its folders could not know which the others had used, and an expired invoice's key was used again.
 
-**Why the wallet alone cannot fix it.** A restore finds payments by looking up a finite set of keys, which follows from the phrase and the ledger. Issuing an invoice changes neither, so with enough unpaid invoices two must share a key, or one must be refused. Folders can refuse only if something records the keys that are taken, and no node has such a table.
+**Fix.** A folder claims each key in the order table, and no key is used twice. When unused keys run low, `invoice` spends expired ones in moves, which brings new keys.
 
-**Test.** `tests/repro/invoice_keys_shared.py`, which is expected to fail.
+**Cost.** An invoice takes two or more requests to the sequencers' leader, and fails while the table has no room for a mark. The operator sees when one is issued.
+A payee with many unpaid invoices pays a fee for each. One whose keys are all used is refused until such a move is final, or until it has FEE to spare.
+
+**What is left.** Release 0.5.0 claims nothing, and a rebuild can lose claims. Two folders also both get a key if they draw the same one and their claims fall into one entry of the log.
+
+**Test.** `tests/repro/invoice_keys_shared.py`. It used to ask a phrase with no funds for more than 64 keys, which no design that a restore can follow gives. Its payee now has FEE, and it checks every pair of invoices.

@@ -1,4 +1,4 @@
-"""Two folders of a phrase issue more invoices than it has keys, and one folder's all expire. No two invoices may share a key. The findings are among the known issues."""
+"""Two folders of a phrase issue more invoices than it has keys, and some expire. No two invoices may share a key."""
 
 from books import *
 
@@ -17,14 +17,15 @@ def issue(daemon, **terms):
 
 def scenario():
     with cluster("500ms", "--exchanges", 0, "--sequencers", 1) as c:
-        shop = c.wallet("shop")
+        (shop,) = c.funded(shop="1 FEE")
         first, second = Daemon(shop), Daemon(shop.restored("second"))
-        brief = until(lambda: issue(first, expires="1s"), "an invoice")
-        lasting = {until(lambda: issue(first), "an invoice") for _ in range(KEYS - 1)}
-        others = {until(lambda: issue(second), "an invoice") for _ in range(2)}
+        brief = {until(lambda: issue(first, expires="1s"), "an invoice") for _ in range(2)}
+        lasting = {until(lambda: issue(first), "an invoice") for _ in range(KEYS - 2)}
+        others = {until(lambda: issue(second), "an invoice", 180, 1) for _ in range(2)}
         check(not lasting & others, "two folders have open invoices under one key")
         later = until(lambda: issue(first), "a free key", seconds=180, pause=1)
-        check(later != brief, "an expired invoice names the note of a later one")
+        check(not brief & {later, *others}, "an expired invoice names the note of a later one")
+        check(len({*brief, *lasting, *others, later}) == KEYS + 3, "some invoices share a key")
         return "each invoice has a key of its own"
 
 

@@ -76,9 +76,12 @@ impl Offer {
         }
 
         let (rollup, out) = (wallet.rollup().clone(), self.out.display());
+        // A rebuild may have given up the note of the request's first offer, which the next then replaces.
+        let saved = wallet.saved_offer(&command).map_err(|it| unstarted(it.into()))?;
+        let first = saved.filter(|it| read_offer(&path, &rollup).is_ok_and(|held| held == *it));
         let write = |effect: &Effect, text: &mut String| {
             let Effect::Offered(offer) = effect else { return Ok(()) };
-            if is_free {
+            if is_free || first.as_ref().is_some_and(|first| !is_the_same(first, offer)) {
                 let written = durable::write(&path, offer.to_text(&rollup).as_bytes());
                 written.context("the offer is made, but its file cannot be written")?;
             } else if !read_offer(&path, &rollup).is_ok_and(|held| is_the_same(&held, offer)) {

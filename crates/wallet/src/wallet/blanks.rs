@@ -6,9 +6,9 @@
 use veil_api::gateway::Spend;
 use veil_api::ledger::ScanLeg;
 use veil_desk::Moment;
-use veil_protocol::{Balances, Height, KeyKind, NoteKeys, Nullifier, Promise, Slot, Withdrawal};
+use veil_protocol::{Balances, Height, KeyKind, NoteKeys, Nullifier, Promise, Receipt, Withdrawal};
 
-use super::borrowing::spent_by;
+use super::borrowing::{Wanted, spent_by};
 use super::connection::ask;
 use super::flight::explain_own;
 use super::notes::Notes;
@@ -78,15 +78,19 @@ impl Wallet {
         if self.is_withdrawn_elsewhere() {
             return Err(Error::BegunElsewhere);
         }
-        // A refusal is saved only after its bar, which is then the intent's last move.
-        let (intent, notes) =
-            (self.intent(), Vec::from_iter(blanks.iter().copied().flat_map(notes_of)));
-        let bar = intent.cost.moves.last().filter(|bar| {
-            matches!(intent.conclusion, Some(Err(_)))
-                && bar.promise.legs.iter().any(|leg| notes.contains(&leg.nullifier))
-        });
+        // A refusal is saved only after its bar, which is then the intent's last move into a blank.
+        let is_saved = matches!(self.intent().conclusion, Some(Err(_)));
+        let bar = self.moves_since(blanks).first().filter(|_| is_saved);
         let stands = bar.is_some_and(|bar| self.check_receipts_stand(&[bar]).is_ok());
         Err(if stands { Error::RefusedElsewhere } else { absence })
+    }
+
+    /// The running intent's last move into any of `blanks`, and all its later moves.
+    pub(super) fn moves_since(&self, blanks: &[Blank]) -> &[Receipt] {
+        let notes = Vec::from_iter(blanks.iter().copied().flat_map(notes_of));
+        let fills = |it: &Receipt| it.promise.legs.iter().any(|leg| notes.contains(&leg.nullifier));
+        let moves = &self.intent().cost.moves;
+        &moves[moves.iter().rposition(fills).unwrap_or(moves.len())..]
     }
 
     /// Bars the request of `blank`, after spending any `note` from which another folder could still pay it.
@@ -125,7 +129,7 @@ impl Wallet {
             let is_whole = note.is_none_or(|note| spent.contains(&note));
             is_whole.then_some((moves, spent)).ok_or(Error::SetAside)
         };
-        let Ok(moves) = self.plan_on_loan(view, Some(Slot::default()), plan).await else {
+        let Ok(moves) = self.plan_on_loan(view, Some(Wanted::default()), plan).await else {
             return unbarred;
         };
         match self.send(view, moves).await.map_err(explain_own) {

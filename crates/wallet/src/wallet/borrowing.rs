@@ -17,8 +17,22 @@ use crate::Outgoing;
 const TRIES: usize = 16;
 /// A command that has lost its notes this often queues for one, as orders do.
 const TRIES_BEFORE_QUEUEING: usize = 2;
-/// A withdrawal or an offer pays for at most a split and itself, once one note holds its funds.
+/// A command pays for at most a split and its own action, once one note holds its funds.
 const FEES_WANTED: u64 = 2;
+
+/// What a command needs on one note, besides [`FEES_WANTED`].
+#[derive(Clone, Copy, Default)]
+pub(super) struct Wanted {
+    pub funds: Slot,
+    /// Base units of the fee token that it hands to a payee.
+    pub allowance: u64,
+}
+
+impl From<Slot> for Wanted {
+    fn from(funds: Slot) -> Self {
+        Self { funds, allowance: 0 }
+    }
+}
 
 impl Wallet {
     /// Runs `plan` until the desk lends the notes that it lists. If open orders are in the way, the
@@ -26,10 +40,14 @@ impl Wallet {
     pub(super) async fn plan_on_loan<T>(
         &mut self,
         view: &mut View,
-        mut wanted: Option<Slot>,
+        wanted: Option<Wanted>,
         plan: impl Fn(&Self, &View, Notes) -> Result<(T, Vec<Nullifier>), Error>,
     ) -> Result<T, Error> {
+        let (mut has_gathered, mut lent) = (false, None);
         for tries in 1..=TRIES {
+            // Another device knows of no loan, and can put an order on the note that was gathered.
+            has_gathered &= lent.is_none_or(|note| view.holds(&note) && !view.is_in_use(&note));
+            let wanted = wanted.filter(|_| !has_gathered);
             let notes = self.spendable(view).await?;
             let should_gather = match plan(self, view, notes) {
                 Ok((planned, notes)) => {
@@ -41,29 +59,34 @@ impl Wallet {
                 Err(Error::SetAside | Error::FeesSetAside) if wanted.is_some() => true,
                 Err(error) => return Err(error),
             };
-            if let Some(funds) = wanted.take_if(|_| should_gather) {
-                self.gather(view, funds).await?;
+            if let Some(wanted) = wanted.filter(|_| should_gather) {
+                (has_gathered, lent) = (true, self.gather(view, wanted).await?);
             }
         }
         Err(Error::SpentElsewhere)
     }
 
-    /// Has the desk put `funds` on one note and lend that, if so much is available.
-    pub(super) async fn gather(&mut self, view: &mut View, funds: Slot) -> Result<(), Error> {
+    /// Has the desk put the funds on one note and lend that, if so much is available. Returns the note.
+    pub(super) async fn gather(
+        &mut self,
+        view: &mut View,
+        Wanted { funds, allowance }: Wanted,
+    ) -> Result<Option<Nullifier>, Error> {
         if view.available(funds.asset) < funds.amount.into() {
-            return Ok(());
+            return Ok(None);
         }
         // The desk would wait for the notes that this command has borrowed so far.
         self.give_back().await;
         self.loans.open();
-        let fees = FEES_WANTED * self.rollup().fee();
-        match self.call_desk(Wish::Borrow { loan: LoanId::BRIEF, funds, fees }).await? {
-            Outcome::Done(Effect::Lent(name)) => self.loans.add(&[Nullifier::of_key(&name)]),
-            Outcome::Failed(Failure::NoFunds | Failure::NoFees) => {}
+        let fees = FEES_WANTED * self.rollup().fee() + allowance;
+        let lent = match self.call_desk(Wish::Borrow { loan: LoanId::BRIEF, funds, fees }).await? {
+            Outcome::Done(Effect::Lent(name)) => Some(Nullifier::of_key(&name)),
+            Outcome::Failed(Failure::NoFunds | Failure::NoFees) => None,
             _ => return Err(Error::NotFreed),
-        }
+        };
+        self.loans.add(lent.as_slice());
         self.confer(view, Duration::ZERO).await;
-        Ok(())
+        Ok(lent)
     }
 
     /// Cancels every order of the phrase, since no other action can spend a note that one holds.

@@ -216,7 +216,7 @@ pub(super) async fn ask<T>(
     ask_within(OPERATOR_PATIENCE, question).await
 }
 
-async fn ask_within<T>(
+pub(super) async fn ask_within<T>(
     patience: Duration,
     question: impl Future<Output = Result<T, tonic::Status>>,
 ) -> Result<T, Error> {

@@ -195,7 +195,8 @@ impl Wallet {
         is_running
     }
 
-    async fn void(&mut self, view: &mut View, notes: &[Nullifier]) -> Result<(), Error> {
+    /// Spends those of `notes` that `view` holds.
+    pub(super) async fn void(&mut self, view: &mut View, notes: &[Nullifier]) -> Result<(), Error> {
         if !notes.iter().any(|note| view.holds(note)) {
             return Ok(());
         }

@@ -15,7 +15,7 @@ use super::flight::ACTION_LIFETIME;
 use super::state::{Doubt, Elsewhere, Sending, WithdrawnElsewhere};
 use super::transactions::funds_of;
 use super::view::View;
-use super::{Amount, Error, Notice, Request, RequestId, Wallet, WithdrawRequest};
+use super::{Amount, Error, Notice, Request, RequestId, Status, Wallet, WithdrawRequest};
 use crate::note::add;
 use crate::{Mark, Totals};
 
@@ -161,10 +161,24 @@ impl Wallet {
 
     /// Whether another folder has sent a withdrawal for the running request, which has not been broken.
     pub(super) fn is_withdrawn_elsewhere(&self) -> bool {
-        let (tag, receipted) = (self.request_tag(), &self.state.receipted);
-        let stands = |leg| receipted.iter().any(|held| !held.disowned && held.legs.contains(leg));
-        let mut all = self.state.elsewhere.withdrawals.values();
-        all.any(|it| Some(it.tag) == tag && (it.is_final || stands(&it.leg)))
+        let (tag, mut all) = (self.request_tag(), self.state.elsewhere.withdrawals.values());
+        all.any(|it| Some(it.tag) == tag && self.is_standing(it))
+    }
+
+    fn is_standing(&self, found: &WithdrawnElsewhere) -> bool {
+        let mut receipted = self.state.receipted.iter();
+        found.is_final || receipted.any(|held| !held.disowned && held.legs.contains(&found.leg))
+    }
+
+    /// Whether the operator has given up both `found` and its earmark, which no move could then spend.
+    /// It can settle only after the move into its blank, so the blank decides.
+    fn is_unmade(&self, view: &View, found: &WithdrawnElsewhere) -> bool {
+        let note = Nullifier::of_key(&found.leg.key);
+        let (mut held, mut closed) =
+            (self.state.receipted.iter(), self.state.history.recent().iter());
+        let is_given_up = held.any(|it| it.disowned && it.legs.contains(&found.leg))
+            || closed.any(|it| it.status == Status::Broken && it.event.id == note);
+        is_given_up && !self.is_standing(found) && !view.holds(&note)
     }
 
     /// Gives the running intent the withdrawals that another folder has sent for it. One that turns
@@ -178,7 +192,8 @@ impl Wallet {
         let has_none = self.intent().payments.is_empty() && !self.is_awaited(self.intent());
         let tag = self.request_tag().filter(|_| has_none);
         let (mut doubts, mut landed) = (Vec::new(), Vec::new());
-        for found in self.state.elsewhere.withdrawals.values().filter(|it| Some(it.tag) == tag) {
+        let tagged = self.state.elsewhere.withdrawals.values().filter(|it| Some(it.tag) == tag);
+        for found in tagged.filter(|it| !self.is_unmade(view, it)) {
             let WithdrawnElsewhere { leg, withdrawal, height, is_final, .. } = *found;
             let payee = request.payee_of(&self.seed, &Nullifier::of_key(&leg.key));
             if (withdrawal.asset, withdrawal.payee) != (request.asset, payee)

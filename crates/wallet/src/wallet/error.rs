@@ -139,7 +139,7 @@ pub enum Error {
     )]
     InvoiceNotOpen,
     #[error(
-        "this wallet has {0} invoices that are open or not yet final, which is its limit; revoke one, or wait for one to be paid or to expire"
+        "all {0} invoice keys of this phrase have been used; a new one comes a few blocks after an invoice is paid or revoked, and the wallet revokes expired invoices itself if it has FEE to spare"
     )]
     TooManyInvoices(usize),
     #[error("invoices need the fifth rules, which this chain has not started")]

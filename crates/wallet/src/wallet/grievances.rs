@@ -1,6 +1,6 @@
 //! Broken receipts, and the compensation that the operator's bond pays for them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use futures::future::try_join_all;
 use veil_chain::{Refusal, full_compensation};
@@ -62,7 +62,10 @@ impl Wallet {
         };
         let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
         let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
-        Ok(self.state.grievances.iter().cloned().chain(due).collect())
+        // Release 0.5.0 saved a broken fill again each time that its desk found it.
+        let mut seen = HashSet::new();
+        let all = self.state.grievances.iter().cloned().chain(due);
+        Ok(all.filter(|it| seen.insert(it.receipt.to_string())).collect())
     }
 
     /// The `broken` receipts are all that the wallet knows of.

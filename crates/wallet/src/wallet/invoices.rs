@@ -1,18 +1,17 @@
 //! Issuing invoices, each under a key that every device of the owner watches.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
-use veil_protocol::{Height, Lapse, Nullifier, Refusal, Slot};
+use veil_protocol::{Height, Lapse, Refusal};
 
-use super::borrowing::spent_by;
+use super::borrowing::{Wanted, spent_by};
 use super::connection::ask;
 use super::flight::explain_own;
 use super::notes::Notes;
 use super::taking::{HalfTerms, OtherHalf};
 use super::view::View;
 use super::{Error, InvoiceRequest, Wallet};
-use crate::{Activity, Invoice, Outgoing, Prepared, Purse, PurseError, Rollup};
+use crate::{Activity, Invoice, Outgoing, OwnedNote, Prepared, Purse, PurseError, Rollup};
 
 impl Wallet {
     /// Whether anyone could still pay `invoice`, whoever issued it.
@@ -41,9 +40,12 @@ impl Wallet {
         if !self.rollup().takes_orders() {
             return Err(Error::InvoicesTooNew);
         }
-        let number = self.free_invoice_key(&view)?;
-        let expiry =
-            self.rollup().expiry(view.height(), Duration::from_millis(request.lifetime_ms));
+        if request.funds.amount == 0 {
+            return Err(PurseError::ZeroAmount.into());
+        }
+        let lifetime = Duration::from_millis(request.lifetime_ms);
+        let number = self.new_invoice_key(&mut view, lifetime).await?;
+        let expiry = self.rollup().expiry(view.height(), lifetime);
         let lapse = view.now().and_then(|now| {
             let until = now.saturating_add(request.lifetime_ms.div_ceil(1000));
             Some((until, Lapse::new(until, now)?))
@@ -69,20 +71,12 @@ impl Wallet {
             return Ok(());
         }
         self.require_operator(&mut view)?;
-        // The key of one that is past its last block may have a new invoice.
+        // Release 0.5.0 may have given the key of one that is past its last block to a new invoice.
         let empty = view.ahead.input(&invoice.nullifier);
         let empty = empty
             .filter(|note| note.is_empty() && invoice.expiry >= view.height())
             .ok_or(Error::InvoiceNotOpen)?;
-        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
-        let plan = |wallet: &Self, _: &View, notes: Notes| {
-            let moves = wallet
-                .plan(&notes, |purse| purse.spend_empty(&rollup, &empty, soon))?
-                .into_actions();
-            let spent = spent_by(&moves);
-            Ok((moves, spent))
-        };
-        let moves = self.plan_on_loan(&mut view, Some(Slot::default()), plan).await?;
+        let moves = self.plan_spending_keys(&mut view, &[empty], |_| ()).await?;
         self.begin_afresh();
         self.intent_mut().doomed = vec![invoice.nullifier];
         match self.send(&mut view, moves).await {
@@ -91,26 +85,27 @@ impl Wallet {
         }
     }
 
-    /// Only the keys that the final ledger leads to will do, as a receipt can be broken.
-    fn free_invoice_key(&self, view: &View) -> Result<u64, Error> {
-        let unpaid = self.settled.unpaid();
-        let mut keys = Vec::from_iter(unpaid.nullifiers());
-        // A folder goes round the keys from a random one, so that it seldom meets another folder's.
-        let last = self
-            .state
-            .invoices
-            .last()
-            .map_or_else(|| Nullifier(rand::random()), |last| last.nullifier);
-        keys.sort_by_key(|key| (*key <= last, *key));
-        let issued = self.state.invoices.iter().map(|invoice| (invoice.nullifier, invoice.expiry));
-        let expiries = HashMap::<_, _>::from_iter(issued);
-        let free = keys.iter().filter(|key| {
-            view.ahead.unpaid().has(key)
-                && expiries.get(key).is_none_or(|expiry| view.has_passed(*expiry))
-        });
-        // Whoever holds an expired invoice can see its key spent, so unused keys go first.
-        let chosen = free.min_by_key(|key| expiries.get(key));
-        chosen.and_then(|key| unpaid.number_of(key)).ok_or(Error::TooManyInvoices(keys.len()))
+    /// Signs the moves that spend these `empty` notes of invoice keys, with the notes that `narrow` leaves.
+    pub(super) async fn plan_spending_keys(
+        &mut self,
+        view: &mut View,
+        empty: &[OwnedNote],
+        narrow: fn(&mut Notes),
+    ) -> Result<Vec<Outgoing>, Error> {
+        let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
+        let plan = |wallet: &Self, _: &View, mut notes: Notes| {
+            narrow(&mut notes);
+            let moves = wallet.plan(&notes, |purse| {
+                let mut moves = Vec::new();
+                for note in empty {
+                    moves.extend(purse.spend_empty(&rollup, note, soon)?.into_actions());
+                }
+                Ok(moves)
+            })?;
+            let spent = spent_by(&moves);
+            Ok((moves, spent))
+        };
+        self.plan_on_loan(view, Some(Wanted::default()), plan).await
     }
 }
 
@@ -127,7 +122,7 @@ impl OtherHalf for Invoice {
             until: self.timing.until,
             mark: self.payment_mark(),
             activity: Activity::Paid(self.funds),
-            price: self.funds,
+            price: Wanted { funds: self.funds, allowance: self.allowance.into() },
         }
     }
 

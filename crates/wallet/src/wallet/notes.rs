@@ -26,6 +26,8 @@ pub(super) struct Notes {
     pub exiting: Vec<OwnedNote>,
     /// Kept for another command's withdrawal, which is waiting for a later batch.
     pub withdrawing: Vec<OwnedNote>,
+    /// Those among all of these that are deposits in the inbox. The ledger has fixed their balances.
+    deposits: Vec<Nullifier>,
 }
 
 impl Notes {
@@ -64,7 +66,8 @@ impl Wallet {
         let mut pool = notes.free.clone();
         let attempt = |pool: &[OwnedNote]| {
             let purse = Purse::new(self.seed.clone(), pool.to_vec());
-            plan(&mut purse.knowing_finality(|note| self.settled.holds(note)))
+            let is_final = |note: &_| self.settled.holds(note) || notes.deposits.contains(note);
+            plan(&mut purse.knowing_finality(is_final))
         };
         let mut shortfall = match attempt(&pool) {
             Err(PurseError::Short(shortfall)) => shortfall,
@@ -134,6 +137,7 @@ impl Wallet {
                 _ => &mut notes.free,
             };
             kind.push((*note).clone());
+            notes.deposits.extend(view.is_queued(note).then_some(*nullifier));
         }
         // In a fixed order, so that a retry picks the note on which the refused order was signed.
         notes.free.sort_by_key(OwnedNote::key);

@@ -10,7 +10,7 @@ use veil_protocol::hash_of;
 use super::blanks::{Blank, Split};
 use super::receipts::in_ms;
 use super::view::View;
-use super::{Command, Error, OfferRequest, Request, RequestId, Verdict, Wallet};
+use super::{Command, Effect, Error, OfferRequest, Request, RequestId, Verdict, Wallet};
 use crate::Offer;
 
 impl Wallet {
@@ -18,6 +18,15 @@ impl Wallet {
     pub async fn has_begun_offer(&self, command: &Command) -> Result<bool, Error> {
         let Request::Offer(request) = &command.request else { return Ok(false) };
         Ok(self.is_rerun(command)? || self.split_for(command.id.as_ref(), request).await?.is_some())
+    }
+
+    /// The offer that this folder has last made for the request id of `command`.
+    pub fn saved_offer(&self, command: &Command) -> Result<Option<Offer>, Error> {
+        let Some(id) = &command.id else { return Ok(None) };
+        Ok(match self.intent_of(id)?.and_then(|intent| intent.conclusion) {
+            Some(Ok(Effect::Offered(offer))) => Some(*offer),
+            _ => None,
+        })
     }
 
     /// What the keys of the request's empty note are made of. Its file may be elsewhere on another machine.

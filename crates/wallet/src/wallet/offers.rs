@@ -162,7 +162,7 @@ impl Wallet {
             let used = [spent_by(&moves), vec![note.nullifier()]].concat();
             Ok(((moves, note), used))
         };
-        let (moves, note) = self.plan_on_loan(view, Some(request.swap.give), plan).await?;
+        let (moves, note) = self.plan_on_loan(view, Some(request.swap.give.into()), plan).await?;
         self.send(view, moves).await.map_err(explain_own)?;
         Ok(note)
     }
@@ -204,7 +204,7 @@ impl OtherHalf for Offer {
             until: self.timing.and_then(|timing| timing.until),
             mark: self.acceptance_mark(),
             activity: Activity::Trade(self.swap.mirrored()),
-            price: self.swap.get,
+            price: self.swap.get.into(),
         }
     }
 

@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use veil_api::gateway::Spend;
-use veil_protocol::{Nullifier, Refusal, Slot};
+use veil_protocol::{Nullifier, Refusal};
 
-use super::borrowing::spent_by;
+use super::borrowing::{Wanted, spent_by};
 use super::connection::ask;
 use super::exposure::Exposure;
 use super::flight::explain_own;
@@ -93,7 +93,7 @@ impl Wallet {
                 Ok((Some((actions, arriving)), spent))
             };
             let Some((actions, arriving)) =
-                self.plan_on_loan(view, Some(Slot::default()), plan).await?
+                self.plan_on_loan(view, Some(Wanted::default()), plan).await?
             else {
                 continue;
             };

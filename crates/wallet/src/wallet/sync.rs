@@ -16,7 +16,7 @@ use crate::Event;
 use crate::recovery::{Succession, add_unsettled};
 
 /// A command that fails without the operator can afford to outwait several hung gateways.
-const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
+pub(super) const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
 
 const STATUS_AGE_MAX: Duration = Duration::from_secs(5);
 

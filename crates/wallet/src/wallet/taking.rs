@@ -3,9 +3,9 @@
 use std::mem::discriminant;
 
 use veil_api::gateway::Spend;
-use veil_protocol::{Breach, Height, Nullifier, PostedLeg, Receipt, Refusal, Slot};
+use veil_protocol::{Breach, Height, Nullifier, PostedLeg, Receipt, Refusal};
 
-use super::borrowing::spent_by;
+use super::borrowing::{Wanted, spent_by};
 use super::connection::ask;
 use super::flight::explain_own;
 use super::notes::Notes;
@@ -22,6 +22,15 @@ pub(super) trait OtherHalf: Sync {
 
     fn is_gone(error: &Error) -> bool {
         discriminant(error) == discriminant(&Self::GONE)
+    }
+
+    /// Whether `refusal`, which may be a saved one, holds for every folder whatever it has.
+    fn refuses_all(refusal: &Error) -> bool {
+        let cause = match refusal {
+            Error::RefusedEarlier { cause, .. } => cause.clone(),
+            fresh => fresh.to_string(),
+        };
+        [Self::GONE, Self::EXPIRED, Self::OWN].iter().any(|it| it.to_string() == cause)
     }
 
     fn terms(&self) -> HalfTerms;
@@ -46,7 +55,7 @@ pub(super) struct HalfTerms {
     /// What the taker's history will show.
     pub activity: Activity,
     /// What the taker gives.
-    pub price: Slot,
+    pub price: Wanted,
 }
 
 impl HalfTerms {
@@ -109,6 +118,7 @@ impl Wallet {
             if terms.has_expired(&view) {
                 return Err(H::EXPIRED);
             }
+            self.require_unbarred().await?;
             let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
             let plan = |wallet: &Self, _: &View, notes: Notes| {
                 let actions = wallet.plan(&notes, |purse| half.complete(purse, &rollup, soon))?;
@@ -118,6 +128,8 @@ impl Wallet {
             let actions = self.plan_on_loan(&mut view, Some(terms.price), plan).await?;
             // Apart, so that a refusal of the swap is known to be about the other half.
             self.send(&mut view, actions.moves).await.map_err(explain_own)?;
+            // A bar that comes after this finds the note that is to pay, and spends it.
+            self.require_unbarred().await?;
             self.pay(&mut view, actions.then, explain_swap::<H>).await?;
         }
         Ok(self.intent().payments[0].0.clone())
@@ -125,7 +137,7 @@ impl Wallet {
 
     /// The receipt, if this wallet has taken the half, which makes the running command a repeat. An
     /// error if anything else has spent its note.
-    async fn taken_before<H: OtherHalf>(
+    pub(super) async fn taken_before<H: OtherHalf>(
         &mut self,
         terms: &HalfTerms,
     ) -> Result<Option<Receipt>, Error> {

@@ -51,7 +51,7 @@ impl Wallet {
         // Until it has hidden a note, those that would pay may hold far more, which others need meanwhile.
         let mut reserves = request.amount == Amount::All;
         let wanted = match request.amount {
-            Amount::Units(amount) => Some(Slot { asset: request.asset, amount }),
+            Amount::Units(amount) => Some(Slot { asset: request.asset, amount }.into()),
             Amount::All => None,
         };
         if wanted.is_none() && self.intent().payments.is_empty() {
@@ -106,10 +106,10 @@ impl Wallet {
         if asset == Asset::FEE || free >= amount.into() {
             return Ok(());
         }
-        match self.gather(view, Slot { asset, amount }).await {
+        match self.gather(view, Slot { asset, amount }.into()).await {
             // The outcome says what was left behind.
             Err(Error::NotFreed) if free > 0 => Ok(()),
-            gathered => gathered,
+            gathered => gathered.map(drop),
         }
     }
 

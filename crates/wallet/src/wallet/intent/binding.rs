@@ -33,12 +33,15 @@ impl Wallet {
             Request::Deposit(_) | Request::Transfer(_) => {
                 Ok(self.bar_in_register(&id).await?.then_some(Verdict::Refused))
             }
-            _ if matches!(refusal, Error::Frozen | Error::RefusedElsewhere) => Ok(refused),
+            _ if matches!(refusal, Error::Frozen) => Ok(refused),
+            Request::Accept(offer) => self.bar_taking(&id, &*offer, refusal).await,
+            Request::Pay(invoice) => self.bar_taking(&id, &*invoice, refusal).await,
+            _ if matches!(refusal, Error::RefusedElsewhere) => Ok(refused),
             Request::Withdraw(request) => self.bar_withdrawal(&id, &request, refusal).await,
             // No offer can stand on any other note.
             Request::Offer(_) if matches!(refusal, Error::OfferNoteSpent) => Ok(refused),
             Request::Offer(request) => self.bar_offer(&id, &request, refusal).await,
-            // No other folder knows the ids of the rest, and none of them can pay twice.
+            // No other folder knows the ids of the rest, and none of them pays anyone.
             _ => Ok(refused),
         }
     }

@@ -6,6 +6,7 @@ use veil_api::orders::TableStatus;
 use veil_api::sequencer::SequencerStatus;
 use veil_node::LOST_FINAL_BLOCKS;
 use veil_protocol::{Refusal, RulesVersion, Unavailable};
+use veil_replication::ALL_EMPTY;
 use veil_rpc::Role;
 use veil_rpc::release::FIRST_LEVEL;
 
@@ -87,8 +88,9 @@ impl Verdict {
             Some(refusal) => lasting_cause(refusal, ledger),
             None => loss.take_if(|_| leader.is_some() && !gateways.iter().any(is_ready)),
         };
+        let remedy = empty_group(nodes).or(remedy);
         let refusing = match (leader, refusal) {
-            (None, _) => Some("no sequencer leads".into()),
+            (None, _) => remedy.clone().or(Some("no sequencer leads".into())),
             (_, Some(refusal)) => remedy.clone().or(Some(refusal.to_string())),
             _ if remedy.is_some() => remedy.clone(),
             // Only a gateway's own page can have a list with no gateway.
@@ -151,6 +153,23 @@ impl ExchangeStatus {
             down,
         }
     }
+}
+
+/// Names a group that is not new and has no data, with the remedy.
+fn empty_group(nodes: &[(Listed, Health)]) -> Option<String> {
+    let is_empty = |role| {
+        let mut members = nodes.iter().filter(|(node, _)| node.role == role);
+        members.any(|(_, health)| health.waiting_for.as_deref() == Some(ALL_EMPTY))
+    };
+    let (group, last_resort) = if is_empty(Role::Ledger) {
+        ("ledger replica", "see docs/backups.md")
+    } else {
+        is_empty(Role::Sequencer).then_some(("sequencer", "run `veil cluster rebuild`"))?
+    };
+    Some(format!(
+        "every {group}'s data directory is empty, though the cluster is not new; mount or bring back \
+         their disks, or {last_resort}"
+    ))
 }
 
 /// Names the gateways and exchanges that miss final blocks. One with no proof stops only its own clients.

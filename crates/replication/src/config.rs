@@ -42,7 +42,7 @@ pub struct Config {
     /// lost its disk knows only these settings, which may be from when it was alone.
     #[serde(skip)]
     pub roster_copy: Option<PathBuf>,
-    /// A file outside the data that is made once the member has caught up. With it, a group whose disks
+    /// A file outside the data that is made before the member first votes. With it, a group whose disks
     /// are all empty or unmounted waits for the operator. Without, it takes itself for new.
     #[serde(skip)]
     pub founded_mark: Option<PathBuf>,

@@ -1,7 +1,8 @@
 //! Keeps a group from being founded twice.
 //!
-//! Disks that are all empty or unmounted look like a first start. So a member that has once caught up
-//! leaves a [mark](crate::Config::founded_mark) outside its data, and then founds a group only on an order.
+//! Disks that are all empty or unmounted look like a first start. So a member leaves a
+//! [mark](crate::Config::founded_mark) outside its data before it first votes. While any member has a mark
+//! and no data, the group is founded only on an order.
 
 use std::io;
 
@@ -9,7 +10,8 @@ use veil_disk::durable::{self, at};
 
 use crate::Config;
 use crate::files::blocking;
-use crate::survey::{Condition, Floor, Report, Waiting};
+use crate::node::Node;
+use crate::survey::{Condition, Floor, Report, Waiting, reporting};
 use crate::types::Position;
 
 pub(crate) fn is_marked(config: &Config) -> io::Result<bool> {
@@ -17,15 +19,22 @@ pub(crate) fn is_marked(config: &Config) -> io::Result<bool> {
 }
 
 /// A full folder must not keep a sound member from working, so a failure waits for the next start.
-pub(crate) async fn mark(config: &Config) {
-    let Some(path) = config.founded_mark.clone() else { return };
+pub(crate) async fn mark(node: &Node) {
+    let path = node.config.founded_mark.clone().filter(|_| !node.recollection.was_founded);
+    let Some(path) = path else { return };
     if let Err(error) = blocking(move || durable::write(&path, &[])).await {
         tracing::error!(%error, "cannot note that this member's group has been founded");
     }
 }
 
-/// For a member that is marked.
-pub(crate) fn refuse_empty(floor: Floor, reports: &[Option<Report>]) -> Result<Floor, Waiting> {
-    let is_ordered = reports.iter().flatten().any(|it| it.condition == Condition::Vouched);
-    (floor.last != Position::default() || is_ordered).then_some(floor).ok_or(Waiting::AllEmpty)
+/// A founder takes its seat before it leaves its mark, so a first start that was cut short goes on by itself.
+pub(crate) fn refuse_empty(
+    node: &Node,
+    floor: Floor,
+    reports: &[Option<Report>],
+) -> Result<Floor, Waiting> {
+    let members = |wanted| reporting(reports, |report| report.condition == wanted);
+    let emptied = members(Condition::Blank).filter(|it| node.recollection_of(it).was_founded);
+    let may_found = emptied.is_empty() || !members(Condition::Vouched).is_empty();
+    (floor.last != Position::default() || may_found).then_some(floor).ok_or(Waiting::AllEmpty)
 }

@@ -9,18 +9,22 @@ use std::io;
 
 use veil_disk::durable;
 
-use crate::Config;
 use crate::files::blocking;
 use crate::memo::Memo;
 use crate::node::Node;
 use crate::recollection::Recollection;
 use crate::survey::{Floor, Report};
+use crate::{Config, founding};
 
 const MARK: &str = "gone-back";
 
 pub(crate) fn recollect(config: &Config, memo: &Memo) -> io::Result<Recollection> {
     let is_marked = config.data_dir.join(MARK).try_exists()?;
-    Ok(Recollection { applied: memo.applied(), is_marked })
+    Ok(Recollection {
+        applied: memo.applied(),
+        is_marked,
+        was_founded: founding::is_marked(config)?,
+    })
 }
 
 /// What it tells the others. One that ends its survey after the first election finds no gap by itself.
@@ -41,13 +45,9 @@ pub(crate) async fn check(
         node.standing.lock().has_gone_back = is_news;
         return forget(node).await;
     }
-    let recollection_of = |member: usize| match member == node.config.member {
-        true => node.recollection,
-        false => *node.peers[member].recollection.lock(),
-    };
     let shows_loss = |(member, report): (usize, &Option<Report>)| {
         report.is_some_and(|report| !report.is_before(floor))
-            && recollection_of(member).shows_loss(floor.last)
+            && node.recollection_of(member).shows_loss(floor.last)
     };
     if !reports.iter().enumerate().any(shows_loss) {
         return Ok(());

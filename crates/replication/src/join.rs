@@ -92,6 +92,7 @@ impl<'a> Join<'a> {
         disk.log()?.note_syncs_in(self.node.memo.clone());
         disk.adopt_founders(floor.lineup.founders).await?;
         self.leave_blank(&floor).await?;
+        founding::mark(self.node).await;
         disk.prepare_for(floor.ballot).await?;
         disk.promise(floor.ballot).await?;
         self.regroup(&floor).await?;
@@ -208,9 +209,6 @@ impl<'a> Join<'a> {
             sleep(RETRY_PAUSE).await;
         }
         self.node.disk.drop_abandoned_transfer().await;
-        if !self.node.was_founded {
-            founding::mark(&self.node.config).await;
-        }
         let mut standing = self.node.standing.lock();
         (standing.condition, standing.waiting_for) = (Condition::Current, None);
         self.node.leadership.send_modify(|leadership| leadership.ready = true);
@@ -264,10 +262,8 @@ impl<'a> Join<'a> {
         });
         let mut failures = answers.iter().filter_map(|answer| answer.as_ref().err());
         let floor = decide(&reports, Seating::of(&members), uptime, is_witnessed);
-        let mut floor = floor.or_else(|waiting| self.resumed_floor(&reports).ok_or(waiting));
-        if self.node.was_founded {
-            floor = floor.and_then(|floor| founding::refuse_empty(floor, &reports));
-        }
+        let floor = floor.or_else(|waiting| self.resumed_floor(&reports).ok_or(waiting));
+        let floor = floor.and_then(|floor| founding::refuse_empty(self.node, floor, &reports));
         if let Ok(Floor { lineup, ballot, .. }) = floor {
             let is_vouched = self.node.standing.lock().condition == Condition::Vouched;
             let unknown = self.node.memo.tenancy().unknown_to(&members, reign_of(ballot.term));

@@ -29,8 +29,7 @@ use crate::succession::Succession;
 use crate::survey::{Condition, reign_of};
 use crate::tenancy::Tenancy;
 use crate::{
-    Config, EntryShortener, Error, Leadership, compaction, divergence, founding, peers, resizing,
-    takeover,
+    Config, EntryShortener, Error, Leadership, compaction, divergence, peers, resizing, takeover,
 };
 
 /// How long a stopping replica waits for the machine, a snapshot and the log.
@@ -101,7 +100,6 @@ impl Life {
             roster,
             recollection: recollect(&self.config, &memo)?,
             memo,
-            was_founded: founding::is_marked(&self.config)?,
             peers,
             shortener: self.shortener.clone(),
             proposer,

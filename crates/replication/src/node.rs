@@ -44,8 +44,6 @@ pub(crate) struct Node {
     pub disk: Disk,
     pub roster: Arc<Roster>,
     pub memo: Arc<Memo>,
-    /// Whether an earlier run saw the group [founded](crate::founding).
-    pub was_founded: bool,
     pub recollection: Recollection,
     /// One for each seat that a group can have.
     pub peers: Arc<[Arc<Peer>]>,
@@ -96,6 +94,14 @@ impl Node {
     /// The other members, whether they vote or not.
     pub fn others(&self) -> Seats {
         self.seating().taken - Seats::only(self.config.member)
+    }
+
+    /// Another member's is that of its last answer to a survey.
+    pub fn recollection_of(&self, member: usize) -> Recollection {
+        match member == self.config.member {
+            true => self.recollection,
+            false => *self.peers[member].recollection.lock(),
+        }
     }
 
     pub fn membership(&self) -> Membership {

@@ -14,6 +14,8 @@ pub(crate) struct Recollection {
     pub applied: Position,
     /// Its disk is marked as an old copy.
     pub is_marked: bool,
+    /// An earlier run saw the group [founded](crate::founding).
+    pub was_founded: bool,
 }
 
 impl Recollection {
@@ -26,7 +28,7 @@ impl Recollection {
 impl BorshSerialize for Recollection {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
         match format_level() >= SECOND_LEVEL {
-            true => (self.applied, self.is_marked).serialize(writer),
+            true => (self.applied, self.is_marked, self.was_founded).serialize(writer),
             false => Ok(()),
         }
     }
@@ -38,6 +40,7 @@ impl BorshDeserialize for Recollection {
         if reader.read_to_end(&mut rest)? == 0 {
             return Ok(Self::default());
         }
-        borsh::from_slice(&rest).map(|(applied, is_marked)| Self { applied, is_marked })
+        let (applied, is_marked, was_founded) = borsh::from_slice(&rest)?;
+        Ok(Self { applied, is_marked, was_founded })
     }
 }

@@ -30,10 +30,9 @@ pub async fn trust_disk(url: &NodeUrl, admin: &Identity) -> Result<(), Status> {
 pub(crate) async fn obey(node: &Node) -> Result<(), Status> {
     let is_surveying = node.is_surveying.lock().await;
     let condition = node.standing.lock().condition;
-    let may_be_new = node.seating().may_be_new() && !node.was_founded;
     let refusal = match condition {
         Condition::Vouched => return Ok(()),
-        Condition::Blank if *is_surveying && !may_be_new && are_others(node, is_unused).await => {
+        Condition::Blank if *is_surveying && are_others(node, is_unused).await => {
             return vouch(node).await;
         }
         Condition::Blank | Condition::Lost => {
@@ -71,7 +70,7 @@ fn is_blank(report: &Report) -> bool {
 
 /// A member that knows nothing of the group's past does not wait for the order to found it.
 fn is_unused(report: &Report) -> bool {
-    is_blank(report) || (report.has_joined() && report.last == Position::default())
+    report.condition != Condition::Lost && report.last == Position::default()
 }
 
 async fn are_others(node: &Node, wanted: fn(&Report) -> bool) -> bool {

@@ -9,7 +9,8 @@ use veil_api::building;
 use veil_api::ledger::LedgerClient;
 use veil_api::sequencer::{RebuildStep, SequencerClient};
 use veil_node::LOST_FINAL_BLOCKS;
-use veil_rpc::Role;
+use veil_replication::ALL_EMPTY;
+use veil_rpc::{NodeUrl, Role};
 
 use super::dir::ClusterDir;
 use super::status::Status;
@@ -61,7 +62,7 @@ pub async fn rebuild(
         SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
 
     let mut progress = Progress(Instant::now());
-    let is_needed = is_needed(cluster, &sequencers, is_confirmed, &mut progress).await?;
+    let is_needed = is_needed(cluster, &sequencers, &mut progress).await?;
     ensure_no_node_objects(cluster).await?;
     if !is_needed {
         return Ok(None);
@@ -81,7 +82,13 @@ pub async fn rebuild(
                 progress.wait("starting the rebuild").await;
             }
             Err(_) if has_begun => progress.wait("the sequencers are reading the ledger").await,
-            Err(status) => progress.wait(status.message()).await,
+            Err(status) => {
+                // An order that fails is given again in the next turn.
+                if let Some(url) = one_of_all_empty(cluster).await {
+                    let _ = veil_replication::trust_disk(&url, &cluster.admin_identity()).await;
+                }
+                progress.wait(status.message()).await;
+            }
         }
         let mut nodes = cluster.with_role(Role::Sequencer).filter(|_| cluster.is_local());
         if let Some(node) = nodes.find(|node| cluster.pid(node).is_none()) {
@@ -121,7 +128,6 @@ async fn until_long_accepting(cluster: &ClusterDir) -> anyhow::Result<Status> {
 async fn is_needed(
     cluster: &ClusterDir,
     sequencers: &SequencerClient,
-    is_confirmed: bool,
     progress: &mut Progress,
 ) -> anyhow::Result<bool> {
     let started = Instant::now();
@@ -131,10 +137,8 @@ async fn is_needed(
             Ok(RebuildStep::Waiting(what)) => progress.wait(&format!("waiting for {what}")).await,
             Ok(RebuildStep::LedgerRolledBack) => bail!(lost_blocks("the sequencers")),
             Ok(step) => return Ok(step != RebuildStep::NotNeeded),
+            Err(_) if one_of_all_empty(cluster).await.is_some() => return Ok(true),
             Err(_) if started.elapsed() < LEADER_PATIENCE => {
-                if is_confirmed {
-                    start_empty_log(cluster).await;
-                }
                 progress.wait("waiting for a sequencer to lead").await;
             }
             Err(status) => bail!(
@@ -146,16 +150,13 @@ async fn is_needed(
     }
 }
 
-/// Empty sequencers of which some were added or moved start a log only on an order. One that fails is
-/// given again by the caller's next turn.
-async fn start_empty_log(cluster: &ClusterDir) {
+/// A sequencer that waits for the order to start a new log, unless another has had that order.
+async fn one_of_all_empty(cluster: &ClusterDir) -> Option<NodeUrl> {
     let (urls, admin) = (cluster.urls(Role::Sequencer), cluster.admin_identity());
-    if let Some(url) = urls.last()
-        && let Ok(status) = veil_replication::status_of(url, &admin).await
-        && status.waiting_for.as_deref() == Some(veil_replication::ALL_EMPTY)
-    {
-        let _ = veil_replication::trust_disk(url, &admin).await;
-    }
+    let asked = urls.iter().map(|url| veil_replication::status_of(url, &admin));
+    let statuses = try_join_all(asked).await.ok()?;
+    let waits = statuses.iter().position(|it| it.waiting_for.as_deref() == Some(ALL_EMPTY))?;
+    statuses.iter().all(|it| !it.is_disk_trusted).then(|| urls[waits].clone())
 }
 
 /// A builder may be the only node left that knows of blocks which the ledger has lost.

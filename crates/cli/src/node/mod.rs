@@ -130,10 +130,7 @@ impl Command {
         if let Some(group) = config.group_mut() {
             group.memo_dir = memo_dir();
             group.roster_copy = Some(folder.join(ROSTER_COPY));
-        }
-        // Empty sequencers learn from the ledger that they are not new, and the ledger has nobody to ask.
-        if let NodeConfig::Ledger(ledger) = &mut config {
-            ledger.replication.founded_mark = Some(folder.join(FOUNDED_MARK));
+            group.founded_mark = Some(folder.join(FOUNDED_MARK));
         }
         let (identity, lists) = config.replica_lists();
         for urls in lists {

@@ -75,9 +75,11 @@ fn a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_or
     assert!(last["new_bytes"].as_u64() < last["total_bytes"].as_u64(), "{last}");
 
     lose_data(&cluster);
+    assert_fails(&cluster, "cluster up --detach", &["every ledger replica's data", "is empty"]);
+    lose_data(&cluster);
     // Without these marks, the empty nodes begin the chain again.
-    for ledger in 0..3 {
-        fs::remove_file(cluster.path(&format!("cluster/ledger-{ledger}/founded"))).unwrap();
+    for replica in (0..3).flat_map(|n| [format!("ledger-{n}"), format!("sequencer-{n}")]) {
+        fs::remove_file(cluster.path(&format!("cluster/{replica}/founded"))).unwrap();
     }
     cluster.run("cluster up --detach", "");
     assert_fails(&cluster, BACKUP, &["left as it is"]);

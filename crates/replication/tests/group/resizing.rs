@@ -260,29 +260,51 @@ fn newcomers_that_still_copy_found_no_group_with_an_empty_founder_even_after_a_r
 
 #[test]
 fn only_the_operator_founds_a_group_again() {
-    assert_is_founded_once(3);
+    assert_is_founded_once(3, 0);
 }
 
 #[test]
-#[ignore = "an open bug fails about one run in a hundred"]
 fn only_the_operator_founds_a_group_again_even_if_one_member_has_lost_its_mark() {
-    assert_is_founded_once(2);
+    assert_is_founded_once(2, 0);
 }
 
-fn assert_is_founded_once(marked: usize) {
-    let mut group = Group::plan(3, Tuning::default());
+#[test]
+fn one_mark_holds_back_the_whole_group_at_the_second_level() {
+    veil_rpc::release::raise_format_level(veil_rpc::release::SECOND_LEVEL);
+    assert_is_founded_once(1, 2);
+}
+
+/// A group of three, whose first members leave marks.
+fn with_marks(marked: usize, tuning: Tuning) -> Group {
+    let mut group = Group::plan(3, tuning);
     for member in 0..marked {
         group.configs[member].founded_mark = Some(group.disk(member).with_extension("founded"));
     }
-    group.start_all();
+    group
+}
+
+#[test]
+fn marks_are_left_before_the_first_election_and_do_not_hold_up_a_first_start_that_was_cut_short() {
+    let lease = std::time::Duration::from_secs(60);
+    let mut group = with_marks(3, Tuning { lease, ..Tuning::default() });
+    (0..3).for_each(|member| group.start(member).unwrap());
     for mark in group.configs.iter().flat_map(|config| &config.founded_mark) {
         eventually("the mark", || mark.exists().then_some(()));
     }
+    assert!((0..3).all(|member| group.replica(member).status().last_index == 0));
+    (0..3).for_each(|member| group.kill(member));
+    group.configs.iter_mut().for_each(|config| config.tuning = Tuning::default());
+    group.start_all();
+}
+
+fn assert_is_founded_once(marked: usize, trusted: usize) {
+    let mut group = with_marks(marked, Tuning::default());
+    group.start_all();
     (0..3).for_each(|member| group.kill(member));
     (0..3).for_each(|member| group.wipe(member));
     (0..3).for_each(|member| group.start(member).unwrap());
     (0..marked).for_each(|member| assert_waits(&group, member, "every member is empty"));
-    group.trust_disk(0).unwrap();
+    group.trust_disk(trusted).unwrap();
     group.start_all();
     let mut client = Client::new(100);
     client.write(&group, 10);

@@ -8,6 +8,6 @@
 
 **Tests.** `tests/repro/free_calls_exhaust_ledger_memory.py`, which shows the replica a false figure for the available memory, and one in `crates/ledger/src/rationing.rs`. No machine was really filled.
 
-**Cost.** At the last step, deposits and exits are refused until the operator adds memory.
+**Cost.** At the last step, deposits are refused until the operator adds memory. At first [exits and decrees](full_ledger_refuses_operator.md) were too.
 
 **What remains.** The state [still grows](refusals_fill_ledger_memory.md) until then, and one client can take half of the memory quickly.

@@ -12,4 +12,4 @@
 
 **Cost.** Starting a chain again in its old folders takes one more command.
 
-**What remains.** A majority of folders that go back whole to before their first start still look new. Empty sequencers still start a log, as the ledger tells them what they lack and a rebuild needs their leader.
+**What remains.** Folders that all go back whole to before their first start still look new. The mark [came too late](unmarked_member_founds_again.md) at first, and [sequencers had none](unmounted_sequencers_start_log.md).

@@ -22,6 +22,7 @@ def scenario():
         c.blocks(4)
         c.back_up(old)
         c.kill(*group), c.wipe(*group), c.start(*group, "builder-0"), c.ready("builder-0")
+        trust_disk(c, group[0])
         until(lambda: "older than" in (c.status()["refusing"] or ""), "refusal")
         say("rebuilt:", c.rebuild("--yes").json.get("rebuilt"), c.status()["batches"])
         c.trading()

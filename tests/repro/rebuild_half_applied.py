@@ -20,6 +20,7 @@ def scenario():
             links[name] = Link(ledger)
             config.write_text(config.read_text().replace(f"@{ledger}/", f"@{links[name].address}/"))
         c.start(*group)
+        trust_disk(c, group[0])
         until(lambda: "older" in (c.status()["refusing"] or ""), "refusal")
         slow = [name for name in group if name != c.leader("sequencer")["name"]]
         if not CONTROL:

@@ -21,6 +21,7 @@ def scenario():
         if CONTROL:
             c.blocks(25)
         c.start(*group)
+        trust_disk(c, group[0])
         until(lambda: "older than" in (c.status()["refusing"] or ""), "refusal")
         command = [lib.VEIL, "cluster", "rebuild", "--dir", c.dir, "--yes"]
         c.children.append(subprocess.Popen(command, env=ENV, stdout=subprocess.DEVNULL))

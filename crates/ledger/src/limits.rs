@@ -9,6 +9,7 @@ use tonic::{Request, Status};
 use veil_monitor::{Counter, Monitor};
 use veil_rpc::{Clients, Role, caller_role};
 
+use crate::ledger::Errand;
 use crate::rationing::Rations;
 
 /// The units that any request costs.
@@ -62,14 +63,22 @@ impl Meter {
         charged.inspect_err(|_| _ = self.refused.inc())
     }
 
-    /// Charges for a request with an encoded `list` of transactions.
-    pub fn charge_write<T>(&self, request: &Request<T>, list: &[u8]) -> Result<(), Status> {
-        self.charge(request, cost_of(list))?;
+    /// Charges the memory for a write of this many `bytes`. Its `errand` is sought only if that is short.
+    pub async fn ration<T>(
+        &self,
+        request: &Request<T>,
+        bytes: usize,
+        errand: impl Future<Output = Option<Errand>>,
+    ) -> Result<(), Status> {
         if goes_free(request) {
             return Ok(());
         }
-        let taken = self.rations.take(request, list.len(), Instant::now());
-        taken.inspect_err(|_| _ = self.refused.inc())
+        let Err(refusal) = self.rations.take(request, bytes, Instant::now()) else { return Ok(()) };
+        if errand.await.is_some_and(|it| self.rations.take_for(it, bytes, Instant::now())) {
+            return Ok(());
+        }
+        self.refused.inc();
+        Err(refusal)
     }
 }
 

@@ -2,8 +2,10 @@
 //!
 //! Accounts, refusals and revoked keys cost nothing, and the state holds them for good. So once the
 //! replica holds more memory than is left, each client gets only a small ration of writes. Near the end
-//! nobody gets any, which leaves room to settle batches and to take snapshots.
+//! nobody gets any, which leaves room to settle batches and to take snapshots. Each [`Errand`] has a ration
+//! that all clients share, so owners can still leave and the operator can still govern.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::time::{Duration, Instant};
@@ -13,8 +15,12 @@ use tonic::{Request, Status};
 use veil_disk::Memory;
 use veil_rpc::Clients;
 
+use crate::ledger::Errand;
+
 /// That is about thirty transfers.
 const RATION_BYTES_PER_SECOND: NonZeroU32 = NonZeroU32::new(4096).unwrap();
+/// Anyone can use this one up, and so adds at most about 20 MB a day.
+const UPKEEP_BYTES_PER_SECOND: u32 = 256;
 /// A replica that holds less is not what has used up its machine's memory.
 const LARGE_BYTES: u64 = 256 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -41,6 +47,8 @@ impl Supply {
 pub struct Rations {
     supply: Mutex<Supply>,
     clients: Clients,
+    /// When each errand's ration has paid for what it lent.
+    paid_up_at: Mutex<BTreeMap<Errand, Instant>>,
 }
 
 impl Rations {
@@ -48,6 +56,7 @@ impl Rations {
         Self {
             supply: Supply::Ample.into(),
             clients: Clients::with_rate(RATION_BYTES_PER_SECOND, 0),
+            paid_up_at: Mutex::default(),
         }
     }
 
@@ -65,6 +74,22 @@ impl Rations {
                 Err(Status::unavailable("the ledger is out of memory, until its operator adds some"))
             }
         }
+    }
+
+    /// For transactions that their sender's own ration does not cover. Returns whether to take them.
+    pub fn take_for(&self, errand: Errand, bytes: usize, now: Instant) -> bool {
+        let rate = match errand {
+            Errand::Repeat => return true,
+            Errand::Upkeep => UPKEEP_BYTES_PER_SECOND,
+            Errand::Remedy | Errand::Decree => RATION_BYTES_PER_SECOND.get(),
+        };
+        let mut rations = self.paid_up_at.lock();
+        let paid_up_at = rations.entry(errand).or_insert(now);
+        let is_taken = *paid_up_at <= now;
+        if is_taken {
+            *paid_up_at = now + Duration::from_secs(bytes as u64) / rate;
+        }
+        is_taken
     }
 
     pub async fn watch_memory(&self) -> Infallible {
@@ -109,5 +134,16 @@ mod tests {
             *rations.supply.lock() = Supply::of(resident, available);
             assert_eq!((flood(), is_taken(2, 150, 99)), (lists, has_room_for_others));
         }
+    }
+
+    #[test]
+    fn a_flood_of_upkeep_takes_nothing_from_remedies_or_decrees() {
+        let (rations, start) = (Rations::new(), Instant::now());
+        let taken = |errand| {
+            let at = |second| start + Duration::from_secs(second);
+            (0..64).filter(|second| rations.take_for(errand, 8192, at(*second))).count()
+        };
+        let errands = [Errand::Upkeep, Errand::Remedy, Errand::Decree, Errand::Repeat];
+        assert_eq!(errands.map(taken), [2, 32, 32, 64]);
     }
 }

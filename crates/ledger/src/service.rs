@@ -12,7 +12,7 @@ use veil_api::ledger::{
     AdminOrder, Choice, LATEST_HEADERS, NOTE_PATHS_MAX, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, Sent,
     SignedAdminOrder, Trace, WINDOW_BATCHES, proto,
 };
-use veil_chain::{Hash, encode};
+use veil_chain::{Hash, Transaction, encode};
 use veil_protocol::{AccountId, Encoded, Genesis, Height, Nullifier};
 use veil_replication::Replica;
 use veil_rpc::release::{SECOND_LEVEL, format_level};
@@ -20,7 +20,7 @@ use veil_rpc::release::{SECOND_LEVEL, format_level};
 use crate::gateways::Gateways;
 use crate::group_time::own_unix_ms;
 use crate::index::{Index, Scans};
-use crate::ledger::AdminError;
+use crate::ledger::{AdminError, Errand};
 use crate::limits::{BATCH, Meter, PAGE, cost_of, items_in};
 use crate::machine::{Command, Output};
 use crate::peers::{Peers, Stub};
@@ -89,6 +89,13 @@ impl Service {
             .index_once(covers, move |index| read(index, &accounts, (after, cursor)))
             .await
             .map(Response::new)
+    }
+
+    async fn errand_of(&self, transactions: &[Transaction]) -> Option<Errand> {
+        // Most of a flood is turned away here, before it costs a turn with the state.
+        Errand::claimed_by(transactions)?;
+        let transactions = transactions.to_vec();
+        self.reads.state(move |ledger| ledger.rehearse(&transactions)).await.ok()?
     }
 
     async fn propose(&self, command: Command) -> Result<Output, Status> {
@@ -191,10 +198,12 @@ impl ledger_server::Ledger for Service {
     }
 
     async fn submit(&self, request: Request<proto::SubmitRequest>) -> Reply<proto::ProgressReply> {
-        self.meter.charge_write(&request, &request.get_ref().transactions)?;
+        let list = &request.get_ref().transactions;
+        self.meter.charge(&request, cost_of(list))?;
         // Decoding comes first, so that a malformed request gets that error even if there is no
         // leader.
-        let transactions = decode_list(&request.get_ref().transactions)?;
+        let transactions = decode_list(list)?;
+        self.meter.ration(&request, list.len(), self.errand_of(&transactions)).await?;
         if let Some(leader) = self.peers.leader_for(&request) {
             let write = request.into_inner();
             return self

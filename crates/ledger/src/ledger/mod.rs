@@ -1,6 +1,7 @@
 //! The replicated state: the chain, the blocks that can still be undone, the pool and the settings.
 
 mod admin;
+mod errand;
 mod import;
 mod present;
 mod reorg;
@@ -11,6 +12,7 @@ mod trace;
 mod upgrade;
 
 pub use admin::AdminError;
+pub use errand::Errand;
 pub use import::Misfit;
 
 use std::collections::VecDeque;

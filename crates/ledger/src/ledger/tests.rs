@@ -95,6 +95,35 @@ fn t6_a_post_that_was_too_large_stays_refused_when_the_limit_rises() {
     assert_eq!(ledger.send(&large), refused);
 }
 
+#[test]
+fn only_calls_that_would_work_and_cannot_wait_are_errands() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(dir.path(), RulesVersion::Fourth, None);
+    let list = |who, call| {
+        vec![ledger.sign(who, 0, Call::Faucet(vec![(Asset::FEE, 5)])), ledger.sign(who, 1, call)]
+    };
+    let decree = |keys: &[veil_protocol::SigningKey]| {
+        let signed =
+            veil_chain::Decree::FifthRules.sign(ledger.head().charter(), [&keys[0], &keys[1]]);
+        Call::Decree(signed.into())
+    };
+    let lists = [
+        list("ann", decree(&chain::governor_keys())),
+        list("bob", Call::Bond(5)),
+        list("cat", decree(&["a thief", "another"].map(key))),
+        list("dan", Call::Transfer { to: key("bob").public(), asset: Asset::FEE, amount: 5 }),
+        list("eve", Call::Faucet(Vec::new())),
+    ];
+    let errands = lists.each_ref().map(|list| ledger.rehearse(list));
+    assert_eq!(errands, [Some(Errand::Decree), Some(Errand::Upkeep), None, None, None]);
+
+    ledger.submit(&lists[0], None);
+    ledger.make_block().unwrap();
+    assert_eq!(ledger.rehearse(&lists[0]), Some(Errand::Repeat));
+    let padded = [&lists[0][..], &[ledger.sign("ann", 2, Call::Bond(1))]].concat();
+    assert_eq!(ledger.rehearse(&padded), Some(Errand::Upkeep));
+}
+
 /// A known limit, see journal/bugs/refusals_have_no_bound.md.
 #[test]
 #[should_panic(expected = "each refusal is kept")]

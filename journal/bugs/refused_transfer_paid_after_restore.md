@@ -1,15 +1,18 @@
-# A refused transfer is paid after a restore
+# A refused transfer was paid after a restore
 
-A model found it on real processes, in 0.5.0. Open. The ways below were worked out, and none was built.
+**Found by.** A model, on real processes of 0.5.0.
 
 **How it showed.** It had been refused twice. After a restore from an earlier backup and a current export, the same bytes became final.
 
-**Cause, inferred.** An export holds no refusals, so only the backup's are restored.
+**Cause.** The ledger keeps refusals outside its blocks. An export held only blocks, so only the backup's refusals were restored.
 
-| Way | Judgement |
-|---|---|
-| Add the refusals to the export | It would pass the script, but an export is defined as just what anyone can read of the chain. Refusals after the last export would still be lost |
-| Refuse all that was signed before the restore | A transaction has no time in it, so the ledger cannot tell |
-| Sign the number of restores into each transaction | This would work, even for a refusal that no copy has. It changes the transaction's format for every client, and the ledger would have to refuse the old one |
+**Fix.** Anyone can read the refusals with `GetRefusals`, and an export of a chain with the sixth rules ends with them. An import adds them, and takes each out of the backup's pool.
+They cannot be proven, but a false one does no harm: it names a signature, which only the sender can make, and the sender can sign afresh.
 
-**Test.** `tests/repro/refused_transfer_paid_after_restore.py`, which is expected to fail.
+**Tests.** `tests/repro/refused_transfer_paid_after_restore.py`, `t6_an_import_brings_refusals_along_even_of_what_still_waited_in_the_backup` and `an_export_gives_back_its_refusals_only_if_they_are_whole`.
+
+**Cost.** About 80 bytes of the export for each refusal. The sender, nonce and cause of a refused transaction are now public until its nonce is used, as a waiting transaction already was.
+A later export no longer starts with all the bytes of an earlier one, so the tests that compare two leave the refusals out.
+
+**What remains.** A refusal from after both the backup and the export is lost with the final blocks of that time. Signing the number of restores into each transaction would close that too.
+It would change the format of transactions for every client, and the ledger would have to refuse the old one, so wallets and clusters could not upgrade in either order.

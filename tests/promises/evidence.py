@@ -66,13 +66,20 @@ async def gather_receipts(cluster: Cluster) -> None:
     await asyncio.sleep(cluster.block_seconds)
 
 
+def blocks_in(export: bytes) -> bytes:
+    """An empty frame ends an export, and a frame with a hash starts its refusals."""
+    at = 9
+    while (length := int.from_bytes(export[at : at + 4], "little")) not in (0, 32):
+        at += 4 + length
+    return export[:at]
+
+
 async def compare_replicas(cluster: Cluster, replicas: list[Event]) -> None:
     exports = {}
     for node in replicas:
         file = cluster.out / f"{node['name']}.export"
         await cluster.must("ledger", "export", "--ledger", node["url"], "--out", file)
-        # The last four bytes only mark the end.
-        exports[node["name"]] = file.read_bytes()[:-4]
+        exports[node["name"]] = blocks_in(file.read_bytes())
     shared = min(map(len, exports.values()))
     for name, export in exports.items():
         cluster.record.add("export", replica=name, hash=hashlib.sha256(export[:shared]).hexdigest())

@@ -9,6 +9,7 @@ import grpc
 from nacl.signing import SigningKey
 
 import lib
+from exports import chain_of
 from lib import *
 from own_client import Node, connect, field, item_list, uint, wire
 
@@ -82,7 +83,7 @@ def flood(c, chain, count):
 def export(c, name):
     """Without its format version and its end."""
     c.ledger("export", "--out", c.scratch / name)
-    return (c.scratch / name).read_bytes()[9:-4]
+    return chain_of(c.scratch / name)[9:]
 
 
 def scenario():

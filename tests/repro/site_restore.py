@@ -1,12 +1,12 @@
 """A ledger replica is backed up, and later a sequencer. Then every disk is lost but a builder's. The steps of docs/site-restore.md must bring trading back with every final block of an export, and nothing may go on without those unless the operator gives them up. `sequencer-first` takes the backups in the other order, and `give-up` has no export."""
 
+from exports import chain_of
 from fleet import *
 
 
 def export(c, name):
     c.ledger("export", "--out", c.scratch / name)
-    # The last four bytes only mark the end.
-    return (c.scratch / name).read_bytes()[:-4]
+    return chain_of(c.scratch / name)
 
 
 def scenario():

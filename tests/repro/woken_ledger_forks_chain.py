@@ -2,6 +2,7 @@
 
 The control restarts the third instead of waking it."""
 
+from exports import chain_of
 from fleet import *
 
 
@@ -9,8 +10,7 @@ def export(c, name):
     url = next(it["url"] for it in c.nodes("ledger") if it["name"] == name)
     file = c.scratch / uuid.uuid4().hex
     veil("ledger", "export", "--ledger", url, "--out", file)
-    # The last four bytes only mark the end.
-    return file.read_bytes()[:-4]
+    return chain_of(file)
 
 
 def scenario():

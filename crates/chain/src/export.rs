@@ -1,19 +1,24 @@
-//! The file that `veil ledger export` writes: genesis and every final block.
+//! The file that `veil ledger export` writes: genesis, every final block, and the refusals that still bind.
 //!
 //! After 8 magic bytes and a version byte come frames, each a little-endian `u32` length and that
-//! many bytes: genesis, then each block's header and its transactions one by one, and last an
-//! empty frame. The empty frame is what tells a whole export from a cut one.
+//! many bytes: genesis, then each block's header and its transactions one by one, then perhaps the hash
+//! of the refusals and each of those, and last an empty frame. That tells a whole export from a cut one.
 
 use std::io::{self, ErrorKind, Read, Write};
 
 use borsh::BorshDeserialize;
-use veil_protocol::{DecodeError, Encoded, Genesis};
+use veil_protocol::{AccountId, DecodeError, Encoded, Genesis};
 
-use crate::{Block, Header, Limits, Transaction, encode, ensure};
+use crate::{Block, Hash, Header, Limits, Refusal, Transaction, encode, ensure};
 
 const MAGIC: [u8; 8] = *b"VEILLEDG";
 /// Each version has the same frames, and may hold calls that the one before could not.
 const VERSION: u8 = 3;
+
+/// A refused transaction's sender and nonce, and a hash of its id and signature.
+pub type RefusedKey = (AccountId, u64, Hash);
+/// A transaction that must stay refused (rule T6). No block shows it.
+pub type Refused = (RefusedKey, Refusal);
 
 /// Why a file could not be read as an export.
 #[derive(Debug, thiserror::Error)]
@@ -55,6 +60,14 @@ impl<W: Write> Writer<W> {
         block.transactions.iter().try_for_each(|transaction| self.frame(&encode(transaction)))
     }
 
+    /// Call it after the last block. Release 0.5.0 can read no export that has any.
+    pub fn write_refusals(&mut self, refusals: &[Refused]) -> io::Result<()> {
+        if !refusals.is_empty() {
+            self.frame(&hash_of(refusals).0)?;
+        }
+        refusals.iter().try_for_each(|refused| self.frame(&encode(refused)))
+    }
+
     /// Marks the export as whole, and returns the flushed sink.
     pub fn finish(mut self) -> io::Result<W> {
         self.frame(&[])?;
@@ -71,6 +84,7 @@ impl<W: Write> Writer<W> {
 pub struct Reader<R> {
     source: R,
     ended: bool,
+    refusals: Vec<Refused>,
 }
 
 impl<R: Read> Reader<R> {
@@ -81,7 +95,7 @@ impl<R: Read> Reader<R> {
         ensure(!MAGIC.starts_with(&start), Error::CutShort)?;
         let Some(&[version]) = start.strip_prefix(&MAGIC) else { return Err(Error::NotAnExport) };
         ensure((1..=VERSION).contains(&version), Error::UnknownVersion(version))?;
-        let mut reader = Self { source, ended: false };
+        let mut reader = Self { source, ended: false, refusals: Vec::new() };
         match Genesis::decode(&reader.frame()?) {
             Ok(genesis) => Ok((genesis, reader)),
             Err(error @ DecodeError::UnknownVersion { .. }) => Err(Error::LaterGenesis(error)),
@@ -89,8 +103,22 @@ impl<R: Read> Reader<R> {
         }
     }
 
+    /// Known once the last block has been read. Nothing but the exporter's word shows that they are true.
+    pub fn into_refusals(self) -> Vec<Refused> {
+        self.refusals
+    }
+
     fn block(&mut self) -> Result<Option<Block>, Error> {
-        let frame = self.frame()?;
+        let mut frame = self.frame()?;
+        // No header is as short as a hash.
+        if let Ok(hash) = Hash::try_from_slice(&frame) {
+            frame = self.frame()?;
+            while !frame.is_empty() {
+                self.refusals.push(Refused::try_from_slice(&frame).map_err(malformed)?);
+                frame = self.frame()?;
+            }
+            ensure(hash == hash_of(&self.refusals), malformed("its refusals are damaged"))?;
+        }
         if frame.is_empty() {
             ensure(self.source.read(&mut [0])? == 0, malformed("there are bytes after its end"))?;
             return Ok(None);
@@ -125,6 +153,10 @@ impl<R: Read> Iterator for Reader<R> {
         self.ended = !matches!(next, Some(Ok(_)));
         next
     }
+}
+
+fn hash_of(refusals: &[Refused]) -> Hash {
+    Hash::of("veil/ledger/export-refusals", &refusals)
 }
 
 fn malformed(cause: impl ToString) -> Error {

@@ -11,7 +11,7 @@ use veil_api::ledger::{Fate, LedgerClient, LedgerStatus, ReorgReport, SettingsCh
 use veil_chain::{Call, Transaction, export};
 use veil_disk::durable;
 use veil_ledger::Imported;
-use veil_protocol::{Asset, Height, SigningKey, Slot};
+use veil_protocol::{Asset, Height, RulesVersion, SigningKey, Slot};
 use veil_wallet::Rollup;
 
 use crate::node::{self, NodeConfig};
@@ -204,11 +204,16 @@ async fn export_to(ledger: &LedgerClient, out: &Path) -> anyhow::Result<Height> 
 async fn write_export(ledger: &LedgerClient, path: &Path) -> anyhow::Result<Height> {
     let genesis = ledger.genesis().await?;
     let mut writer = export::Writer::new(BufWriter::new(File::create(path)?), &genesis)?;
+    // Release 0.5.0 neither serves nor reads them, and cannot follow a chain with the sixth rules.
+    let has_refusals = ledger.status().await?.charter.version() >= RulesVersion::Sixth;
+    // They come first, so that the blocks show each nonce that ends one meanwhile.
+    let refusals = if has_refusals { ledger.refusals().await? } else { Vec::new() };
     let (mut blocks, mut height) = (ledger.blocks(1), 0);
     while let Some(block) = blocks.try_next().await? {
         writer.write(&block)?;
         height = block.header.height;
     }
+    writer.write_refusals(&refusals)?;
     writer.finish()?.get_ref().sync_all()?;
     Ok(height)
 }

@@ -1,16 +1,19 @@
 //! Refused transactions, which must not take effect when a copy arrives later (rule T6).
 
+use std::ops::Bound::{Excluded, Unbounded};
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_chain::export::{Refused, RefusedKey};
 use veil_chain::persistent::Map;
 use veil_chain::{Hash, Refusal, Transaction};
-use veil_protocol::{AccountId, Charter, RulesVersion};
+use veil_protocol::{Charter, RulesVersion};
+
+/// That is under a megabyte.
+const PAGE_REFUSALS: usize = 8192;
 
 /// Each is kept until its nonce is final, and through reorgs, as its sender has heard the refusal.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Barred(Map<Key, Refusal>);
-
-/// The hash covers the signature, so that the sender can try again by signing afresh.
-type Key = (AccountId, u64, Hash);
+pub struct Barred(Map<RefusedKey, Refusal>);
 
 impl Barred {
     pub fn get(&self, transaction: &Transaction) -> Option<&Refusal> {
@@ -24,6 +27,15 @@ impl Barred {
         {
             self.0.insert(key(transaction), refusal.clone());
         }
+    }
+
+    pub fn page_after(&self, after: Option<RefusedKey>) -> Vec<Refused> {
+        let later = self.0.range((after.map_or(Unbounded, Excluded), Unbounded));
+        later.take(PAGE_REFUSALS).map(|(key, refusal)| (*key, refusal.clone())).collect()
+    }
+
+    pub fn import(&mut self, refusals: impl Iterator<Item = Refused>) {
+        self.0.extend(refusals);
     }
 
     /// Forgets the refused transactions whose nonce `taker` has used in a final block.
@@ -43,7 +55,8 @@ impl Barred {
     }
 }
 
-fn key(transaction: &Transaction) -> Key {
+/// The hash covers the signature, so that the sender can try again by signing afresh.
+fn key(transaction: &Transaction) -> RefusedKey {
     let signed = (transaction.id(), transaction.signature());
     let hash = Hash(veil_protocol::hash_of("veil/ledger/refused", &signed));
     (transaction.sender(), transaction.nonce(), hash)

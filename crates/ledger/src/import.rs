@@ -69,12 +69,12 @@ pub async fn import(config: Config, export: impl Read) -> Result<Imported, Impor
 
 fn replay(
     ledger: &mut Ledger,
-    blocks: export::Reader<impl Read>,
+    mut blocks: export::Reader<impl Read>,
 ) -> Result<(Height, Height), ImportError> {
     let (before, head) = (ledger.archive().height(), ledger.head().header().height);
-    for block in blocks {
+    for block in &mut blocks {
         ledger.import(&block?)??;
     }
-    ledger.end_import(head)?;
+    ledger.end_import(head, blocks.into_refusals())?;
     Ok((before, ledger.archive().height()))
 }

@@ -30,6 +30,7 @@ mod saving;
 mod service;
 mod turns;
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -168,12 +169,22 @@ pub async fn run_with(
             never = indexing::keep_up(index_dir, &genesis.state, &shared, replica.leadership(), report_flaw) => match never {},
             never = saving::after_blocks(&replica, &shared) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers, || replica.voters(), set_lacking) => match never {},
+            never = accept_history(&replica) => match never {},
             never = rations.watch_memory() => match never {},
             error = replica.failed() => Err(error.into()),
         }
     };
     let stop = CancellationToken::new();
     serve_beside(port, &config.identity, routes, &stop, replicating, replica.shutdown()).await
+}
+
+/// The ledger has no answer of its own to having gone back, as the nodes that saw its lost blocks object.
+/// Without this, every later start would warn of that loss again.
+async fn accept_history(replica: &Replica<machine::Output>) -> Infallible {
+    if replica.leadership().wait_for(|now| now.ready).await.is_ok() {
+        replica.mark_unbroken().await;
+    }
+    std::future::pending().await
 }
 
 /// What marks the directories of this chain's replicas.

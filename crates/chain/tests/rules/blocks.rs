@@ -96,6 +96,26 @@ fn k1_a_replay_names_the_batch_that_a_dishonest_ledger_let_through() {
 }
 
 #[test]
+fn an_export_gives_back_its_refusals_only_if_they_are_whole() {
+    let refusals = [1, 2].map(|nonce| {
+        ((HISTORY.0.operator, nonce, veil_chain::Hash([7; 32])), Refusal::InsufficientFunds)
+    });
+    let mut writer = export::Writer::new(Vec::new(), &HISTORY.0).unwrap();
+    writer.write_refusals(&refusals).unwrap();
+    let good = writer.finish().unwrap();
+    let read = |bytes: &[u8]| {
+        let (_, mut blocks) = export::Reader::new(bytes).ok()?;
+        blocks.next().is_none().then(|| blocks.into_refusals())
+    };
+    assert_eq!(read(&good).unwrap(), refusals);
+    for at in good.len() - 190..good.len() {
+        let mut flipped = good.clone();
+        flipped[at] ^= 1;
+        assert_eq!((read(&flipped), read(&good[..at])), (None, None), "byte {at}");
+    }
+}
+
+#[test]
 fn an_export_is_valid_only_if_it_is_whole_and_of_a_known_version() {
     let (good, verifier) = (exported(), Verifier::new(veil_proof::verify_posted).unwrap());
     assert_eq!(audit(&good, &verifier), Ok(4));

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use veil_chain::export::Refused;
 use veil_chain::{BadBlock, Block};
 use veil_protocol::Height;
 
@@ -45,7 +46,13 @@ impl Ledger {
     }
 
     /// The head was at `height` before the import, and as in a reorg it never goes back.
-    pub fn end_import(&mut self, height: Height) -> io::Result<()> {
+    pub fn end_import(&mut self, height: Height, refusals: Vec<Refused>) -> io::Result<()> {
+        let is_open = |((sender, nonce, _), _): &Refused| *nonce >= self.finalized.nonce(sender);
+        self.barred.import(refusals.into_iter().filter(is_open));
+        // One may have been waiting when the backup was made.
+        let waiting = std::mem::take(&mut self.pool);
+        let unjudged = waiting.iter().filter(|it| self.barred.get(it).is_none());
+        unjudged.for_each(|transaction| self.pool.insert(transaction.clone()));
         while self.head().header().height < height {
             self.extend()?;
         }

@@ -91,6 +91,10 @@ impl Ledger {
         self.archive.close_volume_at(VOLUME_BYTES)
     }
 
+    pub fn barred(&self) -> &Barred {
+        &self.barred
+    }
+
     pub fn format_level(&self) -> u32 {
         self.format_level
     }

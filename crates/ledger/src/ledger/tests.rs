@@ -64,6 +64,21 @@ fn t6_a_refused_transaction_never_takes_effect_even_after_a_reorg_and_a_restart(
 }
 
 #[test]
+fn t6_an_import_brings_refusals_along_even_of_what_still_waited_in_the_backup() {
+    let dirs = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let [mut lost, mut restored] =
+        dirs.each_ref().map(|dir| open(dir.path(), RulesVersion::Fourth, None));
+    let payment = lost.refuse_and_fund();
+    let funding = restored.sign("ann", 0, Call::Faucet(vec![(USDC, 5)]));
+    restored.submit(&[funding, payment.clone()], None);
+    let refusals = lost.barred.page_after(None);
+    assert_eq!(lost.barred.page_after(Some(refusals[0].0)), []);
+    restored.end_import(1, refusals).unwrap();
+    assert_eq!(restored.send(&payment), SHORT);
+    assert_eq!(restored.account(&key("bob").public()).balance(USDC), 0);
+}
+
+#[test]
 fn what_a_reorg_dropped_is_listed_after_a_restart_and_until_its_nonce_is_final() {
     let (dir, ann) = (tempfile::tempdir().unwrap(), key("ann").public());
     let mut ledger = open(dir.path(), RulesVersion::Fourth, None);

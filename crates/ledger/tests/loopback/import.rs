@@ -111,3 +111,19 @@ async fn an_import_that_is_forged_or_meets_other_final_blocks_changes_nothing() 
     let refusal = cluster.import(&blocks).await.unwrap_err();
     assert!(matches!(refusal, ImportError::Misfit(Misfit::Diverged(_))), "{refusal}");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ledger_that_has_gone_back_does_not_stay_marked_as_an_old_copy() {
+    let mut cluster = Cluster::start();
+    cluster.commit(&cluster.payments("ann", 1)).await;
+    cluster.stop_all().await;
+    let marks = [0, 1, 2].map(|n| cluster.ledger.configs[n].replication.data_dir.join("gone-back"));
+    marks.iter().for_each(|mark| std::fs::write(mark, []).unwrap());
+    (0..3).for_each(|replica| cluster.ledger.start_replica(replica));
+    let unmarked = async {
+        while marks.iter().any(|mark| mark.exists()) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), unmarked).await.expect("a mark has stayed");
+}

@@ -37,10 +37,20 @@ Two models that wrote none of the changes read them, and said whether each test 
 | refusal_binds_one_folder | Yes: the old script is refused_payment_binds_one_folder.py, unchanged. |
 | promises/spoils.py | Nearly: it spoils every sweep, not only the first. |
 
+## Founding and reboots
+
+A third model, which wrote none of these, read them.
+
+| Test or argument | Verdict |
+|---|---|
+| The two founding tests, which waited for the marks before the wipe | **Looser.** That wait hid the very fault that CI had found, [a late mark](bugs/unmarked_member_founds_again.md). It is gone, and the ignored test runs again |
+| `a_cluster_that_has_only_its_keys_left_...` deletes the `founded` marks | As strict. Without that, no second chain would begin, and the backup would fail only for want of an answer |
+| "A replica that has rebooted needs all who saw it stop", in `docs/limits.md` | Sound. The two pasts leave the same disk and the same answers, and going on loses a command in one. It rests on the choice that a restarted replica may go on with any majority, which the journal states |
+| "Of five, one of the last two must come back" | Sound for this design, but the sentence before it argues only the case of three. For five, the last two could have gone on with a copy of the third. They do so only if the third has named them as witnesses, so this is the price of [letting it reboot](bugs/reboot_in_five_waits.md) while two are down, and no limit of every design |
+
 ## Later changes, which no second model has read
 
 - `a_client_that_reads_no_answers_is_cut_off` [sends twice as much](bugs/tests_outrun_their_faults.md).
-- `a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_order` deletes the ledger's `founded` marks, or no empty chain would begin for the backup to refuse.
 - The queue [leaves more cores free](test-queue.md#leaving-slack).
 - `setting_taken_for_old_quote.py` no longer sets `fills`, as such a setting is now refused before it can time out. The new `invoice_ties_orders_to_ledger.py` accepts the sequencers' own refusal.
 - `price_overflow.py` reads each history row's side, as [rows now name their market the usual way round](bugs/restored_rows_swap_side.md). Its tolerance is the same.

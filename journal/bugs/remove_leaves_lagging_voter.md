@@ -12,4 +12,5 @@
 
 **What remains.** A disk that has hung for under 10 s does not make the command refuse.
 
-**What the first version broke.** A model found that the command no longer counted a newcomer that lacked only its vote. It counts again. As in 0.5.0, the leader still refuses to remove its last voter before the newcomer has that vote.
+**What the first version broke.** A model found that the command no longer counted a newcomer that lacked only its vote. It counts again. The leader of 0.5.0 also refused to remove its last voter before the newcomer had that vote, although the steps of a change give it first.
+It now takes that order if every member that stays is ready. See `the_last_voter_can_leave_to_a_newcomer_that_lacks_only_its_vote`.

@@ -57,7 +57,9 @@ pub(crate) async fn remove(node: &Node, roster: Vec<Member>) -> Result<bool, Sta
         return Ok(true);
     }
     let staying = Seats::at(&members, Stage::is_staying);
-    let rest = (node.membership().voters & staying) - named;
+    let rest = staying - named;
+    // Newcomers get their votes before any voter leaves, unless they wait for another one.
+    let rest = if (rest - ready).is_empty() { rest } else { rest & node.membership().voters };
     if !(named & staying).is_empty() && !ready.has_majority_of(rest) {
         return Err(Status::failed_precondition(format!(
             "only {} of the {} voters that would be left are ready, which is no majority",

@@ -14,7 +14,7 @@ use crate::survey::{Condition, Report, decide};
 use crate::types::{Ballot, Incarnation, Lineup, Position};
 
 const SEATS: usize = 5;
-const GOALS: [&[usize]; 4] = [&[0, 1, 2], &[0, 1, 2, 3, 4], &[2, 3, 4], &[4]];
+const GOALS: [&[usize]; 5] = [&[0, 1, 2], &[0, 1, 2, 3, 4], &[2, 3, 4], &[4], &[3]];
 
 #[derive(Clone, Copy, PartialEq)]
 enum State {

@@ -112,6 +112,22 @@ fn five_lose_two_restart_a_third_and_go_on_as_three() {
 }
 
 #[test]
+fn the_last_voter_can_leave_to_a_newcomer_that_lacks_only_its_vote() {
+    let (mut group, mut client) = running(1, Tuning::default());
+    group.add_seats(2);
+    group.start(1).unwrap();
+    group.wait_ready(1);
+    let refusal = eventually("a refusal", || {
+        ask_to_remove(&group, &[0]).err().filter(|it| it.code() == tonic::Code::FailedPrecondition)
+    });
+    assert!(refusal.message().contains("no majority"), "{refusal}");
+
+    remove(&mut group, &mut client, &[0, 2]);
+    client.write(&group, 10);
+    client.check(&group);
+}
+
+#[test]
 fn a_change_is_finished_whichever_leaders_die_during_it() {
     let (mut group, mut client) = running(3, Tuning::default());
     let kill_leaders = |group: &mut Group, client: &mut Client| {

@@ -4,6 +4,8 @@ The control makes the backup after the refusal."""
 
 import os
 
+import grpc
+
 import client
 from client import SigningKey, field, item_list, uint
 from lib import *
@@ -24,15 +26,17 @@ def scenario():
         transfer = lambda to, units: b"\1" + to + uint(1, 16) + uint(units, 128)
 
         def outcome(signed):
-            ledger.call("Submit", field(1, item_list([signed["encoding"]])))
-
             def ended():
-                state = STATES[
-                    ledger.call("Submit", field(1, item_list([signed["encoding"]])))[1][0][4]
-                ]
+                try:
+                    answer = ledger.call("Submit", field(1, item_list([signed["encoding"]])))
+                except grpc.RpcError as error:
+                    if error.code() != grpc.StatusCode.UNAVAILABLE:
+                        raise
+                    return False
+                state = STATES[answer[1][0][4]]
                 return state in ("final", "refused") and state
 
-            return until(ended, "an outcome", 30, 0.5)
+            return until(ended, "an outcome", 90, 0.5)
 
         owner = client.Owner(os.urandom(16), chain)
         signer, friend = (

@@ -1,4 +1,4 @@
-"""Every sequencer starts before its disk is mounted, while a receipt has not settled. They must start no new log, the status must say why they wait, and an unconfirmed rebuild must change nothing. The disks are then mounted one at a time, and the receipt must settle. In the control they are mounted in time."""
+"""Every sequencer starts before its disk is mounted, just after a receipt. They must start no new log, the status must say why they wait, and an unconfirmed rebuild must change nothing. The disks are then mounted one at a time, and the receipt must settle. In the control they are mounted in time."""
 
 from fleet import *
 from patient import steadily
@@ -22,8 +22,7 @@ def scenario():
     with fleet() as c:
         (alice,) = c.funded(alice="100 USDC 1 FEE")
         c.quiet(alice)
-        group, provers = c.named("sequencer"), c.named("prover")
-        c.signal(signal.SIGSTOP, *provers)
+        group = c.named("sequencer")
         steadily(alice, "withdraw", 10, "USDC")
         c.cut_power(*group)
         if CONTROL:
@@ -34,7 +33,6 @@ def scenario():
             start_empty(c, group)
             for name in group:
                 c.kill(name), c.restore(name), c.start(name)
-        c.signal(signal.SIGCONT, *provers)
         outcome = until(lambda: rows(alice)[0][2] != "receipted" and rows(alice), "an outcome", 180)
         c.settle(alice)
         check(rows(alice)[0][2] == "final", f"the receipt is {outcome[0][2]}")

@@ -54,6 +54,7 @@ def scenario():
         trust_disk(c, kept)
         c.ready(kept, emptied)
         c.start(*others)
+        c.rebuild("--yes")
         c.trading()
         (bob,) = c.funded(bob="70 USDC 1 FEE")
         bob("withdraw", 10, "USDC")

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import planted
 from record import Event, of_type, receipts_in
 from traffic.devices import Device
-from traffic.harness import say, until, veil, within
+from traffic.harness import chain_of, say, until, veil, within
 from traffic.world import Phrase, World
 
 T = TypeVar("T")
@@ -123,7 +123,7 @@ def gather(w: World) -> None:
             "--out",
             c.scratch / f"{name}.export",
         )
-        exports.append((c.scratch / f"{name}.export").read_bytes()[:-4])
+        exports.append(chain_of(c.scratch / f"{name}.export"))
     w.add("exports", agree=len({it[: min(map(len, exports))] for it in exports}) == 1)
     w.add("audit", report=veil("audit", *ledgers, must=False, timeout=300).json)
     accounts = [p.account.encode() for p in w.phrases.values()]

@@ -1,5 +1,6 @@
 """What this package takes from tests/repro, which has no types and must be on PYTHONPATH."""
 
+from exports import chain_of  # type: ignore[import-not-found]
 from rig import (  # type: ignore[import-not-found]
     ENV,
     VEIL,
@@ -21,6 +22,7 @@ __all__ = [
     "Feed",
     "Result",
     "Rig",
+    "chain_of",
     "isolate",
     "say",
     "until",

@@ -5,7 +5,7 @@ The testers' reproduced finds are not here, as each has its file in [bugs](../bu
 
 *Fixed* means that a bug's file records a fix and its test. *Open* means that a row of the [known issues](../../docs/known-issues.md) has it, or what is left of it, and the quotation is that row's start.
 *Refuted* means that a run or an argument showed it not to be there. Everything else is *untried*, even if a nearby fix may have removed it.
-Of 153 entries, 16 are fixed, 37 open, 0 refuted and 100 untried.
+Of 155 entries, 16 are fixed, 38 open, 1 refuted and 100 untried.
 
 A source that starts with B was admitted in a bug's file, and one with J elsewhere in the journal. The others name the part that was being tested.
 
@@ -87,7 +87,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J25 | A member asks for images without limit | Untried | |
 | J26 | The core thread waits for disk reads | Untried | |
 | J27 | A following backup falls behind on an old chain | Untried | |
-| J28 | Resizing was only argued to lose no commit | Untried | |
+| J28 | Resizing was only argued to lose no commit | Untried | Seeds 802 and 803 of the harness have now passed once each. No resize was run at peak load |
 | J29 | The rejoin of five rests on a timer | Untried | |
 | J30 | Damage passes for a torn write | Open | [Fixed](../bugs/torn_tail_hides_damage.md) for a lone replica. "A majority of a group loses power" |
 | J31 | Another folder's repeat of a sweep ends later orders | Open | "A cancel of all takes effect" |
@@ -164,3 +164,5 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | Wallet | `balance` lists invoices as open after a freeze | Untried | |
 | Wallet | One fill in 65,536 loses its exact time | Untried | |
 | Wallet | Two folders pay one invoice with moves | Fixed | [twin_payment_refused](../bugs/twin_payment_refused.md) |
+| Operator | The fence does not settle after a restore without the receipt key | Open | [lost_receipt_key_stops_restore](../bugs/lost_receipt_key_stops_restore.md) |
+| Operator | A damaged manifest of a kept backup might let its pieces be deleted | Refuted | `a_kept_backup_whose_manifest_is_damaged_keeps_all_that_it_may_name` |

@@ -44,7 +44,7 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
         order(&ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?))
             .await?;
     }
-    await_heard(cluster, |_| true).await?;
+    await_heard(cluster, NEWEST_LEVEL, |_| true).await?;
     Ok(is_lower)
 }
 
@@ -52,9 +52,17 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
 /// waits for, so nodes that are down are passed over. One of an earlier release stops when it returns.
 pub async fn reach_format_level(cluster: &ClusterDir, level: u32) -> anyhow::Result<()> {
     let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), Some(&cluster.admin_identity()))?;
-    if ledger.exchange_format_levels(NEWEST_LEVEL).await? >= level {
-        return Ok(());
+    if ledger.exchange_format_levels(NEWEST_LEVEL).await? < level {
+        raise_past_stopped_nodes(cluster, &ledger).await?;
     }
+    // These refuse what the new rules add until they have heard, also if an earlier run raised the level.
+    await_heard(cluster, level, |role| matches!(role, Role::Gateway | Role::Exchange)).await
+}
+
+async fn raise_past_stopped_nodes(
+    cluster: &ClusterDir,
+    ledger: &LedgerClient,
+) -> anyhow::Result<()> {
     // The ledger's leader checks this too, but it cannot name the node.
     let releases =
         join_all(cluster.nodes().iter().map(|node| veil_monitor::release_at(&node.monitor)));
@@ -63,19 +71,21 @@ pub async fn reach_format_level(cluster: &ClusterDir, level: u32) -> anyhow::Res
             bail!("{} runs release {}; start it on {NAME}, or remove it", node.name, old.release);
         }
     }
-    order(&ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?)).await?;
-    // These refuse what the new rules add until they have heard.
-    await_heard(cluster, |role| matches!(role, Role::Gateway | Role::Exchange)).await
+    Ok(order(ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?)).await?)
 }
 
-async fn await_heard(cluster: &ClusterDir, counts: impl Fn(Role) -> bool) -> anyhow::Result<()> {
+async fn await_heard(
+    cluster: &ClusterDir,
+    level: u32,
+    counts: impl Fn(Role) -> bool,
+) -> anyhow::Result<()> {
     let nodes = || cluster.nodes().iter().filter(|node| counts(node.role));
     let releases = || join_all(nodes().map(|node| veil_monitor::release_at(&node.monitor)));
     let started = Instant::now();
-    while releases().await.iter().flatten().any(|found| found.format_level < NEWEST_LEVEL) {
+    while releases().await.iter().flatten().any(|found| found.format_level < level) {
         ensure!(
             started.elapsed() < NODE_PATIENCE,
-            "the level is raised, but some nodes have not heard so from the ledger; \
+            "the level is raised, but some nodes have not heard so from the ledger, or cannot note it on a full disk; \
              `veil cluster status --json` shows which"
         );
         tokio::time::sleep(POLL).await;

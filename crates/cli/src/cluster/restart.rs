@@ -17,7 +17,7 @@ const PEER_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a ledger replica's index may stand still before the restart goes on without it.
 const INDEX_PATIENCE: Duration = Duration::from_secs(30);
 
-/// Restarts the named nodes, or all that are running, with the program `veil`.
+/// Restarts the named nodes, or all that are running and the maker, with the program `veil`.
 pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> anyhow::Result<()> {
     cluster.ensure_local()?;
     let mut nodes: Vec<_> = match names {
@@ -41,6 +41,13 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
         if was_break && status.verdict.suspended_orders == Some(0) {
             OrderTable::of(cluster)?.decide_break(OperatorCommand::Resume).await?;
         }
+    }
+    // It is a wallet, which an upgrade must not leave on the old program.
+    if let Some(maker) = cluster.maker().filter(|it| names.is_empty() && cluster.pid(it).is_some())
+    {
+        notice!("Restarting {}", maker.name);
+        cluster.stop(&maker).await?;
+        cluster.start_maker(veil, true).await?;
     }
     Ok(())
 }

@@ -4,11 +4,8 @@
 //! disk. So neither a start nor the memory grows with the wallet's past.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::fs::OpenOptions;
 use std::io;
 use std::ops::RangeInclusive;
-use std::os::unix::fs::OpenOptionsExt;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::SystemTime;
@@ -16,13 +13,13 @@ use std::time::SystemTime;
 use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::{Mutex, RwLock};
 use redb::{
-    ConcurrencyMode, Database, ReadOnlyDatabase, ReadTransaction, ReadableDatabase, ReadableTable,
+    Database, ReadOnlyDatabase, ReadTransaction, ReadableDatabase, ReadableTable,
     ReadableTableMetadata, TableDefinition,
 };
 use veil_desk::{Fact, Fill, History, Record, Spend, Status, Subject, Summary, Tag};
-use veil_disk::durable;
 use veil_market::OrderId;
 
+use super::pages::TreeFile;
 use super::shelves::{Shelf, Shelves};
 use super::views::OrderFill;
 use crate::{Vault, VaultError};
@@ -31,9 +28,6 @@ const TABLE: TableDefinition<Key, &[u8]> = TableDefinition::new("past");
 /// The number of the last of the log's entries that the tree has.
 const FILED: TableDefinition<(), u64> = TableDefinition::new("filed");
 const FLEETING_KEPT: u64 = 100_000;
-const CACHE_BYTES: usize = 32 << 20;
-/// A larger file is not checked at a start, which would delay the cancel of a crashed daemon's quotes.
-const CHECKED_BYTES_MAX: u64 = 16 << 20;
 /// Once this much waits in memory, the log waits for the archive.
 const UNFILED_BYTES_MAX: usize = 16 << 20;
 /// Larger values fill a page of the tree alone, so filing many of them together saves nothing.
@@ -67,7 +61,7 @@ struct Layer {
 pub(super) struct Archive {
     vault: Vault,
     shelves: Shelves,
-    path: PathBuf,
+    file: TreeFile,
     recent: Mutex<Recent>,
     /// The tree as of its last filing. Each new read of it would take locks on the file.
     table: Mutex<Option<Arc<Table>>>,
@@ -106,18 +100,16 @@ impl Archive {
         exists: bool,
         is_owner: bool,
     ) -> Result<Self, VaultError> {
-        let path = vault.dir().join(name);
+        let file = TreeFile::new(vault.dir().join(name));
         let tree = match (exists, is_owner) {
             (false, _) => Tree::Unmade,
-            (true, true) => {
-                Tree::Own(builder(&path).open(&path).map_err(|error| failed(&path, error))?)
-            }
-            (true, false) => builder(&path).open_read_only(&path).map_or(Tree::Lost, Tree::Shared),
+            (true, true) => Tree::Own(file.open().map_err(|error| file.failed(error))?),
+            (true, false) => file.open_to_read().map_or(Tree::Lost, Tree::Shared),
         };
         Ok(Self {
             vault: vault.share(),
             shelves: Shelves::new(vault),
-            path,
+            file,
             recent: Mutex::default(),
             table: Mutex::default(),
             tree: tree.into(),
@@ -240,20 +232,21 @@ impl Archive {
             // After a failed write it takes no other until it is opened again.
             let mut tree = self.tree.write();
             *tree = Tree::Lost;
-            *tree = builder(&self.path).open(&self.path).map_or(Tree::Lost, Tree::Own);
-            return Err(durable::at(&self.path)(io::Error::other(error)));
+            let error = self.file.failed(error);
+            *tree = self
+                .file
+                .open()
+                .map_err(|error| self.file.failed(error))
+                .map_or(Tree::Lost, Tree::Own);
+            return Err(io::Error::other(error));
         }
         self.recent.lock().closed.pop_front();
         Ok(())
     }
 
     fn make_tree(&self) -> io::Result<Database> {
-        let mut options = OpenOptions::new();
-        options.write(true).create(true).truncate(true).mode(0o600);
-        options.open(&self.path).map_err(durable::at(&self.path))?;
-        durable::sync_dir(self.vault.dir())?;
         let with_table = || {
-            let tree = builder(&self.path).create(&self.path)?;
+            let tree = self.file.create()?;
             let transaction = tree.begin_write()?;
             transaction.open_table(TABLE)?;
             transaction.commit()?;
@@ -316,7 +309,7 @@ impl Archive {
             return Ok(Vec::new());
         }
         let page = self.read(shelf, after + 1..=after + count)?;
-        (page.len() as u64 == count).then_some(page).ok_or_else(|| self.damaged())
+        (page.len() as u64 == count).then_some(page).ok_or_else(|| self.file.damaged())
     }
 
     fn read<T: BorshDeserialize>(
@@ -329,12 +322,15 @@ impl Archive {
         // Memory comes first, as a layer leaves it only once the tree has it.
         let mut found = self.unfiled(&keys);
         if found.len() as u64 <= numbers.end() - numbers.start() {
-            for (key, sealed) in self.filed(keys).map_err(|error| failed(&self.path, error))? {
-                let value = self.vault.unseal(&key, &sealed).ok_or_else(|| self.damaged())?;
+            for (key, sealed) in self.filed(keys).map_err(|error| self.file.failed(error))? {
+                let value = self.vault.unseal(&key, &sealed).ok_or_else(|| self.file.damaged())?;
                 found.entry(key).or_insert(value);
             }
         }
-        found.values().map(|bytes| borsh::from_slice(bytes).map_err(|_| self.damaged())).collect()
+        found
+            .values()
+            .map(|bytes| borsh::from_slice(bytes).map_err(|_| self.file.damaged()))
+            .collect()
     }
 
     fn unfiled(&self, keys: &RangeInclusive<Key>) -> BTreeMap<Key, Vec<u8>> {
@@ -378,10 +374,6 @@ impl Archive {
             Tree::Lost => Err(redb::Error::PreviousIo),
         }
     }
-
-    fn damaged(&self) -> VaultError {
-        VaultError::Damaged(self.path.clone())
-    }
 }
 
 impl Fleeting {
@@ -407,27 +399,5 @@ impl History for Facts {
     fn get(&self, subject: &Subject) -> Option<Fact> {
         let found = self.0.read(&Shelf::Fact(*subject), 0..=0);
         found.inspect_err(|error| *self.0.fault.lock() = Some(error.to_string())).ok()?.pop()
-    }
-}
-
-fn builder(path: &std::path::Path) -> redb::Builder {
-    let mut builder = Database::builder();
-    builder.set_cache_size(CACHE_BYTES).set_concurrency_mode(ConcurrencyMode::SingleWriter);
-    // Reads check no page, so a damaged one would hide keys or cause a panic.
-    builder
-        .set_check_integrity_on_open(path.metadata().is_ok_and(|it| it.len() <= CHECKED_BYTES_MAX));
-    builder
-}
-
-fn failed(path: &std::path::Path, error: impl Into<redb::Error>) -> VaultError {
-    use io::ErrorKind::{InvalidData, NotFound, UnexpectedEof};
-    match error.into() {
-        redb::Error::Io(error)
-            if !matches!(error.kind(), InvalidData | NotFound | UnexpectedEof) =>
-        {
-            durable::at(path)(error).into()
-        }
-        redb::Error::Io(_) | redb::Error::Corrupted(_) => VaultError::Damaged(path.into()),
-        other => durable::at(path)(io::Error::other(other)).into(),
     }
 }

@@ -208,6 +208,15 @@ impl Trader {
             arrival.connected = arrival.connected.min(earliest);
         }
         let replied = seat.ask(question.clone(), arrival).await;
+        // A large archive shows its damage only when it is read, which must not stop a cancel either.
+        if let Err(TradeError::Unreadable(cause)) = &replied
+            && question.is_urgent()
+            && !self.is_daemon()
+            && let Ok(host) = self.start(None).await
+        {
+            let copy = self.shared.seat.lock().insert(Seat::Copy(host, cause.clone())).clone();
+            return Ok(copy.ask(question, arrival).await);
+        }
         if !matches!((&seat, &replied), (Seat::Elsewhere(_), Err(TradeError::HostSilent))) {
             return Ok(replied);
         }

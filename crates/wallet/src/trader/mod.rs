@@ -10,7 +10,7 @@
 //! | `handle`, `messages`, `visiting` | Find the desk, and carry questions to it |
 //! | `host`, `engine`, `answering`, `workload` | Run the desk on a thread of its own |
 //! | `exchanges`, `checking`, `gateways`, `listing` | Carry its messages |
-//! | `records`, `entry`, `writing`, `archive`, `shelves`, `claims` | Keep its records, what is past, and marks of interrupted commands |
+//! | `records`, `entry`, `writing`, `archive`, `pages`, `shelves`, `claims` | Keep its records, what is past, and marks of interrupted commands |
 
 mod answering;
 mod archive;
@@ -27,6 +27,7 @@ mod lending;
 mod listing;
 mod messages;
 mod ordering;
+mod pages;
 mod quoting;
 mod reading;
 mod records;

@@ -51,9 +51,8 @@ A third model, which wrote none of these, read them.
 ## Later changes, which no second model has read
 
 - `a_client_that_reads_no_answers_is_cut_off` [sends twice as much](bugs/tests_outrun_their_faults.md).
+- `a_cluster_that_has_only_its_keys_left_comes_back_with_every_receipt_and_no_order` deletes the ledger's `founded` marks, or no empty chain would begin for the backup to refuse.
 - The queue [leaves more cores free](test-queue.md#leaving-slack).
-- `setting_taken_for_old_quote.py` no longer sets `fills`, as such a setting is now refused before it can time out. The new `invoice_ties_orders_to_ledger.py` accepts the sequencers' own refusal.
-- `price_overflow.py` reads each history row's side, as [rows now name their market the usual way round](bugs/restored_rows_swap_side.md). Its tolerance is the same.
 - Whatever was changed in answer to the verdicts above.
 
 ## The queue's start and the pinned cores
@@ -72,3 +71,15 @@ A model that did not write these changes read them at aaeaad7c. It ran nothing.
 | A prover takes the better of its last two measurements | It is not shown to be justified, and it is not as strict. It changes the product, its benefit is unmeasured, and its unit test now accepts a claim that comes one window later. | It can make a receipt late. Admission stays open for one more window of one to three seconds, in which an old probe may outvote the job. Shares that alternate between a half and almost nothing never raise the claim, although proofs then take four times as long and the deadline bears two. Use the mean of the two, or undo it. `shared_cores_make_receipts_late.py` cannot show this, as its shortage is steady from the start. |
 
 In answer, a job's share is now a mean, and the wait for spare cores counts from a test's arrival. `.ci/long` plays each pinned test on as few cores as it had. No second model has read those changes.
+## A later reading
+
+A model that wrote none of these six changes read them.
+
+| Test | As strict as before? |
+|---|---|
+| `price_overflow.py` | **Slightly looser.** It took each row's side on trust, so a side that did not fit the row's market passed. It now checks that too |
+| `a_client_that_reads_no_answers_is_cut_off` | Yes. The assertion is the same, and an exchange that only stops reading still fails it. It allows twice the buffer, but never checked that size |
+| `setting_taken_for_old_quote.py` | Yes. The fault is still forced, as anything but 504 breaks the run, and the two settings still have the same terms. A limit on fills had no part in the bug |
+| `invoice_ties_orders_to_ledger.py` | Yes for its bug, which gave 503. Only the sequencers give the refusal that it now accepts. A run that gets it no longer shows that the order would rest |
+| `expiry_shown_too_late.py` | **Looser.** An order could end 5 s late, which is a whole block. It now also requires that nothing trades 2 s after `expires_at`, which a slow machine cannot fail |
+| `one_trader_fills_table.py` | **Looser,** as found above. It now requires that half of the orders were placed, and all in the control |

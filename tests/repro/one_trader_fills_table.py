@@ -31,6 +31,8 @@ def scenario():
         print(f"{placed} orders in {time.monotonic() - began:.0f} s", answers.most_common(2))
         if placed < ORDERS and not is_refused():
             raise Broken("not all orders were placed")
+        least = ORDERS if "control" in sys.argv[1:] else ORDERS // 2
+        check(placed >= least, f"the trader was refused after only {placed} orders")
         answer = other.post("/orders", False, **terms | {"amount": "1", "price": "2000"})
         check(
             not answer.code,

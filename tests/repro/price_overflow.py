@@ -40,6 +40,8 @@ def scenario():
             # A history writes each market the usual way round, so a purchase may show as a sale.
             got, gave = row["got_amount"], row["gave_amount"]
             base, quote = (got, gave) if row["side"] == "buy" else (gave, got)
+            asset = row["got_asset" if row["side"] == "buy" else "gave_asset"]
+            check(row["market"].startswith(asset + "/"), f"a row has the wrong side: {row}")
             judge(f"`history` in {row['market']}", row["price"], base, quote)
         return "every price is the ratio of its trade's amounts"
 

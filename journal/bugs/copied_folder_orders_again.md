@@ -26,3 +26,16 @@ With n traded orders of other folders, a new id is taken for a used one with a c
 An offer's own salt has no room, as it holds the time at which the offer lapses.
 
 **Since the order table.** The log decides each id for all exchanges. `tests/repro/wallet_cannot_know.py` needs a rebuild to lose the id, and its old case passes in `copied_folder_orders_again.py`.
+
+## Why the rest has no fix
+
+Take two histories. In one, a folder places an order that never trades, and a rebuild then loses the log. In the other, nobody places it before that rebuild.
+The order left nothing on the ledger, and exchanges keep nothing on disk. So a copy of the folder gets the same bytes from every node in both, and must answer the same. It must place the order in the second.
+Answering `unknown` in both would refuse every request id for ever after the first rebuild, because the first folder knows no more about its copies than they do about it.
+
+Two things would tell the histories apart. Neither was built.
+
+| Design | Why not |
+|---|---|
+| Ids that carry their time, with `unknown` for one from before the log's memory | The id is the caller's own text, such as `order-1`, so this script would still fail. It would help only callers who change their ids, and it needs a signed message that says how far back the log remembers. Eras do not say that, as a power cut begins one and loses no id |
+| A move on the ledger before each order | It costs a fee for each order, and its receipt can be lost in the same rebuild unless the order waits for finality |

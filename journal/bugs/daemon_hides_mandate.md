@@ -8,6 +8,6 @@ A model found it on real processes, in 0.6.0-dev.
 
 **Fix.** `/orders` lists mandates.
 
-**What is left.** A row does not say that it is a mandate's. So one from another device passes for a quote in its last 51 minutes, and needs `all=true`.
+One from another device passed for a quote in its last 51 minutes, until [tickets marked them](live_mandate_called_filled.md).
 
 **Test.** `tests/repro/daemon_hides_mandate.py`.

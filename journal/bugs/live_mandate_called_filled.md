@@ -10,4 +10,7 @@ A model found it on real processes, in 0.5.0.
 
 **Test.** `tests/repro/live_mandate_called_filled.py`.
 
-**Cost.** None is known, but a part is still open. A ticket does not say that it is a mandate's, so another device knows one only if it lasts for over 51 minutes.
+**The second fix.** A ticket did not say that it was a mandate's, so another device knew one only if it lasted for over 51 minutes. A mandate now sets its ticket's flag for self-trading, which means nothing else on a quote.
+Every release passes that on, while a new field or a bit of `attempt` would have broken wallets of 0.5.0. `another_device_tells_a_short_mandate_from_a_named_quote` shows it.
+
+**Cost.** The sequencers learn which quotes are mandates. One that 0.5.0 signed has no mark.

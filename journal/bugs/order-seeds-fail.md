@@ -39,7 +39,11 @@ Its first forms passed without the fixes, because the phone signed on a note tha
 
 **Weighed and dropped.** Checking the successors of every move during a round is simpler, but a wallet that keeps making moves would never end a round.
 
-**What remains.** A round takes a gateway's word that a note is unspent. It also ends, and asks for another, if the desk cannot believe a receipt that the gateway shows. After a restore, an order that is placed just then could still repeat one that has traded. `no_other_device_opens_a_traded_id_again_even_if_its_gateway_hides_the_fill` plays that, and is expected to fail.
+**What remains.** A round takes a gateway's word that a note is unspent. After a restore, an order could therefore still repeat one that has traded. `no_other_device_opens_a_traded_id_again_even_if_its_gateway_hides_the_fill` plays that, and is expected to fail.
+The cure is a signed answer that a note is unspent. That is a new message, and a gateway of 0.5.0 cannot give one, so a wallet could not insist on it while it still works with those. It has not been built.
+
+A round also counted if the desk could not believe a receipt that the gateway showed. Now orders wait for a round with no such receipt, after a start or a break, and are `unknown` meanwhile.
+`an_order_waits_after_a_restore_while_a_spend_is_shown_with_a_receipt_that_does_not_hold` shows that.
 
 ## A third run
 

@@ -11,5 +11,6 @@ A model found it on real processes, in 0.5.0.
 **Cost.** A wallet hears of new rules within about 2 s, and judges settings by the old ones until then.
 
 **What is left.** A `Set` has only a total, and fills can have any size. So the book cannot check the amount of a quote that has traded or been signed anew, and a client with its own code can ignore the lot there.
+An amount in each `Set` would not help, because the book must take any amount that could be what fills have left. Nor would it bind such a client, as the lot does not apply to an order that names its market the other way round.
 
 **Test.** `tests/repro/quote_ignores_lot.py`.

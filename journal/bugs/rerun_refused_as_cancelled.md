@@ -24,6 +24,10 @@ The test of that kill found one more wrong answer. A rerun said that an order re
 | Put the whole reason in the log | The operator would learn when a trader lacks funds |
 | Give every `Bar` the new outcome | A call that a cancel of all orders stopped is barred too, and must not invite another try |
 
-**Open.** A lasting refusal whose record is lost still reads as `cancelled`. The outcome is right, and so is the lack of a time to wait.
+**A lasting refusal.** One whose record was lost also read as `cancelled`. From format level 2, a `Bar` has the outcome `Unfillable`, and such a folder answers `refused_earlier` with no time to wait.
+That cause was chosen because wallets of 0.5.0 can decode it, and treat it as before. The log learns nothing new, as it always saw whether a request was a bar or a cancel.
+A call that a cancel of all has stopped is barred too, so another folder also says `refused_earlier` of it.
 
-**Tests.** The last four in `order-sim`'s `giving_up.rs`, one of which is expected to fail.
+The same mistake made `orders ID` show any refused order with the cause `cancelled`. It now has the cause `refused`, at either level.
+
+**Tests.** Those in `order-sim`'s `giving_up.rs`, and `m24_a_bar_has_an_outcome_of_its_own_only_from_the_second_level`.

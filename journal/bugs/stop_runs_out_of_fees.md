@@ -8,6 +8,8 @@ A model found it on real processes, in 0.5.0.
 
 **Fix.** The daemon that placed a stop signs its rest again. The new ticket is as of the old row's end, so any sweep since then stops it.
 
-**What is left.** A stop whose program has stopped since has only the fees on its note.
+**What is left.** A stop whose program has stopped since has only the fees on its note, since a signature can spend no other. Any share short of the whole leaves this bug,
+and the whole would leave no FEE for any other order, hard cancel or withdrawal while the stop waits. An owner who wants more can say so with `--fills`, which `a_stop_holds_the_fees_for_all_the_fills_that_it_names` shows.
+`a_stop_whose_program_has_stopped_fills_while_its_wallet_has_fees` is expected to fail.
 
 **Test.** `tests/repro/stop_runs_out_of_fees.py`. The simulator has `a_stop_that_runs_out_of_fees_goes_on_unless_a_sweep_has_come_between_its_rows`.

@@ -105,9 +105,15 @@ impl Book {
         let with_least = image.rules.iter().filter(|rules| rules.least.is_some());
         let with_least = BTreeSet::from_iter(with_least.map(|rules| rules.market.pair()));
         self.spare_remainders(|order| with_least.contains(&order.pair()));
-        // An image does not say when a stop was triggered. One with no fill may still be waiting to enter.
-        for row in rows.iter().filter(|row| row.is_triggered && row.progress.fills == 0) {
-            self.note_trigger(row.ticket.row_id());
+        for row in rows.iter().filter(|row| row.is_triggered) {
+            let id = row.ticket.row_id();
+            if let Some(rank) = row.place_of_trigger().map(Rank::logged) {
+                self.last_rank = self.last_rank.max(rank);
+                self.change(id, |order| order.trigger_rank = Some(rank));
+            } else if row.progress.fills == 0 {
+                // It may still be waiting to enter.
+                self.note_trigger(id);
+            }
         }
         self.run();
     }

@@ -7,7 +7,7 @@ use veil_market::{
     Cause, Flaw, Kind, LimitOrder, OffBook, Pair, Progress, Rate, Row, RowId, Rules, Setting, Side,
     Ticket, Time,
 };
-use veil_protocol::{Price, TicketHash};
+use veil_protocol::{Fee, Price, TicketHash};
 
 use crate::queue::{Listing, Rank, Stage};
 
@@ -220,6 +220,11 @@ impl Order {
 
     pub fn is_immediate(&self) -> bool {
         self.ticket.order.kind == Kind::ImmediateOrCancel
+    }
+
+    /// Whether it could take if it had been signed for any fees.
+    pub fn lacks_only_fees(&self) -> bool {
+        self.ticket.order.kind == Kind::GoodTillTime && self.ticket.max_fee == Fee::ZERO
     }
 
     /// The side of its pair: 0 if it gives the lesser asset, and otherwise 1.

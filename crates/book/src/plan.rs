@@ -104,15 +104,18 @@ impl Book {
         plan.map(|plan| if taker.ticket.is_fill_or_kill { plan.whole_or_none(taker) } else { plan })
     }
 
-    /// Why an arriving order would end at once with no fill, however many fees it were signed for.
+    /// Why an arriving order would end at once with no fill. One that holds no fees is also turned
+    /// away by a price that is about to return, as its desk can then sign it with some.
     pub(crate) fn reason_to_turn_away(&self, order: &Order) -> Option<Cause> {
         let enters = order.has_price() && order.awaits_stop().is_none();
         let plan = (enters && self.queues.contains_key(&order.pair()))
-            .then(|| self.walk(order, View::AllOpen, false))?;
-        let End::Stopped(cause, _) = plan.end else { return None };
-        let lacks_only_fees =
-            cause == Cause::WouldTake && order.ticket.order.kind != Kind::PostOnly;
-        (plan.fills.is_empty() && !lacks_only_fees).then_some(cause)
+            .then(|| self.walk(order, View::AllOpen, order.lacks_only_fees()))?;
+        match plan.end {
+            _ if !plan.fills.is_empty() => None,
+            End::Stopped(cause, _) => Some(cause),
+            End::Awaits(_) => Some(Cause::WouldTake),
+            End::Unmatched | End::UsedUp | End::Cut => None,
+        }
     }
 
     /// Whether the replacement of `old` would end on meeting an order that is still in line. Its desk
@@ -123,7 +126,7 @@ impl Book {
         queue.waiting.values().map(|id| &self.orders[id]).any(|other| {
             let is_own = other.ticket.trader == new.ticket.trader && !new.ticket.may_self_trade;
             let crosses = |order: &Order| order.listing().crosses(&other.listing());
-            (is_own || new.ticket.order.kind == Kind::PostOnly)
+            (is_own || new.ticket.order.kind == Kind::PostOnly || new.lacks_only_fees())
                 && !other.is_immediate()
                 && other.side() != new.side()
                 && crosses(new)

@@ -230,7 +230,7 @@ pub enum Failure {
          `veil operator upgrade`"
     )]
     OldRules,
-    /// An earlier release refused the request, in these words.
+    /// Another folder or an earlier release refused the request. These words say why, as far as is known.
     #[error("the first run with this request id was refused, and a new try needs a new id: {0}")]
     Earlier(String),
     #[error(transparent)]
@@ -257,12 +257,21 @@ pub struct Summary {
     pub has_opened: bool,
     /// Whether it is known to have rested, or waited for its stop. Its call was done, however it ends.
     pub has_stood: bool,
-    /// Its price is a bound that the desk worked out from a slippage.
-    pub is_at_market: bool,
+    pub pricing: Pricing,
     /// The worst price that a quote has signed. Other orders have none.
     pub quote_limit: Option<Rate>,
     /// The price that it waits for, off the book.
     pub stop: Option<Rate>,
+}
+
+/// Who chooses an order's price. Release 0.5.0 stored the first two as a `bool`.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Pricing {
+    Named,
+    /// Its price is a bound that the desk worked out from a slippage.
+    AtMarket,
+    /// It is a mandate's quote.
+    Delegated,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -390,6 +399,21 @@ impl Wish {
 }
 
 impl Failure {
+    /// The log has barred the order's id for a cause that lasts, and is never told which.
+    pub fn unrecorded() -> Self {
+        Self::Earlier("this folder has no record of the cause".into())
+    }
+
+    /// Whether one of its owner's switches has stopped the order.
+    pub(crate) fn is_cancel(&self) -> bool {
+        matches!(
+            self,
+            Self::Cancelled
+                | Self::Disconnected
+                | Self::Declined(Decline::Cancelled | Decline::Swept | Decline::Disconnected)
+        )
+    }
+
     /// How long to wait, if its cause passes.
     pub fn retry_after_ms(&self) -> Option<u32> {
         match self {

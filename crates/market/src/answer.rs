@@ -110,7 +110,8 @@ pub enum Cause {
     Disconnected,
     #[error("the operator was refusing trades")]
     Unavailable,
-    #[error("the sequencers refused its fill")]
+    /// An id that its wallet has refused ends in this way too.
+    #[error("the order or its fill was refused")]
     Unfillable,
     /// Only a wallet gives this, to an order of release 0.4.0 or earlier.
     #[error("the upgrade ended it; `veil wallet orders --place-again` signs it anew")]

@@ -17,6 +17,7 @@ pub struct Row {
     pub last_step: u32,
     pub progress: Progress,
     /// The time of its first fill, which no leg posts. Until then, it is the time at which it opened.
+    /// From the second format level on, a stop's trigger also sets it.
     pub dated: Time,
     /// Among orders at one price, the lesser place goes first. A replacement keeps the old order's
     /// if it has the same price and is no larger.
@@ -25,6 +26,14 @@ pub struct Row {
     pub is_suspended: bool,
     /// Whether its stop has been reached.
     pub is_triggered: bool,
+}
+
+impl Row {
+    /// Where its stop's trigger, or else its first fill, stands among the places of other rows.
+    /// `None` if it opened below the second format level, whose places are counts and not times.
+    pub fn place_of_trigger(&self) -> Option<u64> {
+        (self.is_triggered && self.place >= self.ticket.as_of.0).then_some(self.dated.0)
+    }
 }
 
 /// How far an order has come.

@@ -41,6 +41,7 @@ pub struct Ticket {
     /// It fills whole or not at all. It is immediate.
     pub is_fill_or_kill: bool,
     /// Whether it may take from another order of the same trader, as a broker's orders must.
+    /// A quote never takes, so a desk sets this on one to tell other devices that it is a mandate's.
     pub may_self_trade: bool,
     /// It enters the book once the best price on the other side has reached this.
     pub stop: Option<Rate>,

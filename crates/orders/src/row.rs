@@ -42,7 +42,7 @@ pub struct Shown {
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Row {
     pub shown: Shown,
-    /// How many rows opened before it. A break or a sweep covers the rows below some serial.
+    /// It is above those of all earlier rows. A break or a sweep covers the rows below some serial.
     pub serial: u64,
     pub signed: Arc<SignedStandingOrder>,
     pub key: NoteKey,

@@ -29,7 +29,7 @@ pub struct Table {
     pub(crate) directory: Directory,
     pub(crate) leads: BTreeMap<ExchangeId, Lead>,
     pub(crate) room: Room,
-    /// The serial of the next row.
+    /// The least serial of the next row.
     pub(crate) serial: u64,
     /// The rows below this serial are suspended.
     pub(crate) suspended_below: u64,

@@ -195,8 +195,9 @@ fn a_leader_that_was_paused_forgets_what_it_decided_as_it_woke() {
 
 #[test]
 fn a_triggered_stop_is_the_taker_at_a_new_leader_too() {
-    for is_reset in [false, true] {
+    for (is_reset, has_timed_places) in [(false, false), (true, false), (true, true)] {
         let mut scene = Scene::new();
+        scene.log.has_timed_places = has_timed_places;
         scene.place(Ticket { stop: Some(rate(20)), ..scene.limit(1, Buy, 1, 30) });
         scene.open(scene.maker(2, Sell, 5, 20));
         (0..2).for_each(|_| scene.judge(1));
@@ -206,6 +207,25 @@ fn a_triggered_stop_is_the_taker_at_a_new_leader_too() {
         scene.elect(1);
         scene.settle();
         assert_eq!(scene.log.trades, [(2, 1, 1, 20)]);
+    }
+}
+
+#[test]
+fn a_triggered_stop_that_has_rested_is_the_maker_of_a_later_order_after_an_image_too() {
+    for is_reset in [false, true] {
+        let mut scene = Scene::new();
+        scene.log.has_timed_places = true;
+        scene.place(Ticket { stop: Some(rate(20)), ..scene.limit(1, Buy, 1, 15) });
+        scene.place(scene.maker(2, Sell, 5, 25));
+        scene.open(scene.limit(3, Sell, 1, 12));
+        scene.judge(1);
+        scene.in_flight.clear();
+        if is_reset {
+            scene.books[1].reset(&scene.log.image());
+        }
+        scene.elect(1);
+        scene.settle();
+        assert_eq!(scene.log.trades, [(1, 3, 15, 1)]);
     }
 }
 

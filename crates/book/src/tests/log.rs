@@ -29,6 +29,8 @@ pub struct Log {
     /// The fills between two open rows that broke their terms. An honest exchange makes none.
     pub bad_fills: u32,
     pub refused_fills: u32,
+    /// Its places are times, as from the second format level on.
+    pub has_timed_places: bool,
     places: u64,
     events: Vec<Event>,
 }
@@ -48,6 +50,7 @@ impl Log {
             trades: Vec::new(),
             bad_fills: 0,
             refused_fills: 0,
+            has_timed_places: false,
             places: 0,
             events: Vec::new(),
         }
@@ -105,8 +108,10 @@ impl Log {
                 _ = self.declined.insert(ticket.id, reason.clone())
             }
             Command::Trigger(id) => {
+                let place = self.has_timed_places.then(|| self.take_place());
                 if let Some(row) = self.rows.get_mut(id) {
                     row.is_triggered = true;
+                    row.dated = place.map_or(row.dated, Time);
                     self.push(Event::Triggered(*id));
                 }
             }
@@ -119,6 +124,11 @@ impl Log {
             self.ended.insert(id, (row.ticket.id, cause));
             self.answer_ended(row.ticket.trader, row.ticket.id, cause);
         }
+    }
+
+    fn take_place(&mut self) -> u64 {
+        self.places = (self.places + 1).max(if self.has_timed_places { self.time.0 } else { 0 });
+        self.places
     }
 
     fn moment(&self) -> Moment {
@@ -155,8 +165,7 @@ impl Log {
             let (trader, id, ticket) = (ticket.trader, ticket.id, open.ticket_hash());
             return self.push(Event::Answer(Answer::Declined { trader, id, ticket, reason }));
         }
-        self.places += 1;
-        let mut place = self.places;
+        let mut place = self.take_place();
         if let Some(old) = old {
             let Row { ticket: before, progress, place: old_place, .. } = self.rows[&old];
             let is_no_larger = ticket.order.size <= before.order.size - progress.filled;

@@ -140,7 +140,7 @@ impl ErrorCode {
             NotPlaced(cause) => Self::of_cause(*cause),
             NoSuchOrder => Self::OrderNotFound,
             Forgotten(_) => Self::OrderEnded,
-            AmbiguousOrder | StrangeExchange => Self::InvalidRequest,
+            AmbiguousOrder | StrangeExchange | OldExchangeGone => Self::InvalidRequest,
             CannotLookUp | NoListing => Self::OperatorUnavailable,
             OrderUnknown(_) | Unconfirmed | HostSilent => Self::Timeout,
             PlacedElsewhere(_) => Self::RequestIdReused,

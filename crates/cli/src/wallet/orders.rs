@@ -120,7 +120,7 @@ async fn may_lack_funds(trader: &Trader, request: &OrderRequest) -> bool {
 
 /// Places all that it can, and fails with the least certain outcome if any is left.
 async fn place_again(session: &Session, trader: &Trader) -> Ended {
-    let outcomes = trader.place_again().await?;
+    let outcomes = trader.place_again(session.target.named_exchange()?).await?;
     trader.release();
     let mut orders = Vec::new();
     let mut lines = Vec::new();

@@ -151,8 +151,7 @@ fn a_view_key_shows_the_same_balances_and_history_and_spends_nothing() {
     assert!(
         stderr(&cluster.run("wallet restore --wallet wrong", &view_key)).contains("is a view key")
     );
-    assert_eq!(
-        Daemon::start(&late, "").get("/balance")["balances"],
-        alice.json("balance")["balances"]
-    );
+    let daemon = Daemon::start(&late, "");
+    assert_eq!(daemon.get("/balance")["balances"], alice.json("balance")["balances"]);
+    assert_eq!(daemon.call("GET /quotes", &Value::Null).1["code"], "watch_only");
 }

@@ -38,7 +38,7 @@ impl Desk {
         // A break has suspended every row, and may have lost some.
         if era.is_some() && era != self.clock.moment().map(|moment| moment.era) {
             self.search.is_wanted = true;
-            self.search.last_before_break = self.search.started;
+            self.search.last_unfit = self.search.started;
         }
         true
     }

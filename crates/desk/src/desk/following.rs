@@ -118,7 +118,12 @@ impl Desk {
         keys
     }
 
-    fn believes(&self, receipt: &Receipt, signer: Option<PublicKey>, legs: &[PostedLeg]) -> bool {
+    pub(super) fn believes(
+        &self,
+        receipt: &Receipt,
+        signer: Option<PublicKey>,
+        legs: &[PostedLeg],
+    ) -> bool {
         let charter = &self.chain.charter;
         let is_by_current_key =
             signer == Some(charter.receipt_key) && !charter.is_spent(&charter.receipt_key);

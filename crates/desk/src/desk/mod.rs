@@ -74,6 +74,7 @@ impl Desk {
             notes: Notes::default(),
             orders: Orders::default(),
             quotes: BTreeMap::new(),
+            keeps_signed_sizes: false,
             journal: Journal::new(history, records),
             outputs: Vec::new(),
             advancing: Vec::new(),

@@ -47,7 +47,10 @@ impl Desk {
         self.set_claim(order, None);
         self.orders.forget(order);
         self.refund(order);
+        let is_refused =
+            !order.has_opened && order.refusal.as_ref().is_some_and(|reason| !reason.is_cancel());
         let cause = match order.end.and_then(|end| end.cause) {
+            Some(Cause::Cancelled) if is_refused => Some(Cause::Unfillable),
             Some(Cause::Cancelled) if order.work.is_disconnected => Some(Cause::Disconnected),
             Some(Cause::Cancelled) if order.work.failure == Some(OffBook::Expired.into()) => {
                 Some(Cause::Expired)

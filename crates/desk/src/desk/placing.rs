@@ -256,9 +256,11 @@ impl Desk {
             kind,
             expiry: self.expiry(lifetime),
         };
+        let is_mandate = matches!(place.limit, Limit::Delegated(_));
         let mut order = Order::new(Ticket {
             exchange,
-            is_quote: matches!(place.limit, Limit::Delegated(_)),
+            is_quote: is_mandate,
+            may_self_trade: is_mandate,
             is_fill_or_kill: place.is_fill_or_kill,
             stop,
             deadline: self.clock.at(call.arrived) + lifetime,

@@ -12,7 +12,7 @@ use crate::call::{
     QUOTE_NAME_BYTES_MAX, Quote, Wish,
 };
 use crate::names::{Tag, quote_tag};
-use crate::order::{Awaits, Caller, Order, Stating, give_and_get, plain_ticket};
+use crate::order::{Awaits, Caller, Order, QUOTE_ROOM, Stating, give_and_get, plain_ticket};
 use crate::planner::Need;
 use crate::record::{BegunChange, Fact, Subject};
 
@@ -24,6 +24,12 @@ const NAMES_SLACK: usize = 1024;
 const PAYMENT_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Desk {
+    /// Has a smaller amount keep its quote's row. It is for a host that chooses a size to sign, and
+    /// then shows parts of that.
+    pub fn keep_signed_sizes(&mut self) {
+        self.keeps_signed_sizes = true;
+    }
+
     /// Returns `false` if the call has to wait.
     pub(super) fn requote(&mut self, call: &Call, changes: &[(String, Option<Quote>)]) -> bool {
         if changes.len() > QUOTE_CHANGES_MAX {
@@ -272,6 +278,11 @@ impl Desk {
             request: self.calls.pending[&call.id].request,
             amount: size,
             deadline: self.calls.pending[&call.id].deadline,
+            signed_max: if self.keeps_signed_sizes {
+                u64::MAX
+            } else {
+                size.saturating_mul(QUOTE_ROOM)
+            },
             offered_in: None,
             filled_at_set: None,
             old_price: last_price,

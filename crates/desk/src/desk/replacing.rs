@@ -139,7 +139,9 @@ impl Desk {
         let (give, _) = give_and_get(&terms, terms.size);
         let holds = held(&kept.held.note.balances, give.asset);
         if order.wanted.is_quote && purpose != Purpose::Free(give.asset) {
-            let room = (holds / give.amount.max(1)).clamp(1, QUOTE_ROOM);
+            // A quote that shrinks would otherwise be signed again for each smaller amount.
+            let most = if order.has_size_to_spare() { QUOTE_ROOM / 2 } else { QUOTE_ROOM };
+            let room = (holds / give.amount.max(1)).clamp(1, most);
             terms.size = terms.size.saturating_mul(room);
         }
         if holds < give.amount && terms.side == Side::Buy && !order.has_outgrown_row() {

@@ -172,6 +172,14 @@ impl Desk {
             if is_stuck {
                 // The gateway's answer does not hold, so this round cannot vouch for the note.
                 self.search.is_wanted = true;
+                let is_doubted = |(action, receipt): &(PostedAction, Receipt)| {
+                    action.legs().iter().any(|leg| self.notes.named(&leg.key).is_some())
+                        && !self.believes(receipt, None, action.legs())
+                };
+                // It may be the fill of an id that a break has lost, so orders go on waiting.
+                if !self.search.has_searched_this_era() && spends.iter().any(is_doubted) {
+                    self.search.last_unfit = self.search.started;
+                }
             } else if spent.contains(&last) {
                 let search = &mut self.search;
                 if spends.len() >= search.line_page() as usize {

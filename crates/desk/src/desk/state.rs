@@ -38,6 +38,7 @@ pub struct Desk {
     pub(super) notes: Notes,
     pub(super) orders: Orders,
     pub(super) quotes: BTreeMap<String, OrderId>,
+    pub(super) keeps_signed_sizes: bool,
     pub(super) journal: Journal<Output>,
     pub(super) outputs: Vec<Output>,
     /// These go last in a poll, as a quote that backs away may be making room for them.
@@ -223,8 +224,9 @@ pub(super) enum Route {
 pub(super) struct Search {
     pub started: u64,
     pub finished: u64,
-    /// The last round that began before the desk heard of the latest break.
-    pub last_before_break: u64,
+    /// The last round that began before the desk heard of the latest break, or that has since been
+    /// shown a receipt which it could not accept.
+    pub last_unfit: u64,
     /// The rollup has frozen, so nothing more can be found.
     pub has_everything: bool,
     pub is_listing: bool,
@@ -268,7 +270,7 @@ impl Search {
 
     /// Whether a whole round has passed since the desk started, and since the latest break.
     pub fn has_searched_this_era(&self) -> bool {
-        self.finished > self.last_before_break
+        self.finished > self.last_unfit
     }
 }
 

@@ -11,7 +11,7 @@ use veil_protocol::{Asset, PublicKey, Salt};
 use super::stating::{Statement, Stating};
 use super::tickets::{LIMITED, NONCE_BITS, fills_signed, generation_of, plain_ticket, root_of};
 use super::work::{Position, Version, Work};
-use crate::call::{Failure, Fill, QUOTE_LIFETIME_MAX, Status, Summary, Traded};
+use crate::call::{Failure, Fill, Pricing, QUOTE_LIFETIME_MAX, Status, Summary, Traded};
 use crate::names::quote_tag;
 use crate::times::Times;
 
@@ -266,6 +266,14 @@ impl Order {
         self.fills_left().is_some_and(|left| self.row_fills_left().is_none_or(|row| row > left))
     }
 
+    /// Whether its row could trade more than a quote's latest setting lets a dishonest exchange.
+    pub fn has_size_to_spare(&self) -> bool {
+        let (Some(quote), Some(row)) = (&self.work.quote, self.open_row()) else { return false };
+        let signed = row.ticket.order;
+        let end = self.work.filled_before.saturating_add(signed.size);
+        end.saturating_sub(self.traded.filled(signed.side)) > quote.signed_max
+    }
+
     /// Whether it is over within a round trip or two.
     pub fn is_immediate(&self) -> bool {
         self.wanted.order.kind == Kind::ImmediateOrCancel && self.wanted.stop.is_none()
@@ -303,12 +311,12 @@ impl Order {
         self.wanted.is_quote && self.request_id.is_none()
     }
 
-    /// Whether it is known to be a mandate's quote. Another device can tell only by a life that is
-    /// too long for a named quote.
+    /// Whether it is known to be a mandate's quote. Release 0.5.0 did not mark those, so another device
+    /// can tell one of that only by a life that is too long for a named quote.
     fn is_mandate(&self) -> bool {
-        let Ticket { is_quote, as_of, deadline, .. } = self.wanted;
+        let Ticket { is_quote, may_self_trade: is_marked, as_of, deadline, .. } = self.wanted;
         let is_lasting = deadline > as_of + QUOTE_LIFETIME_MAX + TICKET_LIFETIME;
-        is_quote && self.name.is_none() && (self.request_id.is_some() || is_lasting)
+        is_quote && self.name.is_none() && (is_marked || self.request_id.is_some() || is_lasting)
     }
 
     /// Whether it is a quote that any start of this `folder` has signed.
@@ -329,13 +337,14 @@ impl Order {
         self.open_row().is_some() && !self.is_immediate() && has_entered
     }
 
-    /// Whether a call waits for a quote to stand as its row does not allow, or wants a tighter limit signed.
+    /// Whether a call waits for a quote to stand as its row does not allow, or wants tighter bounds signed.
     pub fn has_outgrown_row(&self) -> bool {
         let (Some(quote), Some(row)) = (&self.work.quote, self.open_row()) else { return false };
         let signed = row.ticket.order;
         let allows = signed.improved_to(quote.price).is_some()
             && self.wanted.order.improved_to(signed.price).is_some()
             && self.wanted.order.size <= self.work.filled_before + row.ticket.order.size
+            && !self.has_size_to_spare()
             && quote.lasts_until <= row.ticket.deadline
             && row.ticket.guard == self.wanted.guard
             && self.row_fills_left() == self.fills_left()
@@ -421,7 +430,11 @@ impl Order {
             stop: self.wanted.stop.filter(|_| self.awaits_stop()),
             has_opened: self.has_opened,
             has_stood: self.has_stood,
-            is_at_market: self.is_at_market,
+            pricing: match self.is_at_market {
+                true => Pricing::AtMarket,
+                false if self.is_mandate() => Pricing::Delegated,
+                false => Pricing::Named,
+            },
             quote_limit: self.wanted.is_quote.then_some(self.wanted.order.price),
         }
     }

@@ -15,6 +15,8 @@ pub(crate) struct Stating {
     /// How much that call wants open, and by when.
     pub amount: u64,
     pub deadline: Duration,
+    /// The most that its row may be left able to trade.
+    pub signed_max: u64,
     /// The revision of the first `Set` that could trade for that call.
     pub offered_in: Option<u64>,
     /// What it had traded when that `Set` came, by the exchange's word.

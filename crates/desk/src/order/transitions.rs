@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use veil_market::{Cause, Decline, Ended, Moment, OrderId, Row, Time};
+use veil_market::{Cause, Decline, Ended, Kind, Moment, OrderId, Row, Time};
 use veil_protocol::{PublicKey, Refusal, TicketHash};
 
 use super::facts::{End, Order};
@@ -171,12 +171,14 @@ impl Order {
         if !self.is_news(id, position) {
             return false;
         }
-        if ended.cause == Cause::Unavailable && !self.is_cancelled {
-            self.refusal.get_or_insert(Failure::Abandoned);
-        } else {
-            // Its owner may have cancelled it while no start was placing it.
-            self.refusal.take_if(|refusal| *refusal == Failure::Abandoned);
-        }
+        // It may have been cancelled or refused while no start was placing it.
+        let own = self.refusal.take().filter(|refusal| *refusal != Failure::Abandoned);
+        self.refusal = own.or(match ended.cause {
+            _ if self.is_cancelled => None,
+            Cause::Unavailable => Some(Failure::Abandoned),
+            Cause::Unfillable => Some(Failure::unrecorded()),
+            _ => None,
+        });
         self.seen = position;
         self.set_end(End {
             cause: self.work.earlier_cause.or(Some(Cause::Cancelled)),
@@ -239,6 +241,15 @@ impl Order {
             | Decline::Contested
             | Decline::Move(Refusal::Spent { .. } | Refusal::UnknownNote { .. }) => {
                 return Some(Remedy::FollowNotes);
+            }
+            // The old order stays until this one has been signed with the fees to take.
+            Decline::TurnedAway(Cause::WouldTake)
+                if self.wanted.order.kind == Kind::GoodTillTime
+                    && !self.has_opened
+                    && !self.work.pays =>
+            {
+                self.work.pays = true;
+                self.work.cools_until = now;
             }
             // A later call with the same id may get through.
             Decline::OtherEra

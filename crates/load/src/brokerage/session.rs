@@ -109,6 +109,7 @@ impl Session {
             history: Box::new(history.clone()),
         };
         let mut desk = Desk::start(setup, &[], now);
+        desk.keep_signed_sizes();
         for (note, exposure) in notes {
             desk.handle(Input::Found { note: Box::new(note), exposure }, now);
         }

@@ -25,9 +25,11 @@ use crate::chain::{BLOCK_TIME, log_and_charter};
 const TICK: Duration = Duration::from_millis(100);
 
 impl World {
-    /// A world whose `exchanges`, numbered from 0, each have a leader and a standby.
+    /// A world whose `exchanges`, numbered from 0, each have a leader and a standby. One seed in four
+    /// stays at the first format level.
     pub fn new(seed: u64, exchanges: u32) -> Self {
-        let (memory, charter) = log_and_charter();
+        let (mut memory, charter) = log_and_charter();
+        memory.commit((seed % 4 != 3).then_some(veil_orders::Input::Level(2)));
         let ids = Vec::from_iter((0..exchanges).map(ExchangeId));
         let mut world = Self {
             rng: StdRng::seed_from_u64(seed),
@@ -56,6 +58,7 @@ impl World {
                 are_gateways_up: true,
                 refuses_trades: false,
                 hides_spends: false,
+                spoils_receipts: false,
                 lookup_max: usize::MAX,
                 fruitful_lookups: 0,
             },

@@ -188,6 +188,11 @@ impl World {
         self.log.hides_spends = true;
     }
 
+    /// Has the gateways answer look-ups with receipts that no key has signed.
+    pub fn spoil_receipts(&mut self, spoils: bool) {
+        self.log.spoils_receipts = spoils;
+    }
+
     /// Leaves each look-up of more nullifiers unanswered.
     pub fn limit_lookups(&mut self, most: usize) {
         self.log.lookup_max = most;
@@ -200,12 +205,15 @@ impl World {
 
     pub(super) fn look_up(&mut self, device: Device, number: u64, nullifiers: &[Nullifier]) {
         if self.log.is_up && self.log.are_gateways_up && nullifiers.len() <= self.log.lookup_max {
-            let spends = Vec::from_iter(
+            let mut spends = Vec::from_iter(
                 nullifiers
                     .iter()
                     .filter_map(|nullifier| self.log.memory.spender(nullifier))
                     .filter(|_| !self.log.hides_spends),
             );
+            for (_, receipt) in &mut spends {
+                receipt.promise.index += u32::from(self.log.spoils_receipts);
+            }
             self.log.fruitful_lookups += usize::from(!spends.is_empty());
             self.send_to_desk(device, DeskInput::LookedUp(number, spends));
         }

@@ -72,6 +72,7 @@ pub(super) struct Sequencers {
     pub refuses_trades: bool,
     /// The gateways answer every look-up as if nothing had been spent.
     pub hides_spends: bool,
+    pub spoils_receipts: bool,
     /// A look-up of more nullifiers gets no answer, as on a slow link.
     pub lookup_max: usize,
     /// The look-ups that have found a spend.

@@ -1,8 +1,8 @@
 //! A folder that gives a call up ends nothing that its owner has not cancelled.
 
-use veil_desk::{Failure, Input, Outcome, Wish};
+use veil_desk::{Failure, Input, Limit, Outcome, Placement, Status, Wish};
 use veil_market::Side::{Buy, Sell};
-use veil_market::{Decline, OperatorCommand, Rules};
+use veil_market::{Cause, Decline, OperatorCommand, Rules};
 use veil_order_sim::show_outcome;
 use veil_order_sim::wishes::*;
 
@@ -115,9 +115,7 @@ fn a_folder_with_no_record_tells_a_refusal_that_passes_from_a_cancel() {
     }
 }
 
-/// This bug is open: see `journal/bugs/rerun_refused_as_cancelled.md`.
 #[test]
-#[should_panic(expected = "nobody has cancelled it")]
 fn a_folder_with_no_record_tells_a_lasting_refusal_from_a_cancel() {
     let (mut world, alice, _) = scene();
     let copy = world.copy_folder(alice);
@@ -125,6 +123,37 @@ fn a_folder_with_no_record_tells_a_lasting_refusal_from_a_cancel() {
     assert_eq!(refusal(&world.ask(alice, "ask", ask.clone()).outcome), Failure::NoFunds);
     let reason = refusal(&world.ask(copy, "ask", ask).outcome);
     assert_ne!(reason, Decline::Cancelled.into(), "nobody has cancelled it");
+    assert_eq!((&reason, reason.retry_after_ms()), (&Failure::unrecorded(), None));
+}
+
+#[test]
+fn an_order_that_was_refused_is_not_shown_with_the_cause_of_a_cancel() {
+    let (mut world, alice, _) = scene();
+    let at_market = Placement { limit: Limit::Slippage(1000), ..immediate(Sell, 1, 1) };
+    assert_eq!(refusal(&world.ask(alice, "ask", Wish::Place(at_market)).outcome), Failure::NoPrice);
+    let shown = world.desk(alice).order(world.order_id(alice, "ask")).unwrap();
+    assert_eq!(shown.status, Status::Ended(Some(Cause::Unfillable)));
+}
+
+/// The bid comes at each step before the replacement, so that its desk has seen it or has not.
+#[test]
+fn a_crash_during_a_replacement_that_crosses_leaves_the_old_order_or_trades_the_new_one() {
+    for (lead, steps) in (0..8).flat_map(|lead| (0..40).map(move |steps| (3 * lead, 3 * steps))) {
+        let (mut world, alice, bob) = scene();
+        let old = place(&mut world, alice, "old", limit(Sell, 1, 2100));
+        world.run(ms(100));
+        world.call(bob, "bid", Wish::Place(limit(Buy, 1, 2000)));
+        (0..lead).for_each(|_| world.step());
+        let replace = Wish::Replace { order: old.id, price: Some(price(2000)), size: None };
+        world.call(alice, "reprice", replace.clone());
+        (0..steps).for_each(|_| world.step());
+        world.crash(alice);
+        world.run(ms(100));
+        world.start(alice);
+        let again = world.ask(alice, "reprice", replace);
+        world.run(ms(1000));
+        assert_eq!(world.trades(), 1, "at {lead} and {steps}: {}", show_outcome(&again.outcome));
+    }
 }
 
 /// The bid meets an ask that it was not shown, so it needs a second row that pays fees.

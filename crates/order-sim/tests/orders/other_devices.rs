@@ -1,8 +1,8 @@
 //! What a folder shows of orders that another has placed.
 
-use veil_desk::{Input, Quote, Status, Summary, Wish};
-use veil_market::ExchangeId;
+use veil_desk::{Input, Limit, Outcome, Placement, Pricing, Quote, Status, Summary, Wish};
 use veil_market::Side::{Buy, Sell};
+use veil_market::{ExchangeId, Kind};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
 use veil_protocol::PostedAction;
@@ -77,6 +77,22 @@ fn another_device_shows_a_quote_as_its_exchange_has_it_or_says_that_it_cannot_kn
     world.settle();
 }
 
+#[test]
+fn another_device_tells_a_short_mandate_from_a_named_quote() {
+    let (mut world, alice, _) = scene();
+    let phone = world.restore_phrase(alice);
+    let terms = Placement {
+        limit: Limit::Delegated(price(1900)),
+        kind: Kind::PostOnly,
+        lifetime_ms: 60_000,
+        ..limit(Sell, 10, 1900)
+    };
+    let mandate = place(&mut world, alice, "mandate", terms);
+    let named = world.ask(alice, "set", set([("ask", Some(quote(Sell, 1, 2000)))]));
+    assert!(look(&mut world, phone, &mandate).pricing == Pricing::Delegated);
+    assert!(look(&mut world, phone, &done(&parts(named)[0])).pricing == Pricing::Named);
+}
+
 /// A laptop has made several moves and then a sale, whose id a restore has lost. Returns a phone that
 /// was offline meanwhile, and the first actions that it has missed.
 fn phone_that_missed_a_sale() -> (World, Device, Vec<PostedAction>) {
@@ -125,6 +141,23 @@ fn no_other_device_opens_a_traded_id_again_after_a_restore() {
             assert_eq!(done(&world.wait(again).outcome).traded.fills, 1);
             assert_eq!(world.trades(), 1, "after {steps} steps");
         }
+    }
+}
+
+#[test]
+fn an_order_waits_after_a_restore_while_a_spend_is_shown_with_a_receipt_that_does_not_hold() {
+    for is_restarted in [false, true] {
+        let (mut world, phone, _) = phone_that_missed_a_sale();
+        world.spoil_receipts(true);
+        if is_restarted {
+            world.crash(phone);
+            world.start(phone);
+        }
+        let sale = limit(Sell, 1, 100);
+        assert!(world.ask(phone, "sale", Wish::Place(sale)).outcome == Outcome::Unknown);
+        world.spoil_receipts(false);
+        assert_eq!(place(&mut world, phone, "sale", sale).traded.fills, 1);
+        assert_eq!(world.trades(), 1);
     }
 }
 

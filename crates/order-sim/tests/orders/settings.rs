@@ -158,7 +158,6 @@ fn a_tighter_limit_is_signed() {
 }
 
 #[test]
-#[should_panic(expected = "the first setting's size is still signed")]
 fn a_smaller_amount_leaves_at_most_four_times_as_much_signed() {
     let (mut world, alice, _) = scene();
     world.ask(alice, "large", asking(10, 2000));
@@ -168,6 +167,40 @@ fn a_smaller_amount_leaves_at_most_four_times_as_much_signed() {
     world.run(ms(500));
     let (_, signed) = world.desk(other).order(id).unwrap().terms.unwrap();
     assert!(signed.size <= 4 * UNIT, "the first setting's size is still signed");
+}
+
+#[test]
+fn a_quote_that_shrinks_step_by_step_is_signed_anew_only_when_it_has_halved() {
+    let (mut world, alice, bob) = scene();
+    let mut sizes = std::collections::BTreeSet::new();
+    world.ask(alice, "first", asking(16, 2000));
+    let moves = world.moves();
+    for amount in (1..16).rev() {
+        let order = done(&parts(world.ask(alice, &amount.to_string(), asking(amount, 2000)))[0]);
+        let signed = world.open_orders(alice)[&order.id];
+        assert!(signed <= 4 * amount * UNIT);
+        sizes.insert(signed);
+    }
+    assert!(sizes.len() <= 4 && world.moves() == moves);
+    assert_eq!(bought(&mut world, bob, "take", 3), 1);
+    world.settle();
+}
+
+#[test]
+fn a_smaller_amount_that_is_taken_while_it_is_signed_anew_is_done_and_leaves_no_larger_row() {
+    for steps in 0..40 {
+        let (mut world, alice, bob) = scene();
+        bought(&mut world, bob, "ready", 1);
+        world.ask(alice, "large", asking(10, 2200));
+        let setting = world.call(alice, "small", asking(1, 2000));
+        (0..steps).for_each(|_| world.step());
+        let mut taken = bought(&mut world, bob, "early", 1);
+        done(&parts(world.wait(setting))[0]);
+        taken += bought(&mut world, bob, "late", 2);
+        assert_eq!(taken, 1, "after {steps} steps");
+        assert!(world.open_orders(alice).values().all(|signed| *signed <= 4 * UNIT));
+        world.settle();
+    }
 }
 
 #[test]

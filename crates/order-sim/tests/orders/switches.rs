@@ -269,3 +269,43 @@ fn a_stop_that_runs_out_of_fees_goes_on_unless_a_sweep_has_come_between_its_rows
         world.settle();
     }
 }
+
+/// This bug is open: see `journal/bugs/repeated_cancel_all_sweeps_again.md`.
+#[test]
+#[should_panic(expected = "the repeat has ended a later order")]
+fn the_repeat_of_a_sweep_on_another_device_ends_no_later_order() {
+    let (mut world, alice, _) = scene();
+    let phone = world.restore_phrase(alice);
+    swept(world.ask(alice, "all", CANCEL_ALL));
+    place(&mut world, alice, "later", limit(Sell, 1, 2000));
+    world.ask(phone, "all", CANCEL_ALL);
+    assert_eq!(world.open_orders(alice).len(), 1, "the repeat has ended a later order");
+}
+
+/// Whether a stop that meets 140 bids sells to them all, once its program has stopped.
+fn fills_with_no_program(fills: Option<u16>) -> bool {
+    let (mut world, maker, _) = scene();
+    let holder = world.trader(&[(FEE, UNIT), (ETH, 200 * UNIT)]);
+    let best = place(&mut world, maker, "best", limit(Buy, 1, 2000));
+    for call in 0..140 {
+        place(&mut world, maker, &call.to_string(), limit(Buy, 1, 1890));
+    }
+    let stop = Placement { stop: Some(price(1900)), fills, ..limit(Sell, 140, 1800) };
+    place(&mut world, holder, "stop", stop);
+    world.crash(holder);
+    world.ask(maker, "dip", cancel(best.id));
+    world.run(ms(3000));
+    world.trades() == 140
+}
+
+#[test]
+fn a_stop_holds_the_fees_for_all_the_fills_that_it_names() {
+    assert!(fills_with_no_program(Some(140)));
+}
+
+/// This bug is open: see `journal/bugs/stop_runs_out_of_fees.md`.
+#[test]
+#[should_panic(expected = "it has ended with fees to spare")]
+fn a_stop_whose_program_has_stopped_fills_while_its_wallet_has_fees() {
+    assert!(fills_with_no_program(None), "it has ended with fees to spare");
+}

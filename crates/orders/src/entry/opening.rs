@@ -51,6 +51,9 @@ impl<R: Rollup> Entry<'_, R> {
         let row = &self.table.rows[slot];
         if row.ticket().stop.is_some() && !row.shown.is_triggered && !self.table.is_suspended(row) {
             self.table.rows[slot].shown.is_triggered = true;
+            if let Level::Second(_) = self.table.level {
+                self.table.rows[slot].shown.dated = Time(self.take_serial());
+            }
             self.tell(Audience::Only(Sender::Exchange(exchange)), Event::Triggered(*id));
         }
     }
@@ -181,7 +184,7 @@ impl<R: Rollup> Entry<'_, R> {
     }
 
     fn insert(&mut self, opening: &Opening, old: Option<Slot>, sender: Sender) -> io::Result<()> {
-        let (ticket, serial) = (&opening.listing.ticket, self.table.serial);
+        let (ticket, serial) = (&opening.listing.ticket, self.take_serial());
         let kept_place = old.and_then(|slot| place_after(&self.table.rows[slot], ticket));
         if let Some(slot) = old {
             self.end(slot, Cause::Replaced, None);
@@ -209,13 +212,22 @@ impl<R: Rollup> Entry<'_, R> {
             hashed_nullifier: opening.nullifier,
             balances: opening.balances,
         });
-        self.table.serial += 1;
         self.table.room.update(sender, |usage| {
             usage.rows += 1;
             usage.orders += 1;
         });
         self.show(slot, sender);
         Ok(())
+    }
+
+    /// Rule M12. A trader sees its row's serial as its place, so that follows the clock and counts nothing.
+    fn take_serial(&mut self) -> u64 {
+        let serial = match self.table.level {
+            Level::First => self.table.serial,
+            Level::Second(_) => self.table.serial.max(self.now().0),
+        };
+        self.table.serial = serial.saturating_add(1);
+        serial
     }
 }
 

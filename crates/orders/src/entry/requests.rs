@@ -30,8 +30,11 @@ impl<R: Rollup> Entry<'_, R> {
                 Some(Reply::Done)
             }
             Ask::Bar(_) | Ask::Abandon(_) => {
-                let is_passing = matches!(request.ask, Ask::Abandon(_));
-                let cause = if is_passing { Cause::Unavailable } else { Cause::Cancelled };
+                let cause = match (&request.ask, &self.table.level) {
+                    (Ask::Abandon(_), _) => Cause::Unavailable,
+                    (_, Level::First) => Cause::Cancelled,
+                    (_, Level::Second(_)) => Cause::Unfillable,
+                };
                 named.try_for_each(|(id, row)| {
                     self.bar_unless_known(row, (trader, *id), cause, sender, marks)
                 })?;

@@ -1,6 +1,6 @@
 //! What the table decides otherwise from the second format level on.
 
-use veil_market::{Ask, Cause, Decline, OrderId, RequestFault};
+use veil_market::{Ask, Cause, Command, Decline, OrderId, Rate, RequestFault};
 use veil_orders::testing::Trader;
 use veil_orders::{Input, Limits, Table};
 
@@ -103,7 +103,7 @@ fn m33_bars_in_bulk_leave_room_even_for_a_trader_with_no_row() {
     // Bob gets an eighth of the share, his allowance, and the first id of each later request.
     assert_eq!(scene.log.table.usage().marks, 1024 / 8 + 32 + 7);
     assert_eq!(timer(&mut scene, ANN, 0, 3600), [Seen::Done]);
-    assert_eq!(scene.ask(ANN, bar(7, 1))[0], Seen::Ended(OrderId(7), Cause::Cancelled));
+    assert_eq!(scene.ask(ANN, bar(7, 1))[0], Seen::Ended(OrderId(7), Cause::Unfillable));
     assert_eq!(scene.ask(ANN, Ask::Sweep(Some(MARKET.pair()))), [Seen::Swept(0)]);
 }
 
@@ -147,4 +147,40 @@ fn m33_keys_with_no_rows_keep_few_timers_for_long() {
     assert_eq!(timer(&mut scene, ANN, 0, 3600), [Seen::Rejected(RequestFault::NoRoom)]);
     scene.open_maker(|_| {});
     (0..99).for_each(|_| assert_eq!(timer(&mut scene, ANN, 0, 3600), [Seen::Done]));
+}
+
+#[test]
+fn m12_a_place_does_not_count_the_orders_of_earlier_entries() {
+    let mut scene = raised();
+    for others in [0, 5, 20] {
+        (0..others).for_each(|_| drop(scene.open_taker(|_| {})));
+        let order = scene.open_maker(|_| {});
+        let row = scene.row(&order);
+        assert_eq!(row.place, row.dated.0);
+    }
+}
+
+#[test]
+fn m19_a_trigger_stands_among_the_places_unless_its_row_is_from_the_first_level() {
+    let stop = |ticket: &mut veil_market::Ticket| ticket.stop = Rate::new(1, 1);
+    let mut scene = Scene::new();
+    let old = scene.open_taker(stop);
+    scene.log.commit([Input::Level(2)]);
+    let new = scene.open_taker(stop);
+    let [before, after] = [(); 2].map(|()| scene.maker(|_| {}));
+    let [first, second] = [&old, &new].map(|stop| Command::Trigger(stop.row_id()));
+    scene.send([first, before.opening(), second, after.opening()]);
+    reload(&mut scene);
+    assert_eq!(scene.row(&old).place_of_trigger(), None);
+    let trigger = scene.row(&new).place_of_trigger().unwrap();
+    assert!(scene.row(&before).place < trigger && trigger < scene.row(&after).place);
+}
+
+#[test]
+fn m24_a_bar_has_an_outcome_of_its_own_only_from_the_second_level() {
+    for (mut scene, cause) in [(Scene::new(), Cause::Cancelled), (raised(), Cause::Unfillable)] {
+        assert_eq!(scene.ask(ANN, bar(7, 1))[0], Seen::Ended(OrderId(7), cause));
+        let cancelled = scene.ask(ANN, Ask::Cancel(vec![OrderId(8)]));
+        assert_eq!(cancelled[0], Seen::Ended(OrderId(8), Cause::Cancelled));
+    }
 }

@@ -250,8 +250,8 @@ impl Engine {
             }
             Report::Order(summary, name) => match (Order::of(&summary), name) {
                 (Some(order), Some(name)) => News::Quote(StandingQuote { name, order }.into()),
-                (Some(order), None) => News::Order(order.into()),
-                (None, _) => return,
+                (Some(order), None) if !order.is_named_quote() => News::Order(order.into()),
+                _ => return,
             },
         };
         let _ = self.news.send(news);

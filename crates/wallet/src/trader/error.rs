@@ -51,6 +51,8 @@ pub enum TradeError {
     Forgotten(OrderId),
     #[error("the call's cancels have been sent, but the wallet cannot save its settings: {0}")]
     OnlyCancelled(String),
+    #[error("its exchange is no longer at the same address; name one with --exchange")]
+    OldExchangeGone,
 }
 
 impl TradeError {

@@ -152,6 +152,7 @@ impl Trader {
 
     /// The quotes that are, or may be, open.
     pub async fn quotes(&self) -> Result<Vec<StandingQuote>, Error> {
+        self.require_phrase()?;
         let quotes = ask!(self, Question::Present(Present::Quotes) => Quotes)?;
         let standing = |(name, summary)| {
             Some(StandingQuote { name, order: Order::of(&summary).filter(Order::is_open)? })

@@ -3,18 +3,21 @@
 use std::sync::Arc;
 
 use veil_desk::{
-    Effect, Failure, Fill, Legacy, Outcome as Ending, Summary, Traded, Wish, place_again_id,
+    Effect, Failure, Fill, Legacy, Outcome as Ending, Pricing, Summary, Traded, Wish,
+    place_again_id,
 };
-use veil_market::{Decline, Side, Time};
+use veil_market::{Decline, ExchangeId, Side, Time};
 use veil_protocol::Slot;
 
 use super::claims::Run;
 use super::error::TradeError;
 use super::handle::Trader;
+use super::listing;
 use super::messages::{Present, Question, ask};
 use super::requests::{Cancel, OrderName, OrderRequest, ReplaceRequest};
 use super::views::{Order, RecordedFill};
 use crate::recovery::off_thread;
+use crate::wallet::legacy::rests::Rest;
 use crate::wallet::legacy::traded_orders::TradedOrders;
 use crate::{Error, Outcome, RequestId};
 
@@ -116,24 +119,32 @@ impl Trader {
 
     /// Signs anew what was left of each order that the upgrade ended, for the time that it had left.
     /// Returns each old order with the outcome of its new one. None is placed twice, by any folder.
-    pub async fn place_again(&self) -> Result<Vec<(Order, Outcome<Order>)>, Error> {
+    /// Each keeps its limit on fills, and its exchange unless another is `named`.
+    pub async fn place_again(
+        &self,
+        named: Option<ExchangeId>,
+    ) -> Result<Vec<(Order, Outcome<Order>)>, Error> {
+        let mut rests = Rest::read_all(&self.shared.vault, &self.rollup())?;
         let upgraded = ask!(self, Question::Present(Present::Upgraded) => Orders)?;
         let mut placed = Vec::new();
         for old in upgraded.iter().filter_map(Order::of) {
             let blocks = old.terms.expiry.saturating_sub(self.rollup().final_height());
             let lifetime = self.rollup().genesis().block_time() * blocks;
             let left = old.terms.size.saturating_sub(old.filled);
-            if left == 0 || lifetime.is_zero() {
+            let Rest { fills, urls } = rests.remove(&old.id).unwrap_or_default();
+            if left == 0 || lifetime.is_zero() || fills == Some(0) {
                 continue;
             }
             let request = OrderRequest {
                 kind: old.terms.kind,
                 lifetime_ms: lifetime.as_millis() as u64,
+                fills,
+                exchange: named,
                 ..OrderRequest::limit(old.terms.market, old.terms.side, left, old.terms.price)
             };
-            let outcome = self.place_once(&old, request).await?;
-            let barred = TradeError::Desk(Decline::Cancelled.into());
-            if matches!(&outcome.result, Err(Error::Trade(error)) if *error == barred) {
+            let outcome = self.place_once(&old, request, &urls).await?;
+            let barred = [Decline::Cancelled.into(), Failure::unrecorded()].map(TradeError::Desk);
+            if matches!(&outcome.result, Err(Error::Trade(error)) if barred.contains(error)) {
                 // Another folder knows that the old order was cancelled.
                 self.call(None, Wish::Cancel { order: old.id, is_hard: false }).await?;
             } else {
@@ -143,17 +154,45 @@ impl Trader {
         Ok(placed)
     }
 
+    /// Where an order goes that was at these `urls`. Those releases had no homes, and sent every order
+    /// that named no exchange to the first. So one that was there goes to its market's home.
+    async fn exchange_again(
+        &self,
+        named: Option<ExchangeId>,
+        urls: &[String],
+    ) -> Result<Option<ExchangeId>, Error> {
+        let chosen = self.chosen_exchange(named).await?;
+        if chosen.is_some() || urls.is_empty() {
+            return Ok(chosen);
+        }
+        let directory = &self.listing().await?.directory;
+        if directory.exchanges.len() < 2 {
+            return Ok(None);
+        }
+        let urls = Vec::from_iter(urls.iter().filter_map(|url| url.parse().ok()));
+        let old =
+            listing::exchange_at(&urls, directory).await.ok_or(TradeError::OldExchangeGone)?;
+        Ok(Some(old).filter(|old| directory.exchanges.keys().next() != Some(old)))
+    }
+
     /// A refusal uses its request id up, so each try takes the next of a series.
     async fn place_once(
         &self,
         old: &Order,
         request: OrderRequest,
+        urls: &[String],
     ) -> Result<Outcome<Order>, Error> {
         let mut refusals = 0;
         loop {
             let id = place_again_id(old.id, refusals);
             match self.summary(self.order_id(&id)?).await? {
-                None => return Ok(self.place(request, id.parse().ok().as_ref()).await),
+                None => {
+                    let request = match self.exchange_again(request.exchange, urls).await {
+                        Ok(exchange) => OrderRequest { exchange, ..request },
+                        Err(error) => return Ok(Outcome::undone(error, crate::Verdict::Failed)),
+                    };
+                    return Ok(self.place(request, id.parse().ok().as_ref()).await);
+                }
                 Some(summary) if summary.has_opened => {
                     let result = Ok(self.with_fills(&summary).await?);
                     let done = Outcome::undone(Error::Unknown, crate::Verdict::Done);
@@ -212,7 +251,7 @@ fn summary_of(order: &Order) -> Summary {
         stop: None,
         has_opened: true,
         has_stood: true,
-        is_at_market: order.at_market,
+        pricing: if order.at_market { Pricing::AtMarket } else { Pricing::Named },
         quote_limit: order.quote_limit,
     }
 }

@@ -1,10 +1,8 @@
 //! Orders, quotes and fills, as their owner sees them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_desk::{Fill, QUOTE_LIFETIME_MAX, Status, Summary};
-use veil_market::{
-    Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side, TICKET_LIFETIME, Time,
-};
+use veil_desk::{Fill, Pricing, Status, Summary};
+use veil_market::{Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side, Time};
 use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::claims::is_made_up;
@@ -28,7 +26,6 @@ pub struct Order {
     pub is_fill_or_kill: bool,
     /// The worst price that a quote has signed. Other orders have none.
     pub quote_limit: Option<Rate>,
-    /// Another device knows a mandate only while it has longer to live than a named quote can.
     pub is_mandate: bool,
     /// The price that it waits for, off the book.
     pub stop: Option<Rate>,
@@ -100,7 +97,7 @@ pub enum News {
     Fill(Box<RecordedFill>),
     /// A quote of this program has been placed, has moved, has traded or has ended.
     Quote(Box<StandingQuote>),
-    /// Any other order has been placed, has traded or has ended.
+    /// An order that is no daemon's quote has been placed, has traded or has ended.
     Order(Box<Order>),
     /// An exchange's best prices have changed. They are for [`Pair::market`].
     Prices { exchange: ExchangeId, is_home: bool, pair: Pair, prices: Prices },
@@ -129,6 +126,11 @@ impl Order {
         !matches!(self.status, Status::Ended(_))
     }
 
+    /// Whether it is a daemon's quote. Lists and news of orders leave those out.
+    pub fn is_named_quote(&self) -> bool {
+        self.quote_limit.is_some() && !self.is_mandate
+    }
+
     /// `None` if only its id is known.
     pub(super) fn of(summary: &Summary) -> Option<Self> {
         let (exchange, terms) = summary.terms?;
@@ -136,8 +138,6 @@ impl Order {
         let (filled, value) = terms.side.give_and_get(traded.gave.amount, traded.got.amount);
         // A quote that has traded its amount keeps its row, so that it can be set again with no move.
         let is_sold_out = summary.quote_limit.is_some() && filled >= terms.size;
-        let now = Time(0) + std::time::UNIX_EPOCH.elapsed().unwrap_or_default();
-        let is_lasting = summary.times.deadline > Some(now + QUOTE_LIFETIME_MAX + TICKET_LIFETIME);
         Some(Self {
             id: summary.id,
             request_id: summary.request_id.clone().filter(|id| !is_made_up(id)),
@@ -145,11 +145,10 @@ impl Order {
             expires_unix_ms: summary.times.deadline.map(Time::millis),
             exchange,
             terms,
-            at_market: summary.is_at_market,
+            at_market: summary.pricing == Pricing::AtMarket,
             is_fill_or_kill: summary.is_fill_or_kill,
             quote_limit: summary.quote_limit,
-            is_mandate: summary.quote_limit.is_some()
-                && (summary.request_id.is_some() || is_lasting),
+            is_mandate: summary.pricing == Pricing::Delegated,
             stop: summary.stop,
             status: if is_sold_out { Status::Ended(Some(Cause::Filled)) } else { summary.status },
             filled,

@@ -165,7 +165,7 @@ pub async fn orders(
         Orders { orders: Vec::from_iter(order), up_to_date }
     } else {
         let mut found = daemon.trader().orders(which.all).await?;
-        found.orders.retain(|order| which.all || order.quote_limit.is_none() || order.is_mandate);
+        found.orders.retain(|order| which.all || !order.is_named_quote());
         found
     };
     Ok(Json(order_rows::found(&daemon.trader().rollup(), &found).value))

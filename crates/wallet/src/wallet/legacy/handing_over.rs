@@ -16,6 +16,7 @@ use super::orders::{
     Ending, Limit, Order, OrderFill, OrderRequest, OrderState, ReplaceRequest, Tracked,
 };
 use super::remains::Remains;
+use super::rests::Rest;
 use crate::trader::{self, Cancel, Imported, OldOutcome, OldRequest, RecordedFill};
 use crate::wallet::conferring::{deposited, spent};
 use crate::wallet::connection::OPERATOR_PATIENCE;
@@ -197,6 +198,9 @@ impl Wallet {
             }
         }
         self.label_fills(&labels);
+        let open = orders.iter().filter(|order| order.state.is_open());
+        let rests = open.map(|order| (order.id, Rest::of(order))).collect();
+        Rest::save_all(&self.vault, self.rollup(), &rests)?;
         orders.retain(|order| order.state != OrderState::Rejected || !order.fills.is_empty());
         Ok(orders.into_iter().map(|order| (order.id, order.into())).collect())
     }

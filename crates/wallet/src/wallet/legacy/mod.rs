@@ -8,6 +8,7 @@ mod intent;
 mod orders;
 pub(crate) mod quote_calls;
 pub(super) mod remains;
+pub(crate) mod rests;
 mod second;
 mod third;
 mod traded_chains;

@@ -83,7 +83,7 @@ pub struct OrderFill {
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Venue {
     id: Option<[u8; 32]>,
-    urls: Vec<String>,
+    pub urls: Vec<String>,
 }
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]

@@ -48,3 +48,12 @@ A round also counted if the desk could not believe a receipt that the gateway sh
 ## A third run
 
 All of the same 10,024 seeds passed on one build, at commit 15be04d3.
+
+## A fourth run
+
+Seeds 100,000 to 109,999 were played on one build, which had the second format level in three of four. Only 109442 failed.
+
+A quote's row filled, and its setting went on with a new row on another note. A second device swept, and listed the order without its earlier fills, as the new row's note did not lead to them.
+A desk that sees another start go on like that now searches all of its notes before it reports the order's end. That costs one round.
+
+`a_sweep_on_another_device_counts_the_fills_of_a_quotes_earlier_row` plays that seed. A script with a deep purchase passed without the fix, and was dropped.

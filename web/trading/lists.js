@@ -52,7 +52,8 @@ function orderList(orders) {
     .map((order) => [
       direction(order),
       decimal(order.amount),
-      decimal(order.price ?? order.limit) + (order.stop ? `, stop ${decimal(order.stop)}` : ""),
+      decimal(order.price ?? order.limit ?? "") +
+        (order.stop ? `, stop ${decimal(order.stop)}` : ""),
       decimal(order.filled),
       el(
         "div",

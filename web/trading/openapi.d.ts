@@ -538,8 +538,8 @@ export interface components {
             hard: boolean;
             id: string;
             ioc: boolean;
-            /** @description The worst price that was signed. */
-            limit: string;
+            /** @description The worst price that was signed. A late repeat of another folder's market order cannot know it. */
+            limit?: string | null;
             market: string;
             post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
@@ -604,8 +604,8 @@ export interface components {
             hard: boolean;
             id: string;
             ioc: boolean;
-            /** @description The worst price that was signed. */
-            limit: string;
+            /** @description The worst price that was signed. A late repeat of another folder's market order cannot know it. */
+            limit?: string | null;
             market: string;
             /** @description Their receipts. */
             moves: string[];
@@ -738,8 +738,8 @@ export interface components {
             fok: boolean;
             id: string;
             ioc: boolean;
-            /** @description The worst price that was signed. */
-            limit: string;
+            /** @description The worst price that was signed. A late repeat of another folder's market order cannot know it. */
+            limit?: string | null;
             market: string;
             /** @description Their receipts. */
             moves: string[];
@@ -1062,8 +1062,8 @@ export interface components {
             fok: boolean;
             id: string;
             ioc: boolean;
-            /** @description The worst price that was signed. */
-            limit: string;
+            /** @description The worst price that was signed. A late repeat of another folder's market order cannot know it. */
+            limit?: string | null;
             market: string;
             post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
@@ -1242,8 +1242,8 @@ export interface components {
             fok: boolean;
             id: string;
             ioc: boolean;
-            /** @description The worst price that was signed. */
-            limit: string;
+            /** @description The worst price that was signed. A late repeat of another folder's market order cannot know it. */
+            limit?: string | null;
             market: string;
             post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */
@@ -1277,8 +1277,8 @@ export interface components {
             fok: boolean;
             id: string;
             ioc: boolean;
-            /** @description The worst price that was signed. */
-            limit: string;
+            /** @description The worst price that was signed. A late repeat of another folder's market order cannot know it. */
+            limit?: string | null;
             market: string;
             post_only: boolean;
             /** @description The owner's limit. A market order has none, so this is what it traded at. */

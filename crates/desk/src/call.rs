@@ -272,6 +272,8 @@ pub enum Pricing {
     AtMarket,
     /// It is a mandate's quote.
     Delegated,
+    /// It was at the market, and the log has forgotten its bound. The price in its terms means nothing.
+    AtUnknownBound,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -501,7 +501,7 @@ class OrderMessage(TypedDict):
     fok: bool
     id: str
     ioc: bool
-    limit: str
+    limit: NotRequired[str | None]
     market: str
     post_only: bool
     price: NotRequired[str | None]
@@ -608,7 +608,7 @@ class OrderDetails(TypedDict):
     fok: bool
     id: str
     ioc: bool
-    limit: str
+    limit: NotRequired[str | None]
     market: str
     post_only: bool
     price: NotRequired[str | None]
@@ -634,7 +634,7 @@ class OrderRow(TypedDict):
     fok: bool
     id: str
     ioc: bool
-    limit: str
+    limit: NotRequired[str | None]
     market: str
     post_only: bool
     price: NotRequired[str | None]
@@ -722,7 +722,7 @@ class Cancelled1(TypedDict):
     hard: bool
     id: str
     ioc: bool
-    limit: str
+    limit: NotRequired[str | None]
     market: str
     post_only: bool
     price: NotRequired[str | None]
@@ -760,7 +760,7 @@ class DoneCancelled1(TypedDict):
     hard: bool
     id: str
     ioc: bool
-    limit: str
+    limit: NotRequired[str | None]
     market: str
     moves: list[str]
     outcome: str
@@ -807,7 +807,7 @@ class DoneOrderDetails(TypedDict):
     fok: bool
     id: str
     ioc: bool
-    limit: str
+    limit: NotRequired[str | None]
     market: str
     moves: list[str]
     outcome: str

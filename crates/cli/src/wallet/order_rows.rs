@@ -28,8 +28,8 @@ pub struct OrderRow {
     amount: String,
     /// The owner's limit. A market order has none, so this is what it traded at.
     price: Option<String>,
-    /// The worst price that was signed.
-    limit: String,
+    /// The worst price that was signed. A late repeat of another folder's market order cannot know it.
+    limit: Option<String>,
     /// It enters the book once the best price on the other side has reached this.
     stop: Option<String>,
     average_price: Option<String>,
@@ -142,7 +142,8 @@ impl OrderRow {
             side: terms.side.into(),
             amount: rollup.decimal(market.base, terms.size),
             price: if order.at_market { average_price.clone() } else { Some(price) },
-            limit: rollup.show_price(order.quote_limit.unwrap_or(terms.price), market),
+            limit: (!order.is_bound_unknown)
+                .then(|| rollup.show_price(order.quote_limit.unwrap_or(terms.price), market)),
             stop: order.stop.map(|stop| rollup.show_price(stop, market)),
             average_price,
             filled: rollup.decimal(market.base, order.filled),
@@ -175,9 +176,10 @@ impl fmt::Display for OrderRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { id, side, amount, market, limit, filled, .. } = self;
         write!(f, "{id}  {side} {amount} {market} at ")?;
-        match self.price.as_ref().filter(|_| !self.at_market) {
-            Some(price) => f.write_str(price)?,
-            None => write!(f, "the market, no worse than {limit}")?,
+        match (self.price.as_ref().filter(|_| !self.at_market), limit) {
+            (Some(price), _) => f.write_str(price)?,
+            (None, Some(limit)) => write!(f, "the market, no worse than {limit}")?,
+            (None, None) => f.write_str("the market")?,
         }
         if let Some(stop) = &self.stop {
             write!(f, ", with a stop at {stop}")?;

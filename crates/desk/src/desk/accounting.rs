@@ -56,7 +56,7 @@ impl Desk {
         if found.fills > 0 {
             order.traded.add(&found);
             order.run = run;
-            order.has_opened = true;
+            order.see_trace();
             self.journal.put(Subject::Tag(tag), Fact::Tag(Traded::default(), None));
         }
     }

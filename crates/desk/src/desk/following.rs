@@ -222,7 +222,7 @@ impl Desk {
             if let Some(quote) = &mut order.work.quote {
                 quote.count(fill, order.wanted.order.side);
             }
-            order.has_opened = true;
+            order.see_trace();
             order.look_again(self.now);
             // Its owner may have set it again since the last look.
             order.work.sight.setting = None;

@@ -431,6 +431,7 @@ impl Order {
             has_opened: self.has_opened,
             has_stood: self.has_stood,
             pricing: match self.is_at_market {
+                true if self.placed.is_none() => Pricing::AtUnknownBound,
                 true => Pricing::AtMarket,
                 false if self.is_mandate() => Pricing::Delegated,
                 false => Pricing::Named,

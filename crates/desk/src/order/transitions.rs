@@ -56,6 +56,8 @@ impl Order {
             self.wanted = row.ticket;
             self.note_signed_on(row.ticket.note);
             self.add_earlier_rows(row);
+            self.work.has_fills_elsewhere |=
+                generation_of(&row.ticket) > 0 && row.ticket.replaces.is_none();
         }
         self.has_opened = true;
         self.refusal = None;
@@ -104,7 +106,7 @@ impl Order {
         self.set_end(End {
             cause: Some(cause),
             is_last,
-            needs_round: may_lack_fills,
+            needs_round: may_lack_fills || self.work.has_fills_elsewhere,
             was_barred: false,
         });
         // Whoever placed it may have gone on with another row.
@@ -127,6 +129,12 @@ impl Order {
         }
     }
 
+    /// A fill or a remembered end shows that it has opened. Only a row says when, as this call may be a repeat.
+    pub fn see_trace(&mut self) {
+        self.placed = self.placed.filter(|_| self.has_opened);
+        self.has_opened = true;
+    }
+
     /// Takes the end of a row that the log no longer has. Returns whether it was news.
     pub fn see_remembered_end(&mut self, ended: &Ended, position: Position) -> bool {
         if ended.id == self.next_log_id() {
@@ -143,9 +151,8 @@ impl Order {
         let dated = ended.dated.filter(|_| ended.cause != Cause::Restored);
         self.work.first_fill = self.row.as_ref().map(|row| row.salt).zip(dated);
         self.is_described &= self.has_opened || self.request_tag == ended.request_tag;
-        self.placed = self.placed.filter(|_| self.has_opened);
         self.request_tag = ended.request_tag.or(self.request_tag);
-        self.has_opened = true;
+        self.see_trace();
         self.refusal = None;
         self.seen = position;
         let is_last = ended.cause != Cause::Replaced;

@@ -63,6 +63,8 @@ pub(crate) struct Work {
     pub failure: Option<Failure>,
     /// The log has said that it does not know its id.
     pub is_absent: bool,
+    /// Another start has gone on with it on a note that may not lead to its earlier rows' fills.
+    pub has_fills_elsewhere: bool,
     /// The catch-up whose end shows that all of its fills are known.
     pub round: Option<u64>,
     pub chases: Chases,

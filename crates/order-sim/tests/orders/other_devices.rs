@@ -170,3 +170,22 @@ fn no_other_device_opens_a_traded_id_again_even_if_its_gateway_hides_the_fill() 
     world.ask(phone, "sale", Wish::Place(limit(Sell, 1, 100)));
     assert_eq!(world.trades(), 1);
 }
+
+#[test]
+fn a_late_repeat_of_a_market_order_makes_up_no_limit_and_no_time() {
+    for forgets_ids in [false, true] {
+        let (mut world, alice, bob) = scene();
+        place(&mut world, bob, "dear", limit(Sell, 1, 2000));
+        let purchase = Placement { limit: Limit::Slippage(5000), ..immediate(Buy, 1, 1) };
+        assert!(place(&mut world, alice, "lunch", purchase).pricing == Pricing::AtMarket);
+        place(&mut world, bob, "cheap", limit(Sell, 1, 1500));
+        world.run(ms(70_000));
+        if forgets_ids {
+            world.forget_ids();
+        }
+        let phone = world.restore_phrase(alice);
+        let again = place(&mut world, phone, "lunch", purchase);
+        assert!(again.pricing == Pricing::AtUnknownBound);
+        assert_eq!((again.times.placed, again.traded.fills), (None, 1));
+    }
+}

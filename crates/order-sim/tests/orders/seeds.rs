@@ -24,3 +24,8 @@ fn an_order_that_needs_no_funds_does_not_make_the_desk_panic() {
 fn a_seed_gives_the_same_run_each_time() {
     assert_eq!(run_seed(43), run_seed(43));
 }
+
+#[test]
+fn a_sweep_on_another_device_counts_the_fills_of_a_quotes_earlier_row() {
+    run_seed(109_442);
+}

@@ -23,6 +23,8 @@ pub struct Order {
     pub terms: LimitOrder,
     /// Its price is a bound that the wallet worked out, and not one that the owner named.
     pub at_market: bool,
+    /// Only the folders that saw it know that bound, and the price in its terms means nothing.
+    pub is_bound_unknown: bool,
     pub is_fill_or_kill: bool,
     /// The worst price that a quote has signed. Other orders have none.
     pub quote_limit: Option<Rate>,
@@ -145,7 +147,8 @@ impl Order {
             expires_unix_ms: summary.times.deadline.map(Time::millis),
             exchange,
             terms,
-            at_market: summary.pricing == Pricing::AtMarket,
+            at_market: matches!(summary.pricing, Pricing::AtMarket | Pricing::AtUnknownBound),
+            is_bound_unknown: summary.pricing == Pricing::AtUnknownBound,
             is_fill_or_kill: summary.is_fill_or_kill,
             quote_limit: summary.quote_limit,
             is_mandate: summary.pricing == Pricing::Delegated,

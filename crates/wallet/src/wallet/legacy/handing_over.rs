@@ -288,6 +288,7 @@ impl From<Order> for trader::Order {
             exchange: ExchangeId(0),
             terms,
             at_market,
+            is_bound_unknown: false,
             quote_limit: None,
             is_mandate: false,
             stop: None,

@@ -153,5 +153,5 @@ fn a_view_key_shows_the_same_balances_and_history_and_spends_nothing() {
     );
     let daemon = Daemon::start(&late, "");
     assert_eq!(daemon.get("/balance")["balances"], alice.json("balance")["balances"]);
-    assert_eq!(daemon.call("GET /quotes", &Value::Null).1["code"], "watch_only");
+    assert_eq!(daemon.call("GET /quotes", &Value::Null).1["error"]["code"], "watch_only");
 }

@@ -231,6 +231,12 @@ impl Trader {
         Ok(Box::pin(again.deliver(question)).await.ok().filter(Result::is_ok).unwrap_or(replied))
     }
 
+    /// Why the desk has stopped by itself, if it ran in this process.
+    pub(super) fn fault(&self) -> Option<TradeError> {
+        let Seat::Here(host) = self.shared.seat.lock().clone()? else { return None };
+        host.fault.borrow().clone().map(TradeError::Unreadable)
+    }
+
     /// Finds the desk as a cancel does, for the reads that come before one.
     pub(super) async fn hurry(&self) {
         let _ = self.take_seat(Some(URGENT_PATIENCE)).await;

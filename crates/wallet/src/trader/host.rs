@@ -133,7 +133,12 @@ impl Host {
         let stopped =
             || self.fault.borrow().clone().map_or(TradeError::HostSilent, TradeError::Unreadable);
         let Question::Past(past) = question else {
-            return ask(&self.events, question, arrival).await.unwrap_or_else(|| Err(stopped()));
+            if let Some(replied) = ask(&self.events, question, arrival).await {
+                return replied;
+            }
+            // The desk drops its questions before it says why it has stopped.
+            let _ = self.fault.clone().wait_for(Option::is_some).await;
+            return Err(stopped());
         };
         let archive = self.archive.upgrade().ok_or_else(stopped)?;
         if let Past::FillsOf(order) = &past

@@ -210,7 +210,9 @@ impl Trader {
     ) -> Result<Order, Error> {
         let mut summary = match &called.outcome {
             Ending::Done(Effect::Order(summary)) => Summary::clone(summary),
-            Ending::Unknown => Err(TradeError::OrderUnknown(self.order_id(request_id)?))?,
+            Ending::Unknown => {
+                Err(self.fault().unwrap_or(TradeError::OrderUnknown(self.order_id(request_id)?)))?
+            }
             other => Err(error_of(other))?,
         };
         // A replacement that has opened has ended the old order, so it is done however it ends.

@@ -69,10 +69,11 @@ def orders_keep_their_terms(r: Record) -> Verdicts:
             yield unless(
                 Decimal(order["fill_fees"]["amount"]) == FEE * len(fills), key, "rested:", it
             )
-        for f in fills:
+        # A folder that repeats a market order late says that it cannot know the limit.
+        limit = t.get("price", order["limit"])
+        for f in fills if limit else ():
             worse = (
-                Decimal(f["quote"]["amount"])
-                - Decimal(f["base"]["amount"]) * Decimal(t.get("price", order["limit"]))
+                Decimal(f["quote"]["amount"]) - Decimal(f["base"]["amount"]) * Decimal(limit)
             ) * (1 if order["side"] == "buy" else -1)
             yield unless(worse <= Decimal("0.000002"), key, "filled at", f["price"], it)
 

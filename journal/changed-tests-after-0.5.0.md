@@ -71,6 +71,7 @@ A model that did not write these changes read them at aaeaad7c. It ran nothing.
 | A prover takes the better of its last two measurements | It is not shown to be justified, and it is not as strict. It changes the product, its benefit is unmeasured, and its unit test now accepts a claim that comes one window later. | It can make a receipt late. Admission stays open for one more window of one to three seconds, in which an old probe may outvote the job. Shares that alternate between a half and almost nothing never raise the claim, although proofs then take four times as long and the deadline bears two. Use the mean of the two, or undo it. `shared_cores_make_receipts_late.py` cannot show this, as its shortage is steady from the start. |
 
 In answer, a job's share is now a mean, and the wait for spare cores counts from a test's arrival. `.ci/long` plays each pinned test on as few cores as it had. No second model has read those changes.
+
 ## A later reading
 
 A model that wrote none of these six changes read them.

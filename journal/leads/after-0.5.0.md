@@ -5,19 +5,19 @@ The testers' reproduced finds are not here, as each has its file in [bugs](../bu
 
 *Fixed* means that a bug's file records a fix and its test. *Open* means that a row of the [known issues](../../docs/known-issues.md) has it, or what is left of it, and the quotation is that row's start.
 *Refuted* means that a run or an argument showed it not to be there. Everything else is *untried*, even if a nearby fix may have removed it.
-Of 155 entries, 16 are fixed, 38 open, 1 refuted and 100 untried.
+Of 162 entries, 26 are fixed, 35 open, 2 refuted and 99 untried.
 
 A source that starts with B was admitted in a bug's file, and one with J elsewhere in the journal. The others name the part that was being tested.
 
 | Source | Fault or lead | State | Evidence |
 |---|---|---|---|
-| B1 | A refused resend settles after a young backup is restored | Open | Partly [fixed](../bugs/refusal_lost_with_young_backup.md). "Such a restore loses only a cancel or a refusal" |
+| B1 | A refused resend settles after a young backup is restored | Open | Partly fixed: [refusal_lost_with_young_backup](../bugs/refusal_lost_with_young_backup.md), [cancel_lost_as_all_reboot](../bugs/cancel_lost_as_all_reboot.md). "Such a restore loses only a cancel or a refusal" |
 | B2 | A gateway hides a withdrawal, and another folder pays it again | Fixed | [standby_withdraws_twice](../bugs/standby_withdraws_twice.md) |
 | B3 | A refusal binds only its own folder | Fixed | [refused_withdrawal_paid_by_standby](../bugs/refused_withdrawal_paid_by_standby.md). A refusal by 0.5.0 is still listed |
 | B4 | The last founder never led after newcomers replaced the others | Untried | Its trigger is [refused](../bugs/add_removes_unlisted_members.md), and the cause was not traced |
-| B5 | Only the gateway that saw lost final blocks stops | Open | [Fixed](../bugs/one_gateway_proves_lost_blocks.md) for gateways. "The ledger and the sequencers go back together" |
-| B6 | A refused transfer is paid after a restore | Open | [refused_transfer_paid_after_restore](../bugs/refused_transfer_paid_after_restore.md) |
-| B7 | A restore loses a cancel, and the order trades | Open | Partly [fixed](../bugs/resume_ignores_memos.md). "Such a restore loses only a cancel or a refusal" |
+| B5 | Only the gateway that saw lost final blocks stops | Fixed | [one_gateway_proves_lost_blocks](../bugs/one_gateway_proves_lost_blocks.md), [exchange_proves_lost_blocks](../bugs/exchange_proves_lost_blocks.md) |
+| B6 | A refused transfer is paid after a restore | Open | [Fixed](../bugs/refused_transfer_paid_after_restore.md) up to the export. "A ledger transaction was refused after" |
+| B7 | A restore loses a cancel, and the order trades | Open | Partly fixed: [resume_ignores_memos](../bugs/resume_ignores_memos.md), [cancel_lost_as_all_reboot](../bugs/cancel_lost_as_all_reboot.md). "Such a restore loses only a cancel or a refusal" |
 | B8 | A new receipt key hides a young backup for a moment | Untried | |
 | B9 | A receipt that only a follower gave is not spread | Untried | The gateway that asked [now remembers it](../bugs/looked_up_receipt_forgotten.md) |
 | B10 | A builder posts a lost batch after a quick restore | Open | [Fixed](../bugs/quick_restore_breaks_receipt.md) if the restore is noticed. "The sequencers go back to a backup and no node notices" |
@@ -30,7 +30,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | B17 | A gateway hides actions that are not final | Open | "A gateway is dishonest" |
 | B18 | The ledger forgets dropped payments past 16 MiB | Untried | A [related fix](../bugs/delayed_transfer_pays_twice.md) may cover it |
 | B19 | A damaged data key of an earlier release has no checksum | Untried | |
-| B20 | A lone sequencer's batch file is damaged | Open | "The only sequencer's file" |
+| B20 | A lone sequencer's batch file is damaged | Fixed | [lone_sequencer_mends_batch](../bugs/lone_sequencer_mends_batch.md) |
 | B21 | A panic on a Rayon thread dies alone | Untried | |
 | B22 | A waiting call passes a sweep that a restore lost | Open | "Such a restore loses only a cancel or a refusal" |
 | B23 | Seeds 8286 and 4259 opened an id twice | Open | "The sequencers go back to a backup unnoticed" |
@@ -40,7 +40,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | B27 | Slow links keep deposing the leader | Open | "A slow link is overloaded" |
 | B28 | A starved leader loses its lead needlessly | Untried | |
 | B29 | A cold start halves the fills | Open | "A cluster starts cold" |
-| B30 | A node with a failing disk keeps trusting removed nodes | Open | [Fixed](../bugs/unwritable_trust_keeps_removed_node.md) unless the disk hangs. "A replica is stolen, or the disk" |
+| B30 | A node with a failing disk keeps trusting removed nodes | Fixed | [unwritable_trust_keeps_removed_node](../bugs/unwritable_trust_keeps_removed_node.md), [trust_read_in_poll](../bugs/trust_read_in_poll.md) |
 | B31 | An old prover's configuration learns of no revocation | Untried | |
 | B32 | An older signed backup is put back | Untried | The manual says to check its time |
 | B33 | Another device's bot makes an exit public | Fixed | [exit_forced_by_other_device](../bugs/exit_forced_by_other_device.md), [exit_forced_by_short_pause](../bugs/exit_forced_by_short_pause.md) |
@@ -60,7 +60,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | B47 | A view key and one note's key give every key | Untried | The manual warns of it |
 | B48 | Unexplained stalls and seeds | Untried | |
 | B49 | Five bugs that were closed on an inferred cause | Untried | |
-| J1 | A flipped bit in the wallet's archive hides a fill | Open | [Fixed](../bugs/flipped_key_hides_fill.md) for small files. "The wallet's file" |
+| J1 | A flipped bit in the wallet's archive hides a fill | Fixed | [flipped_key_hides_fill](../bugs/flipped_key_hides_fill.md) |
 | J2 | A cold start halves the fills | Open | "A cluster starts cold" |
 | J3 | Half of the receipts were slow at 5,000 a second | Untried | |
 | J4 | A returning gateway replaces its lost receipt | Untried | |
@@ -82,7 +82,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J20 | A lost setting is `done` after a crash | Fixed | [lost_setting_called_done](../bugs/lost_setting_called_done.md) |
 | J21 | Orders are not corrected after a lying replica | Untried | |
 | J22 | A trader with many orders hogs the matcher | Untried | |
-| J23 | Strangers' timers fill the room for marks | Open | Partly [fixed](../bugs/stranger_fills_marks.md). "Strangers flood the sequencers" |
+| J23 | Strangers' timers fill the room for marks | Open | Partly fixed: [stranger_fills_marks](../bugs/stranger_fills_marks.md), [new_keys_fill_the_marks](../bugs/new_keys_fill_the_marks.md). "Strangers flood the sequencers" |
 | J24 | A stranger moves an exchange's lead | Open | [stranger_moves_the_lead](../bugs/stranger_moves_the_lead.md) |
 | J25 | A member asks for images without limit | Untried | |
 | J26 | The core thread waits for disk reads | Untried | |
@@ -147,7 +147,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | Load | Another folder's repeat of a stop was refused as `self_trade` | Untried | |
 | Orders | Orders were `open` around a failover, and then ended | Untried | A [related case](../bugs/open_order_dies_in_line.md) is fixed |
 | Orders | A replacement was `done` and already cancelled | Untried | |
-| Orders | A triggered stop keeps the place of its opening | Untried | |
+| Orders | A triggered stop keeps the place of its opening | Open | [Fixed](../bugs/triggered_stop_becomes_maker.md) from format level 2. "A new leader loads an image" |
 | Orders | Barred ids fill the room for marks | Fixed | [stranger_fills_marks](../bugs/stranger_fills_marks.md) |
 | Orders | A jump of the log's clock ends guards and quotes early | Untried | |
 | Settlement | A freeze refuses an exit's calls at one a block | Untried | |
@@ -166,3 +166,10 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | Wallet | Two folders pay one invoice with moves | Fixed | [twin_payment_refused](../bugs/twin_payment_refused.md) |
 | Operator | The fence does not settle after a restore without the receipt key | Open | [lost_receipt_key_stops_restore](../bugs/lost_receipt_key_stops_restore.md) |
 | Operator | A damaged manifest of a kept backup might let its pieces be deleted | Refuted | `a_kept_backup_whose_manifest_is_damaged_keeps_all_that_it_may_name` |
+| Wallet | Another folder pays a refused `pay` or `accept` | Fixed | [refused_pay_paid_by_standby](../bugs/refused_pay_paid_by_standby.md) |
+| Wallet | `cancel --hard` stays `unknown` after a freeze | Fixed | [frozen_hard_cancel_unknown](../bugs/frozen_hard_cancel_unknown.md) |
+| Clients | A watching daemon lists no quotes | Fixed | [watching_daemon_lists_no_quotes](../bugs/watching_daemon_lists_no_quotes.md) |
+| Orders | One trader fills the room for ended rows | Fixed | [one_note_fills_ended_rows](../bugs/one_note_fills_ended_rows.md) |
+| Settlement | A starved half of the provers counts in full | Fixed | [starved_half_counts_in_full](../bugs/starved_half_counts_in_full.md) |
+| Core | A ledger stays marked as an old copy | Fixed | [ledger_stays_marked_as_old](../bugs/ledger_stays_marked_as_old.md) |
+| Soundness | The new mask of a fill is unsound or leaks | Refuted | [A review](../pad-review.md), by reading only |

@@ -49,6 +49,7 @@ These are in the order of their files' names.
 - [The 97th rotation of the authority stopped the cluster for good](authority_rotated_too_often.md)
 - [A deposit was shown as available before an order could use it](available_before_taken_in.md)
 - [Restored sequencers gave receipts under a batch number that a builder held](backup_behind_builder.md)
+- [A backup deleted the operator's files whose names started like its own](backup_deletes_lookalikes.md)
 - [A backup went on under a bare mount point](backup_disk_unmounted.md)
 - [A backup could be forged, confirmed guesses, and copied damage](backup_forged_or_damaged.md)
 - [A backup of the sequencers lifted a later halt for a time](backup_lifts_halt.md)
@@ -104,6 +105,7 @@ These are in the order of their files' names.
 - [`cluster status --check` passed while an exchange's only gateway lacked its key](check_misses_keyless_gateway.md)
 - [`cluster status --check` passed while an exchange reached no gateway](check_misses_stranded_exchange.md)
 - [`status --check` passes with no exchange](check_passes_without_exchange.md)
+- [`backup --check` stops at a piece that it cannot read](check_stops_at_unreadable_piece.md)
 - [A claimed exit had an earlier claim's time](claim_time.md)
 - [The Python client said that a call had not taken effect when it could not know](client_denies_sent_call.md)
 - [A sequencer's wrong clock moved the times of orders and fills ahead for good](clock_ahead_at_break.md)
@@ -198,8 +200,9 @@ These are in the order of their files' names.
 - [After a freeze, `cancel --hard` stays `unknown`](frozen_hard_cancel_unknown.md)
 - [At 4,096 quotes, one new name failed the whole call](full_board_keeps_old_quotes.md)
 - [A full disk showed an order's funds as available](full_disk_frees_ordered_funds.md)
+- [A rerun of `operator upgrade` went past an exchange that was still at format level 1](full_exchange_refuses_pins.md)
 - [A full disk blocked a resize in silence](full_folder_stops_resize.md)
-- [A ledger that is out of memory refuses the operator's commands too](full_ledger_refuses_operator.md)
+- [A ledger that was out of memory refused exits and the operator's commands too](full_ledger_refuses_operator.md)
 - [A daemon refuses to spend a deposit that it called usable](funded_daemon_refuses_order.md)
 - [A gateway that had seen lost final blocks let trading go on](gateway_misses_lost_blocks.md)
 - [A gateway's restart during a `replace` lost the order](gateway_outage_loses_replaced_order.md)
@@ -318,6 +321,7 @@ These are in the order of their files' names.
 - [A late copy of a sweep fired a stop](late_sweep_fires_stop.md)
 - [Constant reorganizations made receipts late](late_under_reorgs.md)
 - [Batches of orders time out in a wallet with little FEE](later_batch_times_out.md)
+- [A node that joined after many authorities refuses a much later one](later_node_refuses_rotation.md)
 - [An exchange can spot the fills of a note's later quotes](later_quotes_can_be_spotted.md)
 - [A leader that lost its large packets kept the lead](leader_loses_large_packets.md)
 - [A leader whose links to the gateways lost many packets kept the lead](leader_loses_packets_to_gateways.md)
@@ -328,6 +332,7 @@ These are in the order of their files' names.
 - [An old charter ended an exchange's orders as `fee_raised`](ledger_backup_ends_orders.md)
 - [A restored ledger went unnoticed, and receipts were given that could not settle](ledger_backup_forgotten.md)
 - [A ledger leader that alone was short of disk refused every post](ledger_leader_short_of_disk.md)
+- [A ledger that had once gone back warned of it at every start](ledger_stays_marked_as_old.md)
 - [A daemon that restarted with another exchange's URL forgot its quotes](leftover_on_unnamed_exchange.md)
 - [The warning of format level 1 named only the freeze](level_warning_understates.md)
 - [One trader's lists failed other clients' reads](lists_fail_other_readers.md)
@@ -346,6 +351,7 @@ These are in the order of their files' names.
 - [On a short disk, a look-up that spanned three windows was never answered](lookups_never_answered.md)
 - [A missing file of a final batch stopped its sequencer](lost_final_batch_stops_sequencer.md)
 - [The wallet missed the loss of a block that it had called final](lost_final_blocks.md)
+- [A restore without the receipt key stays shut after that key is replaced](lost_receipt_key_stops_restore.md)
 - [A lost request file paid its id again](lost_request_file_pays_again.md)
 - [A setting that no exchange had is called done](lost_setting_called_done.md)
 - [In a market with a lot, four small trades ended a large quote](lot_ends_large_quote.md)
@@ -404,6 +410,7 @@ These are in the order of their files' names.
 - [One member on a copy ended every order](one_copy_ends_orders.md)
 - [Only the gateways that had seen lost blocks stopped](one_gateway_proves_lost_blocks.md)
 - [One note could fill the room for orders that have just ended](one_note_fills_ended_rows.md)
+- [One slow second made a prover claim to be starved](one_slow_second_refuses.md)
 - [One trader can fill an exchange's share of the order table](one_trader_fills_table.md)
 - [`replace` says that an open order has ended](open_order_called_ended.md)
 - [An order was reported as open, and then ended while it waited to enter](open_order_dies_in_line.md)
@@ -517,7 +524,7 @@ These are in the order of their files' names.
 - [A refused `replace` ended the old order](refused_replace.md)
 - [A refused `replace` ends the old order](refused_replace_ends_order.md)
 - [A quote sold after its setting was refused and its cancel was done](refused_setting_leaves_old_quote.md)
-- [A refused transfer is paid after a restore](refused_transfer_paid_after_restore.md)
+- [A refused transfer was paid after a restore](refused_transfer_paid_after_restore.md)
 - [A gateway refused a settled action under an old log's charter](refused_under_old_charter.md)
 - [Another folder paid a refused request](refused_withdrawal_paid_by_standby.md)
 - [A member that died as a candidate waited for a dead one](rejoining_as_a_candidate.md)
@@ -566,7 +573,9 @@ These are in the order of their files' names.
 - [A second `add` added more replicas, a refused `remove` was half done, and a restart suspended every order](resizing-reruns.md)
 - [An orderly restart of the leader ended leases](restart_ends_leases.md)
 - [A restart during the wait for a silent gateway revived a cancelled order](restart_in_doubt_revives_order.md)
+- [`cluster restart` left the local maker on the old program](restart_leaves_old_maker.md)
 - [One crash during a rolling restart stopped a healthy majority](restart_needs_first_witness.md)
+- [`cluster restart` did not wait for a ledger replica's new index](restart_outruns_index.md)
 - [With a builder down, a rolling restart of the sequencers stopped trading](restart_with_dead_builder.md)
 - [A young backup went unnoticed if the gateways restarted too](restarted_gateway_misses_backup.md)
 - [A restore's check passed with keys that the chain had replaced](restore_accepts_old_keys.md)
@@ -576,6 +585,7 @@ These are in the order of their files' names.
 - [A restore left old keys in the nodes' folders](restore_keeps_old_node_keys.md)
 - [Restored sequencers lacked the operator's key](restore_lacks_operator_key.md)
 - [After a restore, a wallet cannot challenge its broken receipts](restore_locks_up_receipts.md)
+- [A restore's check passed without the data key that the sequencers used](restore_misses_new_data_key.md)
 - [A restore gives one token's rules to another](restore_moves_rules_to_other_token.md)
 - [A restore brought the old authority's certificates back](restore_revives_old_authority.md)
 - [A halted market trades during a restore](restore_trades_in_halted_market.md)
@@ -641,6 +651,7 @@ These are in the order of their files' names.
 - [A mandate for 0.01 ETH held 2.7 ETH](small_mandate_locks_funds.md)
 - [A sold-out quote kept cancel on disconnect from starting](sold_quote_blocks_guard.md)
 - [A setting that sold out was refused](sold_setting_called_refused.md)
+- [A repeated `cluster add` made more replicas if its lines were in another order](sorted_hosts_add_twice.md)
 - [A member that was once paused ended a connected trader's orders](stale_guard_ends_orders.md)
 - [A starting sequencer's old height ended resting orders](stale_height_ends_orders.md)
 - [Two folders paid one transfer from different accounts](standby_transfers_twice.md)
@@ -709,8 +720,9 @@ These are in the order of their files' names.
 - [A moved replica's old machine gave advice that did not work](undo_move_as_told.md)
 - [The folder of an undone move revoked the replica that stayed](undone_move_revokes.md)
 - [A settled withdrawal stayed unknown once the operator was gone](unknown_for_ever.md)
-- [An empty group can be founded again if one member lacks its mark](unmarked_member_founds_again.md)
+- [An empty group could be founded again, as a member had not left its mark](unmarked_member_founds_again.md)
 - [A ledger whose disks were all unmounted began the chain again](unmounted_ledger_founds_chain.md)
+- [Sequencers whose disks were all unmounted started a new log](unmounted_sequencers_start_log.md)
 - [A timer, and a cancel with no ledger, skipped an exchange that only the wallet remembered](unnamed_exchange_skipped.md)
 - [A CCXT stream whose first connection fails loses what follows](unopened_stream_drops_trades.md)
 - [An exchange closed a connection that had about 4,500 unread cancels](unread_cancels_close_stream.md)

@@ -96,6 +96,7 @@ These are in the order of their files' names.
 - [The CCXT client rounded a price past its limit](ccxt_slippage_rounded_up.md)
 - [The Python clients differed from what CCXT bots expect](ccxt_small_mismatches.md)
 - [CCXT's streams missed an order that was sent as they started](ccxt_stream_misses_first_trade.md)
+- [`watch_orders` gives another device's quote as an open order, with the wrong terms](ccxt_streams_foreign_quote.md)
 - [A CCXT trigger was checked against another exchange's book](ccxt_trigger_reads_wrong_book.md)
 - [A CCXT trigger order traded at once](ccxt_trigger_trades_at_once.md)
 - [CCXT tells a viewer that it may not read its trades](ccxt_viewer_denied_trades.md)
@@ -317,6 +318,7 @@ These are in the order of their files' names.
 - [A wait for a larger bond is reported as a backlog](late_batch_waits_for_bond.md)
 - [A rollback that was noticed late lifted a halt](late_gateway_lifts_halt.md)
 - [A market order traded late, far outside its slippage](late_market_order.md)
+- [Another folder's late repeat of a `replace` stays unknown](late_replace_repeat_unknown.md)
 - [A late replacement from another device gets one fill](late_replacement_fills_once.md)
 - [A late copy of a sweep fired a stop](late_sweep_fires_stop.md)
 - [Constant reorganizations made receipts late](late_under_reorgs.md)
@@ -466,6 +468,7 @@ These are in the order of their files' names.
 - [A pipelined setting loses to an earlier call](pipelined_setting_refused.md)
 - [`--place-again` drops an order's limit on fills](place_again_drops_fill_limit.md)
 - [`orders --place-again` brought back an order that another device had cancelled](place_again_revives_cancelled.md)
+- [A row's place showed how many orders all traders had opened](place_counts_all_orders.md)
 - [A planted defect could be no defect](planted_deposit_leaves_no_trace.md)
 - [A copied folder repeated an offer that had no FEE for a move](poor_offer_made_again.md)
 - [One broken link, from the posting builder to the ledger's leader, stopped settlement](poster_cut_from_leader.md)
@@ -540,6 +543,7 @@ These are in the order of their files' names.
 - [An exchange went on calling a removed gateway after `rotate-key authority`](removed_gateway_under_new_authority.md)
 - [A setting that had sold was `refused` at a daemon that had restarted on another exchange](repeat_asks_other_exchange.md)
 - [The page and CCXT call a sold order open after a repeat](repeat_calls_sold_order_open.md)
+- [A repeat from another folder gives an ended order terms of its own](repeat_invents_limit.md)
 - [A repeated transfer names a wallet's unused accounts](repeat_names_unused_accounts.md)
 - [After a crash, the repeat of a quotes call is `unknown` while an exchange that was never used is down](repeat_needs_unused_exchange.md)
 - [The repeat of a batch or of a CCXT cancel says that it has not taken effect](repeated_batch_denied.md)
@@ -641,6 +645,7 @@ These are in the order of their files' names.
 - [A standby placed a request's order again while the first exchange was down](silent_exchange_orders_twice.md)
 - [Restoring a site failed, or rewrote final blocks that an export still had](site_restore.md)
 - [A market order with 0.5% slippage sold 25% lower](slippage_from_later_price.md)
+- [A client's own slippage gets a market order refused](slippage_makes_unsignable_total.md)
 - [A young backup went unnoticed while the gateway that could show it was away](slow_gateway_misses_backup.md)
 - [With slow links on every ledger replica, receipts settle late](slow_ledger_links_stall.md)
 - [Admission did not count the link to the ledger](slow_link_to_ledger.md)
@@ -749,6 +754,7 @@ These are in the order of their files' names.
 - [Four small wrong answers of wallet commands](wallet_reports_what_it_did.md)
 - [Three small faults of wallet commands](wallet_says_too_much_or_little.md)
 - [The schedule that kills wallets starved its own provers](wallet_schedule_starves_provers.md)
+- [A daemon with a view key said that there were no quotes](watching_daemon_lists_no_quotes.md)
 - [A founder whose whole folder went back led the group that it once was](whole_folder_goes_back.md)
 - [A sequencer that was sized by the manual could not recover](wiped_sequencer_has_no_room.md)
 - [`--without` let a move cost a group its majority](without_stops_healthy_member.md)

@@ -122,6 +122,7 @@ These are in the order of their files' names.
 - [A retry that got 429 said that an open order had not been placed](crowded_retry_denies_order.md)
 - [A batch that was given up could break later receipts](cut_off_builder_overtakes.md)
 - [A daemon that was cut off called a sold order open](cut_off_order_called_current.md)
+- [A spare that is cut short or missing stops the only sequencer](cut_spare_stops_sequencer.md)
 - [A daemon took another exchange at the same address for its own](daemon_changes_exchange.md)
 - [A daemon that had lost only the ledger signed quotes that had expired](daemon_checks_heights.md)
 - [A failed write to standard error left a daemon deaf to fills](daemon_deaf_after_full_disk.md)

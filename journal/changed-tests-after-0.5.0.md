@@ -84,3 +84,36 @@ A model that wrote none of these six changes read them.
 | `invoice_ties_orders_to_ledger.py` | Yes for its bug, which gave 503. Only the sequencers give the refusal that it now accepts. A run that gets it no longer shows that the order would rest |
 | `expiry_shown_too_late.py` | **Looser.** An order could end 5 s late, which is a whole block. It now also requires that nothing trades 2 s after `expires_at`, which a slow machine cannot fail |
 | `one_trader_fills_table.py` | **Looser,** as found above. It now requires that half of the orders were placed, and all in the control |
+
+## The changes from bea23247 to 37d9dffc
+
+A model that wrote none of these changes read them at 37d9dffc. It ran nothing.
+
+| Test | As strict as before? |
+|---|---|
+| `invoice_keys_shared.py` | **Stricter on sharing, but one case is lost.** It still issues 67 invoices, keeps both checks and compares every pair, so the old code fails it. Its payee now has FEE, and its second folder may wait 180 s. The old case of a payee with no funds now ends in a refusal, and no test requires `too_many_invoices`. Such a payee's 65th invoice should be checked for that refusal. |
+| `payment_drains_note.py` | Yes. The attack, its control and its check are the same. The run breaks unless both invoices have one key, and unless the order fills again after the restore, so the new setup cannot make it pass idly. |
+| `overtaking.py`, `quick_restore_breaks_receipt.py`, `stranded_builder_posts_again.py`, `memos_show_backup.py` and the forgotten withdrawal in `truth.rs` | Yes. They also delete the gateway's `signed-block`, which could otherwise reveal the restore before the tested code is reached. Their checks are the same. |
+| `rebooted_leader_misses_restore.py`, `resume_ignores_memos.py` and `second_restart_forgets_restore.py` | **Looser, although their text is unchanged.** Their gateway and exchange keep running, and can now prove the loss and end the order, so the scripts may pass with broken memos. The first waits two blocks after its cancel, which makes that likely. Each should kill those two nodes with the sequencers, call `erase_evidence`, and start them again. The tests in `resuming.rs` cover the memos, but not the ending of orders. |
+| The simulated thief | **As strict for slots, and slightly looser for cost.** The honest provers claim 30 s, so a claim of 60 s keeps all of the thief's slots, and the assertions are the same. No simulation now plays an endless claim, which tried to stretch the pool's patience. Only `one_certificate_neither_crowds_the_others_out_nor_sets_the_assumed_cost` covers that. The simulation should play both claims. |
+| The order simulator's format level | **Stricter for level 2, and looser for level 1.** Three seeds of four moved to level 2. The scripted tests that use `scene()` have seed 1, so none of them now runs at level 1, where every upgraded cluster starts. They should run at both levels. |
+| `a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt` | Yes. Trades are still refused, now with the cause `Fencing`, and the builder is still not cleared. It adds the equal height, the fence and the noticed loss. Its lost batch now has one more nullifier and its view of the ledger is kept fresh, which changes no check. |
+| `refused_transfer_paid_after_restore.py` | Yes for its outcome. It waits 90 s in place of 30 s and repeats an unavailable call, but a transfer that becomes final still fails it. It is no longer expected to fail. |
+| `rebuild_half_applied.py`, `rebuild_overtaken_by_pool.py`, `old_disk_feeds_builder.py` and `given_up_ledger_keeps_index.py` | Yes. Emptied sequencers now wait for an order, which each script gives. Their checks are the same. |
+| `site_restore.py`, `woken_ledger_forks_chain.py`, `generated_old_logs.py` and `evidence.py` | Yes. They still compare every byte of every block. They do not compare the refusals, which exports did not hold before. |
+| `generated_repeats.py` and its six new siblings | Yes. All seven commands keep their steps, fates, orders and checks. |
+| `expiry_shown_too_late.py`, `one_trader_fills_table.py` and `price_overflow.py` | Stricter. Each keeps its checks and adds one. |
+| The two founding tests, and the resizing model | Stricter. The tests no longer wait for the marks, the ignored one runs, and the model has one more goal. |
+| The two changed tests in `backups.rs`, the view key's test in `payments.rs`, the triggered stop's test in `failover.rs`, and the test of a trust file that hangs | Stricter. Each keeps its assertions and adds a case. |
+| `many_hoarders_leave_room_for_a_full_message`, `a_folder_with_no_record_tells_a_lasting_refusal_from_a_cancel` and `a_smaller_amount_leaves_at_most_four_times_as_much_signed` | Stricter. They must now pass, and the first asks for 4 MiB in place of 2. |
+| `m33_bars_in_bulk_leave_room_even_for_a_trader_with_no_row`, and the helpers of the tests in `releases.rs`, `machine/tests.rs` and the book's `log.rs` | Yes. The first expects the new outcome of a bar, and the others only follow changed interfaces. |
+
+The same model checked the arguments that no fix exists.
+
+| Argument | Verdict |
+|---|---|
+| A refusal by 0.5.0 binds only its own folder | **It holds only until the first folder runs the new release.** Before that, no other party can tell the refusal from an id that was never tried. After that, the only objection is the fee. The fix left to try is to bar every saved refusal at the upgraded folder's first command, or to offer one command that does. |
+| A payment of 0.5.0 is still on its way | **It does not hold for a payment that has already been sent.** The argument is about a folder of 0.5.0 that goes on signing, and it admits that a spend of the note or nonce stops the payment. The fix left to try is to spend each older note and use up each account's pending nonces once, before the first named payment, and then to search again. The bar of a `pay` already spends older notes in this way. The argument holds for a folder that signs after that, until the sixth rules shut it out. |
+| `wallet_cannot_know.py` | **It holds only for what the nodes keep today.** The two histories do look alike once every record of the id is gone. But the script wipes only the sequencer, and the exchange that saw the order, the gateway and the builders survive. The fix left to try is to keep ended ids on a second kind of node, and to have a rebuild read them back. A final mark on the ledger before each named order would also let a repeat say `unknown`, and it was rejected only for its fee and delay. |
+| A quote's amount is off the lot | **It holds in part.** No check can keep such amounts off the book, because a fill can leave any rest, and the manual exempts an order that names its market the other way round. That does not show that a setting cannot be checked. The fix left to try is for each `Set` to name the filled amount from which it counts. The book would require that the quote has had that filled amount, and that the difference from the total is whole lots. A row that was signed anew would have to carry its earlier fills for that. |
+| `ended_order_has_no_terms.py` | **It does not hold, as it argues only from cost.** The sequencers have the terms and choose to drop them. The fix left to try is to keep them on disk beside the id's outcome, sealed to the trader if need be, for as long as the id is kept. |

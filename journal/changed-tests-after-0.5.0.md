@@ -117,3 +117,5 @@ The same model checked the arguments that no fix exists.
 | `wallet_cannot_know.py` | **It holds only for what the nodes keep today.** The two histories do look alike once every record of the id is gone. But the script wipes only the sequencer, and the exchange that saw the order, the gateway and the builders survive. The fix left to try is to keep ended ids on a second kind of node, and to have a rebuild read them back. A final mark on the ledger before each named order would also let a repeat say `unknown`, and it was rejected only for its fee and delay. |
 | A quote's amount is off the lot | **It holds in part.** No check can keep such amounts off the book, because a fill can leave any rest, and the manual exempts an order that names its market the other way round. That does not show that a setting cannot be checked. The fix left to try is for each `Set` to name the filled amount from which it counts. The book would require that the quote has had that filled amount, and that the difference from the total is whole lots. A row that was signed anew would have to carry its earlier fills for that. |
 | `ended_order_has_no_terms.py` | **It does not hold, as it argues only from cost.** The sequencers have the terms and choose to drop them. The fix left to try is to keep them on disk beside the id's outcome, sealed to the trader if need be, for as long as the id is kept. |
+
+The three scripts about memos now restart their gateway and exchange with no evidence, as advised. They have not been run with the memos broken. The other advice has not been followed yet.

@@ -132,6 +132,14 @@ class Fleet(Cluster):
         for file in "keys/last-receipt", "data/signed-block":
             (self.home(gateway) / file).unlink(missing_ok=True)
 
+    def reset_witnesses(self):
+        """Restarts the gateways and exchanges with nothing that shows how far the sequencers had come."""
+        witnesses = [*self.named("gateway"), *self.named("exchange")]
+        self.kill(*witnesses)
+        for gateway in self.named("gateway"):
+            self.erase_evidence(gateway)
+        self.start(*witnesses)
+
     def http(self, name, path):
         text = (self.home(name) / "node.toml").read_text()
         address = text.split(".monitor]")[1].split('listen = "')[1].split('"')[0]

@@ -19,6 +19,7 @@ def scenario():
         c.blocks(2)
         (c.kill if CONTROL else c.cut_power)(*rebooted)
         c.kill(witness)
+        c.reset_witnesses()
         # With no ledger, whoever leads first can do nothing about the loss.
         c.stop("ledger-0")
         for name in group:

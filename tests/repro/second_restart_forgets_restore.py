@@ -17,6 +17,7 @@ def scenario():
         c.trading()
         say("cancel:", alice("cancel", order)["outcome"])
         c.kill(*group)
+        c.reset_witnesses()
         c.stop("ledger-0")
         for name in group:
             c.restore(name)

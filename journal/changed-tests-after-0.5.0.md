@@ -119,3 +119,4 @@ The same model checked the arguments that no fix exists.
 | `ended_order_has_no_terms.py` | **It does not hold, as it argues only from cost.** The sequencers have the terms and choose to drop them. The fix left to try is to keep them on disk beside the id's outcome, sealed to the trader if need be, for as long as the id is kept. |
 
 The three scripts about memos now restart their gateway and exchange with no evidence, as advised. They have not been run with the memos broken. The other advice has not been followed yet.
+`wiped_sequencer_has_no_room.py` now runs `trust-disk` on its wiped sequencer, which would otherwise wait for its disk. Its checks are the same, and no second model has read it.

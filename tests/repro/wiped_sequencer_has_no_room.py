@@ -32,8 +32,10 @@ def scenario():
             found = re.search(r"^veil_sequencer_recovery_shortfall\S* (\d+)", metrics, re.MULTILINE)
             return found and int(found[1])
 
-        def recovers(damage):
+        def recovers(damage, needs_order=False):
             c.start(NAME)
+            if needs_order:
+                trust_disk(c, NAME)
             has_ended = lambda: c.running[NAME].poll() is not None
             until(lambda: has_ended() or c.http(NAME, "/ready")[0] == 200, "a start", 120)
             return check(not has_ended(), f"after {damage}: {c.log(NAME).splitlines()[-1]}")
@@ -45,7 +47,7 @@ def scenario():
         size = NULLIFIERS * MANUAL_BYTES + FIXED_BYTES
         mount("-t", "tmpfs", "-o", f"size={size}", "tmpfs", data)
         try:
-            if not recovers("a wipe"):
+            if not recovers("a wipe", needs_order=True):
                 return None
             c.stop(NAME)
             remove([data / "cache"])

@@ -21,3 +21,4 @@ A second try synced the mark before each entry was acknowledged, but not for a v
 That is the fix left to finish. It has no test of its own yet, and the simulator's other schedules were not run with it.
 
 **Rejected.** Taking a sound record after a bad one for proof of damage. Sectors of one write can land out of order, so a plain power cut could then stop a lone replica for good.
+That second try is in [a patch](../mark-synced-with-each-entry.patch).

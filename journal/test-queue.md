@@ -106,3 +106,5 @@ So five cores left about a quarter to spare, with or without the fixes since 0.5
 Seeds, workloads, limits and checks are unchanged, and the starved schedule keeps its two cores. The gate no longer notices a cluster that needs six or seven cores, so `.ci/long tight` plays the schedules on five.
 
 `dropped_transfer_a_day_later.py` waited 300 s for 7,250 blocks, which also timed the machine. It now waits for each 500, and is in the `busy` group.
+
+In the first whole run with these changes, about a third of the cores stayed idle, and no test was starved. The simulator took 1.5 minutes, the other tests 18 and the pinned ones 10. One script failed, as it had not been adapted to a fix.

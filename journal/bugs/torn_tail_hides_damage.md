@@ -18,7 +18,6 @@
 On one virtual disk, a second sync took an 8 KB append from 0.36 to 0.51 ms. The change was left out, as it would only report a loss that a majority of damaged disks has already caused.
 
 A second try synced the mark before each entry was acknowledged, but not for a vote, on which no confirmed command rests. The four seeds of that test then waited for 42 to 282 ms.
-That is the fix left to finish. It has no test of its own yet, and the simulator's other schedules were not run with it.
+[That patch](../mark-synced-with-each-entry.patch) is the fix left to finish. It has no test of its own yet, and the simulator's other schedules were not run with it.
 
 **Rejected.** Taking a sound record after a bad one for proof of damage. Sectors of one write can land out of order, so a plain power cut could then stop a lone replica for good.
-That second try is in [a patch](../mark-synced-with-each-entry.patch).

@@ -26,8 +26,10 @@ def scenario():
         c.stop(
             *sequencers
         )  # docs/disk-backups.md: "Stop that group, and start it on its latest data."
-        for name in sequencers:
-            c.restore(name, "latest")
+        # The control has gone on from that data, so putting it back would be a real rollback.
+        if not CONTROL:
+            for name in sequencers:
+                c.restore(name, "latest")
         c.start(*sequencers)
         c.resume_orders()
 

@@ -23,7 +23,8 @@ const AT_FIRST_LEVEL: &str = "This cluster is at format level 1. It may give rec
     rollup freezes, and may miss that a replica's disk has gone back. It forgets the ids of ended \
     mandates, and one trader can use up the room for everyone's orders and timers. A backup may be \
     replaced after an unnoticed rollback. A restore does not check the governor's keys, and may lose \
-    markets' rules. Once every node runs this release, run `veil cluster raise-formats`.";
+    markets' rules. A leader that cannot reach the exchanges keeps the lead. \
+    Once every node runs this release, run `veil cluster raise-formats`.";
 
 const NO_ORDERS: &str = "this chain's rules have no standing orders; run `veil operator upgrade`";
 

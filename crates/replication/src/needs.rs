@@ -1,7 +1,8 @@
 //! What a leader needs for its job, and when one that lacks something should give way. Pure.
 
-use std::fmt;
+use std::cmp::Ordering;
 use std::time::{Duration, Instant};
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ const OUTDONE_FOR: Duration = Duration::from_secs(3);
 /// Something without which a leader cannot do all of its job. Each is graver than those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
+    /// A link with an exchange. Only from format level 2 may a member lack it.
+    Exchange,
     /// A port that takes new connections.
     NewCallers,
     /// A link with a gateway.
@@ -31,7 +34,7 @@ pub enum Need {
 }
 
 impl Need {
-    pub(crate) const ALL: [Self; 8] = [
+    pub(crate) const ALL: [Self; 9] = [
         Self::Callers,
         Self::Lookups,
         Self::Builder,
@@ -40,11 +43,18 @@ impl Need {
         Self::Room,
         Self::Gateway,
         Self::NewCallers,
+        Self::Exchange,
     ];
+
+    /// The first level's needs keep the low byte, which was all that there was.
+    fn bit(self) -> u16 {
+        (self as u8).checked_sub(1).map_or(1 << 8, |place| 1 << place)
+    }
 
     /// How metrics and JSON name it.
     pub fn name(self) -> &'static str {
         match self {
+            Self::Exchange => "exchange",
             Self::NewCallers => "new_callers",
             Self::Gateway => "gateway",
             Self::Room => "room",
@@ -60,6 +70,7 @@ impl Need {
 impl fmt::Display for Need {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Self::Exchange => "a link with an exchange",
             Self::NewCallers => "a port that takes new connections",
             Self::Gateway => "a link with a gateway",
             Self::Room => "disk, memory or a key",
@@ -74,25 +85,46 @@ impl fmt::Display for Need {
 
 /// The needs that a member lacks. The lesser of two makes the better leader, and as that is a total
 /// order, the lead cannot go round.
-#[derive(
-    Clone,
-    Copy,
-    Debug,
-    Default,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Serialize,
-    Deserialize,
-    BorshSerialize,
-    BorshDeserialize,
-)]
-pub struct Lacks(u8);
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lacks(u16);
+
+/// Says that two bytes follow. No member can lack all of the first level's needs, as no role has them all.
+const WIDE: u8 = u8::MAX;
+
+impl BorshSerialize for Lacks {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        match u8::try_from(self.0) {
+            Ok(narrow) if narrow != WIDE => BorshSerialize::serialize(&narrow, writer),
+            _ => BorshSerialize::serialize(&(WIDE, self.0), writer),
+        }
+    }
+}
+
+impl BorshDeserialize for Lacks {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        match u8::deserialize_reader(reader)? {
+            WIDE => u16::deserialize_reader(reader).map(Self),
+            narrow => Ok(Self(narrow.into())),
+        }
+    }
+}
+
+impl Ord for Lacks {
+    fn cmp(&self, other: &Self) -> Ordering {
+        let by_gravity = |lacks: &Self| Need::ALL.map(|need| lacks.contains(need));
+        by_gravity(self).cmp(&by_gravity(other))
+    }
+}
+
+impl PartialOrd for Lacks {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl Lacks {
     pub fn contains(self, need: Need) -> bool {
-        self.0 & 1 << need as u8 != 0
+        self.0 & need.bit() != 0
     }
 
     /// The gravest first.
@@ -105,7 +137,7 @@ impl Lacks {
     }
 
     pub(crate) fn with(self, need: Need, is_lacking: bool) -> Self {
-        Self(self.0 & !(1 << need as u8) | u8::from(is_lacking) << need as u8)
+        Self(if is_lacking { self.0 | need.bit() } else { self.0 & !need.bit() })
     }
 }
 
@@ -134,10 +166,12 @@ mod tests {
     use super::Need::*;
     use super::*;
 
+    fn of(needs: &[Need]) -> Lacks {
+        needs.iter().fold(Lacks::default(), |all, it| all.with(*it, true))
+    }
+
     /// The second at which a leader that lacks `own` gives way, if it does.
     fn gives_way(own: &[Need], follower: impl Fn(u64) -> &'static [Need]) -> Option<u64> {
-        let of =
-            |needs: &[Need]| needs.iter().fold(Lacks::default(), |all, it| all.with(*it, true));
         let (mut outdone, start) = (Outdone::default(), Instant::now());
         (0..60)
             .find(|&at| outdone.judge(of(own), of(follower(at)), start + Duration::from_secs(at)))
@@ -151,5 +185,24 @@ mod tests {
         assert_eq!(gives_way(&[Room, Gateway], |_| &[Builder]), None);
         assert_eq!(gives_way(&[Ledger], |_| &[Ledger]), None);
         assert_eq!(gives_way(&[Ledger], |at| if at % 4 == 0 { &[Ledger] } else { &[] }), None);
+    }
+
+    #[test]
+    fn the_lack_of_an_exchange_is_the_mildest_and_hides_no_other() {
+        assert_eq!(gives_way(&[Exchange], |_| &[]), Some(3));
+        assert_eq!(gives_way(&[Exchange], |_| &[NewCallers]), None);
+        assert_eq!(gives_way(&[Exchange, Gateway], |_| &[Exchange]), Some(3));
+    }
+
+    #[test]
+    fn only_the_lack_of_an_exchange_is_sent_in_a_form_that_the_first_level_cannot_read() {
+        for (needs, bytes) in [
+            (&[][..], &[0][..]),
+            (&[NewCallers, Callers], &[0x81]),
+            (&[Gateway, Exchange], &[0xff, 2, 1]),
+        ] {
+            assert_eq!(borsh::to_vec(&of(needs)).unwrap(), bytes);
+            assert_eq!(borsh::from_slice::<Lacks>(bytes).unwrap(), of(needs));
+        }
     }
 }

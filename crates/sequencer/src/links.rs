@@ -7,24 +7,27 @@ use std::time::Duration;
 use veil_api::ledger::LedgerClient;
 use veil_replication::{Need, Replica};
 use veil_rpc::CallersSocket;
+use veil_rpc::release::{SECOND_LEVEL, format_level};
 
 use crate::builders::Builders;
+use crate::driver::CoreHandle;
+use crate::ordering::OrderingState;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 /// A link that was stalled at this many of the last 64 checks loses too many packets to be of use. One
 /// that is only slow or busy does not stall, so the verdict does not depend on who leads.
 const STALLS_MAX: u32 = 16;
-/// A gateway answers a ping after each quiet second, unless its own end has stalled.
+/// A caller answers a ping after each quiet second, unless its own end has stalled.
 const QUIET_MAX: Duration = Duration::from_millis(1200);
 
-/// Counts the gateways, each of which keeps a stream open to every replica. Clones share the counts.
+/// Counts gateways or exchanges' members, which keep a call open to every replica. Clones share the counts.
 #[derive(Clone, Default)]
-pub struct Gateways {
+pub struct Callers {
     sound: Arc<()>,
     stalling: Arc<()>,
 }
 
-impl Gateways {
+impl Callers {
     /// One more counts until this is dropped, as sound unless its `socket` keeps stalling.
     pub async fn count_in(self, socket: Option<CallersSocket>) -> Infallible {
         let (mut _counted, mut stalls) = (Arc::downgrade(&self.sound), 0u64);
@@ -43,11 +46,27 @@ impl Gateways {
     }
 }
 
+/// Any one sound link is enough, so that no exchange can move the lead while another works.
+pub async fn watch_exchanges(
+    replica: Replica<()>,
+    core: CoreHandle,
+    members: Callers,
+) -> Infallible {
+    let lists_any = |it: &OrderingState| !it.orders().table().directory().exchanges.is_empty();
+    loop {
+        let is_cut_off = format_level() >= SECOND_LEVEL
+            && Arc::weak_count(&members.sound) == 0
+            && core.read(lists_any).await == Some(true);
+        replica.set_lacking(Need::Exchange, is_cut_off);
+        tokio::time::sleep(CHECK_INTERVAL).await;
+    }
+}
+
 pub async fn watch(
     replica: Replica<()>,
     ledger: LedgerClient,
     builders: Arc<Builders>,
-    gateways: Gateways,
+    gateways: Callers,
 ) -> Infallible {
     let callers = async {
         loop {

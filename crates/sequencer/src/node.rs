@@ -20,7 +20,7 @@ use crate::builders::Builders;
 use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::ledger_clock::unix_time;
-use crate::links::Gateways;
+use crate::links::Callers;
 use crate::log::Codec;
 use crate::ordering::Placement;
 use crate::peers::Peers;
@@ -41,7 +41,8 @@ pub struct Node {
     pub builders: Arc<Builders>,
     /// The one that runs inside it, once that has started.
     pub own_builder: OnceLock<Builder>,
-    pub gateways: Gateways,
+    pub gateways: Callers,
+    pub exchanges: Callers,
     /// Those of its batches and its index. The replica watches its log.
     pub disks: DiskWatch,
     pub recovery_room: RecoveryRoom,

@@ -23,7 +23,7 @@ use crate::builders::Builders;
 use crate::driver::Driver;
 use crate::io_requests::{self, Senses};
 use crate::ledger_clock::LedgerClock;
-use crate::links::{self, Gateways};
+use crate::links::{self, Callers};
 use crate::log::Codec;
 use crate::machine::Machine;
 use crate::node::Node;
@@ -172,8 +172,10 @@ pub async fn start(
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
     shells.spawn(veil_replication::erase_old_keys(codec.key.clone(), replica.clone(), block_time));
 
-    let (gateways, member, asked) = (Gateways::default(), replica.clone(), ledger.clone());
+    let (gateways, member, asked) = (Callers::default(), replica.clone(), ledger.clone());
     shells.spawn(links::watch(member, asked, builders.clone(), gateways.clone()));
+    let exchanges = Callers::default();
+    shells.spawn(links::watch_exchanges(replica.clone(), core.clone(), exchanges.clone()));
     shells.spawn(self_check::watch(
         replica.clone(),
         workers.clone(),
@@ -207,6 +209,7 @@ pub async fn start(
         builders,
         own_builder: Default::default(),
         gateways,
+        exchanges,
         disks,
         ledger: tip,
         ledger_client: ledger,

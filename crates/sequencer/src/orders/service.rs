@@ -15,7 +15,7 @@ use veil_api::orders::{ListingRequest, Packed};
 use veil_market::{Ask, Fault, GatewayRequest};
 use veil_orders::VerifiedRequest;
 use veil_rpc::release::{SECOND_LEVEL, format_level};
-use veil_rpc::{Role, caller_name, require_role};
+use veil_rpc::{CallersSocket, Role, caller_name, require_role};
 
 use super::intake::{Arrival, Content, Intake};
 use super::members::{Allowances, MESSAGE_BYTES_MAX, MemberStream};
@@ -166,8 +166,13 @@ impl Orders for Service {
             return Err(member.other_exchange());
         }
         let (outbound, to_send) = mpsc::channel(QUEUED_MESSAGES);
+        // The leader answers a witness at each block, so that call alone would leave gaps.
+        let linked = self.node.exchanges.clone().count_in(CallersSocket::of(&request));
         tokio::spawn(async move {
-            drop(outbound.try_send(Err(member.follow(reached, &outbound).await)))
+            tokio::select! {
+                ended = member.follow(reached, &outbound) => drop(outbound.try_send(Err(ended))),
+                never = linked => match never {},
+            }
         });
         Ok(Response::new(ReceiverStream::new(to_send).boxed()))
     }
@@ -192,8 +197,11 @@ impl Orders for Service {
 
     async fn witness(&self, request: Request<Packed>) -> Result<Response<Packed>, Status> {
         let _counted = self.member(&member_name(&request)?).await?;
-        let object = self.node.block_after(&request.get_ref().object).await;
-        Ok(Response::new(Packed { object }))
+        let linked = self.node.exchanges.clone().count_in(CallersSocket::of(&request));
+        tokio::select! {
+            object = self.node.block_after(&request.get_ref().object) => Ok(Response::new(Packed { object })),
+            never = linked => match never {},
+        }
     }
 
     type AskLogStream = Messages;

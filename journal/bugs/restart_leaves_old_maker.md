@@ -6,7 +6,7 @@ A model found it on real processes, in changes after 0.5.0.
 
 **Cause.** The command restarted only nodes, and the maker is a wallet.
 
-**Fix.** A restart of the whole cluster ends with the maker. Its orders stay on the book meanwhile.
+**Fix.** A restart of the whole cluster ends with the maker. Its orders stay on the book meanwhile. That [broke rollbacks](rollback_strands_maker.md), so an upgrade now restarts it when the level is raised.
 
 **Cost.** The command waits until the maker quotes again.
 

@@ -51,6 +51,14 @@ impl ClusterDir {
         })
     }
 
+    /// Restarts the maker with the program `veil`, if it is running.
+    pub(super) async fn restart_maker(&self, veil: &Path) -> anyhow::Result<()> {
+        let Some(maker) = self.maker().filter(|it| self.pid(it).is_some()) else { return Ok(()) };
+        notice!("Restarting {}", maker.name);
+        self.stop(&maker).await?;
+        self.start_maker(veil, true).await
+    }
+
     pub(super) async fn start_maker(&self, veil: &Path, detach: bool) -> anyhow::Result<()> {
         let (maker, rollup) = (as_node(), Rollup::new(self.genesis()?));
         let has_markets = QUOTES.iter().all(|(market, ..)| rollup.market(market).is_ok());

@@ -41,8 +41,7 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
              is raised, no node can go back to an earlier release."
         );
         ensure!(is_confirmed, "nothing was changed; to go ahead, add --yes");
-        order(&ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?))
-            .await?;
+        raise(cluster, &ledger).await?;
     }
     await_heard(cluster, NEWEST_LEVEL, |_| true).await?;
     Ok(is_lower)
@@ -71,7 +70,19 @@ async fn raise_past_stopped_nodes(
             bail!("{} runs release {}; start it on {NAME}, or remove it", node.name, old.release);
         }
     }
-    Ok(order(ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?)).await?)
+    raise(cluster, ledger).await
+}
+
+/// There is no way back from here, so a local cluster's maker now gets this program too.
+async fn raise(cluster: &ClusterDir, ledger: &LedgerClient) -> anyhow::Result<()> {
+    order(ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?)).await?;
+    cluster.restart_maker(&std::env::current_exe()?).await
+}
+
+/// Whether any node says that the cluster has been raised to this build's newest level.
+pub async fn is_at_newest_level(cluster: &ClusterDir) -> bool {
+    let asked = cluster.nodes().iter().map(|node| veil_monitor::release_at(&node.monitor));
+    join_all(asked).await.iter().flatten().any(|found| found.format_level >= NEWEST_LEVEL)
 }
 
 async fn await_heard(

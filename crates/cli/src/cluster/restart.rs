@@ -9,6 +9,7 @@ use veil_rpc::Role;
 
 use super::dir::{ClusterDir, Node};
 use super::order_table::OrderTable;
+use super::raise_formats::is_at_newest_level;
 use super::status::Status;
 use super::up::{POLL, START_PATIENCE};
 
@@ -42,12 +43,9 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
             OrderTable::of(cluster)?.decide_break(OperatorCommand::Resume).await?;
         }
     }
-    // It is a wallet, which an upgrade must not leave on the old program.
-    if let Some(maker) = cluster.maker().filter(|it| names.is_empty() && cluster.pid(it).is_some())
-    {
-        notice!("Restarting {}", maker.name);
-        cluster.stop(&maker).await?;
-        cluster.start_maker(veil, true).await?;
+    // The maker is a wallet, which cannot go back. So it keeps its program while the nodes can.
+    if names.is_empty() && is_at_newest_level(cluster).await {
+        cluster.restart_maker(veil).await?;
     }
     Ok(())
 }

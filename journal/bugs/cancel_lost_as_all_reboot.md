@@ -21,6 +21,6 @@ It cannot shut a sound cluster. Only a leader signs, and only a height that is c
 | Treat every start of the whole group as a loss | A power cut would end every order, and refuse every action that was on its way |
 
 **What remains.** A backup from within two blocks of the stop may have every height that a witness knows. Orders can be resumed, and refused actions taken, until a witness has called.
-A replica knows only the jumps since the snapshot from which it started, so a witness that returns after the next restart shows nothing.
+Below format level 2, a replica [knows only the jumps since the snapshot from which it started](restart_forgets_jumps.md).
 
 **Tests.** `tests/repro/cancel_lost_as_all_reboot.py`, `a_height_that_a_lost_log_had_sets_off_a_fence_which_keeps_its_refusals` and `a_height_that_the_log_jumped_over_ends_every_row_once_however_late_it_is_shown`.

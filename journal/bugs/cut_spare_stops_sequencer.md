@@ -8,4 +8,10 @@ A model found it on real processes. It is minor: `lone_sequencer_mends_batch.md`
 
 **Cause.** `check_fixed` in `crates/replication/src/snapshot/mod.rs` demands every file at its recorded length, before `BatchReader` can mend one.
 
-**Test.** `tests/repro/cut_spare_stops_sequencer.py`.
+**Fix.** A start gives such a file its length back if its twin has kept its own. It is then damaged like any other, and is mended in the same way.
+
+**Not chosen.** Leaving the lengths unchecked would let a batch with neither file pass for one that was final and deleted.
+
+**Cost.** Two more looks at the disk for each unsettled batch at a start.
+
+**Tests.** `tests/repro/cut_spare_stops_sequencer.py`, and `a_start_takes_a_cut_or_missing_file_only_while_its_twin_has_its_length`.

@@ -1,13 +1,16 @@
 # A restore without the receipt key stays shut after that key is replaced
 
-A model found it on real processes, in changes after 0.5.0. It is open.
+A model found it on real processes, in changes after 0.5.0.
 
 **How it showed.** After `restore --without-keys` and `rotate-key receipt`, trades were still refused two minutes later, as the sequencers waited for their fence.
 
 **Cause, traced by reading.** The restored sequencers seal the fence's empty batch at once (`renew` in `sequencer/src/core/chores.rs`). Only the receipt key of its height can endorse it (rule P8), and that is the lost one. Every later batch waits behind it.
 
-**What a fix would take.** To seal only with that key at hand would free the fence, but not a batch that the backup had yet to settle. Nothing can settle that one, so `cluster rebuild` would have to count it as a reason to rebuild. Neither was built.
+**Fix.** A leader that lacks the receipt key of its log's height takes no action, logs no deposit and seals no batch that has no action. It goes on logging the ledger's blocks, so it seals the fence once the new key is in force.
 
-**Way out.** Emptying the sequencers and builders and rebuilding them works, and the script checks that too.
+**Cost.** None while the key is at hand. A leader that lacks one already gave way to a replica that has it.
 
-**Test.** `tests/repro/lost_receipt_key_stops_restore.py`, which is expected to fail.
+**What remains.** Nothing can settle a batch that the backup had yet to settle under the lost key, and every later batch waits behind it. Emptying the sequencers and builders and rebuilding them ends that.
+`cluster rebuild` does not do so by itself, as a leader cannot tell a lost key from one that an absent replica has, and a rebuild gives up receipts.
+
+**Tests.** `tests/repro/lost_receipt_key_stops_restore.py`, and `a_fence_is_sealed_only_at_a_height_whose_receipt_key_is_at_hand`.

@@ -120,6 +120,7 @@ pub use old_keys::erase_old_keys;
 pub use proposal::Proposal;
 pub use replica::Replica;
 pub use resizing::remove_members;
+pub use snapshot::SPARE_SUFFIX;
 pub use snapshot::receive::arriving_files;
 pub use status::{Leadership, Status, status_of};
 pub use survey::ALL_EMPTY;

@@ -18,7 +18,7 @@ use veil_api::building::SealedBatch;
 use veil_disk::durable::{self, at};
 use veil_disk::{DataKey, uncached};
 use veil_protocol::Encoded;
-use veil_replication::HashedFile;
+use veil_replication::{HashedFile, SPARE_SUFFIX};
 
 /// How each file's name starts.
 pub const PREFIX: &str = "batch-";
@@ -208,7 +208,7 @@ impl Slot {
     fn name(self, batch: u64) -> String {
         match self {
             Self::Main => format!("{PREFIX}{batch}"),
-            Self::Spare => format!("{PREFIX}{batch}-spare"),
+            Self::Spare => format!("{PREFIX}{batch}{SPARE_SUFFIX}"),
         }
     }
 }

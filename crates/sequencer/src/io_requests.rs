@@ -15,7 +15,7 @@ use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
 use crate::builders::Builders;
-use crate::core::{FinalBlocks, Input, ShownReceipt, Surroundings, Testimony};
+use crate::core::{FinalBlocks, Input, KeyCheck, ShownReceipt, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
 use crate::ledger_clock::{LedgerClock, unix_time};
 use crate::log::Codec;
@@ -36,6 +36,7 @@ pub struct Senses {
     pub builders: Arc<Builders>,
     pub testimony: watch::Receiver<Testimony>,
     pub short_of_room: watch::Receiver<bool>,
+    pub holds_receipt_key: KeyCheck,
     pub directory: Arc<Directory>,
     pub saved_rules: Arc<SavedRules>,
 }
@@ -73,6 +74,7 @@ impl Senses {
                 testimony,
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
+                holds_receipt_key: self.holds_receipt_key.clone(),
                 unix_time: unix_time(),
                 directory: self.directory.clone(),
                 saved_rules: self.saved_rules.clone(),

@@ -148,6 +148,7 @@ pub async fn start(
     let saved_rules = Arc::new(rules_file.read());
     let (saved, rules_saved_at) = watch::channel(saved_rules.set_at);
     shells.spawn(io_requests::save_rules(core.clone(), rules_file, saved));
+    let held_keys = receipt_signer.keys.clone();
     let senses = Senses {
         testimony: witnesses.testimony.subscribe(),
         replica: replica.clone(),
@@ -155,6 +156,7 @@ pub async fn start(
         ledger: ledger_tip,
         builders: builders.clone(),
         short_of_room,
+        holds_receipt_key: Arc::new(move |key| held_keys.get(key).is_some()),
         directory,
         saved_rules,
     };

@@ -15,7 +15,7 @@ const STORM_START: Duration = Duration::from_secs(2);
 /// Three minutes of 12-second blocks: the longest outage that the deadline must cover.
 const STORM_BLOCKS: Range<f64> = 3.0..15.0;
 /// The checks allow 8 s to recover from a storm, and need 10 s of a healthy cluster in all.
-const CALM: Duration = Duration::from_secs(17);
+pub const CALM: Duration = Duration::from_secs(17);
 /// How long a burst goes on after a storm: the time to recover, and 4 s in which it is judged.
 pub const BURST_AFTER_STORM: Duration = Duration::from_secs(12);
 /// A burst or a flood takes as long to simulate as several other schedules, so each is this rare.

@@ -46,7 +46,7 @@ pub struct Traffic {
     sightings: Arc<Mutex<Vec<Sighting>>>,
     answers: TaskTracker,
     requests: Mutex<Vec<Request>>,
-    /// How long a fault outlasted the storm beside a burst. The burst is that much longer.
+    /// How long a resize, or any fault beside a burst, outlasted the storm. The run and the burst are that much longer.
     pub overrun: Mutex<Duration>,
 }
 

@@ -129,6 +129,11 @@ fn a_group_is_resized_beside_lost_power_links_and_disks() {
 }
 
 #[test]
+fn a_resize_that_must_wait_for_the_storm_to_end_is_followed_by_a_whole_calm() {
+    passes("run --seeds 99533074178,99533074950");
+}
+
+#[test]
 fn a_schedule_passes_with_real_proofs() {
     passes("play 0 --faults power-cut-all,reorgs --real-proofs");
 }

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use veil_market::OperatorCommand;
 use veil_rpc::Role;
+use veil_rpc::release::SECOND_LEVEL;
 
 use super::dir::{ClusterDir, Node};
 use super::order_table::OrderTable;
@@ -52,20 +53,36 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
 
 /// A ledger replica is ready before it has made its index. Were none to have one, wallets would read every batch.
 async fn await_index(monitor: &str) {
-    let lacking = async || {
-        let metrics = veil_monitor::fetch(monitor, "/metrics", None).await.ok()?.text;
-        let mut lines = metrics.lines();
-        lines.find_map(|line| line.strip_prefix("veil_ledger_unindexed_batches ")?.parse().ok())
-    };
     let (mut least, mut progressed) = (u64::MAX, Instant::now());
-    while let Some(batches @ 1..) = lacking().await {
-        if batches < least {
-            (least, progressed) = (batches, Instant::now());
-        } else if progressed.elapsed() > INDEX_PATIENCE {
-            notice!("warning: its index still lacks {batches} batches, and is not catching up");
-            return;
+    loop {
+        match unindexed_batches(monitor).await {
+            Ok(0) => return,
+            Ok(batches) if batches < least => (least, progressed) = (batches, Instant::now()),
+            _ if progressed.elapsed() <= INDEX_PATIENCE => {}
+            Ok(batches) => {
+                notice!("warning: its index still lacks {batches} batches, and is not catching up");
+                return;
+            }
+            Err(error) => {
+                notice!("warning: cannot tell whether its index is whole: {error}");
+                return;
+            }
         }
         tokio::time::sleep(POLL).await;
+    }
+}
+
+async fn unindexed_batches(monitor: &str) -> anyhow::Result<u64> {
+    let metrics = veil_monitor::fetch(monitor, "/metrics", None).await?;
+    let mut lines = metrics.text.lines();
+    match lines.find_map(|line| line.strip_prefix("veil_ledger_unindexed_batches ")) {
+        Some(count) => Ok(count.parse()?),
+        None => {
+            // A release from before the second level never reports its index, so no wait would help.
+            let release = veil_monitor::release_at(monitor).await;
+            let is_earlier = release.is_some_and(|it| it.newest_format_level < SECOND_LEVEL);
+            is_earlier.then_some(0).context("its metrics do not say")
+        }
     }
 }
 
@@ -122,7 +139,10 @@ mod tests {
             (Monitor::start(Some(Config::new(address)), &stop), scrapes.clone());
         monitor.sample(move |samples| {
             let lacking = 3_u64.saturating_sub(counted.fetch_add(1, Relaxed));
-            samples.gauge("ledger_unindexed_batches", "", lacking);
+            // A replica that is not ready leaves the number out.
+            if lacking != 2 {
+                samples.gauge("ledger_unindexed_batches", "", lacking);
+            }
         });
         while veil_monitor::fetch(&address.to_string(), "/ready", None).await.is_err() {
             tokio::time::sleep(POLL).await;

@@ -36,6 +36,8 @@ use crate::growth::Growth;
 use crate::types::{Lineup, Position};
 use crate::{GrowingFile, HashedFile, Saved, SnapshotJob, record};
 
+/// Ends the name of a self-checked file that holds the same as the file without this ending.
+pub const SPARE_SUFFIX: &str = "-spare";
 const CURRENT: &str = "current";
 /// Holds what has arrived of a transfer, beside the snapshots and beside the growing files.
 const INCOMING: &str = ".incoming";
@@ -100,6 +102,29 @@ impl Manifest {
             if !is_sound {
                 return Err(damage(format!("snapshot file {} is missing or changed", file.name)));
             }
+        }
+        Ok(())
+    }
+
+    /// Gives a self-checked file its length back if its twin has kept its own. It is then damaged like
+    /// any other, and the machine mends it from that twin.
+    fn pad_twins(&self, dir: &Path, prefix: &str) -> io::Result<()> {
+        let files = self.fixed.iter().filter(|file| file.name.starts_with(prefix));
+        let lengths: HashMap<_, _> = files.clone().map(|it| (&*it.name, it.length)).collect();
+        for spare in files {
+            let main = spare.name.strip_suffix(SPARE_SUFFIX);
+            let Some((main, length)) = main.and_then(|it| lengths.get_key_value(it)) else {
+                continue;
+            };
+            let twins = [(dir.join(main), *length), (dir.join(&spare.name), spare.length)];
+            let [first, second] = twins.each_ref().map(|(path, _)| length_of(path));
+            let (path, length) = match [first? == twins[0].1, second? == twins[1].1] {
+                [false, true] => &twins[0],
+                [true, false] => &twins[1],
+                _ => continue,
+            };
+            let file = File::options().write(true).create(true).truncate(false).open(path);
+            file.and_then(|file| file.set_len(*length)).map_err(at(path))?;
         }
         Ok(())
     }
@@ -209,6 +234,9 @@ impl Snapshots {
         let manifest = record::read_either(&self.root.join(CURRENT), migrate)?;
         let current = manifest.map(|manifest| Snapshot::new(manifest, &self.root));
         if let Some(snapshot) = &current {
+            if let Some(prefix) = self.self_checked_prefix {
+                snapshot.manifest.pad_twins(&snapshot.dir, prefix)?;
+            }
             snapshot.manifest.check_fixed(&snapshot.dir, self.self_checked_prefix)?;
             snapshot.manifest.check_growing(&self.growing_dir)?;
         }

@@ -72,3 +72,23 @@ fn a_start_checks_only_the_length_of_a_file_that_the_machine_checks_itself() {
     fs::write(fixture.dir.path().join("kept"), [8]).unwrap();
     assert!(is_damage(&fixture.snapshots.load(Lineup::default()).unwrap_err()));
 }
+
+#[test]
+fn a_start_takes_a_cut_or_missing_file_only_while_its_twin_has_its_length() {
+    let names = ["batch".to_owned(), format!("batch{SPARE_SUFFIX}")];
+    let harms: [fn(PathBuf) -> io::Result<()>; 2] = [fs::remove_file, |it| fs::write(it, [7])];
+    for (harm, harmed) in harms.into_iter().flat_map(|it| [0..1, 1..2, 0..2].map(|at| (it, at))) {
+        let (mut fixture, written) = (Fixture::new(), names.clone());
+        fixture.snapshots.self_checked_prefix = Some("batch");
+        let job = crate::snapshot_job(move |dir: PathBuf| async move {
+            written.iter().try_for_each(|name| fs::write(dir.join(name), [7; 9]))?;
+            Ok(Saved::default())
+        });
+        let growth = Growth::new(1);
+        let build = fixture.snapshots.build(Position::default(), Lineup::default(), job, &growth);
+        let dir = futures::executor::block_on(build).unwrap().dir.clone();
+        names[harmed.clone()].iter().for_each(|name| harm(dir.join(name)).unwrap());
+        let loaded = fixture.snapshots.load(Lineup::default()).map_err(|it| is_damage(&it));
+        assert_eq!(loaded, if harmed.len() == 1 { Ok(()) } else { Err(true) });
+    }
+}

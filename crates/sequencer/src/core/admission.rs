@@ -105,6 +105,19 @@ impl Admission {
         self.surroundings.as_ref().and_then(|it| is_anchored(it, ordering)) == Some(true)
     }
 
+    /// Whether this replica could endorse a batch of the log's present height. One that nobody can
+    /// endorse would hold up every later batch for good.
+    pub(super) fn can_endorse(&self, ordering: &OrderingState) -> bool {
+        let (state, Some(surroundings)) = (ordering.state(), &self.surroundings) else {
+            return false;
+        };
+        // The log may be a backup from before the key was replaced.
+        let seen = self.ledger().map(|tip| &tip.status.charter);
+        let charter = seen.filter(|it| it.revision > state.charter.revision);
+        let key = charter.unwrap_or(&state.charter).receipt_key_at(state.height);
+        (surroundings.holds_receipt_key)(&key)
+    }
+
     fn is_fresh(&self, now: Instant) -> bool {
         self.ledger().is_some_and(|tip| tip.is_fresh(now, self.block_time))
     }
@@ -131,7 +144,9 @@ impl Admission {
                 Err(Unavailable::WindingDown.retry_after(LONG_WAIT))
             }
             Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),
-            Some(it) if it.short_of_room => Err(Unavailable::NoRoom.retry_after(LONG_WAIT)),
+            Some(it) if it.short_of_room || !self.can_endorse(ordering) => {
+                Err(Unavailable::NoRoom.retry_after(LONG_WAIT))
+            }
             Some(Surroundings { outlook: None, .. }) => {
                 Err(Unavailable::NoBuilder.retry_after(self.block_time))
             }

@@ -163,11 +163,16 @@ impl Leader {
         let news = news.filter(|_| !self.table.breaks.owes_loss(admission.has_noticed_loss()));
         // With no outlook to wait by, a batch is sealed within a block.
         let leisure = outlook.filter(|_| !ledger.status.is_freeze_near);
+        // A batch with no action gets its height as it is sealed, so it can wait for a key that is at hand.
+        let can_endorse = admission.can_endorse(ordering);
+        let can_seal = can_endorse || !ordering.state().open.actions.is_empty();
+        let for_batches = news.filter(|_| can_endorse);
+        let block_time = admission.block_time();
         let chores = [
             news.and_then(|status| self.chores.observe(status)),
-            news.and_then(|status| self.chores.log_inbox(ordering, status, outlook)),
-            self.chores.seal(ordering, leisure, admission.block_time(), now),
-            news.and_then(|status| self.chores.renew(ordering, status)),
+            for_batches.and_then(|status| self.chores.log_inbox(ordering, status, outlook)),
+            can_seal.then(|| self.chores.seal(ordering, leisure, block_time, now)).flatten(),
+            for_batches.and_then(|status| self.chores.renew(ordering, status)),
         ];
         let commands = chores.into_iter().flatten().map(Command::Chore);
         outputs.extend(commands.map(|command| Output::Propose { epoch: self.epoch, command }));

@@ -10,7 +10,7 @@ use veil_chain::Hash;
 use veil_market::{Directory, Era, Time};
 use veil_node::LedgerTip;
 use veil_protocol::{
-    Charter, CheckedAction, Height, InboxEntry, Refusal, RollupState, Rules, Unavailable,
+    Charter, CheckedAction, Height, InboxEntry, PublicKey, Refusal, RollupState, Rules, Unavailable,
 };
 use veil_settlement::Outlook;
 
@@ -96,11 +96,15 @@ pub struct Surroundings {
     /// That of the builder that posts. `None` if no builder is working.
     pub outlook: Option<Outlook>,
     pub short_of_room: bool,
+    pub holds_receipt_key: KeyCheck,
     pub unix_time: Duration,
     /// These two were in this replica's folder when it started.
     pub directory: Arc<Directory>,
     pub saved_rules: Arc<SavedRules>,
 }
+
+/// Whether this replica can sign with a key.
+pub type KeyCheck = Arc<dyn Fn(&PublicKey) -> bool + Send + Sync>;
 
 /// What the receipts and blocks that gateways and exchanges have shown say of the log.
 #[derive(Clone, Copy, Default)]

@@ -1,4 +1,4 @@
-//! A snapshot's three files beside the batches. All are encrypted: they show which notes are spent,
+//! A snapshot's files beside the batches. All are encrypted: they show which notes are spent,
 //! and every open order.
 
 use std::io;
@@ -11,15 +11,17 @@ use veil_chain::Hash;
 use veil_disk::{DataKey, uncached};
 use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
 use veil_replication::{Finding, GrowingFiles, Inspector};
+use veil_rpc::release::{SECOND_LEVEL, format_level};
 use veil_store::{IdsSeal, KeyFileCopy, Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
 use super::rebuilt::{OLD_NOTES, Rebuilt, Sets};
 use crate::batch_files::BatchFiles;
 use crate::keeper::KeptBook;
-use crate::ordering::{Backlog, Frontiers, Lineage, LiveNote, State, TableRecord};
+use crate::ordering::{Backlog, Frontiers, Heights, Lineage, LiveNote, State, TableRecord};
 
 const BOOK_FILE: &str = "book";
+const HEIGHTS_FILE: &str = "heights";
 const LIVE_FILE: &str = "live";
 const TABLE_FILE: &str = "table";
 
@@ -91,6 +93,9 @@ pub fn write(
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
     let State { anchor, notes_before_rebuild, .. } = state;
     let lineage = std::mem::take(&mut state.lineage);
+    if format_level() >= SECOND_LEVEL {
+        write_file(dir, key, HEIGHTS_FILE, std::mem::take(&mut state.heights))?;
+    }
     write_file(
         dir,
         key,
@@ -156,13 +161,17 @@ pub fn read(
     files.restore(dir, state.open.number)?;
     let LiveNotes(live) =
         LiveNotes::decode(&read_file(dir, key, LIVE_FILE)?).map_err(io::Error::other)?;
+    let heights = match dir.join(HEIGHTS_FILE).try_exists()? {
+        true => Heights::decode(&read_file(dir, key, HEIGHTS_FILE)?).map_err(io::Error::other)?,
+        false => Heights::default(),
+    };
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
     let with_table = |(record, ids)| {
         read_file(dir, key, TABLE_FILE).map(|table| SavedOrders { table, record, ids })
     };
     Ok(Loaded {
         orders: orders.map(with_table).transpose()?,
-        state: State { backlog, anchor, notes_before_rebuild, lineage, ..state },
+        state: State { backlog, anchor, notes_before_rebuild, lineage, heights, ..state },
         sets,
         live,
         frontiers,

@@ -169,6 +169,20 @@ async fn a_replica_restored_at_any_point_has_the_same_state_and_batches() {
 }
 
 #[tokio::test]
+async fn a_height_that_the_log_jumped_over_is_missed_after_many_more_jumps_and_a_snapshot() {
+    veil_rpc::release::raise_format_level(veil_rpc::release::SECOND_LEVEL);
+    let (mut replica, snapshot) = (Replica::new().await, tempfile::tempdir().unwrap());
+    let heights = [1, 2, 5].into_iter().chain((6..3000).step_by(2));
+    replica.apply(&Vec::from_iter(heights.map(|height| observe(height, 0)))).await;
+    replica.save(snapshot.path()).await;
+    replica.machine.restore(Some(snapshot.path())).await.unwrap();
+    let look = |it: &OrderingState| {
+        (Vec::from_iter((0..11).filter(|height| it.lacks_height(*height))), it.previous_height())
+    };
+    assert_eq!(replica.machine.core.read(look).await.unwrap(), (vec![3, 4, 7, 9], 2996));
+}
+
+#[tokio::test]
 async fn actions_from_the_shelf_have_the_same_effect_as_those_read_from_the_log() {
     let (mut shelved, mut bare) = (Replica::new().await, Replica::new().await);
     let [notes, _] = [shelved.deposit_batch(0).await, bare.deposit_batch(0).await];

@@ -47,7 +47,7 @@ impl OrderingState {
                 let state = &mut self.state;
                 if height > state.height {
                     state.anchor = block.map(|hash| (height, hash));
-                    self.heights.note_step(state.height..height);
+                    state.heights.note_step(state.height..height);
                 }
                 state.final_batches = state.final_batches.max(final_batches);
                 if let Some(later) = charter.filter(|it| it.revision > state.charter.revision) {

@@ -42,7 +42,7 @@ impl OrderingState {
             record.break_index = Some(entry.index);
             if has_lost {
                 record.given_up = self.state.lineage.given_up;
-                self.heights.orders_ended_at = Some(self.state.height);
+                self.state.heights.orders_ended_at = Some(self.state.height);
             }
         }
         ids.trim();

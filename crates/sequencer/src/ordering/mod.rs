@@ -36,7 +36,7 @@ pub use self::command::{Chore, Command, Entry, FinalBlock};
 pub use self::draft::{Draft, LiveNote, Load, Placement};
 pub use self::ended_ids::{EndedIds, id_key};
 pub use self::frontiers::Frontiers;
-use self::heights::Heights;
+pub use self::heights::Heights;
 pub use self::lineage::{BuilderName, Lineage};
 pub use self::orders::{Orders, TableRecord, empty_table};
 use self::spent::Spent;
@@ -93,7 +93,6 @@ pub struct OrderingState {
     stored_at: VecDeque<Instant>,
     /// Of the batches that the keeper has stored.
     frontiers: Frontiers,
-    heights: Heights,
     /// Sealed, and not yet taken for the keeper.
     newly_sealed: Vec<(Arc<Draft>, Rules)>,
     tombstones_max: usize,
@@ -115,7 +114,6 @@ impl OrderingState {
             recent: VecDeque::new(),
             stored_at: VecDeque::new(),
             frontiers,
-            heights: Heights::default(),
             orders,
             newly_sealed: Vec::new(),
             tombstones_max: TOMBSTONES_MAX,
@@ -164,12 +162,12 @@ impl OrderingState {
 
     /// See [`Heights::previous`].
     pub fn previous_height(&self) -> Height {
-        self.heights.previous
+        self.state.heights.previous
     }
 
     /// See [`Heights::lacks`].
     pub fn lacks_height(&self, height: Height) -> bool {
-        self.heights.lacks(height, &self.state)
+        self.state.heights.lacks(height, self.state.height, &self.state.lineage)
     }
 
     /// The sealed batches that wait for the keeper.

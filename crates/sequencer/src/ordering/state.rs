@@ -10,6 +10,7 @@ use veil_protocol::{Charter, Genesis, Height, InboxEntry};
 
 use super::backlog::Backlog;
 use super::draft::Draft;
+use super::heights::Heights;
 use super::lineage::Lineage;
 
 /// Names a refused action. The expiry comes first, so that the oldest are found quickly.
@@ -51,6 +52,9 @@ pub struct State {
     pub notes_before_rebuild: u64,
     #[borsh(skip)]
     pub lineage: Lineage,
+    /// A snapshot has them in a file of their own, from the second format level.
+    #[borsh(skip)]
+    pub heights: Heights,
 }
 
 impl State {
@@ -71,6 +75,7 @@ impl State {
             anchor: None,
             notes_before_rebuild: 0,
             lineage: Lineage::default(),
+            heights: Heights::default(),
         }
     }
 

@@ -11,7 +11,7 @@ mod slow_leader;
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
@@ -22,12 +22,14 @@ use veil_faults::record::{self, FaultKind};
 use veil_rpc::Role;
 
 use crate::cluster::{Cluster, Node, Stop};
-use crate::schedule::{BURST_AFTER_STORM, Episode, Fault, Schedule};
+use crate::schedule::{BURST_AFTER_STORM, CALM, Episode, Fault, Schedule};
 pub use crate::traffic::SLOW_CAPACITY;
 use crate::traffic::Traffic;
 
 /// The trades that are sent just before a blow.
 const FLURRY: u32 = 4;
+/// The time for a resize to end once every other fault has, and its own time in the schedule is over.
+const RESIZE_AFTER_STORM: Duration = Duration::from_secs(6);
 
 /// What all the faults of a run share.
 #[derive(Clone, Copy)]
@@ -68,7 +70,22 @@ impl Scene<'_> {
             let late = (self.start.elapsed() + BURST_AFTER_STORM).saturating_sub(burst.end);
             let mut overrun = self.traffic.overrun.lock();
             *overrun = late.max(*overrun);
+        } else if *fault == Fault::Resize {
+            self.allow_for_resize()?;
         }
+        Ok(())
+    }
+
+    /// A resize waits for every member, so it may outlast the storm. The calm then begins that much later.
+    fn allow_for_resize(&self) -> Result<()> {
+        let late = (self.start.elapsed() + CALM).saturating_sub(self.schedule.trading_time());
+        *self.traffic.overrun.lock() = late;
+        let log = self.log.lock();
+        let (resize, others) = log.split_last().context("the resize is on record")?;
+        let is_last = log.len() == self.schedule.episodes.len();
+        let after_others = others.iter().map(|it| resize.end_ms.saturating_sub(it.end_ms)).min();
+        let took = after_others.map_or(late, |ms| late.min(Duration::from_millis(ms)));
+        ensure!(!is_last || took <= RESIZE_AFTER_STORM, "a resize outlasted the storm by {took:?}");
         Ok(())
     }
 }

@@ -72,6 +72,18 @@ fn after_trust_disk_nothing_is_decided_until_a_later_batch_is_final() {
 }
 
 #[test]
+fn a_fence_is_sealed_only_at_a_height_whose_receipt_key_is_at_hand() {
+    let (mut world, chain) = World::settled();
+    let lost = world.status().charter.receipt_key;
+    world.surroundings.holds_receipt_key = Arc::new(move |key| *key != lost);
+    (world.surroundings.reign, world.status().head.height) = (9, 8);
+    world.hear(&[1, 2]);
+    world.reach(8, |_| ());
+    world.reach(9, |charter| replace_receipt_key(charter, 9));
+    world.assert_fenced_at(9 + veil_protocol::RECEIPT_KEY_NOTICE_BLOCKS, &chain);
+}
+
+#[test]
 fn after_a_start_every_known_builder_is_awaited() {
     let (mut world, chain) = World::settled();
     world.restart();

@@ -82,6 +82,7 @@ impl World {
             testimony: Testimony::default(),
             outlook: Some(Outlook::at_rest(block_time, 4)),
             short_of_room: false,
+            holds_receipt_key: Arc::new(|_| true),
             unix_time: Duration::ZERO,
             directory: Arc::default(),
             saved_rules: Arc::default(),

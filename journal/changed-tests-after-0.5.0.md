@@ -118,5 +118,5 @@ The same model checked the arguments that no fix exists.
 | A quote's amount is off the lot | **It holds in part.** No check can keep such amounts off the book, because a fill can leave any rest, and the manual exempts an order that names its market the other way round. That does not show that a setting cannot be checked. The fix left to try is for each `Set` to name the filled amount from which it counts. The book would require that the quote has had that filled amount, and that the difference from the total is whole lots. A row that was signed anew would have to carry its earlier fills for that. |
 | `ended_order_has_no_terms.py` | **It does not hold, as it argues only from cost.** The sequencers have the terms and choose to drop them. The fix left to try is to keep them on disk beside the id's outcome, sealed to the trader if need be, for as long as the id is kept. |
 
-The three scripts about memos now restart their gateway and exchange with no evidence, as advised. They have not been run with the memos broken. The other advice has not been followed yet.
+The three scripts about memos now restart their gateway and exchange with no evidence, as advised. They have not been run with the memos broken. The simulated thief now plays both claims. The other advice has not been followed yet.
 `wiped_sequencer_has_no_room.py` now runs `trust-disk` on its wiped sequencer, which would otherwise wait for its disk. Its checks are the same, and no second model has read it.

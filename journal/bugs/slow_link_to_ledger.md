@@ -14,5 +14,15 @@ The link from the sequencers had a like gap. A batch's own download and building
 **What remains.** Only the builder that posts measures its link, and a slow one gives way only once a round takes three blocks. A link from the sequencers is known only once batches have crossed it.
 Receipts that are already given can be late if the link then slows: `no_receipt_is_late_when_the_link_to_the_ledger_slows_to_a_third` is expected to fail.
 
-A shaper that lets a burst of 64 KiB through at full speed passes every probe. The quickest of the last three rounds counts, so while the poster has time to probe, slow posts are not believed either.
-Believing the large rounds instead would keep a link that has recovered shut, since no more would be admitted to time it. `a_link_that_lets_only_short_bursts_through_quickly_counts_as_slow` is expected to fail. No real shaper was tried.
+## A link that lets short bursts through
+
+A shaper that lets a burst of 64 KiB through at full speed passed every probe. The quickest of the last three rounds counted, so while the poster had time to probe, slow posts were not believed either.
+
+**Fix.** Rounds of 256 KiB or more also have timings of their own. Those count if the best of three is under 2 MB a second, and four times slower than the best of the last three rounds of any size.
+An idle poster then probes with 1 MiB, so a link that has recovered reopens.
+
+**Cost.** While a link counts as shaped, a new post can wait behind one such probe.
+
+**What remains.** A shaper is known only after three long rounds, so the first burst can still be late. One that lets 1 MiB through passes the long probe too.
+
+**Test.** `a_link_that_lets_only_short_bursts_through_quickly_counts_as_slow`.

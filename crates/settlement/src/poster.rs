@@ -22,8 +22,6 @@ const POSTS_AT_ONCE: usize = 8;
 /// The ledger drops unsettled data when the operator's key changes, though its pieces still count as
 /// included. So a group that has waited this long is sent afresh with its data, which costs no gas.
 const DOUBT_BLOCKS: u32 = 3;
-/// The link is tried by asking about this many pieces, which takes 64 KiB.
-const PROBE_IDS: usize = 2048;
 
 pub(crate) async fn run(shared: &Shared) {
     let mut poster = Poster { shared, outbox: Outbox::default(), reviewed: None, operator: None };
@@ -83,6 +81,7 @@ impl Poster<'_> {
             self.outbox.take_answers(&answers);
             self.reviewed = Some(status.revision);
         }
+        let is_idle = wanted.is_empty();
         let settles_before = *self.shared.setup.settles_before.borrow();
         wanted.retain(|(post, _)| !matches!(post, Post::Group(job) if job.end > settles_before));
         let limits = status.settings.limits;
@@ -101,10 +100,13 @@ impl Poster<'_> {
             bytes += submitted;
         }
         note_sent(shared, bytes, started);
-        if posts.is_empty() && shared.state.lock().tracker.uplink.wants_probe(Instant::now()) {
-            let (ids, started) = (vec![Hash([0; 32]); PROBE_IDS], Instant::now());
+        let probe = shared.state.lock().tracker.uplink.probe_bytes(Instant::now(), is_idle);
+        if let Some(bytes) = probe.filter(|_| posts.is_empty()) {
+            // The link is tried by asking about many pieces.
+            let ids = vec![Hash([0; 32]); bytes as usize / size_of::<Hash>()];
+            let started = Instant::now();
             ledger.progress(&ids).await?;
-            note_sent(shared, size_of_val(&ids[..]) as u64, started);
+            note_sent(shared, bytes, started);
         }
         Ok(posts.len())
     }

@@ -104,6 +104,7 @@ struct World {
     longest_full_wait_s: u64,
     refused_at: Vec<u64>,
     jobs_started: usize,
+    thiefs_claim: Duration,
 }
 
 impl World {
@@ -137,6 +138,7 @@ impl World {
             longest_full_wait_s: 0,
             refused_at: Vec::new(),
             jobs_started: 0,
+            thiefs_claim: thief::CLAIMS[0],
         }
     }
 

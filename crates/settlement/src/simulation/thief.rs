@@ -4,6 +4,10 @@ use veil_api::proving::SLOTS_MAX;
 
 use super::*;
 
+/// The first is the most that a thief can claim a proof to cost, and still have all of its slots count.
+/// The second tries to stretch the pool's patience.
+pub(super) const CLAIMS: [Duration; 2] = [Duration::from_secs(60), Duration::MAX];
+
 impl World {
     /// It is heard before the others in each second.
     pub(super) fn run_thief(&mut self) {
@@ -22,8 +26,7 @@ impl World {
             claims: Claims {
                 name: "thief".into(),
                 slots: SLOTS_MAX,
-                // This is the most that it can claim and still have all of its slots count.
-                proof_cost: Duration::from_secs(60),
+                proof_cost: self.thiefs_claim,
                 ..Claims::default()
             },
             room: if dawdles { SLOTS_MAX } else { usize::from(jobs.is_empty()) },
@@ -36,15 +39,17 @@ impl World {
     }
 }
 
-fn robbed(seed: u64, fault: Fault, rate: usize) -> World {
+fn robbed(seed: u64, fault: Fault, rate: usize, thiefs_claim: Duration) -> World {
     let rate = |second| if second < TRAFFIC_S { rate } else { 0 };
-    World::new(seed, fault).run_with(rate, 3 * TRAFFIC_S)
+    World { thiefs_claim, ..World::new(seed, fault) }.run_with(rate, 3 * TRAFFIC_S)
 }
 
 fn assert_in_time(fault: Fault, rate: usize) {
-    for seed in 0..20 {
-        let wait = robbed(seed, fault, rate).longest_wait_s;
-        assert!(wait <= DEADLINE_S, "seed {seed}, {rate}/s: a receipt was late, after {wait} s");
+    for (claim, seed) in CLAIMS.into_iter().flat_map(|claim| (0..20).map(move |seed| (claim, seed)))
+    {
+        let wait = robbed(seed, fault, rate, claim).longest_wait_s;
+        let run = format!("seed {seed}, {rate}/s, claiming {claim:?}");
+        assert!(wait <= DEADLINE_S, "{run}: a receipt was late, after {wait} s");
     }
 }
 
@@ -71,6 +76,6 @@ fn no_receipt_of_an_overload_is_late_when_a_thief_outproves_the_others_but_holds
 #[test]
 #[should_panic(expected = "trades were refused")]
 fn no_trade_that_the_others_could_carry_is_refused_when_a_thief_holds_up_every_job() {
-    let refused_s = robbed(0, Fault::ThiefDawdles, CAPACITY / 3).refused_at.len();
+    let refused_s = robbed(0, Fault::ThiefDawdles, CAPACITY / 3, CLAIMS[0]).refused_at.len();
     assert!(refused_s == 0, "trades were refused for {refused_s} s");
 }

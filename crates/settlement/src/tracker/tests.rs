@@ -367,9 +367,7 @@ fn another_posters_group_is_left_alone_until_the_ledger_has_its_batches() {
     assert_eq!(tracker.check_in(now, &report, true).abandon, [group]);
 }
 
-/// See journal/bugs/slow_link_to_ledger.md.
 #[test]
-#[should_panic(expected = "the probes hide a slow link")]
 fn a_link_that_lets_only_short_bursts_through_quickly_counts_as_slow() {
     let now = Instant::now();
     let uplink = &mut idle_tracker(now, 128 << 20).uplink;
@@ -378,4 +376,14 @@ fn a_link_that_lets_only_short_bursts_through_quickly_counts_as_slow() {
         uplink.record(now, 1 << 20, Duration::from_secs(8));
     }
     assert!(uplink.time_for(1 << 20) > Duration::from_secs(4), "the probes hide a slow link");
+
+    // Only a long probe shows that it has recovered, and that waits until no post needs the link.
+    let later = now + BLOCK;
+    assert_eq!(uplink.probe_bytes(later, false), Some(64 << 10));
+    (0..3).for_each(|_| uplink.record(later, 64 << 10, Duration::from_millis(5)));
+    assert!(uplink.time_for(1 << 20) > Duration::from_secs(4));
+    assert_eq!(uplink.probe_bytes(later, true), Some(1 << 20));
+    uplink.record(later, 1 << 20, Duration::from_millis(100));
+    assert_eq!(uplink.time_for(1 << 20), Duration::ZERO);
+    assert_eq!(uplink.probe_bytes(later + BLOCK, true), Some(64 << 10));
 }

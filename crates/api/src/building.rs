@@ -35,6 +35,11 @@ pub async fn status_of(url: &NodeUrl, identity: &Identity) -> Option<proto::Buil
     Some(reply.ok()?.ok()?.into_inner())
 }
 
+/// Proves that some log has sealed a batch.
+pub type EndorsedOutline = (BatchOutline, Signature);
+/// A builder shows two outlines for each lane.
+pub const EXHIBITS_MAX: usize = 2 * LANES as usize;
+
 /// A batch as the log has fixed it. With the trees before it, this gives its statement and witness.
 ///
 /// It is private, as the actions show their notes.

@@ -14,11 +14,13 @@ use veil_disk::{Memory, owner};
 use veil_monitor::Monitor;
 use veil_node::{Custody, DiskWatch, FinalBlockWatch, KeyKind, LOST_FINAL_BLOCKS};
 use veil_protocol::{DEADLINE_BLOCKS, Genesis, RollupState};
+use veil_rpc::release::{SECOND_LEVEL, format_level};
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
 use veil_store::Location;
 
 use crate::copying::Peers;
+use crate::exhibits::Exhibits;
 use crate::feed::Sources;
 use crate::final_batches::FinalBatches;
 use crate::recovery_room::RecoveryRoom;
@@ -69,6 +71,7 @@ pub struct Builder {
     recovery_room: RecoveryRoom,
     unsettled_bytes_max: u64,
     built: watch::Receiver<Option<RollupState>>,
+    exhibits: Exhibits,
 }
 
 impl Builder {
@@ -125,7 +128,9 @@ impl Builder {
         let unsettled_bytes_max =
             (memory / 100 * UNSETTLED_MEMORY_PERCENT).max(UNSETTLED_BYTES_MIN);
         let relay = Relay::new(if own.is_some() { 1 } else { RELAYED_BATCHES });
+        let exhibits = Exhibits::default();
         let sources = Sources {
+            exhibits: exhibits.clone(),
             sequencers: sequencers.clone(),
             identity: identity.clone(),
             statuses: statuses.clone(),
@@ -165,8 +170,15 @@ impl Builder {
             trees: setup.trees,
             built: built.clone(),
         };
-        let builder =
-            Self { service, sequencers, disk_room, recovery_room, unsettled_bytes_max, built };
+        let builder = Self {
+            service,
+            sequencers,
+            disk_room,
+            recovery_room,
+            unsettled_bytes_max,
+            built,
+            exhibits,
+        };
         let (reporter, id) = (builder.clone(), rand::random());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
             reporter
@@ -216,7 +228,10 @@ impl Builder {
         let encode = |built| borsh::to_vec(built).expect("writing to memory cannot fail");
         let built = self.built.borrow().clone().as_ref().map(encode).unwrap_or_default().into();
         let misses_blocks = self.service.final_block.need() == Some(LOST_FINAL_BLOCKS);
+        let exhibits =
+            if format_level() >= SECOND_LEVEL { self.exhibits.encode() } else { Vec::new() };
         BuilderReport {
+            exhibits,
             builder,
             url,
             misses_blocks,

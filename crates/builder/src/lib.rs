@@ -17,6 +17,7 @@
 mod builder;
 mod config;
 mod copying;
+mod exhibits;
 mod feed;
 mod final_batches;
 mod intake;

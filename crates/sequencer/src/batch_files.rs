@@ -17,7 +17,7 @@ use tokio::sync::watch;
 use veil_api::building::SealedBatch;
 use veil_disk::durable::{self, at};
 use veil_disk::{DataKey, uncached};
-use veil_protocol::Encoded;
+use veil_protocol::{BatchOutline, Encoded};
 use veil_replication::{HashedFile, SPARE_SUFFIX};
 
 /// How each file's name starts.
@@ -26,6 +26,8 @@ pub const PREFIX: &str = "batch-";
 const MENDED: &str = "mended";
 /// By the time that this many more are written, a batch has reached the disk and the builders.
 const CACHED_BATCHES: u64 = 64;
+/// The outlines of this many deleted batches are kept, for a builder that returns with others in their place.
+const FINAL_OUTLINES: u64 = 1 << 14;
 
 /// Which of a batch's files is meant. Both are sealed under the name of the main one.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,6 +46,8 @@ pub struct BatchFiles {
     /// Taken as each is written, so that no snapshot has to read it back. A file is replaced
     /// only under this lock, which a deletion takes once it has changed `stored`.
     hashes: Mutex<BTreeMap<(u64, Slot), HashedFile>>,
+    /// Of the batches that have been written or read since the files were last replaced.
+    outlines: Mutex<BTreeMap<u64, BatchOutline>>,
 }
 
 impl BatchFiles {
@@ -56,6 +60,7 @@ impl BatchFiles {
             generation: 0.into(),
             keeps_spares: false.into(),
             hashes: Mutex::default(),
+            outlines: Mutex::default(),
         }
     }
 
@@ -69,6 +74,11 @@ impl BatchFiles {
 
     fn path(&self, number: u64, slot: Slot) -> PathBuf {
         self.dir.join(slot.name(number))
+    }
+
+    /// That of batch `number`, if it is known without a look at the disk.
+    pub fn outline(&self, number: u64) -> Option<BatchOutline> {
+        self.outlines.lock().get(&number).copied()
     }
 
     pub fn stored(&self) -> Range<u64> {
@@ -103,6 +113,7 @@ impl BatchFiles {
             fs::write(&path, &buffer).map_err(at(&path))?;
             self.hashes.lock().insert((number, slot), HashedFile { name, length, hash });
         }
+        self.outlines.lock().insert(number, batch.outline);
         self.stored.send_modify(|stored| stored.end = number + 1);
         // The first starts on its way to the disk, and the second has arrived.
         for number in [number, number.saturating_sub(CACHED_BATCHES)] {
@@ -113,11 +124,17 @@ impl BatchFiles {
 
     /// The encoded batch, or `None` if it is not here. It blocks.
     pub fn read(&self, number: u64, slot: Slot) -> io::Result<Option<Vec<u8>>> {
+        let generation = self.generation();
         if !self.stored().contains(&number) {
             return Ok(None);
         }
         let path = self.path(number, slot);
         let read = self.key.read_file(&path, Slot::Main.name(number).as_bytes());
+        if let Some(outline) = read.as_ref().ok().and_then(|it| SealedBatch::outline_of(it).ok()) {
+            // `clear` takes this lock after it has changed the generation.
+            let mut outlines = self.outlines.lock();
+            outlines.extend((generation == self.generation()).then_some((number, outline)));
+        }
         let stored = self.stored();
         if number + CACHED_BATCHES < stored.end {
             uncached::release(&path);
@@ -158,6 +175,10 @@ impl BatchFiles {
         let Range { start, end } = self.stored();
         (start..end.min(batches)).try_for_each(|number| {
             self.stored.send_modify(|stored| stored.start = number + 1);
+            self.outlines
+                .lock()
+                .extract_if(..number.saturating_sub(FINAL_OUTLINES), |_, _| true)
+                .for_each(drop);
             Slot::ALL.into_iter().try_for_each(|slot| {
                 self.hashes.lock().remove(&(number, slot));
                 let path = self.path(number, slot);
@@ -188,6 +209,7 @@ impl BatchFiles {
         self.stored.send_replace(next..next);
         self.generation.fetch_add(1, Relaxed);
         self.hashes.lock().clear();
+        self.outlines.lock().clear();
         if self.dir.exists() {
             fs::remove_dir_all(&self.dir).map_err(at(&self.dir))?;
         }

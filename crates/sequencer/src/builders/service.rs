@@ -2,23 +2,25 @@
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use tokio::sync::watch;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status};
-use veil_api::building::LANES;
 use veil_api::building::proto::feed_server::{Feed, FeedServer};
 use veil_api::building::proto::{
     BuilderList, BuilderReport, FollowRequest, Nothing, Piece, ReportReply,
 };
+use veil_api::building::{EXHIBITS_MAX, EndorsedOutline, LANES};
 use veil_protocol::hash_of;
 use veil_replication::Leadership;
+use veil_rpc::release::{SECOND_LEVEL, format_level};
 use veil_rpc::{Role, require_role};
 
 use super::Builders;
 use crate::batch_reader::BatchReader;
-use crate::core::Holding;
+use crate::core::{Exhibit, Holding};
 use crate::receipt_signer::ReceiptSigner;
 
 /// A builder inside a sequencer has that one's certificate.
@@ -47,6 +49,19 @@ impl Service {
     fn can_feed(&self, rebuilt_at: u64) -> bool {
         let Leadership { leading, ready, .. } = *self.leadership.borrow();
         leading.is_some() || (ready && self.batches.files.rebuilt_at() >= rebuilt_at)
+    }
+
+    /// Those of the outlines that are genuine. A builder may be stolen, and a lost batch ends every order.
+    fn exhibits(&self, outlines: &[Bytes]) -> Arc<[Exhibit]> {
+        let charter = self.signer.charter();
+        let check = |encoded: &Bytes| {
+            let (outline, endorsement) = borsh::from_slice::<EndorsedOutline>(encoded).ok()?;
+            let (number, height) = (outline.number, outline.height);
+            let own = self.batches.files.outline(number);
+            let exhibit = Exhibit { number, height, is_replaced: own.is_some() };
+            (own != Some(outline) && outline.is_endorsed(&charter, &endorsement)).then_some(exhibit)
+        };
+        outlines.iter().take(EXHIBITS_MAX).filter_map(check).collect()
     }
 }
 
@@ -101,6 +116,7 @@ impl Feed for Service {
             name,
             built: built.transpose()?,
             misses_blocks: report.misses_blocks,
+            exhibits: (format_level() >= SECOND_LEVEL).then(|| self.exhibits(&report.exhibits)),
         };
         self.builders.holdings.note(holding, std::time::Instant::now());
         let (place, upstream) = self.builders.place_of(report.builder);

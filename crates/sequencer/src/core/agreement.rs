@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use veil_protocol::{Height, RollupState, Unavailable};
 
-use super::messages::{Holding, Surroundings};
+use super::messages::{Exhibit, Holding, Surroundings};
 use crate::ordering::{OrderingState, State};
 
 /// More than can pass while a tip is fresh, even at the shortest block time.
@@ -22,7 +22,7 @@ pub struct Agreement {
     /// See [`Self::supersedes`]. All other builders that have been heard are `cleared` to work.
     pub has_superseded: bool,
     pub cleared: Arc<[u64]>,
-    /// The greatest height of a superseded builder's batches, if it cannot merely be ahead of this replica.
+    /// The greatest height of a batch that a builder shows this log to have lost.
     pub lost_batch_height: Option<Height>,
     /// The log's nullifiers when this replica was first sure to have all that it had before the start.
     first_nullifiers: Option<u64>,
@@ -47,12 +47,16 @@ impl Agreement {
         let (superseded, cleared): (Vec<_>, Vec<_>) =
             holdings.partition(|holding| self.supersedes(holding, surroundings, ordering));
         self.has_superseded = !superseded.is_empty();
-        let built = superseded.iter().filter_map(|holding| holding.built.as_deref());
+        // Below the second format level there is only a builder's word, and it may merely be ahead.
+        let unproven = superseded.iter().filter(|holding| holding.exhibits.is_none());
+        let built = unproven.filter_map(|holding| holding.built.as_deref());
         let lost = built.filter(|built| {
             built.batches <= ordering.state().open.number
                 || Some(built.height) < latest_receipt(ordering)
         });
-        self.lost_batch_height = lost.map(|built| built.height).max();
+        let shown = surroundings.holdings.iter().flatten().filter_map(|it| it.exhibits.as_deref());
+        let proven = shown.flatten().filter(|it| is_lost(it, ordering)).map(|it| it.height);
+        self.lost_batch_height = lost.map(|built| built.height).chain(proven).max();
         self.cleared = cleared.into_iter().map(|holding| holding.builder).collect();
     }
 
@@ -130,6 +134,16 @@ impl Agreement {
         });
         holds_other_batches.then_some(Unavailable::BehindLedger)
     }
+}
+
+/// Whether the log has sealed another batch in the place of `shown`, or can no longer seal that one. So it
+/// never holds for a batch of this log, however far behind this replica is.
+fn is_lost(shown: &Exhibit, ordering: &OrderingState) -> bool {
+    let State { open, height, .. } = ordering.state();
+    let next_height = if open.actions.is_empty() { *height } else { open.height };
+    let is_passed = shown.number >= open.number && shown.height < next_height;
+    // A greater height is from blocks that the ledger has lost, and a fence could not follow it yet.
+    (shown.is_replaced || is_passed) && shown.height <= *height
 }
 
 /// The height of the log's latest receipt that is not final.

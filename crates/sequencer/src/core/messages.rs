@@ -137,6 +137,17 @@ pub struct Holding {
     pub built: Option<Arc<RollupState>>,
     /// Whether the ledger lacks a final block that it has seen.
     pub misses_blocks: bool,
+    /// The batches that it proves some log to have sealed. `None` below the second format level.
+    pub exhibits: Option<Arc<[Exhibit]>>,
+}
+
+/// A batch that the receipt key has endorsed.
+#[derive(Clone, Copy)]
+pub struct Exhibit {
+    pub number: u64,
+    pub height: Height,
+    /// This replica has stored another batch under that number.
+    pub is_replaced: bool,
 }
 
 /// A gateway's wish to have one action ordered.

@@ -24,6 +24,7 @@ impl World {
             name: Some([it; 32]),
             built: None,
             misses_blocks: false,
+            exhibits: None,
         };
         self.surroundings.holdings = Some(builders.iter().map(empty).collect());
         self.wait(TICK);

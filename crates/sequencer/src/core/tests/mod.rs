@@ -222,7 +222,13 @@ impl World {
 
 /// Of a builder inside a sequencer.
 fn holding(builder: u64, built: &RollupState) -> Holding {
-    Holding { builder, name: None, built: Some(built.clone().into()), misses_blocks: false }
+    Holding {
+        builder,
+        name: None,
+        built: Some(built.clone().into()),
+        misses_blocks: false,
+        exhibits: None,
+    }
 }
 
 #[test]

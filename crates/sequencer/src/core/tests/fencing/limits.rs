@@ -75,6 +75,39 @@ fn a_builder_that_may_only_be_ahead_of_a_slow_leader_proves_no_loss() {
     assert!(!world.core.admission.has_noticed_loss() && world.log.is_empty());
 }
 
+/// Whether a leader notices a loss when a builder shows this. Its batch 1 is open at height 5, and its log then reaches `height`.
+fn notices(built: Option<RollupState>, exhibits: &[Exhibit], height: Height) -> bool {
+    let (mut world, chain) = World::settled();
+    world.send(0, 0, &chain);
+    world.commit();
+    let (built, exhibits) = (built.map(Arc::new), Some(exhibits.into()));
+    let holding = Holding { builder: 3, name: None, built, misses_blocks: false, exhibits };
+    world.surroundings.holdings.as_mut().unwrap().push(holding);
+    world.step(Input::Committed(Command::Chore(Chore::Seal { batch: 1 })));
+    world.reach(height, |_| ());
+    world.wait(TICK);
+    world.core.admission.has_noticed_loss()
+}
+
+#[test]
+fn a_builder_that_has_dropped_a_lost_batch_still_proves_the_loss() {
+    let shown = |number, height, is_replaced| [Exhibit { number, height, is_replaced }];
+    assert!(notices(None, &shown(1, 5, true), 5));
+    // The log has yet to seal as many, and could do so until its height has moved on.
+    assert!(!notices(None, &shown(4, 5, false), 5));
+    assert!(notices(None, &shown(4, 5, false), 6));
+    assert!(!notices(None, &shown(1, 5, false), 6));
+    assert!(!notices(None, &shown(4, 6, false), 6));
+    assert!(!notices(None, &shown(1, 7, true), 6));
+}
+
+#[test]
+fn a_builders_word_for_a_lost_batch_ends_no_order() {
+    let last = World::settled().0.status().head.rollup.clone();
+    let lie = RollupState { batches: 2, height: 5, nullifiers: last.nullifiers + 1, ..last };
+    assert!(!notices(Some(lie), &[], 6));
+}
+
 /// `known-19-dishonest-sequencer.md`
 #[test]
 #[should_panic(expected = "an honest replica sealed an action that no proof can cover")]

@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{Commitment, Frontier, RollupState};
 
-use super::state::{read_items, write_items};
+use super::items::{read_items, write_items};
 
 /// A clone is quick.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

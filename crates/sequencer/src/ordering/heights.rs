@@ -9,8 +9,8 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{Encoded, Format, Height};
 
+use super::items::{read_items, write_items};
 use super::lineage::Lineage;
-use super::state::{read_items, write_items};
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Heights {

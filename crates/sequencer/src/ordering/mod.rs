@@ -12,6 +12,7 @@ mod ended_ids;
 mod filling;
 mod frontiers;
 mod heights;
+mod items;
 mod lineage;
 mod orders;
 mod spent;

@@ -1,7 +1,6 @@
 //! The part of the ordering state that snapshots hold.
 
 use std::collections::VecDeque;
-use std::io::{Read, Result, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -11,6 +10,7 @@ use veil_protocol::{Charter, Genesis, Height, InboxEntry};
 use super::backlog::Backlog;
 use super::draft::Draft;
 use super::heights::Heights;
+use super::items::{read_items, write_items};
 use super::lineage::Lineage;
 
 /// Names a refused action. The expiry comes first, so that the oldest are found quickly.
@@ -83,17 +83,4 @@ impl State {
     pub fn sealed_nullifiers(&self) -> u64 {
         *self.nullifiers_before.back().expect("there is always an open batch")
     }
-}
-
-pub(super) fn write_items<'a, T: BorshSerialize + 'a>(
-    items: impl IntoIterator<Item = &'a T>,
-    writer: &mut impl Write,
-) -> Result<()> {
-    items.into_iter().collect::<Vec<_>>().serialize(writer)
-}
-
-pub(super) fn read_items<T: BorshDeserialize, C: FromIterator<T> + IntoIterator<Item = T>>(
-    reader: &mut impl Read,
-) -> Result<C> {
-    Ok(Vec::deserialize_reader(reader)?.into_iter().collect())
 }

@@ -138,7 +138,7 @@ impl World {
             longest_full_wait_s: 0,
             refused_at: Vec::new(),
             jobs_started: 0,
-            thiefs_claim: thief::CLAIMS[0],
+            thiefs_claim: Duration::ZERO,
         }
     }
 

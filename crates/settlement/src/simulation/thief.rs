@@ -6,7 +6,7 @@ use super::*;
 
 /// The first is the most that a thief can claim a proof to cost, and still have all of its slots count.
 /// The second tries to stretch the pool's patience.
-pub(super) const CLAIMS: [Duration; 2] = [Duration::from_secs(60), Duration::MAX];
+const CLAIMS: [Duration; 2] = [Duration::from_secs(60), Duration::MAX];
 
 impl World {
     /// It is heard before the others in each second.

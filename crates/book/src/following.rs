@@ -11,7 +11,7 @@ use veil_market::{
 use veil_protocol::{Fee, TicketHash};
 
 use crate::book::{Alarm, Book};
-use crate::order::{Order, Usage};
+use crate::order::Order;
 use crate::queue::Rank;
 use crate::term::{Leadership, Pending};
 
@@ -280,9 +280,7 @@ impl Book {
     }
 
     fn count(&mut self, fill: &OrderFill) {
-        self.change(RowId::of(&fill.trader, fill.id), |order| {
-            order.logged = Usage::of(&fill.after)
-        });
+        self.change(RowId::of(&fill.trader, fill.id), |order| order.count(&fill.after));
     }
 
     fn set_timer(&mut self, timer: &Timer) {

@@ -3,6 +3,7 @@
 use std::ops::{Add, Sub};
 use std::time::Duration;
 
+use num_integer::Integer;
 use veil_market::{
     Cause, Flaw, Kind, LimitOrder, OffBook, Pair, Progress, Rate, Row, RowId, Rules, Setting, Side,
     Ticket, Time,
@@ -52,6 +53,8 @@ pub struct Order {
 
     /// The fills that the log has taken.
     pub logged: Usage,
+    /// Each of those is a multiple of this many base units. It is zero before the first.
+    pub grain: u64,
     /// Its own fills in flight, and those of takers that were confirmed.
     pub reserved: Usage,
     /// The fills in flight of takers that were not confirmed, and may be false.
@@ -124,6 +127,7 @@ impl Order {
             rank: Rank::UNCONFIRMED,
             stage: Stage::Off,
             logged: Usage::default(),
+            grain: 0,
             reserved: Usage::default(),
             speculated: Usage::default(),
             takings: 0,
@@ -163,10 +167,19 @@ impl Order {
         if self.unconfirmed.take().is_some() && !self.ticket.is_quote {
             self.rank = Rank::logged(row.place);
         }
+        if self.logged.size != progress.filled {
+            self.grain = 1;
+        }
         self.logged = Usage::of(&progress);
         self.fills_max = row.last_step.saturating_sub(progress.step).saturating_add(progress.fills);
         self.is_suspended = row.is_suspended;
         self.is_triggered = row.is_triggered;
+    }
+
+    /// Takes a fill that the log has made.
+    pub fn count(&mut self, after: &Progress) {
+        self.grain = self.grain.gcd(&after.filled.abs_diff(self.logged.size));
+        self.logged = Usage::of(after);
     }
 
     pub fn pair(&self) -> Pair {

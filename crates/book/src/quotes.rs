@@ -124,11 +124,9 @@ impl Book {
         if is_new || rules.halted {
             rules.check_price(&stated)?;
         }
-        // A fill can be of any size, so only the owner knows what amount a later total stands for.
-        let is_amount = order.logged.size == 0 && order.ticket.replaces.is_none();
         if set.until <= self.now {
             Err(OffBook::Expired)
-        } else if is_new && is_amount && rules.in_lots(stated.market, size) != size {
+        } else if is_new && order.is_off_lot(set.total, &rules) {
             Err(Misfit::Lot.into())
         } else if is_new && rules.is_dust(&stated) {
             Err(OffBook::TooSmall)

@@ -1,5 +1,6 @@
 //! A market's rules bind what an owner newly asks for, and spare what only carries an order on.
 
+use num_integer::Integer;
 use veil_market::{Kind, LimitOrder, Misfit, RowId, Rules, Set, Setting, Ticket};
 
 use crate::book::Book;
@@ -57,5 +58,22 @@ impl Book {
         for order in self.orders.values_mut().filter(|order| is_concerned(order)) {
             order.spared_fills = order.logged.fills;
         }
+    }
+}
+
+impl Order {
+    /// Whether a quote's `total` cannot be whole lots on top of the fills that its owner has seen.
+    pub(crate) fn is_off_lot(&self, total: u64, rules: &Rules) -> bool {
+        let signed = self.ticket.order;
+        // A later row's total also counts the fills of rows that have gone.
+        if signed.market != rules.market || self.ticket.replaces.is_some() {
+            return false;
+        }
+        let carries_on = total == signed.size || self.accepted.is_some_and(|it| it.total == total);
+        // The owner may hear of a fill before the book has counted it.
+        if self.logged.size > 0 && (carries_on || self.has_fills_in_flight()) {
+            return false;
+        }
+        !total.is_multiple_of(self.grain.gcd(&rules.lot.get()))
     }
 }

@@ -55,3 +55,22 @@ fn the_lot_binds_a_new_amount_and_spares_what_fills_have_left() {
     scene.set(3, 1, 11, 5);
     assert_eq!(scene.stated(3), Some((1, Err(Misfit::Lot.into()))));
 }
+
+#[test]
+fn a_quote_that_has_traded_takes_only_whole_lots_on_top_of_its_fills() {
+    let mut scene = Scene::new();
+    scene.place(scene.quote(1, Sell, 200, 5));
+    scene.set(1, 1, 11, 100);
+    scene.place(scene.taker(2, Buy, 20, 11));
+    scene.place(scene.quote(3, Sell, 200, 5));
+    scene.set(3, 1, 10, 100);
+    scene.place(scene.taker(4, Buy, 5, 10));
+    set_rules(&mut scene, |rules| rules.lot = NonZeroU64::new(10).unwrap());
+    let off_lot = Err(Misfit::Lot.into());
+    let settings =
+        [(1, 2, 55, off_lot), (1, 3, 50, Ok(())), (3, 2, 55, Ok(())), (3, 3, 57, off_lot)];
+    for (id, revision, total, result) in settings {
+        scene.set(id, revision, 12, total);
+        assert_eq!(scene.stated(id), Some((revision, result)), "{total} for quote {id}");
+    }
+}

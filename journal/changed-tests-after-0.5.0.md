@@ -120,3 +120,5 @@ The same model checked the arguments that no fix exists.
 
 The three scripts about memos now restart their gateway and exchange with no evidence, as advised. They have not been run with the memos broken. The simulated thief now plays both claims. The other advice has not been followed yet.
 `wiped_sequencer_has_no_room.py` now runs `trust-disk` on its wiped sequencer, which would otherwise wait for its disk. Its checks are the same, and no second model has read it.
+
+`a_client_that_falls_too_far_behind_is_told_why_its_stream_ends` now checks the status "too much lies unread". The advice on a quote's lot [has been tried](bugs/quote_ignores_lot.md).

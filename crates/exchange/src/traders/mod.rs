@@ -11,6 +11,8 @@ mod ration;
 mod reading;
 mod service;
 mod stream;
+#[cfg(test)]
+mod tests;
 mod writing;
 
 pub use service::Service;

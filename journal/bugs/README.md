@@ -28,6 +28,7 @@ These scripts have no file of their own either:
 | `ended_order_has_no_terms.py` | [Reading a forgotten order blamed a request id](forgotten_order_reused_id.md) |
 | `false_exchange_learns_key.py` | [A false exchange can learn a trader's key at another](known-38-false-exchange-learns-key.md) |
 | `forgotten_fill_misdated.py` | [Rows of a history had wrong times](known-12-times-of-rows.md) |
+| `late_exchange_on_full_disk.py` | [A rerun of `operator upgrade` went past an exchange that was still at format level 1](full_exchange_refuses_pins.md) |
 | `mandate_keeps_old_price.py` | [A mandate's old price trades after a line that cannot be parsed](mandate_bad_line_keeps_price.md) |
 | `one_gateway_keeps_leader.py` | [A leader whose links to the gateways lost many packets kept the lead](leader_loses_packets_to_gateways.md) |
 | `wallet_cannot_know.py` | [A copied folder made an order or an offer again under a used request id](copied_folder_orders_again.md) |

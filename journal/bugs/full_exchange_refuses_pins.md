@@ -10,6 +10,6 @@ A model found it on real processes, in changes after 0.5.0.
 
 **Cost.** The sixth rules cannot start until that node has room, or is stopped.
 
-**What remains.** An exchange that was down at the upgrade, and starts on a full disk, should refuse orders in the same way. That was not run.
+**A second fix.** An exchange that was down at the upgrade, and started on a full disk, refused orders in the same way. The note of the level only keeps an earlier release from a node's data, and an exchange has none. So it now takes the level at once, and goes on trying to note it. An exchange's full disk no longer holds up the upgrade.
 
-**Test.** `tests/repro/full_exchange_refuses_pins.py`.
+**Test.** `tests/repro/full_exchange_refuses_pins.py` and `late_exchange_on_full_disk.py`.

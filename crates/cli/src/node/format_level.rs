@@ -34,19 +34,29 @@ pub fn save(folder: &Path, level: u32) -> std::io::Result<()> {
     durable::write(&folder.join(FILE), format!("{level}\n").as_bytes())
 }
 
-/// Returns only if the cluster has a level that this build does not know.
-pub async fn follow(folder: PathBuf, identity: Identity, ledgers: Vec<NodeUrl>) -> anyhow::Error {
+/// Returns only if the cluster has a level that this build does not know. A node that `has_data` in
+/// its folder goes on at the old level until it has noted the new one there.
+pub async fn follow(
+    folder: PathBuf,
+    has_data: bool,
+    identity: Identity,
+    ledgers: Vec<NodeUrl>,
+) -> anyhow::Error {
     // The node itself reports URLs that are of no use.
     let Ok(ledger) = LedgerClient::new(&ledgers, Some(&identity)) else {
         return std::future::pending().await;
     };
     let ledger = ledger.with_patience(Duration::ZERO);
+    let mut noted = format_level();
     loop {
         if let Ok(level) = ledger.exchange_format_levels(NEWEST_LEVEL).await
-            && level > format_level()
+            && level > noted
         {
             if let Err(refusal) = ensure_known(level) {
                 return refusal;
+            }
+            if !has_data {
+                raise_format_level(level);
             }
             let folder = folder.clone();
             match veil_host::blocking(move || save(&folder, level))
@@ -54,6 +64,7 @@ pub async fn follow(folder: PathBuf, identity: Identity, ledgers: Vec<NodeUrl>) 
                 .unwrap_or_else(|crash| Err(crash.into()))
             {
                 Ok(()) => {
+                    noted = level;
                     raise_format_level(level);
                     tracing::info!(level, "the cluster's format level has been raised");
                 }

@@ -56,7 +56,9 @@ impl Desk {
             }
             order.work.chases.restart(Chase::Set);
         }
-        quote.is_settled |= quote.is_acknowledged && !has_outgrown && !must_wait;
+        // A row that was signed for an earlier setting may yet take this one's place.
+        let keeps_row = !has_outgrown && order.work.attempt.is_none();
+        quote.is_settled |= quote.is_acknowledged && keeps_row && !must_wait;
         let revision = quote.revision;
         let is_acknowledged = quote.is_acknowledged;
         let is_due = (!is_acknowledged || must_wait)

@@ -204,6 +204,23 @@ fn a_smaller_amount_that_is_taken_while_it_is_signed_anew_is_done_and_leaves_no_
 }
 
 #[test]
+fn a_setting_stands_in_full_though_the_one_before_it_was_being_signed() {
+    let tighter = set([("ask", Some(Quote { limit: price(2150), ..quote(Sell, 10, 2200) }))]);
+    for (first, steps) in
+        [asking(1, 2000), tighter].iter().flat_map(|it| [it; 30].into_iter().zip(0..))
+    {
+        let (mut world, alice, bob) = scene();
+        world.ask(alice, "usual", asking(10, 2000));
+        world.run(ms(50));
+        world.call(alice, "first", first.clone());
+        (0..steps).for_each(|_| world.step());
+        done(&parts(world.ask(alice, "second", asking(10, 2000)))[0]);
+        world.run(ms(500));
+        assert_eq!(bought(&mut world, bob, "take", 10), 10, "after {steps} steps");
+    }
+}
+
+#[test]
 fn a_setting_outlasts_its_calls_deadline_only_if_its_desk_has_heard_that_it_stands() {
     let mut unheard = 0;
     for steps in 0..30 {

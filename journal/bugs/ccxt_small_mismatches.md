@@ -10,7 +10,10 @@ A model found these by reading the client against CCXT, in 0.5.0. The tests are 
 | A cancel by `clientOrderId` ignored its symbol | Only a cancel by id looked the order up | Both do | `test_a_cancel_leaves_an_order_of_another_market` |
 | A reload dropped the markets that calls had added | They were not listed again | They are | `test_any_two_tokens_make_a_market` |
 | `fetch_l2_order_book` raised `TypeError` | CCXT adds up the amounts, which are private | It is `fetch_order_book` | `test_a_trade_shows_in_orders_trades_and_the_balance` |
+| `fetch_orders` listed quotes | The daemon's list of all orders has them | The client asks with `quotes=false` | `test_a_bots_orders_leave_out_quotes` |
+| `exchange.orders`, `myTrades`, `tickers`, `orderbooks` and `balance` stayed empty | The streams did not fill them | They do | `test_streams_miss_nothing_while_the_bot_is_busy_or_the_wallet_is_down` |
+| `watch_orders` told of an order that never opened only when it reconnected | The feed says nothing of such an order | The stream asks each second about an order that it has listed as `unknown` | `test_an_order_that_never_opens_is_rejected_while_the_feed_stays_open` |
 
 **Cost.** A cancel by `clientOrderId` with a symbol makes one more call.
 
-**What remains.** A program that restarts forgets its unknown outcomes.
+**What remains.** A program that restarts forgets its unknown outcomes. The client stores nothing, so a repeat that cannot connect looks just like a first call, which has certainly not taken effect. Calling both unknown would leave every bot in doubt whenever its daemon is down. The error keeps its class, and now says that an earlier call under that id may have taken effect.

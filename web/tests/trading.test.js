@@ -531,6 +531,32 @@ test("an old call waits for Repeat, and is forgotten in all tabs at once", async
   await cancelAll();
 });
 
+test("an old call that has taken effect is reported, and one that never arrived is not sent", async () => {
+  await settle();
+  const { account } = await veil("wallet balance");
+  const call = { path: "/withdraw", body: { amount: "3", asset: "USDC" } };
+  const { origin, hash } = new URL(app.printed.url);
+  const answer = await fetch(origin + call.path, {
+    method: "POST",
+    headers: { Authorization: `Bearer ${new URLSearchParams(hash.slice(1)).get("token")}` },
+    body: JSON.stringify({ ...call.body, request_id: "arrived" }),
+  });
+  assert.equal(answer.status, 200);
+  // The page asks about the one that never arrived first.
+  for (const [repeatUntil, id] of ["lost", "arrived"].entries()) {
+    const saved = { id, source: id, title: id, call, repeatUntil, doubt: "it is old" };
+    await page.evaluate(({ key, saved }) => localStorage.setItem(key, JSON.stringify(saved)), {
+      key: `call ${account} ${id}`,
+      saved,
+    });
+  }
+  await shows("#outcomes", /arrived.*3 USDC will reach/);
+  await button("Forget it", "#outcomes .alert:has(b:text-is('lost'))").click();
+  await choose("History");
+  await shows("#list tr", /Withdrawal3 USDC/);
+  assert.equal(await page.locator("#list tr", { hasText: /Withdrawal3 USDC/ }).count(), 1);
+});
+
 test("a call outlasts the loss of what the browser had yet to write out", async () => {
   await settle();
   await page.route("**/orders", (route) =>

@@ -64,7 +64,8 @@ function search(query = {}) {
  * @param {RequestInit} options
  */
 async function request(target, options) {
-  const headers = new Headers({ Authorization: `Bearer ${token}` });
+  // The browser keeps its connections, and the end of a bot's feed would otherwise shut them out.
+  const headers = new Headers({ Authorization: `Bearer ${token}`, "Veil-Session": "none" });
   if (state.wallet) headers.set("Veil-Account", state.wallet.account);
   const response = await fetch(target, {
     headers,

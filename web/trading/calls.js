@@ -16,6 +16,7 @@ import { account, changed, state } from "./state.js";
 /** A repeat sends a call that had never arrived. Later than this, its owner may no longer want that. */
 const REPEAT_FOR_MS = 30_000;
 const REPEAT_EVERY_MS = 1000;
+const ASK_EVERY_MS = 3000;
 
 /** How the keys of this wallet's calls start, once the wallet is known. */
 let prefix = "";
@@ -152,6 +153,32 @@ async function attempt(open, isFirst) {
   readAll();
 }
 
+/**
+ * Whether a repeat would start nothing, as the wallet has the call's outcome.
+ * @param {Saved} open
+ */
+async function hasOutcome({ id, call }) {
+  if (call.path === "/orders") {
+    const { orders, up_to_date } = await get("/orders", { request_id: id });
+    return up_to_date && orders.length > 0;
+  }
+  if (call.path !== "/cancel") return (await get("/outcome", { request_id: id })).known;
+  const { orders, up_to_date } = await get("/orders", { quotes: true });
+  // A late cancel of all could end orders that have been placed since.
+  return up_to_date && !!call.body.id && orders.every((order) => order.id !== call.body.id);
+}
+
+/** Ends the doubt about each call that is too old to be repeated blindly. */
+async function awaitOutcomes() {
+  for (;;) {
+    await sleep(ASK_EVERY_MS);
+    for (const open of openCalls()) {
+      if (state.link !== "live" || !open.doubt || running.has(open.id)) continue;
+      if (await hasOutcome(open).catch(() => false)) await repeat(open.id);
+    }
+  }
+}
+
 /** @param {string} id */
 export async function forget(id) {
   // The copy goes first, or a tab that opens meanwhile would bring the call back.
@@ -185,6 +212,7 @@ void account.then((account) => {
   prefix = `call ${account} `;
   resume();
   void recover();
+  void awaitOutcomes();
   addEventListener("storage", ({ key, oldValue, newValue }) => {
     if (!key?.startsWith(prefix)) return;
     /** @type {Saved | null} */

@@ -283,7 +283,7 @@ export interface paths {
             path?: never;
             cookie?: never;
         };
-        /** The open orders. Quotes are among them only with `all`. */
+        /** The open orders. By default, quotes are among them only with `all`. */
         get: operations["orders"];
         put?: never;
         /** Place an order, which may take. The answer comes once it has filled or rests. */
@@ -303,6 +303,23 @@ export interface paths {
         };
         /** One order or quote, with its fills and their receipts. */
         get: operations["order"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
+    "/outcome": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Whether a call that moves funds is known to have an outcome. Unlike a repeat, this starts nothing. */
+        get: operations["outcome"];
         put?: never;
         post?: never;
         delete?: never;
@@ -998,7 +1015,7 @@ export interface components {
             base: components["schemas"]["Funds"];
             /**
              * Format: int64
-             * @description The batch that the receipt promises.
+             * @description The batch that the receipt promises. A trade that has none was found on the ledger, and is final already.
              */
             batch?: number | null;
             exchange?: string | null;
@@ -1140,7 +1157,7 @@ export interface components {
             base: components["schemas"]["Funds"];
             /**
              * Format: int64
-             * @description The batch that the receipt promises.
+             * @description The batch that the receipt promises. A trade that has none was found on the ledger, and is final already.
              */
             batch?: number | null;
             exchange?: string | null;
@@ -1300,6 +1317,10 @@ export interface components {
             orders: components["schemas"]["OrderRow"][];
             /** @description Whether the sequencers answered. */
             up_to_date: boolean;
+        };
+        OutcomeReport: {
+            /** @description If so, a repeat of the call reports or finishes it. If not, the call may still take effect. */
+            known: boolean;
         };
         Paid: {
             /** @description The FEE that the payee got beside the funds. */
@@ -2880,6 +2901,8 @@ export interface operations {
             query?: {
                 /** @description Also list the quotes, and all that ended lately. */
                 all?: boolean;
+                /** @description Whether to list quotes [default: the same as `all`]. */
+                quotes?: boolean;
                 /** @description List only the order that the call with this id has placed, even if it has ended. */
                 request_id?: string;
             };
@@ -3068,6 +3091,91 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["OrderDetails"];
+                };
+            };
+            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    outcome: {
+        parameters: {
+            query: {
+                request_id: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Done */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["OutcomeReport"];
                 };
             };
             /** @description `failed`: the call is malformed, or its request id has other terms. */

@@ -12,7 +12,7 @@ import {
   readAmount,
   readNumber,
 } from "./format.js";
-import { worstPrice } from "./slippage.js";
+import { inLots, worstPrice } from "./slippage.js";
 import { availableOf, hasPrices, state } from "./state.js";
 
 const form = formById("order");
@@ -36,12 +36,20 @@ function read() {
   };
 }
 
+/** What the wallet will make of the amount `all`. */
+function allToSell() {
+  const all = availableOf(assetsOf(shownMarket).base);
+  if (!all || read().amount !== "all") return "0";
+  const rules = state.book?.rules;
+  return rules?.market === shownMarket ? inLots(all, rules.lot) : all;
+}
+
 /** A market order has one too. The wallet would count a slippage from the price when it arrives. */
 function limitPrice() {
   const { side, best, type, percent } = read();
   if (type !== "market") return readNumber(valueOf(form, "price"));
   if (!best || !percent) return undefined;
-  const amount = readNumber(valueOf(form, "amount")) ?? "0";
+  const amount = readNumber(valueOf(form, "amount")) ?? allToSell();
   const decimals = state.tokens.get(assetsOf(shownMarket).quote) ?? 0;
   return worstPrice({ side, best, percent, amount }, decimals);
 }

@@ -18,6 +18,12 @@ const written = (value) =>
   `${value / ONE}.${String(value % ONE).padStart(PLACES, "0")}`.replace(/\.?0*$/, "");
 
 /**
+ * @param {string} amount
+ * @param {string} lot
+ */
+export const inLots = (amount, lot) => written(scaled(amount) - (scaled(amount) % scaled(lot)));
+
+/**
  * Rounds towards the best price, as far as it takes to give the amount a total that can be signed.
  * @param {{ side: "buy" | "sell", best: string, percent: string, amount: string }} order
  * @param {number} decimals Those of the quote asset.

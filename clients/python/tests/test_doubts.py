@@ -78,7 +78,7 @@ def test_a_repeat_that_cannot_connect_leaves_the_outcome_unknown(port: socket.so
                     await wallet.cancel(request_id="first", all=True)
                 port.close()
                 wallet.timeout = PATIENCE_SECONDS
-            with pytest.raises(Unavailable):
+            with pytest.raises(Unavailable, match="if second was sent before"):
                 await wallet.cancel(request_id="second", all=True)
 
     asyncio.run(run())

@@ -14,7 +14,7 @@ class Record(Client):
         super().__init__("", "", 0, 0)
         self.times: list[int] = []
 
-    async def _attempt(self, method: str, target: str, body: str | None) -> Any:
+    async def _attempt(self, method: str, target: str, *_: object) -> Any:
         query = {name: int(value) for name, value in parse_qsl(urlsplit(target).query)}
         funds = {key: {"asset": "A", "amount": "1"} for key in ["base", "quote", "fee"]}
         fills = [

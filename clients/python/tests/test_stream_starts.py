@@ -7,7 +7,7 @@ from typing import Any, cast
 
 import pytest
 
-from veilmarket import Unavailable
+from veilmarket import Refused, Unavailable
 from veilmarket.ccxt import pro
 from veilmarket.ccxt.streams import Orders, Trades
 
@@ -44,7 +44,7 @@ class Flaky:
             raise Unavailable("the wallet did not answer")
         return {"last": self.last_fill}
 
-    async def orders(self, all: bool, request_id: str | None = None) -> dict[str, Any]:
+    async def orders(self, all: bool, *_: object, **__: object) -> dict[str, Any]:
         row = dict.fromkeys(["fok", "ioc", "post_only", "at_market"], False)
         terms = {"market": "A/B", "side": "buy", "amount": "1", "filled": "1", "value": "1"}
         rows = [
@@ -68,3 +68,34 @@ def test_a_stream_whose_first_read_fails_misses_nothing(
             return [update["id"] for update in await stream.read()]
 
     assert asyncio.run(run()) == [news]
+
+
+class Quiet(Flaky):
+    """It lists an order on its way, which then never opens. Its feed stays open and says nothing."""
+
+    @asynccontextmanager
+    async def feed(self, after: int | None = None, quiet: bool = False) -> AsyncIterator[Any]:
+        class Silence:
+            async def __anext__(self) -> None:
+                await asyncio.Event().wait()
+
+        yield Silence()
+
+    async def orders(self, all: bool, *_: object, **__: object) -> dict[str, Any]:
+        rows = (await super().orders(True))["orders"]
+        return {"orders": [row | {"status": "unknown"} for row in rows], "up_to_date": True}
+
+    async def order(self, id: str) -> None:
+        raise Refused("there is no such order", cast(Any, {"code": "order_not_found"}))
+
+
+def test_an_order_that_never_opens_is_rejected_while_the_feed_stays_open() -> None:
+    async def run() -> None:
+        async with pro.veilmarket({"token": "any"}) as bot, asyncio.timeout(60):
+            cast(Any, bot).wallet = Quiet
+            stream = Orders(bot, [])
+            while (await stream.read())[-1]["status"] != "rejected":
+                pass
+            await stream.close()
+
+    asyncio.run(run())

@@ -7,8 +7,9 @@ from typing import Any
 
 import ccxt
 import pytest
-from harness import MARKET, PATIENCE_SECONDS, Daemon
+from harness import MARKET, PATIENCE_SECONDS, TOKEN, Daemon
 
+from veilmarket import Wallet
 from veilmarket.ccxt import pro, veilmarket
 
 
@@ -52,6 +53,10 @@ def test_streams_miss_nothing_while_the_bot_is_busy_or_the_wallet_is_down(
         ]
         await until(bot.watch_orders, lambda orders: orders[-1]["status"] == "closed")
         await until(bot.watch_balance, lambda balance: balance["ETH"]["total"] == held - 6)
+        assert [trade["id"] for trade in bot.myTrades] == [trade["id"] for trade in trades]
+        assert [order["status"] for order in bot.orders if order["id"] == ask["id"]] == ["closed"]
+        assert bot.balance["ETH"]["total"] == held - 6
+        assert MARKET in bot.tickers and MARKET in bot.orderbooks
 
         waiting = asyncio.create_task(bot.watch_my_trades(MARKET))
         await asyncio.sleep(0)
@@ -65,3 +70,19 @@ def test_streams_miss_nothing_while_the_bot_is_busy_or_the_wallet_is_down(
             await run(bot)
 
     asyncio.run(main())
+
+
+def test_a_bots_orders_leave_out_quotes(exchange: veilmarket, daemon: Daemon) -> None:
+    async def quote() -> set[str]:
+        async with Wallet(daemon.config()["urls"]["api"], TOKEN, PATIENCE_SECONDS) as wallet:
+            terms: Any = {"market": MARKET, "side": "sell", "amount": "1", "price": "9000"}
+            for name in "ended", "open":
+                await wallet.set_quotes([terms | {"name": name}])
+            await wallet.set_quotes([], ["ended"])
+            rows = (await wallet.orders(all=True))["orders"]
+            return {row["id"] for row in rows if row.get("price") == "9000"}
+
+    before = {order["id"] for order in exchange.fetch_orders()}
+    quotes = asyncio.run(quote()) - before
+    assert len(quotes) == 2
+    assert not quotes & {order["id"] for order in exchange.fetch_orders()}

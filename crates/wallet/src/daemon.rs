@@ -173,6 +173,15 @@ impl Daemon {
         crate::may_have_run(self.shared.vault.dir(), "", Some(id))
     }
 
+    /// As [`Wallet::has_outcome`], or `false` while the folder is in use. An outage can keep it so for
+    /// long, and questions that waited for it would use up the commands' threads.
+    pub async fn has_known_outcome(&self, id: RequestId) -> Result<bool, Error> {
+        if !self.may_have_run(&id) || self.shared.vault.is_taken() {
+            return Ok(false);
+        }
+        self.shared.with_wallet(async move |wallet| wallet.has_outcome(&id)).await?
+    }
+
     /// What happens from now on.
     pub fn news(&self) -> broadcast::Receiver<News> {
         self.shared.host.news.subscribe()

@@ -74,6 +74,8 @@ class Client(ABC):
 
     def __init__(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
         self.configure(url, token, timeout, repeat_for)
+        # The latest feed with cancel on disconnect. The wallet places nothing for one that has ended.
+        self._session_name: str | None = None
         self._doubted: OrderedDict[object, None] = OrderedDict()
 
     def configure(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
@@ -83,8 +85,13 @@ class Client(ABC):
         self.repeat_for = repeat_for
         self._headers = {"Authorization": f"Bearer {token.strip()}"}
 
+    def _headers_in(self, session: str | None) -> dict[str, str]:
+        return self._headers | ({"Veil-Session": session} if session else {})
+
     @abstractmethod
-    async def _attempt(self, method: str, target: str, body: str | None) -> Any:
+    async def _attempt(
+        self, method: str, target: str, body: str | None, headers: Mapping[str, str]
+    ) -> Any:
         """Sends the call once, and returns its result."""
 
     @abstractmethod
@@ -107,6 +114,10 @@ class Client(ABC):
         except (Unavailable, Denied) as error:
             if any(name in self._doubted for name in names):
                 raise OutcomeUnknown(request_id, error) from error
+            if request_id is not None and not (error.details and isinstance(error, Unavailable)):
+                # Only the wallet could tell whether another run of the program has used the id.
+                caveat = f"if {request_id} was sent before, that call's outcome is still unknown"
+                error.args = (f"{error}; {caveat}",)
             raise
 
     @contextmanager
@@ -133,15 +144,18 @@ class Client(ABC):
     async def _persist(
         self, method: str, target: str, text: str | None, request_id: str | None, repeat: bool
     ) -> Any:
+        session = self._session_name
         try:
-            return await self._attempt(method, target, text)
+            return await self._attempt(method, target, text, self._headers_in(session))
         except NoOutcome as error:
             doubt: WalletError = error
         deadline = time.monotonic() + self.repeat_for
         while repeat and time.monotonic() < deadline:
             await self.pause(PAUSE_SECONDS)
+            # A repeat stays in its call's session, so that it cannot outlast that one's cancel.
+            session = session or self._session_name
             try:
-                return await self._attempt(method, target, text)
+                return await self._attempt(method, target, text, self._headers_in(session))
             # These speak of this attempt alone, and leave the first one in doubt.
             except (NoOutcome, Unavailable, Denied) as error:
                 doubt = error
@@ -171,12 +185,11 @@ class Client(ABC):
         return cast(schemas.FillsReport, await self._get("/fills", after=after, limit=limit))
 
     async def orders(
-        self, all: bool = False, request_id: str | None = None
+        self, all: bool = False, request_id: str | None = None, quotes: bool | None = None
     ) -> schemas.OrdersReport:
         """The open orders, or `all` that are known, or the one that a request has placed."""
-        return cast(
-            schemas.OrdersReport, await self._get("/orders", all=all, request_id=request_id)
-        )
+        report = await self._get("/orders", all=all, request_id=request_id, quotes=quotes)
+        return cast(schemas.OrdersReport, report)
 
     async def order(self, id: str) -> schemas.OrderDetails:
         return cast(schemas.OrderDetails, await self._get(f"/orders/{quote(id, safe='')}"))

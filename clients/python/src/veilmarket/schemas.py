@@ -146,6 +146,10 @@ OrderStatus: TypeAlias = Literal[
 ]
 
 
+class OutcomeReport(TypedDict):
+    known: bool
+
+
 class Paid(TypedDict):
     allowance: Funds
     funds: Funds

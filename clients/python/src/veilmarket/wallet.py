@@ -1,13 +1,21 @@
 """The client for asyncio."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from contextlib import asynccontextmanager, contextmanager, nullcontext
 from typing import Any, Self, cast
 
 import aiohttp
 
-from .client import REPEAT_FOR_SECONDS, Client, error_of, result_of, silence, target_of
+from .client import (
+    REPEAT_FOR_SECONDS,
+    Client,
+    error_of,
+    new_request_id,
+    result_of,
+    silence,
+    target_of,
+)
 from .errors import Unavailable
 from .schemas import Message
 
@@ -26,6 +34,7 @@ class Wallet(Client):
         super().__init__(url, token, timeout, repeat_for)
         # With a limit on connections, a cancel could wait behind feeds and orders.
         self._session = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+        self._open_guards: list[str] = []
 
     async def __aenter__(self) -> Self:
         return self
@@ -36,8 +45,10 @@ class Wallet(Client):
     async def close(self) -> None:
         await self._session.close()
 
-    async def _attempt(self, method: str, target: str, body: str | None) -> Any:
-        request = self._session.request(method, self.url + target, data=body, headers=self._headers)
+    async def _attempt(
+        self, method: str, target: str, body: str | None, headers: Mapping[str, str]
+    ) -> Any:
+        request = self._session.request(method, self.url + target, data=body, headers=headers)
         try:
             async with asyncio.timeout(self.timeout), request as response:
                 return result_of(response.status, await response.read())
@@ -56,7 +67,11 @@ class Wallet(Client):
         quiet: bool = False,
         cancel_on_disconnect: bool = False,
     ) -> AsyncIterator[AsyncIterator[Message]]:
-        """Opens the feed, whose messages end with `Unavailable`. Reading answers its pings."""
+        """Opens the feed, whose messages end with `Unavailable`. Reading answers its pings.
+
+        Once one with `cancel_on_disconnect` has ended, this object places nothing until it opens another.
+        """
+        guard = new_request_id() if cancel_on_disconnect else None
         target = target_of(
             "/feed",
             markets=",".join(markets),
@@ -67,7 +82,7 @@ class Wallet(Client):
         try:
             async with asyncio.timeout(self.timeout):
                 socket = await self._session.ws_connect(
-                    self.url + target, headers=self._headers, heartbeat=HEARTBEAT_SECONDS
+                    self.url + target, headers=self._headers_in(guard), heartbeat=HEARTBEAT_SECONDS
                 )
         except aiohttp.WSServerHandshakeError as error:
             # That error holds the request's headers, and so the token.
@@ -77,7 +92,18 @@ class Wallet(Client):
         except (aiohttp.ClientError, OSError) as error:
             raise Unavailable("the wallet did not open the feed") from error
         async with socket:
-            yield Messages(socket)
+            with self._guarded_by(guard) if guard else nullcontext():
+                yield Messages(socket)
+
+    @contextmanager
+    def _guarded_by(self, guard: str) -> Iterator[None]:
+        self._open_guards.append(guard)
+        self._session_name = guard
+        try:
+            yield
+        finally:
+            self._open_guards.remove(guard)
+            self._session_name = self._open_guards[-1] if self._open_guards else guard
 
 
 class Messages(AsyncIterator[Message]):

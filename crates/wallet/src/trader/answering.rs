@@ -12,7 +12,7 @@ use veil_market::{Cause, ExchangeId, OrderId, Pair};
 use super::checking::Said;
 use super::engine::{Caller, DISK_PATIENCE, Engine};
 use super::error::TradeError;
-use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
+use super::messages::{Arrival, CallersFeed, Event, Present, Question, Replied, Reply};
 use super::views::{Pulse, Reach};
 use super::workload::Workload;
 
@@ -243,10 +243,11 @@ impl Clerk {
 
     fn origin_of(&self, arrival: Arrival) -> Origin {
         // A caller that was there at the lapse may not have noticed it yet.
-        let known_since = if self.is_guarded { arrival.at } else { arrival.connected };
+        let is_guarded = self.is_guarded && arrival.feed == CallersFeed::Open;
+        let known_since = if is_guarded { arrival.at } else { arrival.connected };
         if arrival.is_visit {
             Origin::Elsewhere { given: self.engine.time_at(arrival.connected) }
-        } else if self.last_lapse >= Some(known_since) {
+        } else if arrival.feed == CallersFeed::Ended || self.last_lapse >= Some(known_since) {
             Origin::EndedSession
         } else if !arrival.doubt.is_zero() {
             Origin::Queued { given: self.engine.time_at(arrival.at - arrival.doubt) }

@@ -11,7 +11,7 @@ use veil_protocol::ViewKey;
 
 use super::error::TradeError;
 use super::host::{Host, Role};
-use super::messages::{Arrival, Event, Present, Question, Replied, Reply};
+use super::messages::{Arrival, CallersFeed, Event, Present, Question, Replied, Reply};
 use super::records::file_name;
 use super::visiting::{Visit, receive_visits};
 use crate::wallet::legacy::quote_calls::QuoteCalls;
@@ -107,8 +107,11 @@ impl Trader {
     /// A clone for a call that reached this machine when it `arrived`, from a program that has been
     /// `connected` since then. Its deadline counts from its arrival, and it places nothing after a
     /// later cancel of all, nor after that program's session has ended.
-    pub fn for_call(&self, arrived: Instant, connected: Instant) -> Self {
-        Self { arrival: Some(Arrival { at: arrived, connected, ..Arrival::now() }), ..self.clone() }
+    pub fn for_call(&self, arrived: Instant, connected: Instant, feed: CallersFeed) -> Self {
+        Self {
+            arrival: Some(Arrival { at: arrived, connected, feed, ..Arrival::now() }),
+            ..self.clone()
+        }
     }
 
     /// The same call, if it may have arrived as early as `earliest`. Orders then count from that

@@ -117,6 +117,17 @@ pub(super) struct Arrival {
     pub connected: Instant,
     /// It comes from another process, so this one's cancel on disconnect does not cover it.
     pub is_visit: bool,
+    pub feed: CallersFeed,
+}
+
+/// What has become of the feed with cancel on disconnect on which a caller may rely.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum CallersFeed {
+    Open,
+    /// None is open, though one may be waiting to be granted or refused.
+    Absent,
+    /// The caller has named one that is no longer open.
+    Ended,
 }
 
 pub(super) type Replied = Result<Reply, TradeError>;
@@ -181,7 +192,13 @@ impl Question {
 impl Arrival {
     pub fn now() -> Self {
         let at = Instant::now();
-        Self { at, doubt: Duration::ZERO, connected: at, is_visit: false }
+        Self {
+            at,
+            doubt: Duration::ZERO,
+            connected: at,
+            is_visit: false,
+            feed: CallersFeed::Absent,
+        }
     }
 }
 

@@ -48,6 +48,7 @@ pub use self::error::TradeError;
 pub use self::handle::Trader;
 pub(crate) use self::host::Host;
 pub(crate) use self::listing::fetch as fetch_listing;
+pub use self::messages::CallersFeed;
 pub use self::quoting::{Quoted, Requote, Requoted};
 pub use self::requests::{Cancel, OrderName, OrderRequest, ReplaceRequest};
 pub use self::upgrading::{Imported, OldOutcome, OldRequest};

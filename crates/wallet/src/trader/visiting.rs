@@ -91,9 +91,8 @@ impl Visit {
         let [at, connected] =
             ages.map(|age| opened.checked_sub(Duration::from_micros(age)).unwrap_or(opened));
         let host = host.upgrade().ok_or(io::ErrorKind::BrokenPipe)?;
-        let replied = host
-            .ask(question, Arrival { at, doubt: Duration::ZERO, connected, is_visit: true })
-            .await;
+        let replied =
+            host.ask(question, Arrival { at, connected, is_visit: true, ..Arrival::now() }).await;
         drop(host);
         channel.send(Turn::Reply, &replied).await
     }

@@ -61,7 +61,7 @@ async def fetch_balance(exchange: Base, params: Params = None) -> Structure:
 
 
 async def listed(exchange: Base, all: bool, request_id: str | None = None) -> list[Structure]:
-    report = await exchange.wallet().orders(all, request_id)
+    report = await exchange.wallet().orders(all, request_id, quotes=False)
     # A bot would take an order that is missing from a stale list for one that has ended.
     if not report["up_to_date"]:
         raise Unavailable("the sequencers have not listed the orders")

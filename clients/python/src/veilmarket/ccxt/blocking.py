@@ -5,7 +5,7 @@ step runs it to its end. That needs no event loop, and works inside one, as in a
 """
 
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from functools import wraps
 from typing import Any, ParamSpec, TypeVar, cast
 
@@ -25,10 +25,12 @@ class BlockingClient(Client):
         super().__init__(*exchange.settings())
         self._exchange = exchange
 
-    async def _attempt(self, method: str, target: str, body: str | None) -> Any:
+    async def _attempt(
+        self, method: str, target: str, body: str | None, headers: Mapping[str, str]
+    ) -> Any:
         try:
             response = self._exchange.session.request(
-                method, self.url + target, data=body, headers=self._headers, timeout=self.timeout
+                method, self.url + target, data=body, headers=headers, timeout=self.timeout
             )
         except OSError as error:
             raise silence(had_connected(error)) from error

@@ -3,18 +3,22 @@
 import asyncio
 from abc import ABC, abstractmethod
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import islice
 from typing import Any
 
 import ccxt
+from ccxt.async_support.base.ws.cache import ArrayCacheBySymbolById
 
-from ..errors import WalletError
+from ..errors import Unavailable, WalletError
 from . import account, structures
 from .async_support import veilmarket
 from .base import Structure, class_of
 
 # Past this, a stream stops reading its feed until the bot has caught up.
 UNREAD_MAX = 10_000
+# The feed says nothing of an order that never opens, so one that is on its way is asked about.
+RECHECK_SECONDS = 1
 
 
 class Stream(ABC):
@@ -36,10 +40,15 @@ class Stream(ABC):
     async def follow(self) -> None:
         """Publishes until the feed fails. The next run starts with what was missed meanwhile."""
 
+    @abstractmethod
+    def cache(self, update: Structure) -> None:
+        """Puts an update where CCXT keeps the latest of its kind, as some bots read it there."""
+
     async def publish(self, key: str, update: Structure) -> None:
         """An update takes the place of an unread one with the same key."""
         if self.symbols and update["symbol"] not in self.symbols:
             return
+        self.cache(update)
         self._unread[key] = update
         self._has_news.set()
         while len(self._unread) >= UNREAD_MAX:
@@ -74,6 +83,9 @@ class Stream(ABC):
 
 
 class Tickers(Stream):
+    def cache(self, update: Structure) -> None:
+        self.exchange.tickers[update["symbol"]] = self.exchange.bidsasks[update["symbol"]] = update
+
     async def follow(self) -> None:
         try:
             await self._follow_prices()
@@ -101,6 +113,9 @@ class Tickers(Stream):
 class Books(Tickers):
     """A bot may watch both a ticker and its book, and each must get every change."""
 
+    def cache(self, update: Structure) -> None:
+        self.exchange.orderbooks[update["symbol"]] = structures.order_book(update)
+
 
 class Events(Stream):
     """A stream of what happens from the moment when it first knows where it stands."""
@@ -123,6 +138,12 @@ class Events(Stream):
 
 class Trades(Events):
     sequence: int | None = None
+
+    def cache(self, update: Structure) -> None:
+        if self.exchange.myTrades is None:
+            limit = self.exchange.options.get("tradesLimit", 1000)
+            self.exchange.myTrades = ArrayCacheBySymbolById(limit)
+        self.exchange.myTrades.append(dict(update))
 
     async def follow(self) -> None:
         async with self.exchange.wallet().feed(after=self.sequence, quiet=True) as feed:
@@ -150,6 +171,15 @@ class Orders(Events):
         self.past: set[str] = set()
         # The latest orders, as they were last published.
         self.told: dict[str, Structure] = {}
+        # Those of them that were listed on their way, and have not been heard of since.
+        self.unconfirmed: set[str] = set()
+        self.recheck_at = 0.0
+
+    def cache(self, update: Structure) -> None:
+        if self.exchange.orders is None:
+            limit = self.exchange.options.get("ordersLimit", 1000)
+            self.exchange.orders = ArrayCacheBySymbolById(limit)
+        self.exchange.orders.append(dict(update))
 
     async def follow(self) -> None:
         async with self.exchange.wallet().feed(quiet=True) as feed:
@@ -159,24 +189,39 @@ class Orders(Events):
                 self.past = {row["id"] for row in rows if row["status"] in structures.ENDINGS}
                 self.begin()
             await self.catch_up()
-            async for message in feed:
+            while True:
+                try:
+                    async with asyncio.timeout_at(self.recheck_at if self.unconfirmed else None):
+                        message = await anext(feed)
+                except TimeoutError:
+                    await self.recheck()
+                    continue
                 if message["type"] == "order":
                     await self.note(structures.order(self.exchange, message))
 
+    async def recheck(self) -> None:
+        for id in list(self.unconfirmed):
+            # An outage says nothing of the order, and the feed goes on.
+            with suppress(Unavailable):
+                await self.look_up(id)
+        self.recheck_at = asyncio.get_running_loop().time() + RECHECK_SECONDS
+
+    async def look_up(self, id: str) -> None:
+        try:
+            await self.note(await account.fetch_order(self.exchange, id))
+        except WalletError as error:
+            if class_of(error) is not ccxt.OrderNotFound:
+                raise
+            # It was listed on its way, and never opened. A repeat of its call may yet open it.
+            self.unconfirmed.discard(id)
+            await self.publish(id, {**self.told.pop(id), "status": "rejected"})
+
     async def catch_up(self) -> None:
-        # The open ones in the list of all include quotes, which this stream does not follow.
-        orders = await account.listed(self.exchange, all=False)
-        orders += filter(has_ended, await account.listed(self.exchange, all=True))
+        orders = await account.listed(self.exchange, all=True)
         # The list has only the orders that have ended lately.
         were_open = {id for id, order in self.told.items() if not has_ended(order)}
         for id in were_open - {order["id"] for order in orders}:
-            try:
-                orders.append(await account.fetch_order(self.exchange, id))
-            except WalletError as error:
-                if class_of(error) is not ccxt.OrderNotFound:
-                    raise
-                # It was listed on its way, and never opened. A repeat of its call may yet open it.
-                await self.publish(id, {**self.told.pop(id), "status": "rejected"})
+            await self.look_up(id)
         for order in orders:
             if order["id"] in self.told or order["id"] not in self.past:
                 await self.note(order)
@@ -184,6 +229,11 @@ class Orders(Events):
     async def note(self, order: Structure) -> None:
         """The feed can be behind the list, so only a step forward is news."""
         id = order["id"]
+        is_unconfirmed = order["info"]["status"] == "unknown"
+        if is_unconfirmed and not (id in self.told and has_ended(self.told[id])):
+            self.unconfirmed.add(id)
+        else:
+            self.unconfirmed.discard(id)
         if id in self.told and progress(order) <= progress(self.told[id]):
             return
         self.told.pop(id, None)
@@ -195,6 +245,9 @@ class Orders(Events):
 
 class Balances(Stream):
     amounts: list[Structure] | None = None
+
+    def cache(self, update: Structure) -> None:
+        self.exchange.balance = update
 
     async def follow(self) -> None:
         async with self.exchange.wallet().feed(quiet=True) as feed:

@@ -18,6 +18,8 @@ OPTIONS = ("clientOrderId", "timeInForce", "postOnly", "slippage", "expires", "e
 # No order trades beyond the limit that was given, and no stop fires before its price.
 LIMIT_ROUNDING = {"buy": ROUND_FLOOR, "sell": ROUND_CEILING}
 STOP_ROUNDING = {"buy": ROUND_CEILING, "sell": ROUND_FLOOR}
+# The wallet refuses a total of fewer base units than this, unless it is whole.
+ROUNDED_FROM = 10_000
 
 
 async def create_order(
@@ -57,7 +59,8 @@ async def create_order(
         expires=given.get("expires"),
         exchange=given.get("exchange"),
     )
-    slippage = meant("slippage", given.get("slippage", exchange.options["defaultSlippage"]))
+    asked = given.get("slippage", exchange.options["defaultSlippage"])
+    slippage = Decimal(0) if asked in (0, "0") else meant("slippage", asked)
     if price is None:
         # The wallet takes whole millionths.
         call["slippage"] = f"{slippage * 1_000_000 // 1 / 10_000:f}%"
@@ -66,6 +69,8 @@ async def create_order(
         reach = 0 if type == "limit" else slippage if side == "buy" else -slippage
         worst = meant("price", price) * (1 + reach)
         call["price"] = exchange.price_on_tick(symbol, worst, LIMIT_ROUNDING[side])
+        if type == "market":
+            call["price"] = signable_price(exchange, call, meant("price", price))
     if stops:
         stop = call["stop"] = exchange.price_on_tick(symbol, stops.pop(), STOP_ROUNDING[side])
         if "stopLossPrice" not in given:
@@ -73,6 +78,22 @@ async def create_order(
                 await check_trigger(exchange, call, Decimal(stop), "stopPrice" in given)
     trader = await exchange.trader()
     return await as_it_stands(exchange, await trader.place(**call))
+
+
+def signable_price(exchange: Base, call: OrderCall, start: Decimal) -> str:
+    """Rounds a market order's worst price towards its `start` until the wallet can sign its total."""
+    quote = exchange.currencies[exchange.market(call["market"])["quote"]]
+    units = Decimal(call["amount"]).scaleb(quote["info"]["decimals"])
+    worst, rounding = Decimal(str(call["price"])), LIMIT_ROUNDING[call["side"]]
+    low, high = sorted([start, worst])
+    places = range(int(worst.as_tuple().exponent), worst.adjusted() + 2)
+    for price in (*(worst.quantize(Decimal(1).scaleb(it), rounding) for it in places), start):
+        total = units * price
+        is_signable = total >= ROUNDED_FROM or total == total.to_integral_value()
+        is_within = price >= worst if call["side"] == "sell" else price <= worst
+        if is_signable and is_within and low <= price <= high:
+            return decimal("price", price)
+    return decimal("price", worst)
 
 
 async def as_it_stands(exchange: Base, done: DoneOrderDetails) -> Structure:

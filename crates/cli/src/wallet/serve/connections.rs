@@ -9,6 +9,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
 use axum::extract::FromRequestParts;
+use axum::http::HeaderMap;
 use axum::http::request::Parts;
 use axum::{Extension, Router};
 use hyper::body::{Body, Incoming};
@@ -95,8 +96,12 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
 
 impl Caller {
     /// Turns cancel on disconnect on, for the feed that this connection is to become.
-    pub async fn open_session(&self, daemon: &Daemon) -> Result<Session, Error> {
-        self.sessions.open(daemon, self.socket).await
+    pub async fn open_session(
+        &self,
+        daemon: &Daemon,
+        headers: &HeaderMap,
+    ) -> Result<Session, Error> {
+        self.sessions.open(daemon, self.socket, headers).await
     }
 
     /// Whether this connection has, or gets, one of the seats of a `limited` token.
@@ -118,8 +123,9 @@ impl FromRequestParts<Daemon> for Arrived {
         daemon: &Daemon,
     ) -> Result<Self, Self::Rejection> {
         let Extension(caller) = Extension::<Caller>::from_request_parts(parts, daemon).await?;
-        caller.sessions.catch_up().await;
-        let trader = daemon.trader().for_call(caller.arrived.latest, caller.connected);
+        let (since, feed) =
+            caller.sessions.feed_of(&parts.headers, caller.connected, caller.arrived.latest).await;
+        let trader = daemon.trader().for_call(caller.arrived.latest, since, feed);
         let trader = trader.waiting_since(caller.arrived.earliest);
         Ok(Self(match parts.extensions.get::<Limited>() {
             Some(limited) => trader.limited_by(limited.permit.clone()),

@@ -8,6 +8,7 @@ use axum::Extension;
 use axum::extract::State;
 use axum::extract::ws::rejection::WebSocketUpgradeRejection;
 use axum::extract::ws::{self, CloseFrame, WebSocket, WebSocketUpgrade, close_code};
+use axum::http::HeaderMap;
 use axum::response::Response;
 use futures::stream::SplitSink;
 use futures::{SinkExt, StreamExt};
@@ -124,7 +125,7 @@ pub async fn open(
     State(daemon): State<Daemon>,
     Extension(notices): Extension<Notices>,
     Extension(usual): Extension<UsualExchange>,
-    Extension(caller): Extension<Caller>,
+    (Extension(caller), headers): (Extension<Caller>, HeaderMap),
     limited: Option<Extension<Limited>>,
     Query(wanted): Query<Subscription>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
@@ -147,8 +148,11 @@ pub async fn open(
         let prices = trader.prices(market, exchange).await?;
         first.push(Message::Prices(PricesRow::new(&rollup, market, prices)));
     }
-    let session =
-        if wanted.cancel_on_disconnect { Some(caller.open_session(&daemon).await?) } else { None };
+    let session = if wanted.cancel_on_disconnect {
+        Some(caller.open_session(&daemon, &headers).await?)
+    } else {
+        None
+    };
     let feed = Feed {
         daemon,
         news,

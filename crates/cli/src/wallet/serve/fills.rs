@@ -44,7 +44,7 @@ pub struct NumberedFill {
     market: String,
     side: SideName,
     fee: Funds,
-    /// The batch that the receipt promises.
+    /// The batch that the receipt promises. A trade that has none was found on the ledger, and is final already.
     batch: Option<u64>,
     /// The `sequence` of a fill that the operator has given up. This entry is then no trade, but takes
     /// that one back: it has the same amounts and the other `side`. That fill's fee was not paid.

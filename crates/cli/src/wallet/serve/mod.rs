@@ -161,6 +161,7 @@ impl Command {
             .routes(routes!(reading::book))
             .routes(routes!(reading::rules))
             .routes(routes!(reading::order))
+            .routes(routes!(reading::outcome))
             .routes(routes!(reading::orders, orders::place))
             .routes(routes!(orders::replace))
             .routes(routes!(orders::cancel))

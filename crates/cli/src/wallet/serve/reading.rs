@@ -38,8 +38,23 @@ pub struct Which {
     /// Also list the quotes, and all that ended lately.
     #[serde(default)]
     all: bool,
+    /// Whether to list quotes [default: the same as `all`].
+    quotes: Option<bool>,
     /// List only the order that the call with this id has placed, even if it has ended.
     request_id: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct OfRequest {
+    request_id: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct OutcomeReport {
+    /// If so, a repeat of the call reports or finishes it. If not, the call may still take effect.
+    known: bool,
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -150,7 +165,7 @@ pub async fn rules(
     Ok(Json(RulesRow::new(&rollup, &daemon.trader().rules(market).await?)))
 }
 
-/// The open orders. Quotes are among them only with `all`.
+/// The open orders. By default, quotes are among them only with `all`.
 #[utoipa::path(
     get, path = "/orders", params(Which),
     responses((status = 200, description = "Done", body = OrdersReport), Problems)
@@ -165,7 +180,7 @@ pub async fn orders(
         Orders { orders: Vec::from_iter(order), up_to_date }
     } else {
         let mut found = daemon.trader().orders(which.all).await?;
-        found.orders.retain(|order| which.all || !order.is_named_quote());
+        found.orders.retain(|order| which.quotes.unwrap_or(which.all) || !order.is_named_quote());
         found
     };
     Ok(Json(order_rows::found(&daemon.trader().rollup(), &found).value))
@@ -180,4 +195,17 @@ pub async fn order(State(daemon): State<Daemon>, Path(id): Path<String>) -> Answ
     let name: OrderName = id.parse().map_err(anyhow::Error::msg)?;
     let order = daemon.trader().order(&name).await?;
     Ok(Json(order_rows::with_fills(&daemon.trader().rollup(), &order).value))
+}
+
+/// Whether a call that moves funds is known to have an outcome. Unlike a repeat, this starts nothing.
+#[utoipa::path(
+    get, path = "/outcome", params(OfRequest),
+    responses((status = 200, description = "Done", body = OutcomeReport), Problems)
+)]
+pub async fn outcome(
+    State(daemon): State<Daemon>,
+    Query(asked): Query<OfRequest>,
+) -> Answer<OutcomeReport> {
+    let id = asked.request_id.parse().context("request_id")?;
+    Ok(Json(OutcomeReport { known: daemon.has_known_outcome(id).await? }))
 }

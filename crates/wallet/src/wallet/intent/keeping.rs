@@ -40,6 +40,12 @@ impl Wallet {
         }
     }
 
+    /// Whether the command with this id has ended or taken effect, so that a rerun begins nothing.
+    pub fn has_outcome(&self, id: &RequestId) -> Result<bool, Error> {
+        let intent = self.intent_of(id)?;
+        Ok(intent.is_some_and(|intent| intent.conclusion.is_some() || self.is_committed(&intent)))
+    }
+
     /// Makes the intent for `command` the running one: an earlier run's, or else a new one.
     pub(super) fn take_up(&mut self, command: Command) -> Result<Option<Claim>, Error> {
         let Command { request, id, wait } = command;

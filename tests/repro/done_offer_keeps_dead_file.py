@@ -4,19 +4,6 @@ the first folder is `done`, its file must hold an offer that can be taken. In th
 from fleet import *
 
 
-def rebuild(c):
-    c.cut_power("sequencer-0")
-    c.wipe("sequencer-0")
-    c.start("sequencer-0")
-    until(lambda: c.rebuild("--yes").json.get("rebuilt"), "rebuild", 120, 1)
-    c.trading()
-
-
-def require_broken(c, receipt):
-    if (status := veil("receipt", "--cluster", c.dir, receipt)["status"]) != "broken":
-        raise Broken(f"the receipt is {status}")
-
-
 def offer(wallet):
     terms = "--give", 1, "ETH", "--get", 16, "USDC", "--request-id", "sale"
     return wallet.attempt("offer", *terms, "--out", wallet.dir.with_suffix(".json"))
@@ -28,8 +15,8 @@ def scenario():
         phone, file = laptop.restored("phone"), laptop.dir.with_suffix(".json")
         c.quiet(laptop)
         move = offer(laptop)["moves"][-1]
-        rebuild(c)
-        require_broken(c, move)
+        c.lose_sequencer()
+        c.require_broken(move)
         if (made := offer(phone)).code:
             raise Broken(f"the second folder made no offer: {made.message}")
         if CONTROL:

@@ -189,6 +189,18 @@ class Fleet(Cluster):
     def rebuild(self, *flags, **options):
         return veil("cluster", "rebuild", "--dir", self.dir, *flags, must=False, **options)
 
+    def lose_sequencer(self):
+        """Rebuilds the only sequencer from nothing, which gives up each receipt that has not been posted."""
+        self.cut_power("sequencer-0")
+        self.wipe("sequencer-0")
+        self.start("sequencer-0")
+        until(lambda: self.rebuild("--yes").json.get("rebuilt"), "rebuild", 120, 1)
+        self.trading()
+
+    def require_broken(self, receipt):
+        if (status := veil("receipt", "--cluster", self.dir, receipt)["status"]) != "broken":
+            raise Broken(f"the receipt is {status}")
+
 
 @contextmanager
 def fleet(*flags, block_time="1s", **roles):

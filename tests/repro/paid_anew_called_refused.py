@@ -4,19 +4,6 @@ A rerun in the first folder must not say `refused`. In the control the second fo
 from fleet import *
 
 
-def rebuild(c):
-    c.cut_power("sequencer-0")
-    c.wipe("sequencer-0")
-    c.start("sequencer-0")
-    until(lambda: c.rebuild("--yes").json.get("rebuilt"), "rebuild", 120, 1)
-    c.trading()
-
-
-def require_broken(c, receipt):
-    if (status := veil("receipt", "--cluster", c.dir, receipt)["status"]) != "broken":
-        raise Broken(f"the receipt is {status}")
-
-
 def scenario():
     with fleet(block_time="2s", sequencer=1) as c:
         laptop, shop = c.funded(laptop="900 USDC 5 FEE", shop="5 ETH 5 FEE")
@@ -30,9 +17,9 @@ def scenario():
             30: ("accept", offer, "--request-id", "swap"),
         }
         receipts = [laptop(*request)["receipt"] for request in requests.values()]
-        rebuild(c)
+        c.lose_sequencer()
         for receipt in receipts:
-            require_broken(c, receipt)
+            c.require_broken(receipt)
 
         for request in [] if CONTROL else requests.values():
             phone(*request)

@@ -4,19 +4,6 @@ an outcome from the healthy cluster. In the control it has not seen the withdraw
 from fleet import *
 
 
-def rebuild(c):
-    c.cut_power("sequencer-0")
-    c.wipe("sequencer-0")
-    c.start("sequencer-0")
-    until(lambda: c.rebuild("--yes").json.get("rebuilt"), "rebuild", 120, 1)
-    c.trading()
-
-
-def require_broken(c, receipt):
-    if (status := veil("receipt", "--cluster", c.dir, receipt)["status"]) != "broken":
-        raise Broken(f"the receipt is {status}")
-
-
 def scenario():
     with fleet(block_time="2s", sequencer=1) as c:
         (laptop,) = c.funded(laptop="900 USDC 5 FEE")
@@ -26,8 +13,8 @@ def scenario():
         (receipt,) = laptop(*request)["receipts"]
         if not CONTROL:
             phone("balance")
-        rebuild(c)
-        require_broken(c, receipt)
+        c.lose_sequencer()
+        c.require_broken(receipt)
 
         is_resolved = lambda: phone.attempt(*request)["outcome"] in ("done", "refused")
         if not within(30, is_resolved, 2):

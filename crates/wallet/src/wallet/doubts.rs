@@ -33,7 +33,7 @@ impl Doubt {
         })
     }
 
-    fn note(&self) -> Nullifier {
+    pub(super) fn note(&self) -> Nullifier {
         Nullifier::of_key(&self.leg.key)
     }
 

@@ -90,6 +90,23 @@ impl Wallet {
         origins.all(|origin| leg.signed.order.head.origin != NoteOrigin::Plain(origin))
     }
 
+    /// Ends the doubts about the running request's withdrawals whose earmark a rebuild has given up, and
+    /// which no move could therefore make void. They can settle only after the move into their blank.
+    pub(super) fn drop_unmade_withdrawals(&mut self, view: &View) {
+        let Some(id) = &self.intent().id else { return };
+        // Only a request with an earmark of its own has no withdrawal of release 0.5.0 in doubt.
+        let earmarked = self.moves_since(&self.early_blanks(id)).first();
+        if earmarked.is_none_or(|it| !matches!(self.stands(it), Ok(false))) {
+            return;
+        }
+        let (name, landed) = (self.running_name().cloned(), &self.state.landed);
+        self.state.doubts.retain(|doubt| {
+            doubt.intent != name
+                || view.holds(&doubt.note())
+                || landed.contains(&doubt.leg.commitment)
+        });
+    }
+
     fn early_blanks(&self, id: &RequestId) -> Vec<Blank> {
         let next = |blank: &Blank| Some(self.blank_after(blank));
         std::iter::successors(Some(self.first_blank(id)), next).take(EARLY_BLANKS).collect()
@@ -134,6 +151,10 @@ impl Wallet {
 }
 
 impl Earmark {
+    pub fn is_made(&self) -> bool {
+        self.note.is_some()
+    }
+
     /// [`WithdrawRequest::sign`], whose first withdrawal spends the earmark. That must be sent only when
     /// all moves before it have receipts, and any further withdrawal only when it has its own.
     pub fn sign(

@@ -138,7 +138,12 @@ impl Wallet {
         sender: AccountId,
         call: &Call,
     ) -> Option<[u8; 32]> {
-        let (id, parts) = self.naming(intent, call)?;
+        let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent)?;
+        // No search looks for no parts, and two folders that sign for one nonce make one transaction.
+        if intent.request.mints_with(call) {
+            return Some(self.variant_of(intent.id.as_ref()?, 0));
+        }
+        let (id, parts) = self.naming(Some(&intent.name), call)?;
         Some(self.variant_of(id, parts.clamp(1, self.parts_max(sender))))
     }
 

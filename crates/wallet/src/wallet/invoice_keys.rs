@@ -10,6 +10,7 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use veil_protocol::{Asset, Nullifier};
 
+use super::receipts::unix_ms;
 use super::taking::OtherHalf;
 use super::view::View;
 use super::{Error, Wallet};
@@ -82,20 +83,24 @@ impl Wallet {
         most: usize,
     ) -> Result<(), Error> {
         // A payee keeps the fees with which it can spend a payment.
-        let fees = totals(view.notes()).get(&Asset::FEE).map_or(0, |units| *units);
+        let fees = totals(&self.sort(view).free).get(&Asset::FEE).map_or(0, |units| *units);
+        let fees = fees.max(view.available(Asset::FEE));
         let actions = fees.checked_div(self.rollup().fee().into()).unwrap_or(u128::MAX);
         let most =
             actions.saturating_sub(Invoice::ACTIONS_ALLOWED.into()).min(most as u128) as usize;
         if most == 0 {
             return Ok(());
         }
-        let own = self.state.invoices.iter().map(|it| (it.nullifier, it.terms().has_expired(view)));
+        // A move cannot be undone, so one clock that has jumped ahead must not decide.
+        let now = view.now().ok_or(Error::NoGateway)?.min(unix_ms() / 1000);
+        let is_over = |it: &Invoice| it.terms().has_expired_by(view.height(), Some(now));
+        let own = self.state.invoices.iter().map(|it| (it.nullifier, is_over(it)));
         let has_expired = HashMap::<_, _>::from_iter(own);
         let (mut expired, others): (Vec<_>, Vec<_>) =
             used.iter().copied().partition(|key| has_expired.contains_key(key));
         expired.retain(|key| has_expired[key]);
         if expired.len() < most {
-            expired.extend(self.outlived(&others, view.now().ok_or(Error::NoGateway)?).await?);
+            expired.extend(self.outlived(&others, now).await?);
         }
         let notes =
             Vec::from_iter(expired.iter().filter_map(|key| view.ahead.input(key)).take(most));

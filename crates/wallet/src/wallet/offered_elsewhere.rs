@@ -66,7 +66,7 @@ impl Wallet {
         if verdict != Verdict::Failed || (refusal.retry_after_ms().is_some() && !is_saved) {
             return Ok(Some(verdict));
         }
-        // A bar in the register needs no fee tokens. A withdrawal has none, as reading it would date that.
+        // A bar in the register needs no fee tokens.
         let is_barred = self.bar_in_register(id).await? && self.split_into(blank).await?.is_none();
         Ok(is_barred.then_some(Verdict::Refused))
     }

@@ -277,7 +277,7 @@ impl Wallet {
         Ok(had_broken)
     }
 
-    fn stands(&self, receipt: &Receipt) -> Result<bool, Error> {
+    pub(super) fn stands(&self, receipt: &Receipt) -> Result<bool, Error> {
         match self.check_receipts_stand(&[receipt]) {
             Err(Error::BrokenReceipt | Error::Disowned) => Ok(false),
             checked => checked.map(|()| true),

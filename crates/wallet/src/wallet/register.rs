@@ -57,13 +57,25 @@ pub(super) struct Register {
 impl Wallet {
     pub(super) async fn register_of(&self, id: &RequestId) -> Result<Register, Error> {
         let (ledger, chain) = (self.connection.ledger.clone(), *self.rollup().chain());
-        let secret = (&self.seed, chain, id);
-        let key = SigningKey::from_bytes(&hash_of("veil/request-account", &secret));
-        let seal = DataKey::new(hash_of("veil/request-decision", &secret));
+        let key = self.register_key(id);
+        let seal = DataKey::new(hash_of("veil/request-decision", &(&self.seed, chain, id)));
         let mut register =
             Register { ledger, chain, key, seal, next_nonce: 0, decisions: Vec::new() };
         register.read().await?;
         Ok(register)
+    }
+
+    /// With no `id` it asks about a random account, so that a replica cannot date a payment by this call.
+    pub(super) async fn is_register_used(&self, id: Option<&RequestId>) -> Result<bool, Error> {
+        let random = || SigningKey::from_bytes(&rand::random());
+        let key = id.map_or_else(random, |id| self.register_key(id));
+        let accounts = self.connection.ledger.accounts(&[key.public()]).await?;
+        Ok(accounts.iter().any(|account| account.next_nonce > 0))
+    }
+
+    fn register_key(&self, id: &RequestId) -> SigningKey {
+        let secret = (&self.seed, self.rollup().chain(), id);
+        SigningKey::from_bytes(&hash_of("veil/request-account", &secret))
     }
 }
 

@@ -60,8 +60,11 @@ pub(super) struct HalfTerms {
 
 impl HalfTerms {
     pub fn has_expired(&self, view: &View) -> bool {
-        self.expiry < view.height()
-            || self.until.zip(view.now()).is_some_and(|(until, now)| now > until)
+        self.has_expired_by(view.height(), view.now())
+    }
+
+    pub fn has_expired_by(&self, height: Height, now: Option<u64>) -> bool {
+        self.expiry < height || self.until.zip(now).is_some_and(|(until, now)| now > until)
     }
 }
 
@@ -112,11 +115,19 @@ impl Wallet {
             if view.ahead.input(&terms.nullifier).is_some() {
                 return Err(H::OWN);
             }
+            // Once a bar is finished, only another id can have taken the half.
+            let is_recorded = self.is_refusal_recorded().await?;
+            if is_recorded {
+                self.require_unbarred().await?;
+            }
             if let Some(receipt) = self.taken_before::<H>(&terms).await? {
                 return Ok(receipt);
             }
             if terms.has_expired(&view) {
                 return Err(H::EXPIRED);
+            }
+            if is_recorded {
+                return Err(Error::RefusedElsewhere);
             }
             self.require_unbarred().await?;
             let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));

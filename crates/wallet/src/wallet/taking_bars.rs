@@ -1,15 +1,25 @@
 //! Making a refused `pay` or `accept` impossible for every folder that repeats its request id.
 //!
 //! An invoice or offer is taken only once, so a payment needs no earmark. It only looks for the id's
-//! [bar](super::blanks) once it has chosen its note. Whoever makes the bar then spends each older note that could pay.
+//! [bar](super::blanks) once it has chosen its note. The bar binds once each older note that could pay is spent.
+
+use std::collections::HashSet;
 
 use veil_protocol::{Nullifier, hash_of};
 
-use super::blanks::Blank;
+use super::blanks::{Blank, notes_of};
 use super::taking::OtherHalf;
 use super::view::View;
 use super::{Error, RequestId, Verdict, Wallet};
 use crate::OwnedNote;
+use crate::recovery::Found;
+
+/// Notes that could pay.
+struct Payers {
+    free: Vec<Nullifier>,
+    /// There are others, which an offer, an order, a withdrawal or an exit has.
+    is_any_held: bool,
+}
 
 impl Wallet {
     /// Fails with [`Error::RefusedElsewhere`] if the running request has been barred.
@@ -32,45 +42,74 @@ impl Wallet {
         let mut view = self.sync_to_bar(&[blank]).await?;
         self.forget_broken_payments()?;
         self.forget_broken_moves()?;
-        match self.require_unbarred().await {
-            // It was saved with no note left that could pay. The half may since have been taken under a new id.
-            Err(Error::RefusedElsewhere) if matches!(refusal, Error::RefusedEarlier { .. }) => {
-                return Ok(Some(Verdict::Refused));
+        let is_saved = matches!(refusal, Error::RefusedEarlier { .. });
+        let found = self.taking_bar(blank).await?;
+        if found.is_none() {
+            match self.taken_before::<H>(&terms).await {
+                Ok(None) if !terms.has_expired(&view) => {}
+                taken => return verdict_if::<H>(taken.map(|it| it.is_some())),
             }
-            Err(Error::RefusedElsewhere) => {}
-            Err(error) => return Err(error),
-            Ok(()) => {
-                match self.taken_before::<H>(&terms).await {
-                    Ok(None) if !terms.has_expired(&view) => {}
-                    taken => return verdict_if::<H>(taken.map(|it| it.is_some())),
-                }
-                match self.bar_blank(&mut view, blank, None, refusal).await {
-                    Verdict::Refused => view = self.sync_to_act().await?,
-                    unbarred => return Ok(Some(unbarred)),
-                }
-                self.require_operator(&mut view)?;
+            // A refused command must not end an offer or order, so the id stays in use.
+            if self.could_pay(&view, half, |_| true).is_any_held {
+                return Ok(Some(if is_saved { Verdict::Unknown } else { Verdict::Failed }));
+            }
+            match self.bar_blank(&mut view, blank, None, refusal).await {
+                Verdict::Refused => {}
+                unbarred => return Ok(Some(unbarred)),
             }
         }
-        let older = self.could_pay_before_bar(&view, half, blank);
-        self.void(&mut view, &older).await?;
-        verdict_if::<H>(self.taken_before::<H>(&terms).await.map(|it| it.is_some()))
+        let bar = match found {
+            Some(bar) => bar,
+            None => self.taking_bar(blank).await?.ok_or(Error::Unknown)?,
+        };
+        // Only a view from after the bar has every note that is older.
+        view = self.sync_to_act().await?;
+        self.require_operator(&mut view)?;
+        // Whoever made the bar may have stopped before it had spent those.
+        let was_finished = found.is_some() && (is_saved || self.is_refusal_recorded().await?);
+        let is_older = |note: &Found| self.position_of(note).map_or(!was_finished, |at| at < bar);
+        let older = self.could_pay(&view, half, is_older);
+        // The half may since have been taken under a new id.
+        if was_finished && older.free.is_empty() && !older.is_any_held {
+            return Ok(Some(Verdict::Refused));
+        }
+        self.void(&mut view, &older.free).await?;
+        match self.taken_before::<H>(&terms).await {
+            Ok(None) if older.is_any_held && !terms.has_expired(&view) => {
+                Ok(Some(Verdict::Unknown))
+            }
+            taken => verdict_if::<H>(taken.map(|it| it.is_some())),
+        }
     }
 
-    /// The notes on which another folder may have signed. There are none if the bar is another folder's.
-    fn could_pay_before_bar(
+    /// The first position in the note tree that the bar of `blank` has, if there is one.
+    async fn taking_bar(&self, blank: Blank) -> Result<Option<u64>, Error> {
+        let spend = self.leg_spending(&notes_of(blank)).await?;
+        Ok(spend.and_then(|it| it.promise.legs.iter().map(|leg| leg.position).min()))
+    }
+
+    /// A deposit has none until it is final.
+    fn position_of(&self, found: &Found) -> Option<u64> {
+        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let mut legs = standing.flat_map(|held| &held.receipt.promise.legs);
+        let promised = || legs.find(|leg| leg.nullifier == found.note.origin).map(|it| it.position);
+        found.position.or_else(promised)
+    }
+
+    /// Those of the `chosen` notes on which another folder may have signed a payment for `half`.
+    fn could_pay(
         &self,
         view: &View,
         half: &impl OtherHalf,
-        blank: Blank,
-    ) -> Vec<Nullifier> {
-        let (since, price) = (self.moves_since(&[blank]), half.terms().price.funds);
-        let is_older = |note: &OwnedNote| {
-            let mut legs = since.iter().flat_map(|receipt| &receipt.promise.legs);
-            !since.is_empty() && legs.all(|leg| leg.nullifier != note.origin)
-        };
-        let could_pay =
-            |note: &&OwnedNote| is_older(note) && note.held(price.asset) >= price.amount;
-        self.sort(view).free.iter().filter(could_pay).map(OwnedNote::nullifier).collect()
+        chosen: impl Fn(&Found) -> bool,
+    ) -> Payers {
+        let price = half.terms().price.funds;
+        let could_pay = |it: &&Found| it.note.held(price.asset) >= price.amount && chosen(it);
+        let all = view.ahead.notes().filter(could_pay).map(|it| it.note.nullifier());
+        let free = HashSet::<_>::from_iter(self.sort(view).free.iter().map(OwnedNote::nullifier));
+        let (free, held): (_, Vec<_>) = all.partition(|note| free.contains(note));
+        // The operator refuses a note that the ledger has parked.
+        Payers { free, is_any_held: held.iter().any(|note| !view.is_parked(note)) }
     }
 
     fn taking_blank(&self, id: &RequestId) -> Blank {

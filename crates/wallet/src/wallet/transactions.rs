@@ -119,11 +119,25 @@ impl Wallet {
         let accounts = self.connection.ledger.accounts(&senders).await?;
         // After the nonces are read, so that another folder cannot slip the same request in below them.
         let twins = self.twins_of(&displaced, &accounts).await?;
+        let with_twins = displaced.iter().zip(&twins).filter(|(_, twin)| twin.is_some());
+        let taken_over = Vec::from_iter(
+            with_twins
+                .filter_map(|(own, _)| self.state.transactions[self.place_of(own)].intent.clone()),
+        );
         for ((own, account), twin) in displaced.iter().zip(accounts).zip(twins) {
+            let place = self.place_of(own);
+            let name = self.state.transactions[place].intent.as_ref();
+            let mut its = self.state.intents.iter().filter(|it| Some(&it.name) == name);
             match twin {
+                // The folder that sent the deposit has minted for it.
+                None if its.any(|it| {
+                    taken_over.contains(&it.name) && it.request.mints_with(own.call())
+                }) =>
+                {
+                    self.state.transactions.remove(place);
+                }
                 Some(twin) => {
-                    let Sending { intent, part, .. } =
-                        self.state.transactions.remove(self.place_of(own));
+                    let Sending { intent, part, .. } = self.state.transactions.remove(place);
                     self.follow_as_own(twin, intent, part);
                 }
                 None => self.renew(view, own, &account).await?,

@@ -45,8 +45,16 @@ impl Wallet {
 
     async fn try_to_withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
         let mut view = self.sync_to_act().await?;
+        self.drop_unmade_withdrawals(&view);
         self.end_doubts(&mut view).await?;
         self.adopt_withdrawals(&mut view, &request).await?;
+        if self.intent().payments.is_empty() {
+            self.require_operator(&mut view)?;
+            if self.is_refusal_recorded().await? {
+                return Err(Error::RefusedElsewhere);
+            }
+            Box::pin(self.outrun_earlier_releases(&mut view, &request)).await?;
+        }
         let (mut chosen, mut has_waited) = (Vec::new(), false);
         // Until it has hidden a note, those that would pay may hold far more, which others need meanwhile.
         let mut reserves = request.amount == Amount::All;

@@ -11,7 +11,17 @@ impl Wallet {
     /// Returns what can be said of the running request, which this folder has refused. With `None`, another
     /// folder has carried it out or begun to, and the intent is ready to find that.
     pub(super) async fn bind_refusal(&mut self, refusal: &Error) -> Option<Verdict> {
-        match self.bar_request(refusal).await {
+        let verdict = match self.bar_request(refusal).await {
+            Err(Error::RefusedElsewhere) => Ok(Some(Verdict::Refused)),
+            verdict => verdict,
+        };
+        let verdict = match verdict {
+            Ok(Some(Verdict::Refused)) if !matches!(refusal, Error::Frozen) => {
+                self.record_refusal().await.and(verdict)
+            }
+            verdict => verdict,
+        };
+        match verdict {
             Ok(None) => {
                 let intent = self.intent_mut();
                 (intent.conclusion, intent.calls) = (None, Vec::new());
@@ -19,7 +29,7 @@ impl Wallet {
             }
             Ok(verdict) => verdict,
             Err(Error::ConcludedMeanwhile) => None,
-            Err(Error::RefusedElsewhere | Error::Frozen) => Some(Verdict::Refused),
+            Err(Error::Frozen) => Some(Verdict::Refused),
             Err(_) => Some(Verdict::Unknown),
         }
     }
@@ -36,8 +46,8 @@ impl Wallet {
             _ if matches!(refusal, Error::Frozen) => Ok(refused),
             Request::Accept(offer) => self.bar_taking(&id, &*offer, refusal).await,
             Request::Pay(invoice) => self.bar_taking(&id, &*invoice, refusal).await,
-            _ if matches!(refusal, Error::RefusedElsewhere) => Ok(refused),
             Request::Withdraw(request) => self.bar_withdrawal(&id, &request, refusal).await,
+            _ if matches!(refusal, Error::RefusedElsewhere) => Ok(refused),
             // No offer can stand on any other note.
             Request::Offer(_) if matches!(refusal, Error::OfferNoteSpent) => Ok(refused),
             Request::Offer(request) => self.bar_offer(&id, &request, refusal).await,

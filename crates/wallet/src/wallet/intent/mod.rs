@@ -10,6 +10,7 @@ pub(crate) mod claim;
 mod keeping;
 mod outcome;
 mod presence;
+mod recording;
 mod request;
 mod run;
 mod used;

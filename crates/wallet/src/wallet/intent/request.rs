@@ -157,6 +157,11 @@ impl Request {
         matches!(call, Call::Faucet(_)) && !matches!(self, Self::Faucet(_))
     }
 
+    /// Whether `call` mints what it is to deposit.
+    pub(in crate::wallet) fn mints_with(&self, call: &Call) -> bool {
+        matches!((self, call), (Self::Fund(_), Call::Faucet(_)))
+    }
+
     /// Whether it ends one offer or invoice, so that doing it again can harm nothing else.
     pub(super) fn revokes_one(&self) -> bool {
         matches!(self, Self::Revoke(RevokeRequest::Offer(_)) | Self::RevokeInvoice(_))

@@ -14,6 +14,7 @@ mod third;
 mod traded_chains;
 pub(crate) mod traded_orders;
 mod unnumbered;
+mod withdrawals;
 
 use super::intent::Intent;
 use super::state::State;

@@ -7,4 +7,6 @@ The first folder still said `refused`. No funds move twice, but a program that r
 
 **Cause.** `try_to_take` in `crates/wallet/src/wallet/taking.rs` returns what `taken_before` finds before it calls `require_unbarred`. `bar_taking` has the same order for a fresh refusal.
 
+**Fix.** A refusal is [entered on the ledger](rebuild_frees_refused_ids.md) once its bar is finished. A folder that finds both is refused before it looks for a payment, which only another id can have made. That costs one look-up.
+
 **Test.** `tests/repro/barred_pay_called_done.py`.

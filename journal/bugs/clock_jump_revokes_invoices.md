@@ -9,6 +9,6 @@ It takes over three quarters of the keys in use, and each further `invoice` duri
 **Cause.** `retire_expired` in `crates/wallet/src/wallet/invoice_keys.rs` takes `HalfTerms::has_expired` and `outlived` for proof of expiry. Both go by `View::now`, which is one sequencer's wall clock.
 The move cannot be undone, although the invoice's last block is far off. `revoke_after_clock_jump.py` is the like bug for offers.
 
-**A possible fix.** Also require that the ledger replicas' median clock (`ledger.clock()`), or the height, has passed the expiry.
+**Fix.** An invoice is revoked only past its last block, or if the wallet's clock agrees with the operator's, as for offers. A wallet whose clock is behind therefore revokes later.
 
 **Test.** `tests/repro/clock_jump_revokes_invoices.py`.

@@ -8,6 +8,8 @@ The first folder still says `refused` for both, so an owner who settled the bill
 **Cause.** `OtherHalf::refuses_all` in `crates/wallet/src/wallet/taking.rs` counts `EXPIRED` as binding every folder, so `bar_taking` makes no bar and no rerun looks again. But `HalfTerms::has_expired` and `Refusal::Lapsed` go by one sequencer's wall clock, which can go back.
 `bar_taking` skips the bar for `terms.has_expired` too.
 
-**A possible fix.** Skip the bar only once the last block has passed, or the ledger's median clock agrees. Otherwise bar, or say `failed`.
+**Fix.** Every such refusal is [entered on the ledger](rebuild_frees_refused_ids.md), whatever its cause.
+
+**What is left.** That refusal spends no note, so a payment that another folder already had on its way can settle once the clock is right.
 
 **Test.** `tests/repro/clock_jump_unbars_payment.py`.

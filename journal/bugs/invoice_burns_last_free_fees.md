@@ -6,4 +6,6 @@ A model found it on real processes, in the candidate for 0.6.0. It needs no faul
 
 **Cause.** `retire_expired` in `crates/wallet/src/wallet/invoice_keys.rs` counts `totals(view.notes())`, which includes FEE that is in offers, in orders or exiting.
 
+**Fix.** It counts only the FEE that is free or available. That costs nothing.
+
 **Test.** `tests/repro/invoice_burns_last_free_fees.py`.

@@ -1,13 +1,15 @@
-# A refused `accept` settles when another folder runs `balance`
+# A refused `pay` or `accept` settles, as it was on its way
 
-A model found it on real processes, in the candidate for 0.6.0. It breaks W3 (exit status 1 means that it never will take effect), and the bars of `docs/outcomes.md`.
+A model suspected it by reading, and two models then showed it on real processes. It needs only an interrupted command.
 
-**How it showed.** A laptop's `accept --request-id deal-7` was killed after it had saved its swap. A phone repeated the id, and was `refused` as `funds_locked`, since its own offer or order held those funds. It made its bar.
-The laptop then ran `balance`, and the maker got 80 USDC. Reruns say `refused` on the phone and `done` on the laptop. With an order, that had been cancelled in between. By reading, `pay` has the same gap if it needs no move.
+**How it showed.** One folder's `accept` was on its way. A second repeated the request id, and was refused because its own offer or order held the funds. The swap then settled.
+A third folder also said `refused` on finding a bar whose maker had been killed, and the payment settled in the same way.
 
-**Cause.** `could_pay_before_bar` in `crates/wallet/src/wallet/taking_bars.rs` lists only `sort(view).free`. The note that could pay is in `set_aside`, which is the very cause of the refusal, so nothing spends it.
-`resume_flight` in `flight.rs` then sends the saved swap from any command, and looks for no bar. A copy that is only held up on a link would land too.
+**Cause.** A bar binds only once each older note that could pay is spent. The wallet spent only the free ones, and none if the bar was another folder's.
 
-**A possible fix.** Report `failed` or `unknown`, and keep the id, while an older note that could pay is not free (`set_aside`, `last_resort`, `maybe_ordered`, `withdrawing`, `exiting`).
+**Fix.** Any folder tells the older notes by their positions, and spends them. If an offer, an order or an exit has one, it makes no bar and says `failed`, or `unknown` if a bar exists.
 
-**Test.** `tests/repro/killed_accept_passes_bar.py`.
+**Cost.** A `pay` or `accept` with a request id whose funds are set aside is `failed`, and keeps its id. Spending those notes would end an offer or order unasked.
+An earmark for each payment would avoid that, but costs every such payment a move.
+
+**Tests.** `tests/repro/killed_accept_passes_bar.py` and `late_pay_outlives_bar.py`.

@@ -8,9 +8,12 @@ A model found it on real processes, as a gap in [an earlier fix](refused_withdra
 
 **Fix.** A rerun binds a saved refusal anew before it repeats it. If another folder has paid the request by then, the rerun says `done`.
 
-**Cost.** Repeating a refusal now needs the ledger, and the operator too unless the folder has the bar's receipt. An old refusal binds other folders only from its first rerun on, as barring all of them at the upgrade would spend fees unasked.
+That left a refusal unbound until its rerun, on the grounds that bars cost fees. [A reviewer](../changed-tests-after-0.5.0.md) rejected that argument.
+An upgraded folder now enters each saved refusal in [its register](rebuild_frees_refused_ids.md) when it first catches up, which needs no funds.
 
-**What no fix can reach.** A refusal by 0.5.0 sent nothing. Until its folder runs again, the ledger, the operator and every other folder are just as they would be if the id had never been tried, and then it must be paid.
-A payment of 0.5.0 that is still on its way is as invisible. Only a spend of its note or nonce stops it, and a folder of 0.5.0 can sign on another note after any such spend, as it looks for no earmark.
+**Cost.** Repeating a refusal now needs the ledger, and the operator too unless the folder has the bar's receipt. The first command after the upgrade reads every request's file, and makes a few calls for each refusal.
 
-**Test.** `tests/repro/old_refusal_binds_one_folder.py`.
+**What no fix can reach.** A refusal by 0.5.0 sent nothing. Until its folder runs this release, the ledger, the operator and every other folder are just as they would be if the id had never been tried, and then it must be paid.
+A folder that still runs 0.5.0 reads no bar.
+
+**Tests.** `tests/repro/old_refusal_binds_one_folder.py` and `old_refusals_wait_for_rerun.py`.

@@ -12,6 +12,6 @@ That needs no earmark, so a payment that succeeds costs no more than before.
 
 **Cost.** A payment with a request id takes two more look-ups. Its refusal costs a move, and is `failed` if the wallet has no FEE or the cause passes.
 
-**What is left.** A refusal because the invoice or offer is gone has no bar, so it does not outlast a rebuild that brings that back.
+**Fixed since.** A refusal because the invoice or offer is gone [had no bar](rebuild_frees_refused_ids.md), and [some older notes were not spent](killed_accept_passes_bar.md).
 
 **Tests.** `tests/repro/refused_pay_paid_by_standby.py` and `broken_pay_paid_by_standby.py`.

@@ -8,6 +8,6 @@ A model found it on real processes, as a gap in [an earlier fix](standby_withdra
 
 **Fix.** A saved withdrawal that spends no earmark is never sent again. The wallet only looks for its receipt, and a rerun spends its note before it pays anew. A saved transfer or deposit is entered in its register before it is sent again, and is given up if the register says otherwise.
 
-**Cost.** Such a rerun pays for two more moves. A message of 0.5.0 that is still on its way when the other folder pays can settle too, since no other folder can know of it.
+**Cost.** Such a rerun pays for two more moves. A message of 0.5.0 that is still on its way has [a fix of its own](old_withdrawal_arrives_late.md).
 
 **Test.** `tests/repro/upgraded_standby_withdraws_twice.py`. `upgraded_standby_transfers_twice.py` shows the same for a transfer.

@@ -28,7 +28,7 @@ def play(c, holder):
     killed_at(laptop, request, 0)
     if holder == "order":
         steadily(phone, *buy)
-    if (said := phone.attempt(*request))["error"]["code"] != "set_aside":
+    if (said := phone.attempt(*request))["error"]["code"] != "funds_locked":
         raise Broken(f"the {holder} did not hold the funds")
     if holder == "order":
         steadily(phone, "cancel", "--all")

@@ -46,6 +46,7 @@ mod applied;
 mod earliest;
 mod ends;
 mod entry;
+mod final_row;
 mod input;
 mod level;
 mod outcome;
@@ -64,6 +65,7 @@ mod trade;
 mod traders;
 
 pub use applied::{Applied, Audience};
+pub use final_row::{FINAL_ROW_BYTES, FinalRow};
 pub use input::{BoundedParcel, Fault, Input, VerifiedParcel, VerifiedRequest};
 pub use outcome::Outcome;
 pub use prepared::Prepared;

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use veil_market::RowId;
 use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Promise, Refusal, Rules};
 
-use crate::{Outcome, Trade};
+use crate::{FinalRow, Outcome, Trade};
 
 /// The live notes, the nullifiers, the open batch and the ids on disk.
 ///
@@ -43,6 +43,11 @@ pub trait Rollup {
     fn remember(&mut self, id: RowId, outcome: Outcome);
 
     fn recall(&self, id: &RowId) -> io::Result<Option<Outcome>>;
+
+    /// Keeps the row of a remembered id, under a new `key`. It must be found from now on.
+    fn keep_row(&mut self, key: RowId, row: FinalRow);
+
+    fn recall_row(&self, key: &RowId) -> io::Result<Option<FinalRow>>;
 
     /// Says what will soon be asked about, so that the look-ups can wait for memory or the disk side by side.
     /// No answer may depend on it.

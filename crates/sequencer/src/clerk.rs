@@ -9,14 +9,14 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{mpsc, oneshot};
 use veil_api::orders::Followed;
-use veil_market::{ExchangeId, Moment};
-use veil_orders::Table;
+use veil_market::{ExchangeId, Moment, RowId};
+use veil_orders::{FINAL_ROW_BYTES, Table};
 use veil_replication::GrowingFile;
 use veil_store::{Checkpoint, IdKey, IdOutcome, Ids, IdsSeal};
 
 use crate::job_thread::JobThread;
 use crate::keeper::growing_file;
-use crate::ordering::{CommittedEntry, Transcript, id_key};
+use crate::ordering::{CommittedEntry, EndedIds, Transcript, id_key};
 use crate::recent_entries::RecentEntries;
 
 /// Ids are stored this many at a time. The core has them until then.
@@ -38,6 +38,8 @@ pub struct Filed {
     /// In Borsh.
     pub table: Vec<u8>,
     pub seal: IdsSeal,
+    /// `None` while no row is kept, as release 0.5.0 would not know their files.
+    pub rows: Option<IdsSeal<FINAL_ROW_BYTES>>,
     pub files: Vec<GrowingFile>,
     pub checkpoints: Vec<Checkpoint>,
 }
@@ -45,19 +47,65 @@ pub struct Filed {
 pub struct Clerk {
     table: Table,
     recent: RecentEntries,
-    ids: Ids,
-    unstored: Vec<(IdKey, IdOutcome)>,
+    ids: Shelf,
+    rows: Shelf<FINAL_ROW_BYTES>,
+}
+
+/// The clerk's side of one store.
+pub struct Shelf<const BYTES: usize = 16> {
+    ids: Ids<BYTES>,
+    unstored: Vec<(IdKey, IdOutcome<BYTES>)>,
     /// Tells the core how many ids it can find on disk.
     stored: Arc<AtomicU64>,
     /// That of the last snapshot.
-    last_seal: IdsSeal,
+    last_seal: IdsSeal<BYTES>,
+}
+
+impl<const BYTES: usize> Shelf<BYTES> {
+    /// Also returns the core's side.
+    pub fn new(ids: Ids<BYTES>) -> (Self, EndedIds<BYTES>) {
+        let ended = EndedIds::new(&ids);
+        let stored = ended.stored.clone();
+        (Self { last_seal: ids.seal(), ids, unstored: Vec::new(), stored }, ended)
+    }
+
+    fn add(&mut self, ids: impl Iterator<Item = (RowId, IdOutcome<BYTES>)>) -> io::Result<()> {
+        self.unstored.extend(ids.map(|(id, outcome)| (id_key(&id), outcome)));
+        if self.unstored.len() >= IDS_PER_WRITE { self.store() } else { Ok(()) }
+    }
+
+    fn store(&mut self) -> io::Result<()> {
+        self.ids.append(&self.unstored)?;
+        self.unstored.clear();
+        self.stored.store(self.ids.count(), Ordering::Release);
+        Ok(())
+    }
+
+    /// Adds what a snapshot needs to the lists, and returns its seal.
+    fn save(
+        &mut self,
+        files: &mut Vec<GrowingFile>,
+        checkpoints: &mut Vec<Checkpoint>,
+    ) -> io::Result<IdsSeal<BYTES>> {
+        self.store()?;
+        // The last snapshot is whole by now, so the generations of the ones before it can go.
+        self.ids.delete_unused(&self.last_seal)?;
+        self.last_seal = self.ids.seal();
+        files.extend(self.ids.files().into_iter().map(growing_file));
+        checkpoints.extend(self.ids.checkpoints());
+        Ok(self.ids.seal())
+    }
+
+    fn is_empty(&self) -> bool {
+        self.ids.count() == 0 && self.unstored.is_empty()
+    }
 }
 
 impl Clerk {
     /// The table and the ids must be as they were after the same entry.
-    pub fn new(table: Table, ids: Ids, stored: Arc<AtomicU64>) -> Self {
+    pub fn new(table: Table, ids: Shelf, rows: Shelf<FINAL_ROW_BYTES>) -> Self {
         let recent = RecentEntries::after(table.moment());
-        Self { table, recent, last_seal: ids.seal(), ids, unstored: Vec::new(), stored }
+        Self { table, recent, ids, rows }
     }
 
     pub fn start(mut self) -> io::Result<JobThread<Job>> {
@@ -80,8 +128,8 @@ impl Clerk {
 
     fn follow(&mut self, entry: &CommittedEntry, mut transcript: Transcript) -> io::Result<()> {
         self.recent.push(self.table.apply(&mut transcript, entry.time, &entry.inputs)?);
-        self.unstored.extend(transcript.ended.iter().map(|(id, outcome)| (id_key(id), outcome.0)));
-        if self.unstored.len() >= IDS_PER_WRITE { self.store_ids() } else { Ok(()) }
+        self.ids.add(transcript.ended.into_iter().map(|(id, outcome)| (id, outcome.0)))?;
+        self.rows.add(transcript.kept.into_iter())
     }
 
     fn catch_up(&self, exchange: ExchangeId, reached: Option<Moment>) -> CatchUp {
@@ -93,23 +141,11 @@ impl Clerk {
         }
     }
 
-    fn store_ids(&mut self) -> io::Result<()> {
-        self.ids.append(&self.unstored)?;
-        self.unstored.clear();
-        self.stored.store(self.ids.count(), Ordering::Release);
-        Ok(())
-    }
-
     fn save(&mut self) -> io::Result<Filed> {
-        self.store_ids()?;
-        // The last snapshot is whole by now, so the generations of the ones before it can go.
-        self.ids.delete_unused(&self.last_seal)?;
-        self.last_seal = self.ids.seal();
-        Ok(Filed {
-            table: borsh::to_vec(&self.table)?,
-            seal: self.ids.seal(),
-            files: self.ids.files().into_iter().map(growing_file).collect(),
-            checkpoints: self.ids.checkpoints(),
-        })
+        let (mut files, mut checkpoints) = (Vec::new(), Vec::new());
+        let seal = self.ids.save(&mut files, &mut checkpoints)?;
+        let rows = (!self.rows.is_empty()).then(|| self.rows.save(&mut files, &mut checkpoints));
+        let (table, rows) = (borsh::to_vec(&self.table)?, rows.transpose()?);
+        Ok(Filed { table, seal, rows, files, checkpoints })
     }
 }

@@ -66,7 +66,14 @@ pub fn parcel(ordering: &OrderingState, commands: Vec<veil_market::Command>) -> 
 pub fn no_orders(genesis: &Genesis) -> Orders {
     let dir = tempfile::tempdir().unwrap();
     let ids = Ids::create(&Location::new(dir.path()), GENERATION_IDS).unwrap();
-    Orders::new(empty_table(), Default::default(), EndedIds::new(&ids), genesis)
+    let rows = Ids::create(&Location::new(dir.path()), GENERATION_IDS).unwrap();
+    Orders::new(
+        empty_table(),
+        Default::default(),
+        EndedIds::new(&ids),
+        EndedIds::new(&rows),
+        genesis,
+    )
 }
 
 impl Bench {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use veil_market::{Answer, Cause, Ended, Era, Row, SignedAnswer, SignedMoment, Time};
+use veil_market::{
+    Answer, Cause, Ended, Era, Row, SignedAnswer, SignedMoment, TICKET_LIFETIME, Time,
+};
 use veil_protocol::PublicKey;
 
 use super::state::Desk;
@@ -106,7 +108,9 @@ impl Desk {
             Some(row) => self.take_row(row, position, None).map(|order| {
                 order.has_stood |=
                     order.wanted.stop.is_some() || ended.ended > order.wanted.open_by;
-                order.see_end(ended.cause, may_lack_fills);
+                let is_old = ended.ended + TICKET_LIFETIME < position.time;
+                let lacked_fills = is_old && order.stop_awaiting_fills();
+                order.see_end(ended.cause, may_lack_fills || lacked_fills);
                 order.renew_stop(ended.ended, now);
                 order.id
             }),

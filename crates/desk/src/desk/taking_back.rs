@@ -60,10 +60,7 @@ impl Desk {
                 self.journal.turn_to_run(tag, &mut order.run, row.salt);
             }
             // The row that the desk has may count the fill too, and would be waited on for ever.
-            let counted = order.row_fills();
-            if let Some(row) = &mut order.row {
-                row.progress.fills = row.progress.fills.min(counted);
-            }
+            order.stop_awaiting_fills();
             order.work.is_in_doubt = true;
             return;
         }

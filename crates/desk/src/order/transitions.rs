@@ -115,6 +115,16 @@ impl Order {
         }
     }
 
+    /// Drops its row's count of fills that have not been checked, and returns whether there were any.
+    /// A rebuild may have taken back the fills of a row that ended long ago, so only a round can tell.
+    pub fn stop_awaiting_fills(&mut self) -> bool {
+        let (lacked_fills, counted) = (self.lacks_fills(), self.row_fills());
+        if let Some(row) = &mut self.row {
+            row.progress.fills = row.progress.fills.min(counted);
+        }
+        lacked_fills
+    }
+
     /// Gives a stop the time for another row, if its last one `ended` then for lack of fees.
     pub fn renew_stop(&mut self, ended: Time, now: Duration) {
         let is_stop = self.wanted.stop.is_some() || self.work.enters_by_stop;

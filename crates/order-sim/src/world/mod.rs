@@ -28,8 +28,12 @@ impl World {
     /// A world whose `exchanges`, numbered from 0, each have a leader and a standby. One seed in four
     /// stays at the first format level.
     pub fn new(seed: u64, exchanges: u32) -> Self {
+        Self::at_level(seed, exchanges, if seed % 4 == 3 { 1 } else { 2 })
+    }
+
+    pub fn at_level(seed: u64, exchanges: u32, level: u32) -> Self {
         let (mut memory, charter) = log_and_charter();
-        memory.commit((seed % 4 != 3).then_some(veil_orders::Input::Level(2)));
+        memory.commit((level > 1).then_some(veil_orders::Input::Level(level)));
         let ids = Vec::from_iter((0..exchanges).map(ExchangeId));
         let mut world = Self {
             rng: StdRng::seed_from_u64(seed),

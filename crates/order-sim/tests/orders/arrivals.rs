@@ -4,7 +4,7 @@ use veil_desk::{Failure, Limit, Outcome, Placement, Wish};
 use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
 
-use crate::scene::*;
+use super::scene::*;
 
 #[test]
 fn an_older_change_of_a_quote_never_undoes_a_newer_one() {

@@ -11,7 +11,7 @@ use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, FLAT_FEE, World};
 use veil_protocol::{Asset, HeldNote};
 
-use crate::scene::*;
+use super::scene::*;
 
 fn market_sale() -> Wish {
     Wish::Place(Placement { limit: Limit::Slippage(5000), ..immediate(Sell, 1, 1) })
@@ -75,7 +75,7 @@ fn a_hard_cancel_ends_no_order_but_its_own() {
 
 #[test]
 fn two_daemons_on_two_exchanges_cannot_both_quote_the_same_funds() {
-    let mut world = World::new(1, 2);
+    let mut world = World::at_level(1, 2, super::LEVEL);
     let first = world.trader(&FUNDS);
     let second = world.restore_phrase(first);
     world.run(ms(200));
@@ -126,7 +126,7 @@ fn a_cancel_of_all_lists_every_order_of_every_device() {
 
 #[test]
 fn a_market_order_goes_to_the_home_of_its_market_where_all_orders_rest() {
-    let mut world = World::new(1, 3);
+    let mut world = World::at_level(1, 3, super::LEVEL);
     let (alice, bob) = (world.trader(&FUNDS), world.trader(&FUNDS));
     let markets = Vec::from_iter((3..12).map(|quote| Market { base: ETH, quote: Asset(quote) }));
     assert!(markets.iter().any(|market| world.home(*market) != world.home(markets[0])));
@@ -223,7 +223,7 @@ fn a_start_cancels_the_quotes_of_a_crash_at_once_even_those_that_it_never_saved(
 
 #[test]
 fn setting_and_hard_cancelling_4096_quotes_each_fit_one_deadline() {
-    let mut world = World::new(1, 1);
+    let mut world = World::at_level(1, 1, super::LEVEL);
     let alice = world.trader(&[(FEE, 100 * UNIT), (ETH, 100_000 * UNIT)]);
     let calls = Vec::from_iter((0..64).map(|call| {
         let changes = (0..64).map(|at| (format!("{call} {at}"), Some(quote(Sell, 1, 2000 + at))));

@@ -7,7 +7,7 @@ use veil_order_sim::wishes::*;
 use veil_order_sim::{Weather, World};
 use veil_protocol::{ChainId, SigningKey};
 
-use crate::scene::*;
+use super::scene::*;
 
 #[test]
 fn a_crash_after_any_step_of_an_order_leaves_it_taking_effect_once() {
@@ -40,7 +40,7 @@ fn a_crash_after_any_step_of_an_order_leaves_it_taking_effect_once() {
 
 #[test]
 fn fills_of_a_gap_are_caught_up_in_pages_with_their_times_on_every_device() {
-    let mut world = World::new(1, 1);
+    let mut world = World::at_level(1, 1, super::LEVEL);
     let rich = [(FEE, 100 * UNIT), (ETH, 1000 * UNIT), (USDC, 9_000_000 * UNIT)];
     let (alice, bob) = (world.trader(&rich), world.trader(&rich));
     let other = world.restore_phrase(alice);
@@ -68,7 +68,7 @@ fn fills_of_a_gap_are_caught_up_in_pages_with_their_times_on_every_device() {
 
 #[test]
 fn a_long_gap_takes_pages_that_grow_as_far_as_the_link_carries_them() {
-    let mut world = World::new(1, 1);
+    let mut world = World::at_level(1, 1, super::LEVEL);
     let rich = [(FEE, 100 * UNIT), (ETH, 9000 * UNIT), (USDC, 90_000_000 * UNIT)];
     let (alice, bob) = (world.trader(&rich), world.trader(&rich));
     let far_away = world.restore_phrase(alice);

@@ -4,7 +4,7 @@ use veil_market::Side::{Buy, Sell};
 use veil_order_sim::World;
 use veil_order_sim::wishes::*;
 
-use crate::scene::*;
+use super::scene::*;
 
 #[test]
 fn a_split_leaves_its_sender_ready_for_the_next_order() {
@@ -34,7 +34,7 @@ fn an_order_rests_on_a_small_note_as_it_is_and_the_rest_stays_available() {
 
 #[test]
 fn a_quote_that_keeps_trading_needs_ever_fewer_moves() {
-    let mut world = World::new(1, 1);
+    let mut world = World::at_level(1, 1, super::LEVEL);
     let rich = [(FEE, 1000 * UNIT), (ETH, 100_000 * UNIT), (USDC, 100_000_000 * UNIT)];
     let (maker, taker) = (world.trader(&rich), world.trader(&rich));
     for round in (0..200).map(|round| round.to_string()) {
@@ -48,7 +48,7 @@ fn a_quote_that_keeps_trading_needs_ever_fewer_moves() {
 
 #[test]
 fn an_order_that_waits_for_funds_at_a_lost_exchange_holds_up_no_other() {
-    let mut world = veil_order_sim::World::new(1, 2);
+    let mut world = veil_order_sim::World::at_level(1, 2, super::LEVEL);
     let alice = world.trader(&FUNDS);
     let lost = veil_market::ExchangeId(1 - world.home(ETH_USDC).0);
     let roomy = veil_desk::Quote { exchange: Some(lost), ..quote(Sell, 2, 2000) };

@@ -6,7 +6,7 @@ use veil_market::{Cause, Decline, OperatorCommand, Rules};
 use veil_order_sim::show_outcome;
 use veil_order_sim::wishes::*;
 
-use crate::scene::*;
+use super::scene::*;
 
 #[test]
 fn an_order_that_stayed_unknown_leaves_the_one_that_a_standby_has_placed_under_its_id() {

@@ -3,6 +3,7 @@
 mod arrivals;
 mod bugs;
 mod faults;
+mod first_level;
 mod funding;
 mod giving_up;
 mod notes;
@@ -15,3 +16,6 @@ mod seeds;
 mod settings;
 mod switches;
 mod taking_back;
+
+/// The format level of the scenarios.
+const LEVEL: u32 = 2;

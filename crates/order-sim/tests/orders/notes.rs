@@ -7,7 +7,7 @@ use veil_order_sim::wishes::*;
 use veil_order_sim::{FLAT_FEE, World};
 use veil_protocol::{Balances, STEP_LIMIT, Slot};
 
-use crate::scene::*;
+use super::scene::*;
 
 #[test]
 fn a_resting_order_holds_exactly_its_amount_and_the_next_reuses_its_note() {
@@ -47,7 +47,7 @@ fn the_proceeds_of_an_open_order_can_be_spent_at_once_and_it_keeps_its_id() {
 
 #[test]
 fn an_order_for_the_whole_balance_gathers_it_from_hundreds_of_notes() {
-    let mut world = World::new(1, 1);
+    let mut world = World::at_level(1, 1, super::LEVEL);
     let alice = world.trader(&[(FEE, UNIT)]);
     (0..300).for_each(|_| world.deposit(alice, &[(ETH, UNIT)]));
     assert_eq!(place(&mut world, alice, "all", limit(Sell, 300, 2000)).status, Status::Open);
@@ -75,7 +75,7 @@ fn a_wallet_with_no_fee_tokens_can_rest_an_order_and_buy_some() {
 
 #[test]
 fn a_stream_of_immediate_orders_makes_a_pool_and_then_needs_no_moves() {
-    let mut world = World::new(1, 1);
+    let mut world = World::at_level(1, 1, super::LEVEL);
     let rich = [(FEE, 1000 * UNIT), (ETH, 100_000 * UNIT), (USDC, 100_000_000 * UNIT)];
     let (maker, taker) = (world.trader(&rich), world.trader(&rich));
     place(&mut world, maker, "bid", limit(Buy, 10_000, 2000));
@@ -188,7 +188,7 @@ fn the_phrase_and_the_ledger_alone_give_every_note_and_fill() {
 
 #[test]
 fn no_order_stands_on_a_note_that_was_made_for_an_offer() {
-    let mut world = World::new(1, 1);
+    let mut world = World::at_level(1, 1, super::LEVEL);
     let alice = world.trader(&[(BTC, UNIT)]);
     world.deposit_offered(alice, &[(ETH, UNIT)]);
     let wish = Wish::Place(limit(Sell, 1, 2000));

@@ -7,7 +7,7 @@ use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
 use veil_protocol::PostedAction;
 
-use crate::scene::*;
+use super::scene::*;
 
 /// Has `device` catch up, and gives what it then shows of the `order`.
 fn look(world: &mut World, device: Device, order: &Summary) -> Summary {
@@ -20,7 +20,7 @@ fn look(world: &mut World, device: Device, order: &Summary) -> Summary {
 #[test]
 fn a_restored_folder_shows_the_amount_of_an_order_that_has_filled_in_several_rows() {
     for (asks, amount) in [(150, 150), (130, 140), (70, 200)] {
-        let mut world = World::new(1, 1);
+        let mut world = World::at_level(1, 1, super::LEVEL);
         let alice = world.trader(&[(FEE, 5 * UNIT), (ETH, 2000 * UNIT)]);
         let bob = world.trader(&[(FEE, 5 * UNIT), (USDC, 100_000 * UNIT)]);
         // Each row of the purchase can then stand on another note.
@@ -96,7 +96,7 @@ fn another_device_tells_a_short_mandate_from_a_named_quote() {
 /// A laptop has made several moves and then a sale, whose id a restore has lost. Returns a phone that
 /// was offline meanwhile, and the first actions that it has missed.
 fn phone_that_missed_a_sale() -> (World, Device, Vec<PostedAction>) {
-    let mut world = World::new(0, 1);
+    let mut world = World::at_level(0, 1, super::LEVEL);
     let laptop = world.trader(&[(FEE, 10 * UNIT), (ETH, 60 * UNIT)]);
     let buyer = world.trader(&[(FEE, 10 * UNIT), (USDC, 10_000 * UNIT)]);
     let phone = world.restore_phrase(laptop);
@@ -177,7 +177,8 @@ fn a_late_repeat_of_a_market_order_makes_up_no_limit_and_no_time() {
         let (mut world, alice, bob) = scene();
         place(&mut world, bob, "dear", limit(Sell, 1, 2000));
         let purchase = Placement { limit: Limit::Slippage(5000), ..immediate(Buy, 1, 1) };
-        assert!(place(&mut world, alice, "lunch", purchase).pricing == Pricing::AtMarket);
+        let first = place(&mut world, alice, "lunch", purchase);
+        assert!(first.pricing == Pricing::AtMarket);
         place(&mut world, bob, "cheap", limit(Sell, 1, 1500));
         world.run(ms(70_000));
         if forgets_ids {
@@ -185,7 +186,33 @@ fn a_late_repeat_of_a_market_order_makes_up_no_limit_and_no_time() {
         }
         let phone = world.restore_phrase(alice);
         let again = place(&mut world, phone, "lunch", purchase);
-        assert!(again.pricing == Pricing::AtUnknownBound);
-        assert_eq!((again.times.placed, again.traded.fills), (None, 1));
+        assert_eq!(again.traded.fills, 1);
+        if forgets_ids || super::LEVEL == 1 {
+            assert!(again.pricing == Pricing::AtUnknownBound && again.times.placed.is_none());
+        } else {
+            assert!(again.pricing == Pricing::AtMarket);
+            assert!((again.terms, again.times) == (first.terms, first.times));
+        }
     }
+}
+
+#[test]
+fn a_folder_that_never_saw_them_learns_the_terms_of_orders_that_ended_long_ago() {
+    let mut world = World::at_level(1, 1, 2);
+    let (alice, bob) = (world.trader(&FUNDS), world.trader(&FUNDS));
+    place(&mut world, bob, "bid", limit(Buy, 1, 2000));
+    let old = place(&mut world, alice, "old", limit(Sell, 1, 2100));
+    let lower = Wish::Replace { order: old.id, price: Some(price(2000)), size: None };
+    let new = done(&world.ask(alice, "lower", lower.clone()).outcome);
+    let unsold = place(&mut world, alice, "unsold", immediate(Sell, 1, 2500));
+    world.run(ms(200_000));
+
+    let phone = world.restore_phrase(alice);
+    let shown = |order: Summary| (order.terms, order.times, order.status, order.traded);
+    let again = world.ask(phone, "lower", lower);
+    assert!(again.is_repeat && shown(done(&again.outcome)) == shown(new));
+    assert!(shown(place(&mut world, phone, "unsold", immediate(Sell, 1, 2500))) == shown(unsold));
+    let ended = done(&world.ask(phone, "late", cancel(old.id)).outcome);
+    assert!(shown(ended) == shown(world.desk(alice).order(old.id).unwrap()));
+    world.settle();
 }

@@ -5,7 +5,7 @@ use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Answered, Device, World};
 
-use crate::scene::*;
+use super::scene::*;
 
 /// Calls as a program that may sell 10 ETH, at 1,900 or more.
 fn as_bot(world: &mut World, device: Device, request_id: &str, wish: Wish) -> Answered {

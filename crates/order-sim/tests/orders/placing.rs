@@ -6,7 +6,7 @@ use veil_market::{Cause, Decline, Kind, Misfit, Rate};
 use veil_order_sim::FLAT_FEE;
 use veil_order_sim::wishes::*;
 
-use crate::scene::*;
+use super::scene::*;
 
 #[test]
 fn a_limit_order_takes_at_the_resting_price_pays_the_whole_fee_and_rests() {

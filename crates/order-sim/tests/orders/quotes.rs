@@ -5,7 +5,7 @@ use veil_market::Side::{Buy, Sell};
 use veil_market::{Kind, OffBook};
 use veil_order_sim::wishes::*;
 
-use crate::scene::*;
+use super::scene::*;
 
 #[test]
 fn a_quote_keeps_its_id_through_repricings_fills_refills_and_new_signatures() {

@@ -14,7 +14,7 @@ pub const CANCELLED: Status = Status::Ended(Some(Cause::Cancelled));
 
 /// One exchange, and two traders who each have [`FUNDS`].
 pub fn scene() -> (World, Device, Device) {
-    let mut world = World::new(1, 1);
+    let mut world = World::at_level(1, 1, super::LEVEL);
     let (alice, bob) = (world.trader(&FUNDS), world.trader(&FUNDS));
     (world, alice, bob)
 }

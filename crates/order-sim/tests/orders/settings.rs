@@ -5,7 +5,7 @@ use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
 
-use crate::scene::*;
+use super::scene::*;
 
 fn asking(tokens: u64, at: u64) -> Wish {
     set([("ask", Some(Quote { limit: price(1000), ..quote(Sell, tokens, at) }))])

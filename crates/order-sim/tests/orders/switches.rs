@@ -5,7 +5,7 @@ use veil_market::Side::{Buy, Sell};
 use veil_market::{Cause, Decline};
 use veil_order_sim::wishes::*;
 
-use crate::scene::*;
+use super::scene::*;
 
 #[test]
 fn a_sweep_of_one_market_ends_what_came_before_it_and_nothing_else() {

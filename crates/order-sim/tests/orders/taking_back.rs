@@ -7,7 +7,7 @@ use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
 use veil_protocol::PostedAction;
 
-use crate::scene::*;
+use super::scene::*;
 
 fn break_receipt(world: &mut World, device: Device, action: &PostedAction) {
     world.set_sequencers_up(false);

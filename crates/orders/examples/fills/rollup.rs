@@ -7,7 +7,7 @@ use std::sync::Arc;
 use veil_index::HashIndex;
 use veil_market::RowId;
 use veil_orders::testing::MemoryRollup;
-use veil_orders::{Outcome, Rollup, Trade};
+use veil_orders::{FinalRow, Outcome, Rollup, Trade};
 use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Promise, Refusal, Rules};
 
 /// A sequencer keeps about this many in memory.
@@ -93,6 +93,14 @@ impl Rollup for Indexes {
     }
 
     fn recall(&self, _: &RowId) -> io::Result<Option<Outcome>> {
+        Ok(None)
+    }
+
+    fn keep_row(&mut self, key: RowId, row: FinalRow) {
+        std::hint::black_box((key, row));
+    }
+
+    fn recall_row(&self, _: &RowId) -> io::Result<Option<FinalRow>> {
         Ok(None)
     }
 

@@ -8,6 +8,7 @@ use veil_protocol::PublicKey;
 use super::Entry;
 use crate::applied::News;
 use crate::ends::End;
+use crate::final_row::Mask;
 use crate::level::Level;
 use crate::row::NoteKey;
 use crate::rows::Slot;
@@ -51,7 +52,14 @@ impl<R: Rollup> Entry<'_, R> {
                 None => self.applied.news.push((Audience::Only(sender), news)),
             }
         } else if let Some(outcome) = self.rollup.recall(row)? {
-            self.answer(sender, Answer::Ended(Box::new(outcome.ended(trader, id)?)));
+            let mut ended = outcome.ended(trader, id)?;
+            if ended.dated.is_some() {
+                let mask = Mask::new((trader, id), outcome);
+                let row = self.rollup.recall_row(&mask.key)?.map(|kept| mask.uncover(&kept));
+                ended.row = row.transpose()?.filter(|row| may_see(sender, &row.ticket));
+                ended.dated = ended.row.as_ref().map(|row| row.dated).or(ended.dated);
+            }
+            self.answer(sender, Answer::Ended(Box::new(ended)));
         } else {
             return Ok(false);
         }
@@ -74,18 +82,32 @@ impl<R: Rollup> Entry<'_, R> {
         };
         self.table.suspended -= u64::from(end.was_suspended);
         self.applied.released.push(row.signed);
-        // A maker may sign its quotes anew hundreds of times a second, which would shorten all other
-        // ids' memory. But a mandate is a quote too, and a repeat of its request has the same id.
-        let is_stored = match self.table.level {
-            Level::First => !ticket.is_quote,
-            Level::Second(_) => !ticket.is_quote || cause != Cause::Replaced,
-        };
-        if is_stored {
+        if self.is_stored(&ticket, cause) {
             self.rollup.remember(id, end.outcome());
         }
         let asker = asker.filter(|asker| may_see(*asker, &ticket));
         let audience = Audience::Both(ticket.exchange, asker.unwrap_or(sender));
         self.record(end, (ticket.trader, ticket.id), audience);
+    }
+
+    /// A maker may sign its quotes anew hundreds of times a second, which would shorten all other
+    /// ids' memory. But a mandate is a quote too, and a repeat of its request has the same id.
+    fn is_stored(&self, ticket: &Ticket, cause: Cause) -> bool {
+        match self.table.level {
+            Level::First => !ticket.is_quote,
+            Level::Second(_) => !ticket.is_quote || cause != Cause::Replaced,
+        }
+    }
+
+    /// Rule M6. The table is about to drop this `end`.
+    pub(super) fn keep_row_of(&mut self, end: &End) {
+        if let (Level::Second(_), Some(row)) = (&self.table.level, &end.row)
+            && self.is_stored(&row.listing.ticket, end.cause)
+        {
+            let row = row.to_row(end.was_suspended);
+            let mask = Mask::new((row.ticket.trader, row.ticket.id), end.outcome());
+            self.rollup.keep_row(mask.key, mask.cover(&row));
+        }
     }
 
     /// [`Self::end`], but a row that has lapsed keeps that cause.

@@ -86,8 +86,11 @@ impl<R: Rollup> Entry<'_, R> {
 
     /// Forgets up to `most` things of each kind.
     fn forget(&mut self, most: u64) {
-        let (now, table) = (self.now(), &mut *self.table);
-        self.applied.forgotten = table.ends.forget(now, most);
+        let now = self.now();
+        let forgotten = self.table.ends.forget(now, most);
+        forgotten.iter().for_each(|end| self.keep_row_of(end));
+        self.applied.forgotten = forgotten;
+        let table = &mut *self.table;
         for end in &self.applied.forgotten {
             match end.row {
                 Some(_) => table.room.update(end.sender, |usage| usage.orders -= 1),

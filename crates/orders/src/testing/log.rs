@@ -15,7 +15,7 @@ use veil_protocol::{
 
 use super::rollup::MemoryRollup;
 use crate::{
-    Audience, BoundedParcel, Fault, Input, Limits, Outcome, Prepared, Sender, Table,
+    Audience, BoundedParcel, Fault, FinalRow, Input, Limits, Outcome, Prepared, Sender, Table,
     VerifiedParcel, VerifiedRequest,
 };
 
@@ -42,6 +42,7 @@ pub struct Committed {
 pub struct Backup {
     table: Vec<u8>,
     outcomes: HashMap<RowId, Outcome>,
+    rows: HashMap<RowId, FinalRow>,
 }
 
 /// Why a plain action gets no receipt.
@@ -165,6 +166,7 @@ impl MemoryLog {
         Backup {
             table: borsh::to_vec(&self.table).expect("memory works"),
             outcomes: self.rollup.outcomes.clone(),
+            rows: self.rollup.rows.clone(),
         }
     }
 
@@ -183,6 +185,7 @@ impl MemoryLog {
     pub fn load(&mut self, backup: &Backup) {
         self.table = borsh::from_slice(&backup.table).expect("the snapshot is sound");
         self.rollup.outcomes = backup.outcomes.clone();
+        self.rollup.rows = backup.rows.clone();
     }
 }
 

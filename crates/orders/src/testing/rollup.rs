@@ -10,7 +10,7 @@ use veil_protocol::{
     Promise, PublicKey, Refusal, Rules, RulesVersion,
 };
 
-use crate::{Outcome, Rollup, Trade};
+use crate::{FinalRow, Outcome, Rollup, Trade};
 
 /// It panics if it is given an action that could not be proven.
 #[derive(Clone)]
@@ -21,6 +21,7 @@ pub struct MemoryRollup {
     pub decimals: Vec<u8>,
     /// Clearing it stands for the hours in which two generations of ids pass.
     pub outcomes: HashMap<RowId, Outcome>,
+    pub(super) rows: HashMap<RowId, FinalRow>,
     live: HashSet<Commitment>,
     notes: u64,
     /// The number of the action that spent each, unless an exit did.
@@ -42,6 +43,7 @@ impl Default for MemoryRollup {
             height: 100,
             decimals: vec![6; 16],
             outcomes: HashMap::new(),
+            rows: HashMap::new(),
             live: HashSet::new(),
             notes: 0,
             spent: HashMap::new(),
@@ -156,5 +158,13 @@ impl Rollup for MemoryRollup {
 
     fn recall(&self, id: &RowId) -> io::Result<Option<Outcome>> {
         Ok(self.outcomes.get(id).copied())
+    }
+
+    fn keep_row(&mut self, key: RowId, row: FinalRow) {
+        assert!(self.rows.insert(key, row).is_none(), "a row is kept twice");
+    }
+
+    fn recall_row(&self, key: &RowId) -> io::Result<Option<FinalRow>> {
+        Ok(self.rows.get(key).copied())
     }
 }

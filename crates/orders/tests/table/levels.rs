@@ -1,8 +1,8 @@
 //! What the table decides otherwise from the second format level on.
 
-use veil_market::{Ask, Cause, Command, Decline, OrderId, Rate, RequestFault};
+use veil_market::{Answer, Ask, Cause, Command, Decline, Event, OrderId, Rate, RequestFault};
 use veil_orders::testing::Trader;
-use veil_orders::{Input, Limits, Table};
+use veil_orders::{Input, Limits, Sender, Table};
 
 use crate::scene::*;
 
@@ -182,5 +182,30 @@ fn m24_a_bar_has_an_outcome_of_its_own_only_from_the_second_level() {
         assert_eq!(scene.ask(ANN, bar(7, 1))[0], Seen::Ended(OrderId(7), cause));
         let cancelled = scene.ask(ANN, Ask::Cancel(vec![OrderId(8)]));
         assert_eq!(cancelled[0], Seen::Ended(OrderId(8), Cause::Cancelled));
+    }
+}
+
+#[test]
+fn m6_a_final_row_is_kept_only_from_the_second_level_and_no_other_exchange_sees_it() {
+    for (mut scene, is_kept) in [(Scene::new(), false), (raised(), true)] {
+        let (maker, taker) = (scene.open_maker(|_| {}), scene.open_taker(|_| {}));
+        // The row ends in the entry that makes its last note.
+        let cancel = scene.signed(ANN, Ask::Cancel(vec![maker.id()]));
+        scene.send([matching(&taker, &[(&maker, 1)]), Command::Request(cancel)]);
+        let rows_shown = |scene: &mut Scene| {
+            let read = scene.signed(ANN, Ask::Read(vec![maker.id()]));
+            [HOME, OTHER].map(|exchange| {
+                let parcel = scene.parcel(exchange, [Command::Request(read.clone())]);
+                let committed = scene.log.send(parcel).unwrap();
+                committed.events_for(Sender::Exchange(exchange)).find_map(|event| match event {
+                    Event::Answer(Answer::Ended(ended)) => ended.row.clone(),
+                    _ => None,
+                })
+            })
+        };
+        let [row, _] = rows_shown(&mut scene);
+        assert_eq!(row.as_ref().unwrap().progress.fills, 1);
+        scene.wait(61 * SECOND);
+        assert!(rows_shown(&mut scene) == [row.filter(|_| is_kept), None]);
     }
 }

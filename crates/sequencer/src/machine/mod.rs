@@ -140,8 +140,8 @@ impl Machine {
         // A snapshot may be waiting for the keeper, which is about to be stopped.
         drop(kept.await);
         // The table stays, so that ids keep their outcomes. The leader then ends its rows.
-        let Filed { table, seal, .. } = filed.await.map_err(|_| table::clerk_failed())?;
-        let orders = Some(SavedOrders { table, record, ids: seal });
+        let Filed { table, seal, rows, .. } = filed.await.map_err(|_| table::clerk_failed())?;
+        let orders = Some(SavedOrders { table, record, ids: seal, rows });
         tracing::warn!(batches = rollup.batches, "rebuilding the state from the ledger");
         self.close().await;
         self.files.clear(rollup.batches)?;
@@ -248,7 +248,8 @@ impl StateMachine for Machine {
             let filed = filed.await.map_err(|_| table::clerk_failed())?;
             filed.checkpoints.into_iter().try_for_each(|checkpoint| checkpoint.save())?;
             let growing = [nullifiers].into_iter().chain(old_notes).chain(filed.files);
-            let orders = SavedOrders { table: filed.table, record, ids: filed.seal };
+            let orders =
+                SavedOrders { table: filed.table, record, ids: filed.seal, rows: filed.rows };
             let write = || snapshot::write(&dir, &key, state, book, (rebuilt, era), orders);
             background::pool("snapshot", 1)?.install(write)?;
             Ok(Saved { growing: growing.collect(), hashed })

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::Hash;
 use veil_disk::{DataKey, uncached};
+use veil_orders::FINAL_ROW_BYTES;
 use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
 use veil_replication::{Finding, GrowingFiles, Inspector};
 use veil_rpc::release::{SECOND_LEVEL, format_level};
@@ -23,6 +24,7 @@ use crate::ordering::{Backlog, Frontiers, Heights, Lineage, LiveNote, State, Tab
 const BOOK_FILE: &str = "book";
 const HEIGHTS_FILE: &str = "heights";
 const LIVE_FILE: &str = "live";
+const ROWS_FILE: &str = "rows";
 const TABLE_FILE: &str = "table";
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -63,6 +65,14 @@ impl Encoded for LiveNotes {
     const FORMAT: Format = Format { name: "live notes", version: 1, bytes_max: usize::MAX };
 }
 
+/// A snapshot has none until a final row is kept, which starts at the second format level.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct RowsSeal(IdsSeal<FINAL_ROW_BYTES>);
+
+impl Encoded for RowsSeal {
+    const FORMAT: Format = Format { name: "seal of final rows", version: 1, bytes_max: usize::MAX };
+}
+
 /// A replica's state, with the nullifiers and the live notes after exactly its sealed batches.
 pub struct Loaded {
     pub state: State,
@@ -80,6 +90,7 @@ pub struct SavedOrders {
     pub table: Vec<u8>,
     pub record: TableRecord,
     pub ids: IdsSeal,
+    pub rows: Option<IdsSeal<FINAL_ROW_BYTES>>,
 }
 
 pub fn write(
@@ -88,7 +99,7 @@ pub fn write(
     mut state: State,
     KeptBook { live, frontiers, seal }: KeptBook,
     (rebuilt, era): (Option<Rebuilt>, Height),
-    SavedOrders { table, record, ids }: SavedOrders,
+    SavedOrders { table, record, ids, rows }: SavedOrders,
 ) -> io::Result<()> {
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
     let State { anchor, notes_before_rebuild, .. } = state;
@@ -114,6 +125,9 @@ pub fn write(
             orders: Some((record, ids)),
         },
     )?;
+    if let Some(rows) = rows {
+        write_file(dir, key, ROWS_FILE, RowsSeal(rows))?;
+    }
     uncached::write(&dir.join(TABLE_FILE), &key.seal(TABLE_FILE.as_bytes(), &table))?;
     write_file(dir, key, LIVE_FILE, LiveNotes(live))
 }
@@ -166,8 +180,9 @@ pub fn read(
         false => Heights::default(),
     };
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
+    let rows = read_rows_seal(dir, key)?;
     let with_table = |(record, ids)| {
-        read_file(dir, key, TABLE_FILE).map(|table| SavedOrders { table, record, ids })
+        read_file(dir, key, TABLE_FILE).map(|table| SavedOrders { table, record, ids, rows })
     };
     Ok(Loaded {
         orders: orders.map(with_table).transpose()?,
@@ -177,6 +192,13 @@ pub fn read(
         frontiers,
         era,
     })
+}
+
+fn read_rows_seal(dir: &Path, key: &DataKey) -> io::Result<Option<IdsSeal<FINAL_ROW_BYTES>>> {
+    if !dir.join(ROWS_FILE).try_exists()? {
+        return Ok(None);
+    }
+    Ok(Some(RowsSeal::decode(&read_file(dir, key, ROWS_FILE)?).map_err(io::Error::other)?.0))
 }
 
 fn read_file(dir: &Path, key: &DataKey, name: &str) -> io::Result<Vec<u8>> {
@@ -206,7 +228,9 @@ impl Inspector for Seals {
                 let book = SavedBook::decode(&plain).map_err(io::Error::other)?;
                 let rebuilt = book.rebuilt.filter(|_| name.starts_with(OLD_NOTES));
                 let read = |name: &str, offset, into: &mut [u8]| files.read(name, offset, into);
-                match book.orders.map_or(Ok(None), |(_, ids)| ids.fits(name, &read))? {
+                let ids = book.orders.map_or(Ok(None), |(_, ids)| ids.fits(name, &read))?;
+                let rows = read_rows_seal(snapshot, &self.key)?;
+                match ids.or(rows.map_or(Ok(None), |rows| rows.fits(name, &read))?) {
                     Some(is_sound) => is_sound,
                     None => rebuilt.map_or(book.seal, |rebuilt| rebuilt.old_notes).fits(&copy)?,
                 }

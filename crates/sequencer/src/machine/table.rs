@@ -11,12 +11,12 @@ use veil_protocol::Genesis;
 use veil_store::{GENERATION_IDS, Ids, Location};
 
 use super::snapshot::SavedOrders;
-use crate::clerk::{self, Clerk};
+use crate::clerk::{self, Clerk, Shelf};
 use crate::core::Input;
 use crate::driver::Reading;
 use crate::job_thread::JobThread;
 use crate::log::Codec;
-use crate::ordering::{EndedIds, Orders, empty_table};
+use crate::ordering::{Orders, empty_table};
 
 /// The clerk and the publisher may be this far behind the log. At the design's peak that is nine
 /// seconds, which outlasts a snapshot of a full table.
@@ -51,16 +51,22 @@ impl TableFeed {
             Some(saved) => Ids::open(&location, &saved.ids)?,
             None => Ids::create(&location, GENERATION_IDS)?,
         };
+        // Few look-ups reach the rows.
+        let location = Location { memory_bytes: location.memory_bytes / 4, ..location };
+        let rows = match saved.as_ref().and_then(|saved| saved.rows.as_ref()) {
+            Some(seal) => Ids::open(&location, seal)?,
+            None => Ids::create(&location, GENERATION_IDS)?,
+        };
         // The file's hash has been checked, so a failure to decode it must not be reported as damage.
         let decode = || match &saved {
             Some(saved) => borsh::from_slice(&saved.table).map_err(io::Error::other),
             None => Ok(empty_table()),
         };
         let [table, copy] = [decode()?, decode()?];
-        let ended = EndedIds::new(&ids);
-        let clerk = self.clerk.insert(Clerk::new(copy, ids, ended.stored.clone()).start()?);
+        let ((ids, ended), (rows, kept)) = (Shelf::new(ids), Shelf::new(rows));
+        let clerk = self.clerk.insert(Clerk::new(copy, ids, rows).start()?);
         let record = saved.map(|saved| saved.record).unwrap_or_default();
-        Ok((Orders::new(table, record, ended, genesis), clerk.jobs.clone()))
+        Ok((Orders::new(table, record, ended, kept, genesis), clerk.jobs.clone()))
     }
 
     /// Starts to prepare the entry at `index`, once there is room for it. Fails if the clerk has.

@@ -1,5 +1,5 @@
-//! The outcomes of ended orders: those on disk, and the latest in memory. The two overlap, so no
-//! verdict depends on how far the clerk has come.
+//! The outcomes or the final rows of ended orders: those on disk, and the latest in memory. The two
+//! overlap, so no verdict depends on how far the clerk has come.
 
 use std::collections::VecDeque;
 use std::io;
@@ -8,16 +8,15 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use veil_market::RowId;
-use veil_orders::Outcome;
 use veil_store::{IdKey, IdReader, Ids};
 
-pub struct EndedIds {
-    reader: IdReader,
+pub struct EndedIds<const BYTES: usize = 16> {
+    reader: IdReader<BYTES>,
     /// How many ids the reader has. The clerk raises it.
     pub stored: Arc<AtomicU64>,
     /// How many the log has ended.
     count: u64,
-    latest: HashMap<RowId, Outcome>,
+    latest: HashMap<RowId, [u8; BYTES]>,
     /// The keys of those, the oldest first.
     order: VecDeque<RowId>,
 }
@@ -27,9 +26,9 @@ pub fn id_key(id: &RowId) -> IdKey {
     std::array::from_fn(|at| id.0[at % id.0.len()])
 }
 
-impl EndedIds {
+impl<const BYTES: usize> EndedIds<BYTES> {
     /// `ids` holds exactly those that the log has ended.
-    pub fn new(ids: &Ids) -> Self {
+    pub fn new(ids: &Ids<BYTES>) -> Self {
         Self {
             reader: ids.reader(),
             stored: Arc::new(ids.count().into()),
@@ -39,7 +38,7 @@ impl EndedIds {
         }
     }
 
-    pub fn insert(&mut self, id: RowId, outcome: Outcome) {
+    pub fn insert(&mut self, id: RowId, outcome: [u8; BYTES]) {
         self.latest.insert(id, outcome);
         self.order.push_back(id);
         self.count += 1;
@@ -53,11 +52,11 @@ impl EndedIds {
         outcomes.filter_map(|(id, outcome)| outcome.is_none().then_some(*id))
     }
 
-    pub fn get(&self, id: &RowId, is_unstored: bool) -> io::Result<Option<Outcome>> {
+    pub fn get(&self, id: &RowId, is_unstored: bool) -> io::Result<Option<[u8; BYTES]>> {
         match self.latest.get(id) {
             Some(outcome) => Ok(Some(*outcome)),
             None if is_unstored => Ok(None),
-            None => Ok(self.reader.outcomes_of(&[id_key(id)], self.count)?[0].map(Outcome)),
+            None => Ok(self.reader.outcomes_of(&[id_key(id)], self.count)?[0]),
         }
     }
 

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use veil_market::RowId;
-use veil_orders::{Applied, Input, Outcome, Prepared, Rollup, Trade};
+use veil_orders::{Applied, FinalRow, Input, Outcome, Prepared, Rollup, Trade};
 use veil_protocol::{
     BATCH_ACTIONS_MAX, CheckedAction, Commitment, Height, Nullifier, Promise, Refusal, Rules,
 };
@@ -35,7 +35,7 @@ impl OrderingState {
             self.next_batch()?;
         }
 
-        let Orders { table, record, ids, decimals, genesis_tokens } = &mut self.orders;
+        let Orders { table, record, ids, rows, decimals, genesis_tokens } = &mut self.orders;
         let exited = record.exited.drain(..record.exited.len().min(ENTRY_EXITS_MAX));
         entry.inputs.extend(exited.map(|key| Prepared::from(Input::Exited(key))));
         if let Some(has_lost) = entry.break_has_lost {
@@ -46,6 +46,7 @@ impl OrderingState {
             }
         }
         ids.trim();
+        rows.trim();
         let listed = &self.state.charter.listed;
         if decimals.len() != *genesis_tokens + listed.len() {
             let first = decimals[..*genesis_tokens].iter().copied();
@@ -147,12 +148,23 @@ impl Rollup for Recorder<'_> {
     }
 
     fn remember(&mut self, id: RowId, outcome: Outcome) {
-        self.ordering.orders.ids.insert(id, outcome);
+        self.ordering.orders.ids.insert(id, outcome.0);
     }
 
     fn recall(&self, id: &RowId) -> io::Result<Option<Outcome>> {
         let is_unstored = self.ahead.borrow().unstored_ids.contains(id);
-        Ok(self.transcript.outcomes.record(self.ordering.orders.ids.get(id, is_unstored)?))
+        Ok(self
+            .transcript
+            .outcomes
+            .record(self.ordering.orders.ids.get(id, is_unstored)?.map(Outcome)))
+    }
+
+    fn keep_row(&mut self, key: RowId, row: FinalRow) {
+        self.ordering.orders.rows.insert(key, row);
+    }
+
+    fn recall_row(&self, key: &RowId) -> io::Result<Option<FinalRow>> {
+        Ok(self.transcript.rows.record(self.ordering.orders.rows.get(key, false)?))
     }
 
     fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier], ids: &[RowId]) {

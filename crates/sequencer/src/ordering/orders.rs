@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Era, Time};
-use veil_orders::{Limits, Table};
+use veil_orders::{FINAL_ROW_BYTES, Limits, Table};
 use veil_protocol::{Genesis, Height, Nullifier};
 
 use super::ended_ids::EndedIds;
@@ -16,6 +16,7 @@ pub struct Orders {
     pub(super) table: Option<Box<Table>>,
     pub record: TableRecord,
     pub(super) ids: EndedIds,
+    pub(super) rows: EndedIds<FINAL_ROW_BYTES>,
     /// Those of the tokens of genesis, and then of those listed since.
     pub(super) decimals: Arc<[u8]>,
     pub(super) genesis_tokens: usize,
@@ -40,10 +41,16 @@ pub fn empty_table() -> Table {
 }
 
 impl Orders {
-    pub fn new(table: Table, record: TableRecord, ids: EndedIds, genesis: &Genesis) -> Self {
+    pub fn new(
+        table: Table,
+        record: TableRecord,
+        ids: EndedIds,
+        rows: EndedIds<FINAL_ROW_BYTES>,
+        genesis: &Genesis,
+    ) -> Self {
         let decimals = genesis.tokens.iter().map(|token| token.decimals).collect();
         let genesis_tokens = genesis.tokens.len();
-        Self { table: Some(Box::new(table)), record, ids, decimals, genesis_tokens }
+        Self { table: Some(Box::new(table)), record, ids, rows, decimals, genesis_tokens }
     }
 
     pub fn table(&self) -> &Table {

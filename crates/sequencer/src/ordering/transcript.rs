@@ -7,7 +7,7 @@ use std::io;
 use std::sync::Arc;
 
 use veil_market::RowId;
-use veil_orders::{Outcome, Rollup, Trade};
+use veil_orders::{FinalRow, Outcome, Rollup, Trade};
 use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Promise, Refusal, Rules};
 
 pub struct Transcript {
@@ -18,8 +18,10 @@ pub struct Transcript {
     pub(super) promises: Answers<Promise>,
     pub(super) refusals: Answers<Option<Refusal>>,
     pub(super) outcomes: Answers<Option<Outcome>>,
-    /// The copy of the table adds each id that it ends.
+    pub(super) rows: Answers<Option<FinalRow>>,
+    /// The copy of the table adds each id that it ends, and each row that it keeps.
     pub ended: Vec<(RowId, Outcome)>,
+    pub kept: Vec<(RowId, FinalRow)>,
 }
 
 /// The answers of one type, in order.
@@ -47,7 +49,9 @@ impl Transcript {
             promises: Answers(RefCell::default()),
             refusals: Answers(RefCell::default()),
             outcomes: Answers(RefCell::default()),
+            rows: Answers(RefCell::default()),
             ended: Vec::new(),
+            kept: Vec::new(),
         }
     }
 }
@@ -91,5 +95,13 @@ impl Rollup for Transcript {
 
     fn recall(&self, _: &RowId) -> io::Result<Option<Outcome>> {
         self.outcomes.repeat()
+    }
+
+    fn keep_row(&mut self, key: RowId, row: FinalRow) {
+        self.kept.push((key, row));
+    }
+
+    fn recall_row(&self, _: &RowId) -> io::Result<Option<FinalRow>> {
+        self.rows.repeat()
     }
 }

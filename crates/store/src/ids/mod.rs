@@ -3,6 +3,8 @@
 //! Ids are numbered in the order of the log, and each run of a fixed number is a *generation*. The
 //! log remembers the generation that it is filling and the one before. So what it remembers follows
 //! from how many ids it has ended, and not from a clock, a disk or how far a replica has stored them.
+//!
+//! A second such store keeps the orders' final rows, as outcomes of more `BYTES`.
 
 mod generation;
 #[cfg(test)]
@@ -28,46 +30,48 @@ pub const GENERATION_IDS: NonZeroU64 = NonZeroU64::new(1 << 29).unwrap();
 /// A cryptographic hash of an id.
 pub type IdKey = Key;
 
+const OUTCOME_BYTES: usize = 16;
+
 /// What became of an order. The store does not read it.
-pub type IdOutcome = [u8; 16];
+pub type IdOutcome<const BYTES: usize = OUTCOME_BYTES> = [u8; BYTES];
 
 /// The writer's side of the ids.
-pub struct Ids {
+pub struct Ids<const BYTES: usize = OUTCOME_BYTES> {
     location: Location,
     generation_ids: NonZeroU64,
     /// One or two, the older first. The last is never full.
-    generations: VecDeque<Generation>,
-    readers: Arc<ArcSwap<Vec<GenerationReader>>>,
+    generations: VecDeque<Generation<BYTES>>,
+    readers: Arc<ArcSwap<Vec<GenerationReader<BYTES>>>>,
 }
 
 /// Looks ids up from any thread, and never waits for the writer. Clones are cheap.
 #[derive(Clone)]
-pub struct IdReader {
+pub struct IdReader<const BYTES: usize = OUTCOME_BYTES> {
     generation_ids: NonZeroU64,
-    readers: Arc<ArcSwap<Vec<GenerationReader>>>,
+    readers: Arc<ArcSwap<Vec<GenerationReader<BYTES>>>>,
 }
 
 /// Names the remembered ids and their outcomes. It shows damage, but not forgery.
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct IdsSeal {
+pub struct IdsSeal<const BYTES: usize = OUTCOME_BYTES> {
     generation_ids: NonZeroU64,
-    older: Option<GenerationSeal>,
-    newer: GenerationSeal,
+    older: Option<GenerationSeal<BYTES>>,
+    newer: GenerationSeal<BYTES>,
 }
 
-impl Ids {
+impl<const BYTES: usize> Ids<BYTES> {
     /// Starts with no ids. Every replica must be given the same `generation_ids`.
     pub fn create(location: &Location, generation_ids: NonZeroU64) -> Result<Self, Error> {
         Ok(Self::new(location, generation_ids, [Generation::create(location, 0)?].into()))
     }
 
     /// Opens the ids as they were when they gave this `seal`, and drops later ones.
-    pub fn open(location: &Location, seal: &IdsSeal) -> Result<Self, Error> {
+    pub fn open(location: &Location, seal: &IdsSeal<BYTES>) -> Result<Self, Error> {
         let generations = seal.generations().map(|seal| Generation::open(location, seal));
         Ok(Self::new(location, seal.generation_ids, generations.collect::<Result<_, _>>()?))
     }
 
-    pub fn reader(&self) -> IdReader {
+    pub fn reader(&self) -> IdReader<BYTES> {
         IdReader { generation_ids: self.generation_ids, readers: self.readers.clone() }
     }
 
@@ -77,7 +81,7 @@ impl Ids {
     }
 
     /// Adds `ids` after the last. The caller knows that none of them is remembered or repeats.
-    pub fn append(&mut self, mut ids: &[(IdKey, IdOutcome)]) -> Result<(), Error> {
+    pub fn append(&mut self, mut ids: &[(IdKey, IdOutcome<BYTES>)]) -> Result<(), Error> {
         while !ids.is_empty() {
             let room = self.generation_ids.get() - self.newer().count();
             let (fitting, rest) = ids.split_at((ids.len() as u64).min(room) as usize);
@@ -91,7 +95,7 @@ impl Ids {
     }
 
     /// What [`Self::open`] needs to open the ids as they are now, here or from copies of the files.
-    pub fn seal(&self) -> IdsSeal {
+    pub fn seal(&self) -> IdsSeal<BYTES> {
         IdsSeal {
             generation_ids: self.generation_ids,
             older: self.generations.iter().nth_back(1).map(Generation::seal),
@@ -111,13 +115,13 @@ impl Ids {
     }
 
     /// Deletes the generations that are forgotten, unless the snapshot with this `seal` needs them.
-    pub fn delete_unused(&self, seal: &IdsSeal) -> io::Result<()> {
+    pub fn delete_unused(&self, seal: &IdsSeal<BYTES>) -> io::Result<()> {
         let current = self.generations.iter().map(|generation| generation.number);
         let used = Vec::from_iter(seal.generations().map(|seal| seal.number).chain(current));
         for dir in [&self.location.dir, &self.location.cache_dir] {
             for entry in fs::read_dir(dir).map_err(at(dir))? {
                 let path = entry.map_err(at(dir))?.path();
-                match generation::number_of(&path) {
+                match generation::number_of::<BYTES>(&path) {
                     Some(number) if used.contains(&number) => {}
                     Some(_) if path.is_dir() => fs::remove_dir_all(&path).map_err(at(&path))?,
                     Some(_) => durable::remove(&path)?,
@@ -131,7 +135,7 @@ impl Ids {
     fn new(
         location: &Location,
         generation_ids: NonZeroU64,
-        generations: VecDeque<Generation>,
+        generations: VecDeque<Generation<BYTES>>,
     ) -> Self {
         let readers = Arc::default();
         let ids = Self { location: location.clone(), generation_ids, generations, readers };
@@ -139,7 +143,7 @@ impl Ids {
         ids
     }
 
-    fn newer(&self) -> &Generation {
+    fn newer(&self) -> &Generation<BYTES> {
         self.generations.back().expect("there is a generation")
     }
 
@@ -158,10 +162,14 @@ impl Ids {
     }
 }
 
-impl IdReader {
+impl<const BYTES: usize> IdReader<BYTES> {
     /// The outcome of each of `keys` that is stored, and that the log remembers once it has ended
     /// `count` ids. The writer may be behind the log, but never ahead of it.
-    pub fn outcomes_of(&self, keys: &[IdKey], count: u64) -> io::Result<Vec<Option<IdOutcome>>> {
+    pub fn outcomes_of(
+        &self,
+        keys: &[IdKey],
+        count: u64,
+    ) -> io::Result<Vec<Option<IdOutcome<BYTES>>>> {
         let oldest = (count / self.generation_ids).saturating_sub(1);
         let mut outcomes = vec![None; keys.len()];
         for reader in self.readers.load().iter().filter(|reader| reader.number >= oldest) {
@@ -173,15 +181,15 @@ impl IdReader {
     }
 }
 
-impl IdsSeal {
+impl<const BYTES: usize> IdsSeal<BYTES> {
     /// Whether a copy of the file `name` is sound. `None` if that is no file of these ids.
     pub fn fits(&self, name: &str, read: ReadFile) -> io::Result<Option<bool>> {
-        let number = generation::number_of(Path::new(name));
+        let number = generation::number_of::<BYTES>(Path::new(name));
         let seal = self.generations().find(|seal| Some(seal.number) == number);
         seal.map(|seal| seal.fits(name, read)).transpose()
     }
 
-    fn generations(&self) -> impl Iterator<Item = &GenerationSeal> {
+    fn generations(&self) -> impl Iterator<Item = &GenerationSeal<BYTES>> {
         self.older.iter().chain([&self.newer])
     }
 }

@@ -73,7 +73,8 @@ fn a_snapshot_opens_after_later_generations_and_only_its_files_are_kept() {
     ids.append(&ended(700..1_900, 0)).unwrap();
     ids.delete_unused(&seal).unwrap();
     let paths = fs::read_dir(dir.path()).unwrap().map(|entry| entry.unwrap().path());
-    let mut numbers = Vec::from_iter(paths.filter_map(|path| generation::number_of(&path)));
+    let mut numbers =
+        Vec::from_iter(paths.filter_map(|path| generation::number_of::<OUTCOME_BYTES>(&path)));
     numbers.sort_unstable();
     numbers.dedup();
     assert_eq!(numbers, [1, 2, 5, 6]);
@@ -118,4 +119,20 @@ fn a_flipped_bit_or_a_short_file_gives_an_error_and_never_an_answer() {
     assert!(is_noticed());
     fs::remove_file(&path).unwrap();
     assert!(is_noticed());
+}
+
+#[test]
+fn ids_and_rows_share_a_directory_and_leave_each_other_alone() {
+    let (_dir, location) = place();
+    let ids = filled(&location, 10, 0);
+    let mut rows = Ids::<40>::create(&location, GENERATION).unwrap();
+    rows.append(&Vec::from_iter((0..700).map(|number| (key(number), [number as u8; 40])))).unwrap();
+    let seals = (ids.seal(), rows.seal());
+    ids.delete_unused(&seals.0).unwrap();
+    rows.delete_unused(&seals.1).unwrap();
+    drop((ids, rows));
+
+    assert_eq!(found(&Ids::open(&location, &seals.0).unwrap(), 10).unwrap(), ended(0..10, 0));
+    let rows = Ids::open(&location, &seals.1).unwrap().reader();
+    assert_eq!(rows.outcomes_of(&[key(299), key(300)], 700).unwrap(), [None, Some([44; 40])]);
 }

@@ -8,7 +8,7 @@ use veil_protocol::PublicKey;
 use crate::Outcome;
 
 /// The longest row, without its trader and id.
-pub const FINAL_ROW_BYTES: usize = 270;
+pub const FINAL_ROW_BYTES: usize = 274;
 
 /// It is masked, and only the trader's key and the order's id give its place and its mask. Neither is
 /// on that disk.

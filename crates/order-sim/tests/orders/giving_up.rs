@@ -4,6 +4,7 @@ use veil_desk::{Failure, Input, Limit, Outcome, Placement, Status, Wish};
 use veil_market::Side::{Buy, Sell};
 use veil_market::{Cause, Decline, OperatorCommand, Rules};
 use veil_order_sim::show_outcome;
+use veil_order_sim::World;
 use veil_order_sim::wishes::*;
 
 use super::scene::*;
@@ -117,7 +118,8 @@ fn a_folder_with_no_record_tells_a_refusal_that_passes_from_a_cancel() {
 
 #[test]
 fn a_folder_with_no_record_tells_a_lasting_refusal_from_a_cancel() {
-    let (mut world, alice, _) = scene();
+    let mut world = World::at_level(1, 1, 2);
+    let alice = world.trader(&FUNDS);
     let copy = world.copy_folder(alice);
     let ask = Wish::Place(limit(Sell, 1000, 2000));
     assert_eq!(refusal(&world.ask(alice, "ask", ask.clone()).outcome), Failure::NoFunds);

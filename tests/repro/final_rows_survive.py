@@ -27,7 +27,7 @@ def scenario():
             c.ready(*names, seconds=120)
             c.trading()
             phone = trader.restored(after.replace(" ", "-"))
-            shows_terms = lambda: phone.attempt("orders", order).get("price") == "2000"
+            shows_terms = lambda: '"price":"2000"' in phone.attempt("orders", order).out
             check(within(30, shows_terms, 1), f"the order has no terms after {after}")
             check(within(60, lambda: set(map(kept, names)) == {row}, 1), f"{after} changed a row")
 

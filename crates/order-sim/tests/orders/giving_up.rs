@@ -3,8 +3,8 @@
 use veil_desk::{Failure, Input, Limit, Outcome, Placement, Status, Wish};
 use veil_market::Side::{Buy, Sell};
 use veil_market::{Cause, Decline, OperatorCommand, Rules};
-use veil_order_sim::show_outcome;
 use veil_order_sim::World;
+use veil_order_sim::show_outcome;
 use veil_order_sim::wishes::*;
 
 use super::scene::*;

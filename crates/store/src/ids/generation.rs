@@ -12,12 +12,13 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::durable;
 use veil_protocol::{Aged, Nullifier};
 
-use super::OUTCOME_BYTES;
 use crate::file::{DataFile, Place};
 use crate::key::{Key, KeySource};
 use crate::spent::open::CHECKED_AT_START;
 use crate::{Checkpoint, Error, KeyFileCopy, Location, NullifierReader, Seal, SpentSet};
 
+/// Those of an id's outcome. A final row has more.
+pub const OUTCOME_BYTES: usize = 16;
 const HEADER: &[u8; 16] = b"veilends\x01\0\0\0\0\0\0\0";
 const CHECKED_AT_ONCE: usize = 1 << 16;
 

@@ -20,7 +20,7 @@ use arc_swap::ArcSwap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::durable::{self, at};
 
-use self::generation::{Generation, GenerationReader, GenerationSeal, ReadFile};
+use self::generation::{Generation, GenerationReader, GenerationSeal, OUTCOME_BYTES, ReadFile};
 use crate::key::Key;
 use crate::{Checkpoint, Error, Location};
 
@@ -29,8 +29,6 @@ pub const GENERATION_IDS: NonZeroU64 = NonZeroU64::new(1 << 29).unwrap();
 
 /// A cryptographic hash of an id.
 pub type IdKey = Key;
-
-const OUTCOME_BYTES: usize = 16;
 
 /// What became of an order. The store does not read it.
 pub type IdOutcome<const BYTES: usize = OUTCOME_BYTES> = [u8; BYTES];

@@ -4,6 +4,8 @@ from lib import *
 
 # With another price, the daemon cannot take the old quote for the new one.
 PRICE = 2001 if "control" in sys.argv else 2000
+# A higher price would tighten the default limit, and so be signed anew.
+LIMIT = {"limit": "1900"} if "control" in sys.argv else {}
 BUY = {"market": "ETH/USDC", "side": "buy", "price": "2000", "ioc": True}
 
 
@@ -28,10 +30,10 @@ def scenario():
     with cluster() as c:
         maker, taker = c.funded(maker="20 ETH 5 FEE", taker="50000 USDC 5 FEE")
         bot, taker = Daemon(maker), Daemon(taker)
-        old = bot.quote(ask(2000))["results"][0]["id"]
+        old = bot.quote(ask(2000, **LIMIT))["results"][0]["id"]
 
         def top_up():
-            return bot.quote(ask(PRICE), request_id="top-up", must=False)
+            return bot.quote(ask(PRICE, **LIMIT), request_id="top-up", must=False)
 
         if (first := with_exchange_lost(c, taker, top_up)).code != 504:
             raise Broken(f"the call gave {first.code}, and not 504")

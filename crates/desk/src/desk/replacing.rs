@@ -80,7 +80,11 @@ impl Desk {
             }
             // What is available and cannot be had yet is in a row that is entering, or out of reach.
             let usable = self.unlent(asset) - self.notes.pool.sum(Use::LastResort, asset);
-            let fits = asset != Asset::FEE && usable >= self.orders.committed(asset).max(1);
+            // No order commits the fees of its moves, so that sum says nothing of FEE.
+            let fits = match asset {
+                Asset::FEE => self.quotes.values().any(|id| self.will_spare_fees(*id)),
+                _ => usable >= self.orders.committed(asset).max(1),
+            };
             let is_to_come = fits || !sparing.is_empty();
             return Err(if is_to_come { Obstacle::Busy } else { Obstacle::Short(asset) });
         };
@@ -88,6 +92,18 @@ impl Desk {
             Err(Obstacle::Short(Asset::FEE)) if asset != Asset::FEE => self.reclaim(Asset::FEE),
             replaced => replaced,
         }
+    }
+
+    /// Whether this quote's row is entering the book, and then has FEE that a move can take back.
+    fn will_spare_fees(&self, id: OrderId) -> bool {
+        let is_entering =
+            |order: &&Order| !order.rests(self.now) && self.leader(order.wanted.exchange).is_some();
+        let Some(kept) = self.orders.get(id).filter(is_entering).and_then(|it| self.note_of(it))
+        else {
+            return false;
+        };
+        let holds = held(&kept.held.note.balances, Asset::FEE);
+        holds.saturating_sub(self.committed_by(id, Asset::FEE)) > self.fee()
     }
 
     /// Spends a note that a resting order holds, and keeps that order open.

@@ -221,6 +221,16 @@ fn a_setting_stands_in_full_though_the_one_before_it_was_being_signed() {
 }
 
 #[test]
+fn the_fee_tokens_that_a_shrinking_quote_frees_serve_another_of_the_same_call() {
+    let (mut world, alice, _) = scene();
+    let level = |tokens| Some(Quote { market: FEE_USDC, ..quote(Sell, tokens, 20) });
+    done(&parts(world.ask(alice, "first", set([("near", level(90))])))[0]);
+    world.run(ms(500));
+    let both = parts(world.ask(alice, "second", set([("near", level(2)), ("far", level(50))])));
+    assert!(both.iter().all(|part| done(part).status == Status::Open));
+}
+
+#[test]
 fn a_setting_outlasts_its_calls_deadline_only_if_its_desk_has_heard_that_it_stands() {
     let mut unheard = 0;
     for steps in 0..30 {

@@ -11,6 +11,11 @@ use crate::{Era, OrderId, Pair, Time};
 const REQUEST_DOMAIN: &str = "veil/order-request";
 const PASS_DOMAIN: &str = "veil/order-request-pass";
 
+/// No desk counts this far, so it marks a nonce that has a [`Request::sweep_id`].
+const NAMED_SWEEP: u64 = 1 << 63;
+/// These bits tell the requests of one sweep apart. No order's id has them all set.
+const SWEEP_TRIES: u64 = 0xffff;
+
 /// The most ids in one request, and the most rows in one page.
 pub const REQUEST_IDS_MAX: usize = 256;
 
@@ -46,7 +51,8 @@ pub struct Request {
     /// The latest signed era and time that the desk knew. Only sweeps and timers depend on them.
     pub era: Era,
     pub as_of: Time,
-    /// It names the request in its answer, and grows with each request of one desk.
+    /// It names the request in its answer, and grows with each request of one desk. That of a sweep
+    /// may instead have a [`Self::sweep_id`].
     pub nonce: u64,
     pub ask: Ask,
 }
@@ -96,6 +102,22 @@ impl Ask {
 }
 
 impl Request {
+    /// The id of the sweep that every folder knows by this `name`.
+    pub fn id_of_sweep(name: OrderId) -> OrderId {
+        OrderId(name.0 | NAMED_SWEEP | SWEEP_TRIES)
+    }
+
+    /// The nonce that gives a sweep this `id`, and keeps the end of its desk's own `nonce`.
+    pub fn nonce_of_sweep(id: OrderId, nonce: u64) -> u64 {
+        id.0 & !SWEEP_TRIES | nonce & SWEEP_TRIES
+    }
+
+    /// The id that the log bars as it takes this sweep, so that a read tells any folder that it has.
+    pub fn sweep_id(&self) -> Option<OrderId> {
+        let is_named = matches!(self.ask, Ask::Sweep(_)) && self.nonce & NAMED_SWEEP != 0;
+        is_named.then_some(OrderId(self.nonce | SWEEP_TRIES))
+    }
+
     pub fn sign(self, chain: &ChainId, trader: &SigningKey) -> SignedRequest {
         SignedRequest { signature: trader.sign(REQUEST_DOMAIN, &(chain, &self)), request: self }
     }

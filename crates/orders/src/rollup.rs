@@ -38,8 +38,7 @@ pub trait Rollup {
     /// Puts a trade into the open batch. Its inputs are live, and its nullifiers are not spent.
     fn place_trade(&mut self, trade: &Arc<Trade>) -> io::Result<Promise>;
 
-    /// Keeps the outcome of an id that is not remembered. The table knows it for another minute of
-    /// the log's clock, so [`Self::recall`] need find it only from then on.
+    /// Keeps the outcome of an id that is not remembered. [`Self::recall`] must find it from now on.
     fn remember(&mut self, id: RowId, outcome: Outcome);
 
     fn recall(&self, id: &RowId) -> io::Result<Option<Outcome>>;

@@ -60,7 +60,7 @@ impl Desk {
 
     /// Returns whether this folder has had the request id, in a call that places no order.
     fn repeat_call(&mut self, call: &Call, id: OrderId) -> bool {
-        let tag = request_tag(&self.seed, &call.request_id, &call.wish.terms());
+        let tag = self.tag_of(call);
         let places = matches!(call.wish, Wish::Place(_) | Wish::Replace { .. });
         self.pending(call.id).places = places;
         if matches!(
@@ -102,6 +102,10 @@ impl Desk {
         true
     }
 
+    pub(super) fn tag_of(&self, call: &Call) -> u32 {
+        request_tag(&self.seed, &call.request_id, &call.wish.terms())
+    }
+
     fn name_call(&mut self, call: CallId, id: OrderId, tag: u32) {
         self.pending(call).name = Some((id, tag));
         self.calls.named.insert(id, call);
@@ -126,7 +130,7 @@ impl Desk {
                 true
             }
             Wish::Sweep { market, is_hard } => {
-                self.sweep(call, *market, *is_hard);
+                self.take_sweep(call, *market, *is_hard);
                 true
             }
             Wish::CancelQuotes(market) => {

@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use veil_market::{Ask, Cause, Decline, Market, OrderId, Pair, Time};
+use veil_market::{Ask, Cause, Decline, Market, OrderId, Pair, Request, Time};
 
-use super::state::{Desk, Pending, Shape, Stopped};
+use super::calls::patience_of;
+use super::state::{Desk, HeldSweep, Pending, Shape, Stopped, Sweep};
 use crate::call::{Call, CallId, Effect, Failure, Origin, Outcome, Status};
 use crate::names::{Exposure, memo_id};
 use crate::notes::Kept;
@@ -13,6 +14,9 @@ use crate::order::{Awaits, Caller, Order};
 use crate::pace::Chase;
 use crate::pool::Key;
 use crate::record::{Fact, Past, Subject};
+
+/// How long a sweep waits to hear whether it is a repeat.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Desk {
     pub(super) fn cancel(&mut self, id: OrderId, call: CallId, part: usize) {
@@ -72,15 +76,58 @@ impl Desk {
         order
     }
 
-    pub(super) fn sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
+    /// Only the log knows whether another run has made this sweep, so that is asked first. But a program
+    /// that pulls its own orders does not wait, unless it has had this call before.
+    pub(super) fn take_sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
         let request = self.pending(call.id).request;
-        // The log has taken an earlier run's sweep, so later orders are none of this call's business.
-        // A freeze has ended every order too, and the log may never answer again.
-        let has_swept = self.is_frozen || self.journal.get(swept_memo(request)).is_some();
-        if !has_swept {
-            self.stop(Stopped::All, market, call.arrived);
+        let name = memo_id(request, &format!("sweep {}", self.tag_of(call)));
+        let id = Request::id_of_sweep(name);
+        let sweep = Sweep { id, market, is_hard, arrived: call.arrived };
+        let is_own = |id: &OrderId| self.orders.get(*id).is_some_and(|order| order.work.is_own);
+        let is_rerun = self.journal.get(Subject::Call(request)).is_some();
+        let is_urgent = !is_rerun && self.orders.in_market(market).iter().any(is_own);
+        if is_urgent || self.has_swept(request) {
+            return self.sweep(call.id, sweep);
         }
-        let call = call.id;
+        let read = self.run_errand_as(None, Ask::Read(vec![id]), Vec::new());
+        let until = call.arrived + READ_PATIENCE.min(patience_of(call) / 4);
+        self.calls.held_sweeps.insert(call.id, HeldSweep { sweep, read, until });
+    }
+
+    /// The log has barred `id`, which it does to that of each sweep that it takes.
+    pub(super) fn see_swept(&mut self, id: OrderId) {
+        for (call, _) in self.calls.held_sweeps.iter().filter(|(_, held)| held.sweep.id == id) {
+            let Some(pending) = self.calls.pending.get_mut(call) else { continue };
+            pending.is_repeat = true;
+            self.journal.put(swept_memo(pending.request), Fact::Targets(Vec::new()));
+        }
+    }
+
+    /// A sweep goes ahead if the log is silent, as exchanges must hear of it even then.
+    pub(super) fn release_sweeps(&mut self) {
+        let is_due = |_: &CallId, held: &mut HeldSweep| {
+            !self.errands.contains_key(&held.read) || self.now >= held.until
+        };
+        for (call, held) in Vec::from_iter(self.calls.held_sweeps.extract_if(.., is_due)) {
+            self.errands.remove(&held.read);
+            if self.calls.pending.contains_key(&call) {
+                self.sweep(call, held.sweep);
+            }
+        }
+    }
+
+    /// Whether the log has taken an earlier run's sweep, so that later orders are none of its business.
+    /// A freeze has ended every order too, and the log may never answer again.
+    fn has_swept(&self, request: OrderId) -> bool {
+        self.is_frozen || self.journal.get(swept_memo(request)).is_some()
+    }
+
+    fn sweep(&mut self, call: CallId, Sweep { id, market, is_hard, arrived }: Sweep) {
+        let request = self.pending(call).request;
+        let has_swept = self.has_swept(request);
+        if !has_swept {
+            self.stop(Stopped::All, market, arrived);
+        }
         let open = if has_swept { Vec::new() } else { self.orders.in_market(market) };
         let ids = self.orders_to_sweep(call, open);
         self.shape(
@@ -100,7 +147,7 @@ impl Desk {
         }
         self.calls.sweeps.insert(call);
         self.calls.unswept.insert(call, request);
-        self.run_errand(Ask::Sweep(market), vec![call]);
+        self.run_errand_as(Some(id), Ask::Sweep(market), vec![call]);
     }
 
     /// They are saved, so that the rerun of a killed call lists those that have ended meanwhile.

@@ -139,6 +139,7 @@ impl Desk {
     pub fn poll(&mut self, now: Duration) -> Vec<Output> {
         self.now = self.now.max(now);
         self.close_round();
+        self.release_sweeps();
         self.expire_calls();
         self.decide_calls();
         self.keep_guard();

@@ -13,7 +13,7 @@ use super::signing::FILLS_USUAL;
 use super::slippage::{best, slipped};
 use super::state::{Desk, Stopped};
 use crate::call::{Call, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Status, Wish};
-use crate::names::{Tag, order_id, request_tag};
+use crate::names::{Tag, order_id};
 use crate::order::{Awaits, Caller, Order, Replacing, give_and_get, plain_ticket};
 use crate::permit::Forbidden;
 use crate::planner::Need;
@@ -45,12 +45,13 @@ impl Desk {
         let mut asks = self.errands.values().map(|errand| &errand.signed.request.ask);
         self.search.finished == 0
             || asks.any(|ask| matches!(ask, Ask::Sweep(swept) if covers(swept)))
+            || self.calls.held_sweeps.values().any(|held| covers(&held.sweep.market))
     }
 
     /// Returns `false` if the call has to wait.
     pub(super) fn place(&mut self, call: &Call) -> bool {
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
-        let tag = request_tag(&self.seed, &call.request_id, &call.wish.terms());
+        let tag = self.tag_of(call);
         let caller = Caller { call: call.id, part: 0, awaits: Awaits::Placed(tag) };
         if let Some(order) = self.orders.stir(id) {
             if order.request_tag.is_some_and(|first| first != tag) {

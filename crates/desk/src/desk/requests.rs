@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use veil_market::{
-    Ask, Era, GatewayRequest, REQUEST_IDS_MAX, Reply, Request, RequestFault, SignedRequest, Time,
-    ToExchange,
+    Ask, Era, GatewayRequest, OrderId, REQUEST_IDS_MAX, Reply, Request, RequestFault,
+    SignedRequest, Time, ToExchange,
 };
 
 use super::state::{Desk, Errand, Question, Route};
@@ -21,9 +21,20 @@ const PROMPT_REPLY: Duration = Duration::from_millis(500);
 impl Desk {
     /// Repeats `ask` until the log replies.
     pub(super) fn run_errand(&mut self, ask: Ask, callers: Vec<CallId>) {
-        let signed = self.sign_request(ask);
-        self.errands
-            .insert(signed.request.nonce, Errand { signed, pace: Pace::default(), callers });
+        self.run_errand_as(None, ask, callers);
+    }
+
+    /// The same for a request that may have a [`Request::sweep_id`]. Returns its nonce.
+    pub(super) fn run_errand_as(
+        &mut self,
+        sweep_id: Option<OrderId>,
+        ask: Ask,
+        callers: Vec<CallId>,
+    ) -> u64 {
+        let signed = self.sign_request(ask, sweep_id);
+        let nonce = signed.request.nonce;
+        self.errands.insert(nonce, Errand { signed, pace: Pace::default(), callers });
+        nonce
     }
 
     /// A timer that is set again must not be set back, so the new errand takes the old one's place.
@@ -56,7 +67,9 @@ impl Desk {
         };
         let outcome = match reply {
             Reply::Rejected(RequestFault::Stale) => {
-                return self.run_errand(errand.signed.request.ask.clone(), errand.callers);
+                let request = &errand.signed.request;
+                self.run_errand_as(request.sweep_id(), request.ask.clone(), errand.callers);
+                return;
             }
             Reply::Page { next, .. } => return self.turn_page(next),
             Reply::Swept { at, orders, .. } => {
@@ -107,7 +120,7 @@ impl Desk {
                     Question::Abandon => Ask::Abandon(ids),
                     Question::Read => Ask::Read(ids),
                 };
-                due.push((self.sign_request(ask), route));
+                due.push((self.sign_request(ask, None), route));
             }
         }
         due.into_iter().for_each(|(signed, route)| self.send_request(signed, route));
@@ -135,11 +148,12 @@ impl Desk {
         }
     }
 
-    fn sign_request(&mut self, ask: Ask) -> Arc<SignedRequest> {
+    fn sign_request(&mut self, ask: Ask, sweep_id: Option<OrderId>) -> Arc<SignedRequest> {
         let (era, as_of) =
             self.clock.moment().map_or((Era(0), Time(0)), |moment| (moment.era, moment.time));
-        let request =
-            Request { trader: self.trader.public(), era, as_of, nonce: self.next_number(), ask };
+        let number = self.next_number();
+        let nonce = sweep_id.map_or(number, |id| Request::nonce_of_sweep(id, number));
+        let request = Request { trader: self.trader.public(), era, as_of, nonce, ask };
         Arc::new(request.sign(self.chain_id(), &self.trader))
     }
 }

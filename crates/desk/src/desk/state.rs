@@ -99,6 +99,7 @@ pub(super) struct Calls {
     pub deadlines: BTreeSet<(Duration, CallId)>,
     /// The pending calls whose outcomes will be remembered, by the ids of their requests.
     pub named: BTreeMap<OrderId, CallId>,
+    pub held_sweeps: BTreeMap<CallId, HeldSweep>,
     pub sweeps: BTreeSet<CallId>,
     /// The request of each sweep that the log has yet to take, even if its call has timed out.
     pub unswept: BTreeMap<CallId, OrderId>,
@@ -121,6 +122,21 @@ pub(super) struct Calls {
     pub changed: BTreeMap<String, Duration>,
     /// How many of those were left when the old ones were last dropped.
     pub changed_kept: usize,
+}
+
+pub(super) struct Sweep {
+    /// The log bars it as it takes the sweep.
+    pub id: OrderId,
+    pub market: Option<Pair>,
+    pub is_hard: bool,
+    pub arrived: Duration,
+}
+
+/// It waits for the errand with the nonce `read` to tell whether another run has made it.
+pub(super) struct HeldSweep {
+    pub sweep: Sweep,
+    pub read: u64,
+    pub until: Duration,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]

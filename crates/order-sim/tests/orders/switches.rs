@@ -3,6 +3,7 @@
 use veil_desk::{Failure, Input, Outcome, Placement, Status, Wish};
 use veil_market::Side::{Buy, Sell};
 use veil_market::{Cause, Decline};
+use veil_order_sim::World;
 use veil_order_sim::wishes::*;
 
 use super::scene::*;
@@ -270,14 +271,56 @@ fn a_stop_that_runs_out_of_fees_goes_on_unless_a_sweep_has_come_between_its_rows
     }
 }
 
+#[test]
+fn the_repeat_of_a_sweep_on_another_device_ends_no_later_order() {
+    for (is_hard, pause) in [(false, 0), (false, 200_000), (true, 0)] {
+        let mut world = World::at_level(1, 1, 2);
+        let alice = world.trader(&FUNDS);
+        let phone = world.restore_phrase(alice);
+        let all = Wish::Sweep { market: None, is_hard };
+        place(&mut world, alice, "earlier", limit(Sell, 1, 2000));
+        swept(world.ask(alice, "all", all.clone()));
+        place(&mut world, alice, "later", limit(Sell, 1, 2000));
+        world.run(ms(pause));
+        let again = world.ask(phone, "all", all.clone());
+        assert!(again.is_repeat && swept(again).is_empty(), "{is_hard}");
+        assert_eq!(world.open_orders(alice).len(), 1, "the repeat has ended a later order");
+        assert_eq!(swept(world.ask(phone, "other", all)).len(), 1);
+        world.settle();
+    }
+}
+
+/// The desk crashes at each step of its sweep in turn.
+#[test]
+fn the_repeat_of_a_sweep_after_a_crash_ends_later_orders_only_if_the_first_run_ended_none() {
+    let mut spared = 0;
+    for steps in 0..30 {
+        let mut world = World::at_level(1, 1, 2);
+        let alice = world.trader(&FUNDS);
+        let phone = world.restore_phrase(alice);
+        place(&mut world, alice, "earlier", limit(Sell, 1, 2000));
+        world.call(alice, "all", CANCEL_ALL);
+        (0..steps).for_each(|_| world.step());
+        world.crash(alice);
+        world.run(ms(1000));
+        let has_swept = world.open_orders(alice).is_empty();
+        place(&mut world, phone, "later", limit(Buy, 1, 1000));
+        world.start(alice);
+        swept(world.ask(alice, "all", CANCEL_ALL));
+        assert_eq!(world.open_orders(alice).len(), usize::from(has_swept), "after {steps} steps");
+        spared += usize::from(has_swept);
+    }
+    assert!(spared > 0);
+}
+
 /// This bug is open: see `journal/bugs/repeated_cancel_all_sweeps_again.md`.
 #[test]
 #[should_panic(expected = "the repeat has ended a later order")]
-fn the_repeat_of_a_sweep_on_another_device_ends_no_later_order() {
+fn the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them() {
     let (mut world, alice, _) = scene();
     let phone = world.restore_phrase(alice);
     swept(world.ask(alice, "all", CANCEL_ALL));
-    place(&mut world, alice, "later", limit(Sell, 1, 2000));
+    place(&mut world, phone, "later", limit(Sell, 1, 2000));
     world.ask(phone, "all", CANCEL_ALL);
     assert_eq!(world.open_orders(alice).len(), 1, "the repeat has ended a later order");
 }

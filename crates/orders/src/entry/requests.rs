@@ -13,7 +13,7 @@ use super::marks::Mark;
 use crate::level::Level;
 use crate::prepared::PreparedRequest;
 use crate::sweeps::Sweep;
-use crate::{Audience, Rollup, Sender};
+use crate::{Audience, Outcome, Rollup, Sender};
 
 impl<R: Rollup> Entry<'_, R> {
     pub(super) fn serve(&mut self, prepared: &PreparedRequest, sender: Sender) -> io::Result<()> {
@@ -48,7 +48,7 @@ impl<R: Rollup> Entry<'_, R> {
                 Some(Reply::Rejected(RequestFault::NeedsGateway))
             }
             Ask::List { from } => Some(self.list(&trader, from, sender)),
-            Ask::Sweep(market) => self.sweep(prepared, market, sender),
+            Ask::Sweep(market) => self.sweep(prepared, market, sender)?,
             Ask::Timer { name, deadline } => {
                 let set = self.set_timer(request, Timer { trader, name, deadline }, sender);
                 Some(set.map_or_else(Reply::Rejected, |()| Reply::Done))
@@ -140,22 +140,37 @@ impl<R: Rollup> Entry<'_, R> {
         prepared: &PreparedRequest,
         market: Option<Pair>,
         sender: Sender,
-    ) -> Option<Reply> {
+    ) -> io::Result<Option<Reply>> {
         let Request { trader, nonce, .. } = prepared.signed.request;
         if let Some(reply) = self.table.sweeps.reply_to(&prepared.hash) {
-            return reply.clone();
+            return Ok(reply.clone());
         }
         if self.is_stale(&prepared.signed.request) {
-            return Some(Reply::Rejected(RequestFault::Stale));
+            return Ok(Some(Reply::Rejected(RequestFault::Stale)));
         }
         // No flood may keep a trader from ending its rows, each of which pays for one such sweep.
         if !self.would_end_a_row(&trader, market) && !self.admit_mark(&trader, sender, Mark::Single)
         {
-            return Some(Reply::Rejected(RequestFault::NoRoom));
+            return Ok(Some(Reply::Rejected(RequestFault::NoRoom)));
         }
         let request = Some((prepared.hash, nonce));
         self.begin_sweep(Sweep { trader, market, at: self.now(), request, sender });
-        None
+        if let (Level::Second(_), Some(id)) =
+            (&self.table.level, prepared.signed.request.sweep_id())
+        {
+            self.remember_sweep(RowId::of(&trader, id))?;
+        }
+        Ok(None)
+    }
+
+    /// The id goes straight to the disk, so it needs no room beside that of its sweep.
+    fn remember_sweep(&mut self, id: RowId) -> io::Result<()> {
+        let is_in_table =
+            self.table.rows.find(&id).is_some() || self.table.ends.find(&id).is_some();
+        if !is_in_table && self.rollup.recall(&id)?.is_none() {
+            self.rollup.remember(id, Outcome::new(Cause::Cancelled, None, self.now()));
+        }
+        Ok(())
     }
 
     /// Whether a sweep would. It looks at no more than a page of the trader's rows.

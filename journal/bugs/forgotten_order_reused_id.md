@@ -10,5 +10,4 @@ Found by a model.
 
 **Tests.** The second check of `tests/repro/ended_order_has_no_terms.py`.
 
-**Why the terms cannot be shown.** After a minute the log keeps 16 bytes of an ended id, and an order that never traded has left nothing on the ledger. So only the folders that saw it have its terms.
-The sequencers would have to keep every trader's terms for 2^29 ids, which is some tens of gigabytes that they now forget on purpose. The first check of that script is expected to fail.
+**The terms.** They could not be shown, as the log kept only 16 bytes of an ended id. From format level 2 on, [it keeps the final row](late_replace_repeat_unknown.md), and the script's first check passes too.

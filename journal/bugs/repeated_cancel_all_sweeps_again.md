@@ -8,10 +8,17 @@ A model found it on real processes, in 0.5.0.
 
 **Fix.** The desk records that the log has taken a request's sweep, even if the call has timed out. A repeat then only waits for the orders that the first run listed.
 
-**What is left.** The log keeps no request id for a sweep. A folder that never got the reply cannot know whether it took effect, and sweeps again, because the other choice could leave orders open after `done`.
+## A folder that never heard the reply
 
-**Why a memory in the log is not enough.** The log could bar the sweep's request id as it sweeps. But the desk cancels the orders that it knows at once, and exchanges heed a sweep before the log has it, so that a cancel works while the sequencers are down.
-A first run and a repeat on another device look the same until the log answers. To spare later orders, every cancel of all would have to wait for that answer. The bug errs towards cancelling, so that was not done.
-`the_repeat_of_a_sweep_on_another_device_ends_no_later_order` is expected to fail.
+After a crash, or on another device, the repeat swept again, as the log kept no request id for a sweep.
 
-**Test.** `tests/repro/repeated_cancel_all_sweeps_again.py`. The simulator has `the_repeat_of_a_sweep_that_timed_out_and_took_effect_ends_no_later_order`.
+**Fix.** A sweep's nonce now carries an id that follows from its request id and terms. From format level 2 on, the log bars that id in the entry that takes the sweep, so neither can exist without the other. A desk reads the id before it sweeps, and only reports if it is barred.
+No message changed: older desks never set the nonce's highest bit, and older sequencers ignore it.
+
+**Cost.** Such a cancel of all takes one more round trip to the log, or up to 1 s more if the log is silent. Each sweep takes one of the ids on disk. After n sweeps, a new request id is taken for a used one with a chance of n in 2^47.
+
+**What is left.** The desk does not wait for the log in two cases, and a repeat then still ends later orders. One is a log that has not answered in 1 s, as exchanges must hear of a sweep even while the sequencers are down.
+The other is a running program that has open orders of its own and no record of the call, as a maker's way out must not get slower. A first run and a repeat look the same until the log answers, so one of them has to lose, and the choice errs towards cancelling.
+`the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them` is expected to fail.
+
+**Test.** `tests/repro/repeated_cancel_all_sweeps_again.py` and `sweep_repeated_elsewhere.py`. The simulator has `the_repeat_of_a_sweep_that_timed_out_and_took_effect_ends_no_later_order`, `the_repeat_of_a_sweep_on_another_device_ends_no_later_order`, and a crash at each step of a sweep.

@@ -1,4 +1,4 @@
-"""One device's order ends, and another asks for it once the sequencers have dropped its row. It should still show the terms. The finding is among the known issues. The control asks at once."""
+"""One device's order ends, and another asks for it once the sequencers have dropped its row. It should still show the terms. The control asks at once."""
 
 from books import *
 

@@ -194,8 +194,7 @@ impl Disk {
         if let Some(last) = self.snapshots.last().filter(|last| Some(*last) > log.extent().last) {
             log.start_after(last).await?;
         }
-        *self.log.lock() = Some(log.clone());
-        log.set_membership(self.lineup().latest);
+        *self.log.lock() = Some(log);
         Ok(())
     }
 
@@ -303,8 +302,6 @@ impl Disk {
 
     /// Records that the directory holds all that it should.
     pub async fn mark_whole(&self) -> io::Result<()> {
-        // A snapshot may have brought other voters.
-        self.log()?.set_membership(self.lineup().latest);
         self.log()?.sync().await?;
         let (path, seat) = (self.dir.join(SEAT), record::encode(&self.claim.seat)?);
         blocking(move || durable::write(&path, &seat)).await

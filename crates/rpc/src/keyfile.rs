@@ -41,9 +41,9 @@ pub fn read_oldest(path: &Path) -> Result<Secret, Error> {
     Ok(read_lines(path)?.pop().expect("a key file has a line").key)
 }
 
-/// Reads the key that was added or chosen last, which may not be in use yet.
-pub fn read_newest(path: &Path) -> Result<Secret, Error> {
-    Ok(read_lines(path)?.swap_remove(0).key)
+/// Reads every key. The first was added or chosen last, and may not be in use yet.
+pub fn read_newest_first(path: &Path) -> Result<Vec<Secret>, Error> {
+    Ok(read_lines(path)?.into_iter().map(|line| line.key).collect())
 }
 
 /// Adds `key` to the file at `path`. With `in_use`, it becomes the key in use, also if it was there

@@ -84,9 +84,11 @@ fn leads_to(roots: &RootCertStore, chain: &[CertificateDer]) -> bool {
     ParsedCertificate::try_from(first).and_then(verify).is_ok()
 }
 
-fn roots(authorities: Chain) -> Result<RootCertStore, Error> {
+/// Only the oldest authority, which endorses every later one. They all have one name, so a verifier
+/// would try each root against each endorsement, and it gives up after 100 signatures.
+fn roots(mut newest_first: Chain) -> Result<RootCertStore, Error> {
     let mut roots = RootCertStore::empty();
-    authorities.into_iter().try_for_each(|root| roots.add(root))?;
+    newest_first.pop().map(|oldest| roots.add(oldest)).transpose()?;
     Ok(roots)
 }
 
@@ -115,6 +117,24 @@ mod tests {
 
     use super::*;
     use crate::{Authority, Role};
+
+    #[test]
+    fn a_node_accepts_the_certificates_of_64_authorities_whenever_it_joined() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, mut nodes) = (dir.path().join("authority.key"), Vec::new());
+        for seed in 0..64 {
+            crate::keyfile::add_or_create(&path, &[seed; 32]).unwrap();
+            if [0, 1, 9, 31, 62, 63].contains(&seed) {
+                let folder = dir.path().join(seed.to_string());
+                let authority = Authority::from_key_file(&path).unwrap();
+                nodes.push(authority.issue(Role::Ledger, "ledger", &folder).unwrap());
+            }
+        }
+        for (own, other) in nodes.iter().flat_map(|own| nodes.iter().map(move |it| (own, it))) {
+            let (chain, key) = other.load().unwrap();
+            check_renewal(own, &chain, key).unwrap();
+        }
+    }
 
     #[test]
     fn a_certificate_is_accepted_whatever_the_clock_says() {

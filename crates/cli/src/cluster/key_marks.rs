@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::Once;
 
 use anyhow::ensure;
 use veil_api::custody::{KeyKind, hash_of_key};
@@ -32,18 +33,14 @@ pub(super) fn of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<File
             Some(public) if !holds(&path, &public)? => marks.push((path, public)),
             // Its decree may be in the backup and not final yet. A file never loses an earlier key.
             _ if exists(&path)? => {
-                let newest = hash_of_key(&*keyfile::read_newest(&path)?);
+                let newest = hash_of_key(&keyfile::read_newest_first(&path)?[0]);
                 marks.push((path, newest));
             }
             _ => {}
         }
     }
-    // No charter names the data key. So the sequencers say which they hold.
     let path = cluster.key_path(KeyKind::Data);
-    let own = Vec::from_iter(keyfile::read_all(&path)?.iter().map(|key| hash_of_key(key)));
-    let newest = hash_of_key(&*keyfile::read_newest(&path)?);
-    let lacking = capture.data_keys.iter().find(|hash| !own.contains(hash));
-    marks.push((path, lacking.cloned().unwrap_or(newest)));
+    marks.push((path.clone(), of_data_key(&path, &capture.data_keys)?));
     // Release 0.5.0 would restore only with these files at hand.
     if let Some(governor) = charter.governor.filter(|_| capture.format_level >= SECOND_LEVEL) {
         for (path, public) in cluster.governor_key_paths().into_iter().zip(governor.0) {
@@ -52,6 +49,26 @@ pub(super) fn of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<File
     }
     let name = |path: &Path| anyhow::Ok(path.strip_prefix(cluster.path())?.display().to_string());
     marks.into_iter().map(|(path, mark)| Ok((name(&path)? + KEY_HASH, mark))).collect()
+}
+
+/// No charter names the data key, so the sequencers say which they hold. Those of 0.5.0 name none.
+///
+/// A key that a sequencer holds counts even if it never used it, as an earlier leader may have.
+fn of_data_key(path: &Path, held: &[Vec<u8>]) -> anyhow::Result<Vec<u8>> {
+    static WARNING: Once = Once::new();
+    let own = Vec::from_iter(keyfile::read_newest_first(path)?.iter().map(|key| hash_of_key(key)));
+    if let Some(lacking) = held.iter().find(|hash| !own.contains(hash)) {
+        WARNING.call_once(|| {
+            notice!(
+                "warning: the sequencers hold a data key that {} lacks, and a restore will ask for \
+                 it; add the missing lines of a sequencer's data.key to that file",
+                path.display()
+            )
+        });
+        return Ok(lacking.clone());
+    }
+    // An interrupted rotation can leave a key that reached no sequencer.
+    Ok(own.iter().find(|hash| held.contains(hash)).unwrap_or(&own[0]).clone())
 }
 
 /// A copy of the keys from before a rotation opens the backup, but could not run the cluster.
@@ -122,4 +139,24 @@ fn holds(path: &Path, mark: &[u8]) -> anyhow::Result<bool> {
 
 fn exists(path: &Path) -> std::io::Result<bool> {
     path.try_exists().map_err(at(path))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_restore_asks_for_the_newest_data_key_that_reached_the_sequencers() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("data.key");
+        keyfile::write(&path, &[1; 32]).unwrap();
+        for interrupted in [2, 3] {
+            keyfile::add(&path, &[interrupted; 32], false).unwrap();
+        }
+        for (held, needed) in [(&[1][..], 1), (&[1, 2], 2), (&[1, 3, 2], 3), (&[4, 1], 4), (&[], 3)]
+        {
+            let held = Vec::from_iter(held.iter().map(|key| hash_of_key(&[*key; 32])));
+            assert_eq!(of_data_key(&path, &held).unwrap(), hash_of_key(&[needed; 32]));
+        }
+    }
 }

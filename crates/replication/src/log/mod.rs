@@ -74,15 +74,7 @@ impl Log {
         let (dir, mark_path) = (dir.join("chunks"), dir.join("synced"));
         let Recovered { index, open_file: file, mark } = recover(&dir, &mark_path)?;
         let (end, synced) = (index.end(), Arc::new(AtomicU64::new(index.end())));
-        let writer = Writer {
-            dir: dir.clone(),
-            file,
-            mark,
-            is_only_copy: true,
-            synced: synced.clone(),
-            end,
-            timer,
-        };
+        let writer = Writer { dir: dir.clone(), file, mark, synced: synced.clone(), end, timer };
         let state =
             Mutex::new(State { index, is_file_closed: false, writer: Some(writer.start()?) });
         Ok(Self(Arc::new(Shared {
@@ -98,13 +90,6 @@ impl Log {
     /// Has each later sync noted in `memo` before anyone is told of it.
     pub fn note_syncs_in(&self, memo: Arc<Memo>) {
         self.0.memo.get_or_init(|| memo);
-    }
-
-    /// Says who votes, for when that was not decided by an entry that passes through here.
-    pub fn set_membership(&self, membership: Membership) {
-        if let Some((queue, _)) = &self.0.state.lock().writer {
-            let _ = queue.send(vec![membership.into()]);
-        }
     }
 
     /// Finishes what is queued and releases the files, whatever handles are left.
@@ -192,9 +177,6 @@ impl Log {
                 index.start_file(index.end());
                 index.add(&checkpoint)?;
                 steps.push(Step::Write(checkpoint));
-            }
-            if let Record::Entry(_, payload) = &record {
-                steps.extend(payload.membership().map(Step::from));
             }
             index.add(&record).map(|()| steps.push(Step::Write(record)))
         });

@@ -8,7 +8,6 @@ use std::fs::{self, File, OpenOptions};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
 
 use veil_disk::durable::{self, at};
 use veil_disk::uncached;
@@ -18,25 +17,17 @@ use super::index::Index;
 use crate::error::{damage, is_damage};
 use crate::record;
 
-/// How often the mark is synced where other voters hold the log too. What is cut there by mistake
-/// makes the disk an old copy, which the survey allows for.
-const MARK_INTERVAL: Duration = Duration::from_secs(1);
-
-/// Raised after each sync, so it is never ahead.
-pub(super) struct SyncedMark {
-    file: File,
-    synced_at: Instant,
-}
+/// Raised after each sync of the log, so it is never ahead.
+pub(super) struct SyncedMark(pub File);
 
 impl SyncedMark {
-    /// The mark of a log that `is_only_copy` must never lag, not even after a power cut.
-    pub fn raise(&mut self, offset: u64, is_only_copy: bool) -> io::Result<()> {
-        self.file.write_all_at(&record::encode(&offset)?, 0)?;
-        if is_only_copy || self.synced_at.elapsed() >= MARK_INTERVAL {
-            self.file.sync_data()?;
-            self.synced_at = Instant::now();
-        }
-        Ok(())
+    pub fn raise(&self, offset: u64) -> io::Result<()> {
+        self.0.write_all_at(&record::encode(&offset)?, 0)
+    }
+
+    /// Until this returns, a power cut can make damage to the latest records pass for a torn write.
+    pub fn sync(&self) -> io::Result<()> {
+        self.0.sync_data()
     }
 }
 
@@ -75,7 +66,7 @@ pub(super) fn recover(dir: &Path, mark_path: &Path) -> io::Result<Recovered> {
     durable::sync_dir(dir)?;
     record::write(mark_path, &index.end())?;
     let file = OpenOptions::new().write(true).open(mark_path).map_err(at(mark_path))?;
-    Ok(Recovered { index, open_file, mark: SyncedMark { file, synced_at: Instant::now() } })
+    Ok(Recovered { index, open_file, mark: SyncedMark(file) })
 }
 
 /// Reads up to the first bad record or gap.

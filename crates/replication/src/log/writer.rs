@@ -17,7 +17,6 @@ use veil_host::Thread;
 
 use super::format::{Record, file_path};
 use super::recovery::SyncedMark;
-use crate::membership::Membership;
 use crate::timing::Timer;
 
 /// A sync covers at most about this much, so that the first in a long queue are answered early.
@@ -31,20 +30,12 @@ pub(super) type OnSynced = Box<dyn FnOnce(io::Result<()>) + Send>;
 /// Carried out in order.
 pub(super) enum Step {
     Write(Record),
-    /// Says whether the group has only one voter from here on.
-    SetOnlyCopy(bool),
     /// Closes the open file, and starts the one that begins here.
     StartFile(u64),
     /// Deletes the file that begins here, once the steps so far are synced.
     Delete(u64),
     /// Reports once the steps so far are synced. They were queued at this time.
     Sync(Instant, OnSynced),
-}
-
-impl From<Membership> for Step {
-    fn from(membership: Membership) -> Self {
-        Self::SetOnlyCopy(membership.all_voters().len() == 1)
-    }
 }
 
 enum Chore {
@@ -57,7 +48,6 @@ pub(super) struct Writer {
     /// The open file, unless the log is new.
     pub file: Option<(PathBuf, File)>,
     pub mark: SyncedMark,
-    pub is_only_copy: bool,
     /// How far the log is synced.
     pub synced: Arc<AtomicU64>,
     pub end: u64,
@@ -68,6 +58,7 @@ pub(super) struct Writer {
 #[derive(Default)]
 struct Group {
     bytes: Vec<u8>,
+    has_entry: bool,
     waiting: Vec<(Instant, OnSynced)>,
     chores: Vec<Chore>,
 }
@@ -103,7 +94,7 @@ impl Writer {
                 let full = group.bytes.len() >= GROUP_BYTES;
                 next = if full { None } else { queued.try_recv().ok() };
             }
-            outcome = outcome.and_then(|()| self.sync(&mut group.bytes));
+            outcome = outcome.and_then(|()| self.sync(&mut group));
             // A simulated disk takes its time here.
             tokio::task::yield_now().await;
             self.synced.store(self.end, Release);
@@ -119,11 +110,13 @@ impl Writer {
 
     fn take(&mut self, step: Step, group: &mut Group) -> io::Result<()> {
         match step {
-            Step::Write(record) => record.append_to(&mut group.bytes)?,
-            Step::SetOnlyCopy(is_only_copy) => self.is_only_copy = is_only_copy,
+            Step::Write(record) => {
+                group.has_entry |= matches!(record, Record::Entry(..));
+                record.append_to(&mut group.bytes)?
+            }
             Step::StartFile(start) => {
                 // Recovery relies on this: a file with a record in it follows only whole files.
-                self.sync(&mut group.bytes)?;
+                self.sync(group)?;
                 let path = file_path(&self.dir, start);
                 let file = OpenOptions::new().append(true).create_new(true).mode(0o600).open(&path);
                 let file = file.map_err(at(&path))?;
@@ -137,14 +130,16 @@ impl Writer {
         Ok(())
     }
 
-    fn sync(&mut self, bytes: &mut Vec<u8>) -> io::Result<()> {
+    fn sync(&mut self, Group { bytes, has_entry, .. }: &mut Group) -> io::Result<()> {
         let Some((path, file)) = self.file.as_mut().filter(|_| !bytes.is_empty()) else {
             return Ok(());
         };
         file.write_all(bytes).and_then(|()| file.sync_data()).map_err(at(path))?;
         self.end += bytes.len() as u64;
         bytes.clear();
-        self.mark.raise(self.end, self.is_only_copy)
+        self.mark.raise(self.end)?;
+        // No confirmed command rests on a vote alone, so an election need not wait for the mark.
+        if std::mem::take(has_entry) { self.mark.sync() } else { Ok(()) }
     }
 }
 
@@ -175,5 +170,36 @@ async fn tidy(mut chores: UnboundedReceiver<Chore>) {
                 }
             }
         }
+    }
+}
+
+#[cfg(all(test, target_os = "linux"))]
+mod tests {
+    use tokio::sync::oneshot;
+
+    use super::*;
+    use crate::log::format::Checkpoint;
+    use crate::membership::{Membership, Seats};
+    use crate::types::Position;
+
+    /// `/dev/null` takes every write and refuses every sync, so it shows which records wait for one.
+    #[tokio::test]
+    async fn an_entry_of_a_group_of_three_counts_only_once_the_mark_is_synced() {
+        let dir = tempfile::tempdir().unwrap();
+        let mark = SyncedMark(OpenOptions::new().write(true).open("/dev/null").unwrap());
+        let (synced, timer) = (Arc::default(), Timer::new("sync"));
+        let writer = Writer { dir: dir.path().into(), file: None, mark, synced, end: 0, timer };
+        let (queue, _thread) = writer.start().unwrap();
+        let write = async |record| {
+            let (sender, synced) = oneshot::channel();
+            let done = Step::Sync(Instant::now(), Box::new(|result| drop(sender.send(result))));
+            assert!(queue.send(vec![Step::Write(record), done]).is_ok());
+            synced.await.unwrap()
+        };
+        assert!(queue.send(vec![Step::StartFile(0)]).is_ok());
+        write(Record::Checkpoint(Checkpoint::new(None, None, None))).await.unwrap();
+        let three = Membership::of(Seats::from_iter(0..3));
+        let refusal = write(Record::Entry(Position::default(), three.into())).await.unwrap_err();
+        assert_eq!(refusal.kind(), io::ErrorKind::InvalidInput);
     }
 }

@@ -1,12 +1,15 @@
-# No backup is made while the sequencers have no majority
+# No backup was made while the sequencers had no majority
 
-A model found it by reading. Open.
+A model found it by reading.
 
-A backup holds both groups at one moment. Without a majority, no sequencer can show that it has every receipt, so its image could be older than the backup's.
-A later ledger beside the backup's old sequencers is no better. Its restore would need a rebuild, which gives up receipts that the old backup keeps.
+**How it showed.** The ledger went on making final blocks, with deposits, exits and the last batches, and no backup saved them.
 
-So the command fails, the earlier backup stays whole, and `BackupStale` pages. No receipts are given meanwhile, and `veil ledger export` saves the new final blocks for `restore --export`.
+**Cause.** A backup held both groups at one moment. Without a majority, no sequencer can show that it has every receipt, so its image could be older than the backup's.
 
-**What a fix would take.** The backup could hold such an export beside its two images. That changes the manifest's format, and it has not been tried.
+**Fix.** The new manifest has a new image of the ledger, and the earlier backup's image of the sequencers, with that one's time, era and data key. So no format changes. The command still fails, and `BackupStale` still pages.
 
-**Test.** `tests/repro/no_backup_without_majority.py`, which is expected to fail.
+We first rejected this, as its restore may need a rebuild. But that is so only if the ledger has a batch beyond the old image, and a restore of the old backup would then give up that final batch. A restore with an export goes the same way.
+
+**Test.** `tests/repro/no_backup_without_majority.py`, and `later_ledger_beside_old_sequencers.py` for the restore.
+
+**Cost.** If the sequencers stay away until the chain freezes, the backup has the frozen chain, and the place no longer has one from before.

@@ -8,6 +8,6 @@ A model found it by reading.
 
 **Fix.** The order no longer counts. That costs nothing.
 
-**What remains.** A file with further lines is a new request, and adds a replica for each of its lines.
+A file with further lines was still a new request, and added a replica for each of its lines. Now a line with no port is refused if its host already has a replica of that group. A second one there needs a port.
 
-**Test.** `a_repeated_add_makes_no_more_replicas_if_its_lines_were_sorted`.
+**Tests.** `a_repeated_add_makes_no_more_replicas_if_its_lines_were_sorted` and `a_line_that_is_left_from_an_earlier_run_adds_no_second_replica`.

@@ -49,6 +49,8 @@ pub enum Error {
     SequencersInDoubt(Unavailable),
     #[error("no {0} is up to date and answers ({1}); see `veil cluster status`")]
     NoReplica(&'static str, String),
+    #[error("{0}. Nothing was saved, as the place has no whole copy of the sequencers either")]
+    NoStandIn(String),
     #[error("a replica did not give its data: {}", .0.message())]
     Unread(#[from] tonic::Status),
     #[error(

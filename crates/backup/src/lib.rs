@@ -1,7 +1,8 @@
 //! Backups of a running cluster, in a folder or an S3 bucket.
 //!
 //! A backup holds an [image](veil_replication::Image) of the ledger and one of the sequencers, both of one
-//! moment, so a cluster that starts from it is as one that lost power then. The images are cut into
+//! moment, so a cluster that starts from it is as one that lost power then. While no sequencer gives an
+//! image, only the ledger's is renewed. The images are cut into
 //! encrypted *pieces*, and a signed *manifest* lists them. Writing the manifest is what makes a backup count.
 //! `docs/spec/storage.md` has the format.
 

@@ -32,7 +32,7 @@ pub enum Group {
 /// When a backup was made.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Moment {
-    /// By the clock of the machine that made it.
+    /// When the sequencers were read, by the clock of the machine that did so. The ledger may be later.
     pub unix_seconds: u64,
     pub final_height: Height,
     pub final_hash: [u8; 32],
@@ -80,10 +80,13 @@ impl Manifest {
     }
 
     pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
-        let of_groups = self.groups.iter().flat_map(|group| {
-            group.fixed.values().chain(group.growing.values()).flatten().chain(&group.entries)
-        });
-        of_groups.chain([&self.files])
+        self.groups.iter().flat_map(Copied::pieces).chain([&self.files])
+    }
+}
+
+impl Copied {
+    pub fn pieces(&self) -> impl Iterator<Item = &Piece> {
+        self.fixed.values().chain(self.growing.values()).flatten().chain(&self.entries)
     }
 }
 

@@ -13,7 +13,7 @@ use veil_replication::{Image, ImageSource, status_of};
 use veil_rpc::{Identity, NodeUrl};
 
 use crate::manifest::Manifest;
-use crate::{Error, Group, Moment};
+use crate::{Error, Files, Group, Moment};
 
 const ATTEMPTS_MAX: u32 = 100;
 
@@ -51,8 +51,11 @@ pub struct Capture {
     /// What [`ORDERS_ERA`](crate::ORDERS_ERA) holds, if the sequencers know it.
     pub(crate) orders_era: Option<Vec<u8>>,
     pub(crate) moment: Moment,
-    /// In the order of [`Group`].
-    pub(crate) groups: [Taken; 2],
+    pub(crate) ledger: Taken,
+    /// Or why no sequencer gave one, so that the earlier backup's must stand in.
+    pub(crate) sequencers: Result<Taken, String>,
+    /// The earlier backup's files, if its sequencers stand in.
+    pub standing_in: Option<Files>,
 }
 
 pub(crate) struct Taken {
@@ -98,30 +101,56 @@ impl Source {
 
     /// The sequencers' image comes second, so it has every batch that the ledger's has. No block becomes
     /// final between the two, so the ledger's has every final block that the sequencers have acted on.
+    ///
+    /// If no sequencer gives an image, it takes only the ledger's, and keeps the `earlier` backup's time.
     pub(crate) async fn take(&mut self, earlier: Option<&Manifest>) -> Result<Capture, Error> {
+        let mut absence = None::<(String, u64)>;
         for _ in 0..ATTEMPTS_MAX {
-            let unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
-            let orders_era = self.orders_era().await;
+            let mut unix_seconds = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs();
+            let orders_era = if absence.is_none() { self.orders_era().await } else { None };
             let last = self.ledger.status().await?.finalized;
             let ledger = self.image(Group::Ledger, earlier).await?;
-            let sequencers = self.image(Group::Sequencers, earlier).await?;
+            let sequencers = match &absence {
+                Some((cause, earlier_time)) => {
+                    unix_seconds = *earlier_time;
+                    Err(cause.clone())
+                }
+                None => match (self.image(Group::Sequencers, earlier).await, earlier) {
+                    (Err(error), Some(earlier)) => {
+                        absence = Some((error.to_string(), earlier.moment.unix_seconds));
+                        continue;
+                    }
+                    (taken, _) => Ok(taken?),
+                },
+            };
             let status = self.ledger.status().await?;
-            if status.finalized != last || self.orders_era().await != orders_era {
+            if status.finalized != last
+                || (sequencers.is_ok() && self.orders_era().await != orders_era)
+            {
                 continue;
             }
             // A backup is no node, so it must not hold the level down.
             let format_level = self.ledger.exchange_format_levels(u32::MAX).await?;
             // The member has applied all of its image, so it holds every key of that.
+            let custody = &self.groups[Group::Sequencers as usize].custodies[0];
             let data_keys =
-                self.groups[Group::Sequencers as usize].custodies[0].data_keys().await?;
+                if sequencers.is_ok() { custody.data_keys().await? } else { Vec::new() };
             let moment = Moment {
                 unix_seconds,
                 final_height: last.height,
                 final_hash: last.hash().0,
                 final_batches: last.rollup.batches,
             };
-            let (charter, groups) = (status.charter, [ledger, sequencers]);
-            return Ok(Capture { charter, format_level, data_keys, orders_era, moment, groups });
+            return Ok(Capture {
+                charter: status.charter,
+                format_level,
+                data_keys,
+                orders_era,
+                moment,
+                ledger,
+                sequencers,
+                standing_in: None,
+            });
         }
         Err(Error::TooSlow)
     }

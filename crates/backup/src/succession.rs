@@ -39,13 +39,14 @@ pub(crate) async fn ensure_follows(
     if !source.has_final_block(&earlier.moment).await? {
         return Err(Error::LedgerWentBack(earlier.moment.final_height).into());
     }
-    let [ledger, sequencers] = &mut capture.groups;
+    let ledger = &mut capture.ledger;
     let [old_ledger, old] = &earlier.groups;
     let log_of = async |group, taken: &Taken, old| {
         let log = compare(source.members(group).0, taken, old, store).await;
         log.map_err(|error| Failure(Some(group), error))
     };
     ledger.is_sequel &= log_of(Group::Ledger, ledger, old_ledger).await? != Log::Differs;
+    let Ok(sequencers) = &mut capture.sequencers else { return Ok(Succession::Sure) };
     let log = log_of(Group::Sequencers, sequencers, old).await?;
     sequencers.is_sequel &= log != Log::Differs;
     // A rebuild starts an era, and is the operator's order to give the lost receipts up.

@@ -30,7 +30,7 @@ pub struct Writer {
 }
 
 /// What a backup came to.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub struct Written {
     /// Counts the backups in the place, from 1.
     pub number: u64,
@@ -40,6 +40,8 @@ pub struct Written {
     pub total_bytes: u64,
     /// Whether it took in damage that no replica could mend. Only a place's first backup does so.
     pub has_copied_damage: bool,
+    /// Why only the ledger's part is new, if that is so.
+    pub without_sequencers: Option<String>,
 }
 
 impl Writer {
@@ -98,7 +100,11 @@ impl Writer {
         self.forget_withheld(&warn).await?;
         let mut failures = [0; 2];
         loop {
-            let capture = source.take(self.latest.as_ref()).await?;
+            let mut capture = source.take(self.latest.as_ref()).await?;
+            if let Err(cause) = &capture.sequencers {
+                let files = self.files_if_sequencers_are_whole().await;
+                capture.standing_in = Some(files.ok_or_else(|| Error::NoStandIn(cause.clone()))?);
+            }
             // These come second, so that they have the key of every decree in the capture.
             let files = files_of(&capture)?;
             let Failure(group, error) = match self.write(source, capture, files, &warn).await {
@@ -114,6 +120,13 @@ impl Writer {
             let address = source.pass_over(group, failures[group as usize]).ok_or(error)?;
             warn(Warning::PassedOver { address, cause });
         }
+    }
+
+    async fn files_if_sequencers_are_whole(&self) -> Option<Files> {
+        let latest = self.latest.as_ref()?;
+        let is_held = |it: &Piece| self.held.get(&it.name()) == Some(&it.stored_bytes());
+        latest.groups[Group::Sequencers as usize].pieces().all(is_held).then_some(())?;
+        borsh::from_slice(&self.store.piece(&latest.files).await.ok()?).ok()
     }
 
     /// A bucket still lists what it has archived. It starts with the oldest, so only those are tried first.
@@ -160,8 +173,10 @@ impl Writer {
             self.store.place.put(&mark, Vec::new(), PutMode::Overwrite).await?;
             warn(Warning::Kept(earlier.number));
         }
-        let Capture { moment, groups: [ledger, sequencers], orders_era, format_level, .. } =
+        let Capture { moment, ledger, sequencers, orders_era, format_level, standing_in, .. } =
             capture;
+        let orders_era = orders_era.or_else(|| standing_in?.remove(ORDERS_ERA));
+        let without_sequencers = sequencers.as_ref().err().cloned();
         files.extend(
             orders_era.filter(|_| format_level >= SECOND_LEVEL).map(|era| (ORDERS_ERA.into(), era)),
         );
@@ -179,8 +194,14 @@ impl Writer {
                 .image(source.members(group), taken, earlier)
                 .map_err(move |error| Failure(Some(group), error))
         };
-        let groups =
-            tokio::try_join!(copy(Group::Ledger, ledger), copy(Group::Sequencers, sequencers))?;
+        let sequencers = async {
+            match (sequencers, earlier) {
+                (Ok(taken), _) => copy(Group::Sequencers, taken).await,
+                (Err(_), Some(earlier)) => Ok(earlier.groups[Group::Sequencers as usize].clone()),
+                (Err(cause), None) => Err(Error::NoStandIn(cause).into()),
+            }
+        };
+        let groups = tokio::try_join!(copy(Group::Ledger, ledger), sequencers)?;
         let files = borsh::to_vec(&files).map_err(Error::Io)?;
         let files = copier.whole(files, earlier.map(|manifest| manifest.files)).await?;
         let manifest = Manifest { number, moment, files, groups: groups.into() };
@@ -190,7 +211,14 @@ impl Writer {
         let total_bytes = manifest.pieces().map(Piece::stored_bytes).sum();
         let has_copied_damage = copier.has_copied_damage.into_inner();
         self.commit(manifest).await?;
-        Ok(Written { number, moment, new_bytes, total_bytes, has_copied_damage })
+        Ok(Written {
+            number,
+            moment,
+            new_bytes,
+            total_bytes,
+            has_copied_damage,
+            without_sequencers,
+        })
     }
 
     /// Writers may overlap, as when a timer starts one before the last has ended. One that has been passed

@@ -68,7 +68,11 @@ impl Backup {
             "new_bytes": new_bytes,
             "total_bytes": total_bytes,
         });
-        output.print(&report, self.summary(&written))
+        output.print(&report, self.summary(&written))?;
+        match shortfall(&written) {
+            Some(shortfall) if !self.follow => Err(anyhow!(shortfall)),
+            _ => Ok(()),
+        }
     }
 
     /// A failure does not end it, as the cluster or the place may come back. Returns the last backup.
@@ -79,7 +83,9 @@ impl Backup {
         first: Written,
     ) -> anyhow::Result<Written> {
         let stop = crate::signal::on_interrupt()?;
-        let (latest, trouble) = (watch::Sender::new(first), watch::Sender::new(None));
+        let trouble = watch::Sender::new(shortfall(&first));
+        trouble.borrow().iter().for_each(|cause| notice!("warning: {cause}"));
+        let latest = watch::Sender::new(first);
         let mut config = self.monitor.map(veil_monitor::Config::new);
         config.iter_mut().for_each(|config| config.scrapers.extend(&self.scrapers));
         let monitor = Monitor::start(config, &stop);
@@ -87,10 +93,12 @@ impl Backup {
         let following = async {
             loop {
                 tokio::time::sleep(self.every.unwrap_or(PAUSE)).await;
-                let last = *latest.borrow();
+                let last = latest.borrow().number;
                 let written = self.write(cluster, &mut session, Some(last)).await;
-                let failure = written.map(|written| latest.send_replace(written)).err();
-                let failure = failure.as_ref().map(describe);
+                let failure = written.as_ref().map_or_else(|it| Some(describe(it)), shortfall);
+                if let Ok(written) = written {
+                    latest.send_replace(written);
+                }
                 if trouble.send_replace(failure.clone()) != failure {
                     match failure {
                         Some(cause) => notice!("warning: {cause}"),
@@ -100,14 +108,14 @@ impl Backup {
             }
         };
         stop.run_until_cancelled(following).await;
-        Ok(*latest.borrow())
+        Ok(latest.borrow().clone())
     }
 
     async fn write(
         &self,
         cluster: &ClusterDir,
         kept: &mut Option<Session>,
-        last: Option<Written>,
+        last: Option<u64>,
     ) -> anyhow::Result<Written> {
         let mark = self.mark_of_place(cluster)?;
         let attempt = async {
@@ -125,7 +133,7 @@ impl Backup {
                     None => {
                         let [ledgers, sequencers] =
                             [Role::Ledger, Role::Sequencer].map(|role| cluster.urls(role));
-                        let known = last.map_or(mark.try_exists()?.into(), |last| last.number);
+                        let known = last.unwrap_or(mark.try_exists()?.into());
                         Session {
                             writer: Writer::open(Place::new(&self.to)?, keys, known).await?,
                             source: Source::new(&ledgers, &sequencers, &cluster.admin_identity())
@@ -152,7 +160,8 @@ impl Backup {
             {
                 notice!("warning: a later run will not notice if the place is gone: {error}");
             }
-            *kept = Some(session);
+            // A new session asks afresh which sequencers there are, and which of them answer.
+            *kept = written.without_sequencers.is_none().then_some(session);
             anyhow::Ok(written)
         };
         let advise = |error: anyhow::Error| match error.downcast_ref() {
@@ -183,6 +192,11 @@ impl Backup {
             moment.final_height,
         )
     }
+}
+
+fn shortfall(written: &Written) -> Option<String> {
+    let cause = written.without_sequencers.as_ref()?;
+    Some(format!("only the ledger's later blocks were saved, as {cause}"))
 }
 
 fn report_to(

@@ -8,7 +8,9 @@ use anyhow::{Context, bail, ensure};
 use veil_rpc::Role;
 
 use super::create::Placement;
+use super::dir::Node;
 use super::host::Host;
+use super::seats::REPLICATED;
 use crate::pasted;
 
 const FIRST_PORT: u16 = 7100;
@@ -69,6 +71,26 @@ pub(super) fn read_new(path: &Path) -> anyhow::Result<Vec<Placement>> {
         }
     }
     Ok(nodes)
+}
+
+/// Refuses a line with no port if its host has such a replica already. That is likely to be left over
+/// from an earlier run, and two replicas on one host fail together.
+pub(super) fn ensure_replicas_are_new(text: &str, nodes: &[Node]) -> anyhow::Result<()> {
+    for (line, number) in plain_lines(text)? {
+        for Line { role, host, port, .. } in parse_line(&line, &mut Ports::default())? {
+            let is_there = |node: &&Node| {
+                node.role == role && Host::with_port(&node.monitor).is_ok_and(|it| it.0.is(&host))
+            };
+            let is_spare = port.is_none() && REPLICATED.contains(&role);
+            if let Some(Node { name, .. }) = nodes.iter().find(is_there).filter(|_| is_spare) {
+                bail!(
+                    "nothing was added, as line {number} names {host}, which has {name} already; \
+                     list only the new nodes, or name a port for a second {role} there"
+                );
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Places one node on `host`, which is `HOST[:PORT]`.
@@ -286,6 +308,15 @@ mod tests {
             let added = parse(&format!("gateway {second}:80"), [format!("{first}:80")].into());
             assert!(format!("{:#}", added.err().expect(first)).contains("already taken"));
         }
+    }
+
+    #[test]
+    fn a_line_that_is_left_from_an_earlier_run_adds_no_second_replica() {
+        let (name, monitor) = ("ledger-1".into(), "a:7200".into());
+        let nodes = [Node { name, role: Role::Ledger, url: None, monitor, joins: None }];
+        let refusal = ensure_replicas_are_new("ledger b\nledger A", &nodes).unwrap_err();
+        assert!(refusal.to_string().contains("line 2 names a, which has ledger-1"), "{refusal}");
+        ensure_replicas_are_new("ledger b\nledger a:7105\nsequencer a", &nodes).unwrap();
     }
 
     #[test]

@@ -39,16 +39,22 @@ pub(super) fn of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<File
             _ => {}
         }
     }
+    let name = |path: &Path| {
+        anyhow::Ok(path.strip_prefix(cluster.path())?.display().to_string() + KEY_HASH)
+    };
     let path = cluster.key_path(KeyKind::Data);
-    marks.push((path.clone(), of_data_key(&path, &capture.data_keys)?));
+    let mark = match &capture.standing_in {
+        Some(earlier) => earlier.get(&name(&path)?).cloned(),
+        None => Some(of_data_key(&path, &capture.data_keys)?),
+    };
+    marks.extend(mark.map(|mark| (path, mark)));
     // Release 0.5.0 would restore only with these files at hand.
     if let Some(governor) = charter.governor.filter(|_| capture.format_level >= SECOND_LEVEL) {
         for (path, public) in cluster.governor_key_paths().into_iter().zip(governor.0) {
             marks.push((path, borsh::to_vec(&public)?));
         }
     }
-    let name = |path: &Path| anyhow::Ok(path.strip_prefix(cluster.path())?.display().to_string());
-    marks.into_iter().map(|(path, mark)| Ok((name(&path)? + KEY_HASH, mark))).collect()
+    marks.into_iter().map(|(path, mark)| Ok((name(&path)?, mark))).collect()
 }
 
 /// No charter names the data key, so the sequencers say which they hold. Those of 0.5.0 name none.

@@ -354,6 +354,7 @@ fn add(cluster: &mut ClusterDir, hosts: &Path) -> anyhow::Result<Vec<Node>> {
     let nodes = hosts::read(hosts, cluster.nodes().iter().flat_map(Node::addresses).collect())?;
     // All of a local cluster is on one host, so there the same lines can well mean more replicas.
     if !cluster.is_local() && nodes.iter().any(|node| seats::REPLICATED.contains(&node.role)) {
+        hosts::ensure_replicas_are_new(&crate::pasted::read_file(hosts)?, cluster.nodes())?;
         let monitors = nodes.iter().map(|node| node.monitor.clone()).collect();
         cluster.manifest.last_growth = Some(dir::Growth { lines, monitors });
     }

@@ -138,12 +138,23 @@ pub(super) fn write(cluster: &ClusterDir, role: Role, roster: &[Member]) -> anyh
 }
 
 /// The leader judges this too, but only when another group may have been changed already.
-pub(super) async fn ensure_majority(rest: &ClusterDir, role: Role) -> anyhow::Result<()> {
-    let (urls, admin, started) = (rest.urls(role), rest.admin_identity(), Instant::now());
+pub(super) async fn ensure_majority(
+    whole: &ClusterDir,
+    rest: &ClusterDir,
+    role: Role,
+) -> anyhow::Result<()> {
+    let (urls, admin) = (rest.urls(role), rest.admin_identity());
+    let ask = async |urls: &[NodeUrl]| {
+        join_all(urls.iter().map(|url| veil_replication::status_of(url, &admin))).await
+    };
+    // A replica takes some seconds to notice that its disk hangs, so it must also show that it keeps up.
+    let mut before = ask(&whole.urls(role)).await.into_iter().flatten();
+    let due = before.find(|it| it.leadership.leading.is_some()).map_or(0, |it| it.applied_index);
+    let started = Instant::now();
     loop {
-        let statuses =
-            join_all(urls.iter().map(|url| veil_replication::status_of(url, &admin))).await;
-        let ready = statuses.iter().flatten().filter(|status| status.could_vote());
+        let statuses = ask(&urls).await;
+        let ready =
+            statuses.iter().flatten().filter(|it| it.could_vote() && it.applied_index >= due);
         // Members that have never started do not vote.
         let voters = ready.clone().filter_map(|status| status.voters).max().unwrap_or(usize::MAX);
         let (ready, voters) = (ready.count(), voters.min(urls.len()));

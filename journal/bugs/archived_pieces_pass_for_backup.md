@@ -13,3 +13,5 @@ A model found it by reading, and a script then showed it on real processes.
 **What remains.** A rule can archive the last backup after it was made.
 
 **Test.** `tests/repro/archived_pieces_pass_for_backup.py`.
+
+**What no backup can do.** A rule that archives the last backup acts after the command has ended, and can be added at any later time. While `--follow` runs, each round copies the withheld pieces again. Once the cluster is lost there is nothing to copy from, and only the bucket's owner can have them fetched back.

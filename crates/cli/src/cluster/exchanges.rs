@@ -12,6 +12,10 @@ use veil_rpc::Role;
 
 use super::dir::{ClusterDir, GENESIS, Node};
 
+/// The directories that this copy has gone through while no sequencer answered, after the one that it
+/// began with. Another copy's changes may have got the same revisions.
+const UNHEARD_FILE: &str = "exchanges-unheard.bin";
+
 impl Node {
     /// The exchange of which it is a member.
     pub fn exchange(&self) -> anyhow::Result<ExchangeId> {
@@ -41,7 +45,10 @@ impl ClusterDir {
     /// Takes the log's directory, if that is later. With no file of its own, it takes any exchanges.
     pub fn adopt_directory(&self, logged: Directory) -> anyhow::Result<()> {
         let (own, path) = (self.directory()?, self.path.join(DIRECTORY_FILE));
-        if logged.revision < own.revision || logged == own {
+        let unheard = self.unheard(&own)?;
+        let is_rival = unheard.first().is_some_and(|base| base.revision < logged.revision)
+            && !unheard.contains(&logged);
+        if (logged.revision < own.revision && !is_rival) || logged == own {
             return Ok(());
         }
         ensure!(
@@ -51,6 +58,19 @@ impl ClusterDir {
             path.display()
         );
         Ok(durable::write(&path, &logged.encode())?)
+    }
+
+    /// Empty unless they end in `own`.
+    fn unheard(&self, own: &Directory) -> anyhow::Result<Vec<Directory>> {
+        let path = self.path.join(UNHEARD_FILE);
+        if !path.try_exists().map_err(durable::at(&path))? {
+            return Ok(Vec::new());
+        }
+        let read = std::fs::read(&path).and_then(|it| borsh::from_slice::<Vec<Directory>>(&it));
+        let mut unheard = read.map_err(durable::at(&path))?;
+        // The last may be that of a command which was interrupted.
+        unheard.truncate(unheard.iter().position(|it| it == own).map_or(0, |at| at + 1));
+        Ok(unheard)
     }
 
     /// Gives each exchange's markets to the one in the same place among `successors`.
@@ -93,10 +113,16 @@ impl ClusterDir {
     }
 
     fn save_directory(&self, mut directory: Directory) -> anyhow::Result<()> {
-        if directory != self.directory()? || directory.revision == 0 {
+        let own = self.directory()?;
+        if directory != own || directory.revision == 0 {
             // A count passes the revision that this copy has, and not the date of one that it has missed.
             directory.revision += 1;
-            if !self.may_be_outdated {
+            if self.may_be_outdated {
+                let mut unheard = self.unheard(&own)?;
+                unheard.pop();
+                unheard.extend([own, directory.clone()]);
+                durable::write(&self.path.join(UNHEARD_FILE), &borsh::to_vec(&unheard)?)?;
+            } else {
                 // A count alone would fall behind the log's if this folder came back from a backup.
                 let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
                 directory.revision = directory.revision.max(now);

@@ -65,6 +65,21 @@ fn a_change_that_no_sequencer_has_seen_passes_only_the_revision_that_it_was_made
 }
 
 #[test]
+fn the_copy_with_more_unseen_changes_does_not_replace_those_of_another() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut cluster = new_cluster(dir.path());
+    cluster.may_be_outdated = true;
+    let mut past = Vec::new();
+    for line in ["exchange 127.0.0.4", "exchange 127.0.0.5"] {
+        past.push(cluster.directory().unwrap());
+        add(&mut cluster, &hosts_file(dir.path(), line)).unwrap();
+    }
+    let rival = veil_market::Directory { revision: past[1].revision, ..past[0].clone() };
+    assert!(cluster.adopt_directory(rival).is_err_and(|it| it.to_string().contains("latest copy")));
+    past.into_iter().for_each(|logged| cluster.adopt_directory(logged).unwrap());
+}
+
+#[test]
 fn after_an_unfinished_rotation_urls_keep_their_authority_and_no_certificate_is_overlooked() {
     let dir = tempfile::tempdir().unwrap();
     let mut cluster = new_cluster(dir.path());

@@ -39,6 +39,8 @@ impl Cluster {
 
     /// Snapshots are frequent, so that every test crosses some.
     fn start_from(genesis: Genesis) -> Self {
+        let filter = tracing_subscriber::EnvFilter::try_from_default_env().unwrap_or("off".into());
+        let _ = tracing_subscriber::fmt().with_env_filter(filter).with_test_writer().try_init();
         let dir = tempfile::tempdir().unwrap();
         let authority = TestAuthority::new(dir.path());
         let mut ledger = TestLedger::stopped(dir.path(), &authority, &genesis, 3);

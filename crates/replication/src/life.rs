@@ -107,6 +107,8 @@ impl Life {
             is_surveying: true.into(),
             resizing: Default::default(),
             leaving: self.leaving.clone(),
+            stopped: Default::default(),
+            transfer: Default::default(),
             diverged: Default::default(),
             standing: Mutex::new(Standing {
                 condition,
@@ -198,6 +200,7 @@ async fn keep_calling_the_leader(node: &Node) -> Infallible {
 }
 
 async fn stop(node: &Node, is_orderly: bool) {
+    node.stopped.cancel();
     node.proposer.admit(None);
     node.leadership.send_replace(Leadership::default());
     let stopped = async {
@@ -211,6 +214,7 @@ async fn stop(node: &Node, is_orderly: bool) {
             }
         }
         node.disk.machine.stop().await;
+        let _no_step_of_a_transfer = node.transfer.lock().await;
         node.disk.release().await;
     };
     if timeout(STOP_TIMEOUT, stopped).await.is_err() {

@@ -23,6 +23,7 @@ use crate::proposal::Proposer;
 use crate::recollection::Recollection;
 use crate::roster::Roster;
 use crate::silence::Silence;
+use crate::snapshot::receive::Transfer;
 use crate::status::A_VOTE;
 use crate::survey::{Condition, Report};
 use crate::types::{Ballot, Position, Types};
@@ -57,6 +58,10 @@ pub(crate) struct Node {
     pub resizing: tokio::sync::Mutex<()>,
     /// Cancelled when the member begins to stop in order.
     pub leaving: CancellationToken,
+    /// Cancelled when it takes no more of a snapshot.
+    pub stopped: CancellationToken,
+    /// Locked for the whole of each step, even one whose caller has gone.
+    pub transfer: Arc<tokio::sync::Mutex<Option<Transfer>>>,
     /// See [`crate::divergence`].
     pub diverged: CancellationToken,
     pub standing: Mutex<Standing>,

@@ -5,7 +5,7 @@ use std::{fmt::Display, io, pin::pin, sync::Arc, time::Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::stream::{self, BoxStream, StreamExt};
-use tokio::sync::Mutex;
+use tokio::sync::OwnedMutexGuard;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
 use veil_rpc::Directory;
@@ -33,14 +33,12 @@ type Answer = Result<Response<Frame>, Status>;
 #[derive(Clone)]
 pub(crate) struct Service {
     node: Arc<Node>,
-    /// Locked for the whole of each step, even one whose caller has gone.
-    transfer: Arc<Mutex<Option<Transfer>>>,
     lender: Arc<Lender>,
 }
 
 impl Service {
     pub fn new(node: Arc<Node>) -> Self {
-        Self { node, transfer: Arc::default(), lender: Arc::default() }
+        Self { node, lender: Arc::default() }
     }
 
     pub fn add_to(self, routes: Routes) -> Routes {
@@ -78,8 +76,14 @@ impl Service {
         self.node.raft.get().ok_or_else(|| unavailable("this member has not rejoined yet"))
     }
 
+    /// The server outlives the replica, which must write nothing once it has released its directory.
+    async fn transfer(&self) -> Result<OwnedMutexGuard<Option<Transfer>>, Status> {
+        let slot = self.node.transfer.clone().lock_owned().await;
+        if self.node.stopped.is_cancelled() { Err(unavailable("stopping")) } else { Ok(slot) }
+    }
+
     async fn install(self, install: Install) -> Result<Installed, Status> {
-        let mut slot = self.transfer.lock().await;
+        let mut slot = self.transfer().await?;
         let transfer = slot.take_if(|transfer| transfer.snapshot_id() == install.snapshot);
         let transfer = transfer.ok_or_else(not_offered)?;
         let snapshots = self.node.disk.snapshots.clone();
@@ -260,7 +264,7 @@ impl Replication for Service {
         self.raft()?;
         divergence::check_snapshot(&self.node, manifest.last)?;
         tracing::info!(index = manifest.last.index, "receiving a snapshot");
-        let mut slot = self.transfer.clone().lock_owned().await;
+        let mut slot = self.transfer().await?;
         let snapshots = self.node.disk.snapshots.clone();
         let offsets = blocking(move || {
             // A leader breaks off whenever it loses its quorum, and on a slow link that is often.
@@ -278,7 +282,7 @@ impl Replication for Service {
 
     async fn send_chunk(&self, request: Request<Frame>) -> Answer {
         let chunk: Chunk = self.open(&request)?;
-        let mut slot = self.transfer.clone().lock_owned().await;
+        let mut slot = self.transfer().await?;
         let written = blocking(move || {
             let transfer = slot.as_ref().filter(|open| open.snapshot_id() == chunk.snapshot);
             let written = transfer.map(|transfer| transfer.write(&chunk)).transpose();

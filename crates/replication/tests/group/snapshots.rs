@@ -352,3 +352,15 @@ fn a_restarted_member_counts_for_a_majority_while_its_machine_is_far_behind() {
     drop(stuck);
     client.check(&group);
 }
+
+#[test]
+fn a_member_that_has_stopped_stages_no_snapshot_while_its_server_lingers() {
+    let (mut group, mut client) = (Group::running(3, forgetful()), Client::new(1000));
+    client.write(&group, 1);
+    let stopped = group.roles().1[0];
+    block_on(group.replica(stopped).shutdown());
+    let _lingering = group.members[stopped].take();
+    let before = files_under(&group.disk(stopped));
+    (0..5).for_each(|_| outrun_the_log(&group, &mut client));
+    assert_eq!(files_under(&group.disk(stopped)), before);
+}

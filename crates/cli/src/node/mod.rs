@@ -30,7 +30,7 @@ const MEMO_DIR: &str = "/dev/shm";
 /// See [`veil_replication::Config::roster_copy`].
 pub(crate) const ROSTER_COPY: &str = "known-members";
 /// See [`veil_replication::Config::founded_mark`].
-const FOUNDED_MARK: &str = "founded";
+pub(crate) const FOUNDED_MARK: &str = "founded";
 /// With less than this available above its reserve, a node stops keeping freed memory.
 const LOW_MEMORY_MIB: u64 = 256;
 /// The Raft library reports every election and retry, which buries what an operator can act on.

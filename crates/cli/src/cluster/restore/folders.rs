@@ -20,7 +20,7 @@ use crate::cluster::node_files::{self, Purpose, UNFILLED};
 use crate::cluster::seats::{self, REPLICATED};
 use crate::cluster::status::Status;
 use crate::known_nodes::KnownNodes;
-use crate::node::{CONFIG, NodeConfig, RESTORING, ROSTER_COPY};
+use crate::node::{CONFIG, FOUNDED_MARK, NodeConfig, RESTORING, ROSTER_COPY};
 
 /// Data that is there may be newer than the backup, so only the operator gives it up.
 pub fn ensure_empty(cluster: &ClusterDir) -> anyhow::Result<()> {
@@ -136,6 +136,10 @@ pub async fn fill(
     for node in cluster.nodes() {
         durable::write(&mark_of(cluster, node), &[])?;
         data_of(cluster, node)?.iter().try_for_each(|path| delete(path))?;
+        // Replicas that start without the restored data must not take their group for new.
+        if seats::REPLICATED.contains(&node.role) {
+            durable::write(&cluster.node_dir(node).join(FOUNDED_MARK), &[])?;
+        }
         match config_of(cluster, node)? {
             NodeConfig::Ledger(config) => {
                 let genesis = cluster.node_dir(node).join(&config.genesis);

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
-use veil_replication::{AMENDED, status_of, trust_disk};
+use veil_replication::{ALL_EMPTY, AMENDED, status_of, trust_disk};
 use veil_rpc::Role;
 
 use crate::cluster::dir::ClusterDir;
@@ -15,8 +15,8 @@ use crate::cluster::rebuild::rebuild;
 use crate::cluster::status::Status;
 use crate::cluster::up::{POLL, wait_until_accepting};
 
-/// How long the ledger's replicas get to find each other.
-const LEDGER_PATIENCE: Duration = Duration::from_secs(300);
+/// How long a group's replicas get to find each other.
+const GROUP_PATIENCE: Duration = Duration::from_secs(300);
 
 /// Replicas are also called, as a local one may run on after its folder is gone.
 pub async fn running_nodes(cluster: &ClusterDir) -> anyhow::Result<Vec<String>> {
@@ -33,8 +33,10 @@ pub async fn open_for_trading(cluster: &ClusterDir, veil: &Path) -> anyhow::Resu
         try_join_all(cluster.nodes().iter().map(|node| cluster.start(veil, node, true))).await?;
     }
     let rules = SavedRules::read(&cluster.market_rules_path())?;
-    await_ledger(cluster).await?;
-    // An export's blocks may have batches that the sequencers lack.
+    await_group(cluster, Role::Ledger).await?;
+    // A rebuild would have empty sequencers start a new log, and give up the backup's receipts.
+    await_group(cluster, Role::Sequencer).await?;
+    // An export, or a ledger that was backed up alone, may have batches that the sequencers lack.
     rebuild(cluster, veil, true).await?;
     let status = wait_until_accepting(cluster).await?;
     let table = OrderTable::of(cluster)?;
@@ -50,16 +52,25 @@ pub async fn open_for_trading(cluster: &ClusterDir, veil: &Path) -> anyhow::Resu
     Ok(status)
 }
 
-/// If the first replica has imported an export, the others are empty, and it waits to be trusted.
-async fn await_ledger(cluster: &ClusterDir) -> anyhow::Result<()> {
-    let first = cluster.with_role(Role::Ledger).next().context("the cluster has no ledger")?;
-    let url = first.url.as_ref().context("the node has no address")?;
-    let (admin, started) = (cluster.admin_identity(), Instant::now());
+/// Returns once a replica works on the restored data. If the first has imported an export, the others are
+/// empty, and it waits to be trusted.
+async fn await_group(cluster: &ClusterDir, role: Role) -> anyhow::Result<()> {
+    let first =
+        cluster.with_role(role).next().with_context(|| format!("the cluster has no {role}"))?;
+    let (urls, admin, started) = (cluster.urls(role), cluster.admin_identity(), Instant::now());
     loop {
-        let holdup = match status_of(url, &admin).await {
-            Ok(status) if status.leadership.ready => return Ok(()),
+        let mut statuses = join_all(urls.iter().map(|url| status_of(url, &admin))).await;
+        if statuses.iter().flatten().any(|status| status.leadership.ready) {
+            return Ok(());
+        }
+        ensure!(
+            statuses.iter().flatten().all(|it| it.waiting_for.as_deref() != Some(ALL_EMPTY)),
+            "every {role} has started without the restored data; stop them, mount their disks or \
+             copy their folders again, start them, and run this again"
+        );
+        let holdup = match statuses.swap_remove(0) {
             Ok(status) if status.waiting_for.as_deref() == Some(AMENDED) => {
-                trust_disk(url, &admin).await.err().map(|refusal| refusal.message().into())
+                trust_disk(&urls[0], &admin).await.err().map(|refusal| refusal.message().into())
             }
             Ok(status) => status.waiting_for,
             Err(_) if cluster.is_local() && cluster.pid(first).is_none() => {
@@ -68,7 +79,7 @@ async fn await_ledger(cluster: &ClusterDir) -> anyhow::Result<()> {
             Err(silence) => Some(silence.message().into()),
         };
         ensure!(
-            started.elapsed() < LEDGER_PATIENCE,
+            started.elapsed() < GROUP_PATIENCE,
             "{} is not ready ({}); start every node, and run this again",
             first.name,
             holdup.unwrap_or("it is catching up".into())

@@ -173,7 +173,8 @@ async fn tidy(mut chores: UnboundedReceiver<Chore>) {
     }
 }
 
-#[cfg(all(test, target_os = "linux"))]
+#[cfg(target_os = "linux")]
+#[cfg(test)]
 mod tests {
     use tokio::sync::oneshot;
 

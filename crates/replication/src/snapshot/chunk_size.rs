@@ -48,4 +48,15 @@ mod tests {
             assert_eq!(size.bytes(), expected);
         }
     }
+
+    /// An open bug, see journal/bugs/starved_transfer_crawls.md.
+    #[test]
+    #[should_panic(expected = "the transfer crawls")]
+    fn chunks_grow_on_a_fast_link_however_uneven_the_wait_for_a_core() {
+        let mut size = ChunkSize::new(Duration::from_millis(50));
+        for millis in [5, 80, 40, 120].into_iter().cycle().take(200) {
+            size.note(size.bytes(), Duration::from_millis(millis));
+        }
+        assert!(size.bytes() >= 64 << 10, "the transfer crawls");
+    }
 }

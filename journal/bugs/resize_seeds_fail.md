@@ -2,6 +2,15 @@
 
 A campaign of the [simulator](../simulator.md) found them, and a model traced them. None lost a receipt or gave a wrong answer.
 
+**99533074586: the leader kept losing its lease.** The founders' links to each other were slow and overloaded, and two newcomers with quick links came and went. Trades were still refused as `no_quorum` 12 s after that.
+A leader sized its appends by the widest window of any member that it had fed in the last 20 s, even one with no vote or one that had left. An append is acknowledged only as a whole, so the slow voters' answers came too late for the lease.
+
+**Fix.** It goes by the widest window that a quorum has. Of seven draws of that schedule (`--luck`), six failed before. Of eight, none fails now.
+
+**Cost.** A learner or a fifth member on a quicker link gets appends of the majority's size.
+
+**Tests.** `a_leader_keeps_its_lease_on_slow_links_after_members_with_quick_ones_have_left` and `a_value_counts_only_if_a_quorum_reaches_it`.
+
 **99533074178 and 99533074950: the run was too short.** Every trade that met a healthy cluster got a receipt, but only 28 did, and the check wants 30. A resize waits until every member is back, and another fault had kept one down past its own time.
 In each seed the resize ended about 3 s after the last node was up and had its links. The calm was counted from the planned end of the storm, so little of it was left.
 

@@ -117,6 +117,15 @@ impl Membership {
         seats.has_majority_of(self.voters)
             && (self.outgoing.is_empty() || seats.has_majority_of(self.outgoing))
     }
+
+    /// The greatest of the followers' `values` that enough of them reach to make a quorum with `leader`.
+    pub fn reached_by_quorum(self, leader: usize, values: &[(usize, u64)]) -> Option<u64> {
+        let is_reached = |least: &u64| {
+            let seats = values.iter().filter(|(_, value)| value >= least).map(|(seat, _)| *seat);
+            self.is_quorum(seats.chain([leader]).collect())
+        };
+        values.iter().map(|(_, value)| *value).filter(is_reached).max()
+    }
 }
 
 /// The members according to the [roster](crate::roster), which can be later than an old disk's log.
@@ -156,5 +165,21 @@ impl Seating {
     /// The voters of `logged`, with the changes that it is known to lack.
     pub fn voters(self, logged: Membership) -> Seats {
         self.established | (logged.all_voters() & self.taken)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_value_counts_only_if_a_quorum_reaches_it() {
+        let values = [(1, 10), (2, 20), (3, 900), (4, 1000)];
+        let reached = |voters, outgoing| {
+            let (voters, outgoing) = (Seats::first(voters), Seats::first(outgoing));
+            Membership { voters, outgoing, learners: Seats::NONE }.reached_by_quorum(0, &values)
+        };
+        let found = [reached(1, 0), reached(3, 0), reached(5, 0), reached(5, 3)];
+        assert_eq!(found, [1000, 20, 900, 20].map(Some));
     }
 }

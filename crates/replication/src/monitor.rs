@@ -113,11 +113,13 @@ impl<'a> Monitor<'a> {
     }
 
     /// An append is acknowledged only as a whole, and on a slow link the lease rests on those answers
-    /// alone, because heartbeats come back too late to count. So several must fit in the window.
+    /// alone, because heartbeats come back too late to count. So several must fit in the windows of a majority.
     fn size_appends(&self) -> Result<(), Error> {
         let fed = self.node.peers.iter().filter(|peer| peer.is_being_fed());
-        let widest = fed.map(|peer| peer.window_bytes.load(Relaxed)).max();
-        self.node.disk.log()?.limit_appends(widest.unwrap_or(0) / 4);
+        let windows = Vec::from_iter(fed.map(|it| (it.member, it.window_bytes.load(Relaxed))));
+        let shared = self.node.membership().reached_by_quorum(self.node.config.member, &windows);
+        let widest = windows.iter().map(|(_, bytes)| *bytes).max();
+        self.node.disk.log()?.limit_appends(shared.or(widest).unwrap_or(0) / 4);
         Ok(())
     }
 

@@ -134,6 +134,11 @@ fn a_resize_that_must_wait_for_the_storm_to_end_is_followed_by_a_whole_calm() {
 }
 
 #[test]
+fn a_leader_keeps_its_lease_on_slow_links_after_members_with_quick_ones_have_left() {
+    passes("play 99533074586");
+}
+
+#[test]
 fn a_schedule_passes_with_real_proofs() {
     passes("play 0 --faults power-cut-all,reorgs --real-proofs");
 }

@@ -55,11 +55,15 @@ impl Wallet {
         let blank = self.blank_for(id, request);
         let is_saved = matches!(refusal, Error::RefusedEarlier { .. });
         let mut view = self.sync_to_bar(&[blank]).await?;
+        let is_barred = self.register_of(id).await?.is_barred();
         if let Some(split) = self.split_into(blank).await? {
+            if is_barred {
+                return self.void_barred_offer(&split, request).await;
+            }
             let was_unusable = is_saved && !self.may_back_offer(&split, request)?;
             return Ok(was_unusable.then_some(Verdict::Refused));
         }
-        if is_saved && self.register_of(id).await?.is_barred() {
+        if is_barred {
             return Ok(Some(Verdict::Refused));
         }
         let verdict = self.bar_blank(&mut view, blank, None, refusal).await;
@@ -71,17 +75,42 @@ impl Wallet {
         Ok(is_barred.then_some(Verdict::Refused))
     }
 
+    /// A folder may have signed on the note of `split` before the register had its bar.
+    async fn void_barred_offer(
+        &mut self,
+        split: &Split,
+        request: &OfferRequest,
+    ) -> Result<Option<Verdict>, Error> {
+        let mut view = self.sync_to_act().await?;
+        self.require_operator(&mut view)?;
+        let note = split.note.nullifier();
+        // A device puts an order on an offer's note only once the offer has ended.
+        if !view.is_in_use(&note) {
+            self.void(&mut view, &[note]).await?;
+        }
+        Ok((!self.was_taken(split, request)?).then_some(Verdict::Refused))
+    }
+
+    /// Fails with [`Error::RefusedElsewhere`] if the running request's register has a bar.
+    pub(super) async fn require_unbarred_offer(&self) -> Result<(), Error> {
+        match &self.intent().id {
+            Some(id) if self.register_of(id).await?.is_barred() => Err(Error::RefusedElsewhere),
+            _ => Ok(()),
+        }
+    }
+
+    fn was_taken(&self, split: &Split, request: &OfferRequest) -> Result<bool, Error> {
+        let note = split.note.nullifier();
+        Ok(self.own_trades_since(split.batch, [note])?.get(&note) == Some(&request.swap))
+    }
+
     /// False if the running intent made `split` itself, and no offer of another folder's was taken on it.
     pub(super) fn may_back_offer(
         &self,
         split: &Split,
         request: &OfferRequest,
     ) -> Result<bool, Error> {
-        Ok(!self.intent().has_spent(&split.note.origin)
-            || self
-                .own_trades_since(split.batch, [split.note.nullifier()])?
-                .get(&split.note.nullifier())
-                == Some(&request.swap))
+        Ok(!self.intent().has_spent(&split.note.origin) || self.was_taken(split, request)?)
     }
 
     /// Signs on the note of `split`, spent or not, an offer whose life began with that move.
@@ -91,6 +120,9 @@ impl Wallet {
         request: &OfferRequest,
         split: &Split,
     ) -> Result<Offer, Error> {
+        if !self.was_taken(split, request)? {
+            self.require_unbarred_offer().await?;
+        }
         let (clock, block_time) =
             (self.connection.ledger.clock().await?, self.rollup().genesis().block_time());
         let opened = clock.time_of(split.height, block_time).unwrap_or(UNIX_EPOCH);

@@ -79,11 +79,7 @@ impl Wallet {
         {
             return self.offer_again(&view, request, split).await;
         }
-        if let Some(id) = &id
-            && self.register_of(id).await?.is_barred()
-        {
-            return Err(Error::RefusedElsewhere);
-        }
+        self.require_unbarred_offer().await?;
         let (id, earlier_moves) = (id.as_ref(), self.intent().cost.moves.len());
         let note = match split {
             // Taking the offer would end an order that has been signed on its note since.
@@ -104,6 +100,8 @@ impl Wallet {
             }
             note => note?,
         };
+        // A bar that comes after this finds the note.
+        self.require_unbarred_offer().await?;
         let lifetime = Duration::from_millis(request.lifetime_ms);
         let expiry = self.rollup().expiry(view.height(), lifetime);
         let until = view.now().map(|now| now.saturating_add(request.lifetime_ms.div_ceil(1000)));

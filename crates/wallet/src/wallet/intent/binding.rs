@@ -47,7 +47,6 @@ impl Wallet {
             Request::Accept(offer) => self.bar_taking(&id, &*offer, refusal).await,
             Request::Pay(invoice) => self.bar_taking(&id, &*invoice, refusal).await,
             Request::Withdraw(request) => self.bar_withdrawal(&id, &request, refusal).await,
-            _ if matches!(refusal, Error::RefusedElsewhere) => Ok(refused),
             // No offer can stand on any other note.
             Request::Offer(_) if matches!(refusal, Error::OfferNoteSpent) => Ok(refused),
             Request::Offer(request) => self.bar_offer(&id, &request, refusal).await,

@@ -1,4 +1,4 @@
-//! The fixtures of release 0.5.0, which is the first whose orders and backups outlive it.
+//! The fixtures of the releases from 0.5.0, which is the first whose orders and backups outlive it.
 
 use std::fs;
 use std::io::Write;
@@ -9,8 +9,10 @@ use crate::fixtures::{await_carols_exit, unpack};
 use crate::harness::{Cluster, Trader, eventually, sentence, success};
 use crate::serve::Daemon;
 
-fn resume() -> Cluster {
-    let cluster = unpack("0.5.0");
+const RELEASES: [&str; 2] = ["0.5.0", "0.6.0"];
+
+fn resume(release: &str) -> Cluster {
+    let cluster = unpack(release);
     cluster.json("cluster up --dir cluster --detach");
     eventually("the orders", || success(&cluster.run("operator orders resume --json", "")));
     cluster
@@ -27,63 +29,73 @@ fn await_funds(trader: &Trader, funds: &str) {
 
 #[test]
 fn the_receipt_orders_offer_exit_view_key_and_audit_carry_on_where_they_stopped() {
-    let cluster = resume();
-    let [alice, bob, books] =
-        ["alice", "bob", "books"].map(|name| Trader { cluster: &cluster, name });
-    assert_eq!(cluster.json("operator market ETH/USDC")["tick"], "5");
-    await_funds(&alice, "850 USDC, 1.25 ETH");
-    assert_eq!(sentence(&alice.json("balance")["in_offers"]), "0.0012 FEE, 50 USDC");
-    await_funds(&bob, "110 USDC, 3.75 ETH");
-    assert_eq!(bob.json("orders")["orders"][0]["filled"], "0.25");
-    alice.await_final();
-    await_carols_exit(&cluster);
+    for release in RELEASES {
+        println!("the fixtures of {release}");
+        let cluster = resume(release);
+        let [alice, bob, books] =
+            ["alice", "bob", "books"].map(|name| Trader { cluster: &cluster, name });
+        assert_eq!(cluster.json("operator market ETH/USDC")["tick"], "5");
+        await_funds(&alice, "850 USDC, 1.25 ETH");
+        assert_eq!(sentence(&alice.json("balance")["in_offers"]), "0.0012 FEE, 50 USDC");
+        await_funds(&bob, "110 USDC, 3.75 ETH");
+        assert_eq!(bob.json("orders")["orders"][0]["filled"], "0.25");
+        alice.await_final();
+        await_carols_exit(&cluster);
 
-    await_ask(&alice, "ETH/USDC", json!("200"));
-    alice.json("buy 0.75 ETH/USDC --price 200");
-    bob.json("accept offer.json");
-    await_funds(&alice, "650 USDC, 2.5 ETH");
-    alice.await_final();
-    await_funds(&books, &alice.holds());
-    let restored = cluster.restore("copy", &("abandon ".repeat(23) + "art")).1;
-    assert_eq!(sentence(&restored["balances"]), alice.holds());
-    assert_eq!(cluster.json("audit --state auditor")["valid"], true);
+        await_ask(&alice, "ETH/USDC", json!("200"));
+        alice.json("buy 0.75 ETH/USDC --price 200");
+        bob.json("accept offer.json");
+        await_funds(&alice, "650 USDC, 2.5 ETH");
+        alice.await_final();
+        await_funds(&books, &alice.holds());
+        let restored = cluster.restore("copy", &("abandon ".repeat(23) + "art")).1;
+        assert_eq!(sentence(&restored["balances"]), alice.holds());
+        assert_eq!(cluster.json("audit --state auditor")["valid"], true);
+    }
 }
 
 #[test]
 fn the_invoices_token_fills_and_mandate_carry_on_where_they_stopped() {
-    let cluster = resume();
-    let [dave, erin] = ["dave", "erin"].map(|name| Trader { cluster: &cluster, name });
-    dave.json("pay paid.json");
-    dave.json("pay invoice.json");
-    await_funds(&erin, "12 USDC, 1 BTC");
-    await_funds(&dave, "488 USDC, 3 BTC");
-    assert_eq!(dave.json("token list")["tokens"][0]["markets"][0]["volume_used"], "1.5");
+    for release in RELEASES {
+        println!("the fixtures of {release}");
+        let cluster = resume(release);
+        let [dave, erin] = ["dave", "erin"].map(|name| Trader { cluster: &cluster, name });
+        dave.json("pay paid.json");
+        dave.json("pay invoice.json");
+        await_funds(&erin, "12 USDC, 1 BTC");
+        await_funds(&dave, "488 USDC, 3 BTC");
+        assert_eq!(dave.json("token list")["tokens"][0]["markets"][0]["volume_used"], "1.5");
 
-    // Erin's quote has ended with its lease, and a new daemon cancels Dave's.
-    let daemon = Daemon::start(&dave, "");
-    let fill = daemon.get("/fills?after=0")["fills"][0].take();
-    assert_eq!((&fill["sequence"], &fill["name"]), (&json!(1), &json!("sold")));
-    await_ask(&erin, "BTC/USDC", Value::Null);
+        // Erin's quote has ended with its lease, and a new daemon cancels Dave's.
+        let daemon = Daemon::start(&dave, "");
+        let fill = daemon.get("/fills?after=0")["fills"][0].take();
+        assert_eq!((&fill["sequence"], &fill["name"]), (&json!(1), &json!("sold")));
+        await_ask(&erin, "BTC/USDC", Value::Null);
 
-    let orders = dave.json("orders")["orders"].take();
-    let mandate = orders.as_array().unwrap().iter().find(|order| order["price"] == "70").unwrap();
-    let mut bot = cluster.spawn("wallet quote mandate.json --wallet nowhere");
-    let line = json!({ "order": mandate["id"], "price": "75", "amount": "1" });
-    writeln!(bot.stdin.as_ref().unwrap(), "{line}").unwrap();
-    await_ask(&erin, "BTC/USDC", json!("75"));
-    bot.wait().unwrap();
+        let orders = dave.json("orders")["orders"].take();
+        let mandate =
+            orders.as_array().unwrap().iter().find(|order| order["price"] == "70").unwrap();
+        let mut bot = cluster.spawn("wallet quote mandate.json --wallet nowhere");
+        let line = json!({ "order": mandate["id"], "price": "75", "amount": "1" });
+        writeln!(bot.stdin.as_ref().unwrap(), "{line}").unwrap();
+        await_ask(&erin, "BTC/USDC", json!("75"));
+        bot.wait().unwrap();
+    }
 }
 
 #[test]
 fn the_backup_brings_back_a_cluster_that_has_lost_all_data() {
-    let cluster = unpack("0.5.0");
-    for node in ["ledger-0", "sequencer-0", "builder-0"] {
-        fs::remove_dir_all(cluster.path(&format!("cluster/{node}/data"))).unwrap();
+    for release in RELEASES {
+        println!("the fixtures of {release}");
+        let cluster = unpack(release);
+        for node in ["ledger-0", "sequencer-0", "builder-0"] {
+            fs::remove_dir_all(cluster.path(&format!("cluster/{node}/data"))).unwrap();
+        }
+        cluster.json("cluster restore --dir cluster --from backup --yes");
+        let (bob, _) = cluster.restore("copy", &("zoo ".repeat(23) + "vote"));
+        await_funds(&bob, "60 USDC, 4 ETH");
+        bob.json("withdraw 10 USDC");
+        bob.await_final();
+        assert_eq!(cluster.json("audit")["valid"], true);
     }
-    cluster.json("cluster restore --dir cluster --from backup --yes");
-    let (bob, _) = cluster.restore("copy", &("zoo ".repeat(23) + "vote"));
-    await_funds(&bob, "60 USDC, 4 ETH");
-    bob.json("withdraw 10 USDC");
-    bob.await_final();
-    assert_eq!(cluster.json("audit")["valid"], true);
 }

@@ -59,6 +59,7 @@ These are in the order of their files' names.
 - [One restored sequencer undid a rebuild](backup_undoes_rebuild.md)
 - [`balance` cancelled the order that another folder had placed under the same request id](balance_cancels_standbys_order.md)
 - [After one lost order, another folder was `refused` and the request then traded](barred_id_refuses_standby.md)
+- [A barred `pay` or `accept` is `done` in another folder](barred_pay_called_done.md)
 - [An upgrade straight from beddc04 lost the markets' rules](beddc04_rules_lost.md)
 - [Sequencers that knew they were behind gave false answers](behind_sequencers_answer.md)
 - [Sequencers on an old backup emptied the book](behind_sequencers_end_orders.md)
@@ -111,6 +112,8 @@ These are in the order of their files' names.
 - [A claimed exit had an earlier claim's time](claim_time.md)
 - [The Python client said that a call had not taken effect when it could not know](client_denies_sent_call.md)
 - [A sequencer's wrong clock moved the times of orders and fills ahead for good](clock_ahead_at_break.md)
+- [A jump of one clock makes `invoice` revoke open invoices](clock_jump_revokes_invoices.md)
+- [A `pay` or `accept` that a fast clock refused is paid by another folder](clock_jump_unbars_payment.md)
 - [Closed feeds used up a daemon's 1,024 markets](closed_feeds_use_up_markets.md)
 - [A `cluster.toml` in UTF-16 was called missing](cluster_toml_utf16.md)
 - [A ledger replica whose cold disk was replaced could never start](cold_disk_lost_stops_start.md)
@@ -123,6 +126,7 @@ These are in the order of their files' names.
 - [A retry that got 429 said that an open order had not been placed](crowded_retry_denies_order.md)
 - [A batch that was given up could break later receipts](cut_off_builder_overtakes.md)
 - [A daemon that was cut off called a sold order open](cut_off_order_called_current.md)
+- [A replica that is cut off serves blocks that the operator has given up](cut_off_replica_serves_given_up.md)
 - [A spare that is cut short or missing stops the only sequencer](cut_spare_stops_sequencer.md)
 - [A daemon took another exchange at the same address for its own](daemon_changes_exchange.md)
 - [A daemon that had lost only the ledger signed quotes that had expired](daemon_checks_heights.md)
@@ -144,6 +148,7 @@ These are in the order of their files' names.
 - [Idle HTTP connections used up a replica's file descriptors](descriptors_used_up.md)
 - [An offer is done, and its file keeps one that nobody can take](done_offer_keeps_dead_file.md)
 - [Settled requests were called refused after a freeze](done_order_refused_after_freeze.md)
+- [A builder dropped the only proof of a loss, and a stolen one could invent one](dropped_batch_proves_loss.md)
 - [A dropped transfer was called done a day later](dropped_transfer_a_day_later.md)
 - [A payment of nothing made a wallet name its fresh account](dusted_account.md)
 - [A wallet that was upgraded before its cluster sold twice](early_wallet_upgrade_sells_twice.md)
@@ -175,6 +180,7 @@ These are in the order of their files' names.
 - [An exchange made a sale of 1 ETH sell 1.9](false_out_of_links.md)
 - [An exchange made one quote sell again and again](false_refill.md)
 - [A far expiry panics the wallet](far_expiry_panics_wallet.md)
+- [The end of a guarded feed missed the typed client, and shut the page out](feed_end_shuts_out_page.md)
 - [A feed keeps the price of a market's former home](feed_keeps_old_home_price.md)
 - [On a slow link a builder never got a batch](feed_livelock_slow_link.md)
 - [A fence waited for a batch that no trade could fill](fence_waits_for_open_batch.md)
@@ -247,6 +253,7 @@ These are in the order of their files' names.
 - [A ledger that was resized crashed after an import](import_after_resize_crashes.md)
 - [An interrupted offer that another folder had finished was made a second time](interrupted_offer_taken_twice.md)
 - [A node starts on a folder that a killed restore left](interrupted_restore_unmarked.md)
+- [`invoice` spends the last free FEE](invoice_burns_last_free_fees.md)
 - [`pay` refuses a whole invoice in an ordinary mail](invoice_in_saved_mail.md)
 - [Two invoices can share a key](invoice_keys_shared.md)
 - [An open invoice makes orders wait for the ledger](invoice_ties_orders_to_ledger.md)
@@ -255,9 +262,11 @@ These are in the order of their files' names.
 - [A flipped bit in a key file's version kept a sequencer down](key_file_version_flipped.md)
 - [A missing key file was made anew, and one that an editor had saved was refused](key_files_as_found.md)
 - [A follower without the receipt key signs with an old one](keyless_follower_signs_receipts.md)
+- [A refused `pay` or `accept` settles, as it was on its way](killed_accept_passes_bar.md)
 - [A command that was killed as it printed stayed unfinished for ever](killed_as_it_prints.md)
 - [A killed fill-or-kill order was shown as filled](killed_fok_shown_filled.md)
 - [A killed hard cancel reran as refused, though it took effect](killed_hard_cancel_refused.md)
+- [A refused `offer` becomes `done` in the same folder](killed_offer_passes_bar.md)
 - [A `replace` stays unknown after a crash](killed_replace_stays_unknown.md)
 - [A payment from several accounts stays unknown](killed_shares_stay_unknown.md)
 - [A lying gateway could show funds that were spent](known-10-gateway-shows-spent-funds.md)
@@ -327,6 +336,7 @@ These are in the order of their files' names.
 - [Batches of orders time out in a wallet with little FEE](later_batch_times_out.md)
 - [A node that joined after many authorities refuses a much later one](later_node_refuses_rotation.md)
 - [An exchange can spot the fills of a note's later quotes](later_quotes_can_be_spotted.md)
+- [A leader that was cut off from every exchange kept the lead](leader_cut_from_exchanges.md)
 - [A leader that lost its large packets kept the lead](leader_loses_large_packets.md)
 - [A leader whose links to the gateways lost many packets kept the lead](leader_loses_packets_to_gateways.md)
 - [A leader that could not be called was never replaced](leader_port_closed.md)
@@ -335,6 +345,7 @@ These are in the order of their files' names.
 - [With `--ledger` alone, a wallet still called the exchange](ledger_alone.md)
 - [An old charter ended an exchange's orders as `fee_raised`](ledger_backup_ends_orders.md)
 - [A restored ledger went unnoticed, and receipts were given that could not settle](ledger_backup_forgotten.md)
+- [No `final` message covered a fill that was found on the ledger](ledger_fill_never_final.md)
 - [A ledger leader that alone was short of disk refused every post](ledger_leader_short_of_disk.md)
 - [A ledger that had once gone back warned of it at every start](ledger_stays_marked_as_old.md)
 - [A daemon that restarted with another exchange's URL forgot its quotes](leftover_on_unnamed_exchange.md)
@@ -389,7 +400,7 @@ These are in the order of their files' names.
 - [A new least value ends a resting order](new_least_ends_resting_order.md)
 - [After a new tick, a change of leader ends a quote](new_tick_ends_quote_at_failover.md)
 - [A restarted voter waited for ever behind a newcomer's longer log](newcomer_ahead_stops_group.md)
-- [No backup is made while the sequencers have no majority](no_backup_without_majority.md)
+- [No backup was made while the sequencers had no majority](no_backup_without_majority.md)
 - [A replica that once could not start a thread never took a snapshot again](no_snapshots_after_thread_limit.md)
 - [An order's odd rest locks its proceeds](odd_rest_locks_proceeds.md)
 - [A restart invented a fill of a cancelled quote](offer_as_fill.md)
@@ -408,6 +419,7 @@ These are in the order of their files' names.
 - [Another folder placed an order again under a request id from before the upgrade](old_request_id_placed_again.md)
 - [Before an upgrade, sequencers ignored proof of a lost receipt](old_rules_ignore_lost_receipt.md)
 - [Sequencers on old disks overwrote the only backup](old_sequencers_overwrite_backup.md)
+- [A payment of 0.5.0 that is on its way is paid twice](old_withdrawal_arrives_late.md)
 - [An older setting undid a newer one](older_setting_wins.md)
 - [Copying an exchange's members one at a time ended every order](one_at_a_time_copies_end_orders.md)
 - [One order that cannot be funded holds up the others](one_call_blocks_others.md)
@@ -450,6 +462,7 @@ These are in the order of their files' names.
 - [The page bought ten for 0 010](page_misreads_numbers.md)
 - [The web page called moved replicas down](page_misses_moves.md)
 - [After a node was removed, the page named the wrong one as down](page_names_wrong_node.md)
+- [After a long outage, the page never showed a call's outcome](page_never_learns_outcome.md)
 - [The page sent a retry to another wallet, and could not use a base64 token](page_retries_at_other_wallet.md)
 - [The page showed a paid or expired invoice as payable](page_shows_ended_invoice.md)
 - [The page showed another wallet's invoice](page_shows_other_wallet.md)
@@ -506,6 +519,7 @@ These are in the order of their files' names.
 - [A reader's idle connections block the owner's cancel](reader_uses_up_files.md)
 - [An orderly reboot in a group of five waited for two stopped members](reboot_in_five_waits.md)
 - [After a rebuild, earlier notes cannot be merged or cancelled with `--hard`](rebuild_blocks_old_notes.md)
+- [A rebuild frees request ids that were refused](rebuild_frees_refused_ids.md)
 - [A restart soon after a rebuild counted sound sequencers as lost](rebuild_half_applied.md)
 - [A post that waited in the ledger's pool overtook a rebuild](rebuild_overtaken_by_pool.md)
 - [`cluster rebuild` started nodes without `--yes`](rebuild_starts_nodes.md)
@@ -576,12 +590,15 @@ These are in the order of their files' names.
 - [With no builder up, a resend of a settled action stayed unknown](resend_needs_builder.md)
 - [With the only builder's disk full, a resend of a settled action stayed unknown](resend_needs_builders_disk.md)
 - [One setting of a quote sold its amount twice](resent_move_sells_twice.md)
+- [Three of 1,000 simulator seeds that resize a group failed](resize_seeds_fail.md)
 - [A second `add` added more replicas, a refused `remove` was half done, and a restart suspended every order](resizing-reruns.md)
 - [An orderly restart of the leader ended leases](restart_ends_leases.md)
+- [A sequencer forgot the heights that its log had jumped over](restart_forgets_jumps.md)
 - [A restart during the wait for a silent gateway revived a cancelled order](restart_in_doubt_revives_order.md)
 - [`cluster restart` left the local maker on the old program](restart_leaves_old_maker.md)
 - [One crash during a rolling restart stopped a healthy majority](restart_needs_first_witness.md)
 - [`cluster restart` did not wait for a ledger replica's new index](restart_outruns_index.md)
+- [A rolling restart took a failed read for a whole index](restart_takes_silence_for_index.md)
 - [With a builder down, a rolling restart of the sequencers stopped trading](restart_with_dead_builder.md)
 - [A young backup went unnoticed if the gateways restarted too](restarted_gateway_misses_backup.md)
 - [A restore's check passed with keys that the chain had replaced](restore_accepts_old_keys.md)
@@ -593,8 +610,10 @@ These are in the order of their files' names.
 - [After a restore, a wallet cannot challenge its broken receipts](restore_locks_up_receipts.md)
 - [A restore's check passed without the data key that the sequencers used](restore_misses_new_data_key.md)
 - [A restore gives one token's rules to another](restore_moves_rules_to_other_token.md)
+- [A restore gave up its own backup's receipts when a restored node started without its data](restore_passes_empty_nodes.md)
 - [A restore brought the old authority's certificates back](restore_revives_old_authority.md)
 - [A halted market trades during a restore](restore_trades_in_halted_market.md)
+- [A restore asked for a data key that no sequencer ever had](restore_wants_unused_data_key.md)
 - [A restore wrote any path that its backup named](restore_writes_any_path.md)
 - [A restored folder showed a wrong balance as up to date](restored_maker_misses_fills.md)
 - [A restored folder showed too large an amount](restored_order_too_large.md)
@@ -614,6 +633,7 @@ These are in the order of their files' names.
 - [Another device's `revoke` missed an offer of nearly all FEE](revoke_misses_offer_of_all_fee.md)
 - [Another device's `revoke` missed the offer of a wallet with no FEE](revoke_misses_unmarked_offer.md)
 - [A rival spend was answered with the other's receipt](rival_receipt.md)
+- [A rolled-back local cluster loses its maker](rollback_strands_maker.md)
 - [A rolled-back exchange revived cancelled orders if it could not read the gateways' mark](rollback_with_gateway_away.md)
 - [An exchange that went back to a snapshot revived cancelled orders](rolled_back_exchange_revives_order.md)
 - [A failed copy of the markets' rules was never tried again](rules_copy_not_retried.md)
@@ -636,11 +656,13 @@ These are in the order of their files' names.
 - [A leading sequencer that alone had lost a link kept the lead](sequencer_leader_cut_off.md)
 - [A new setting was lost when its daemon was late for a new leader](setting_after_outage_is_lost.md)
 - [A setting gets more or fewer fills than it asked for](setting_miscounts_fills.md)
+- [A setting is done on a row that is about to be replaced](setting_overtakes_signing.md)
 - [A repeated setting was `done` though it never took effect](setting_taken_for_old_quote.md)
 - [Other work on the provers' cores made every receipt late](shared_cores_make_receipts_late.md)
 - [Moving bid and ask past each other could lose the bid](shift_meets_own_quote.md)
 - [The repeat of a request with a short id fails](short_id_repeat_refused.md)
 - [A shown price could not be traded](shown_price.md)
+- [The FEE that a shrinking quote frees is called missing](shrunk_quote_hides_fees.md)
 - [Trading stayed shut after a builder's long stall](shut_after_builder_stall.md)
 - [A prover that hung during a job shut trading for 50 blocks](shut_after_prover_hang.md)
 - [A prover that hangs twice in one job shuts trading for 50 blocks](shut_after_two_prover_hangs.md)
@@ -666,6 +688,7 @@ These are in the order of their files' names.
 - [An order that a standby had placed and ended on another exchange was placed again](standbys_ended_order_placed_again.md)
 - [A starved half of the provers counted at full speed](starved_half_counts_in_full.md)
 - [One small call in each block stopped settlement](starved_pieces.md)
+- [On starved cores, a wiped replica takes very long to get its snapshot](starved_transfer_crawls.md)
 - [A wallet that had lost its state file paid a request again](state_file_lost.md)
 - [`cluster status` blamed a missing key when a trader ran it](status_blames_missing_key.md)
 - [The status said that trades were taken while the only gateway lacked its key](status_misses_keyless_gateway.md)
@@ -717,6 +740,7 @@ These are in the order of their files' names.
 - [Two devices' equal transfers became one](twin_transfers.md)
 - [Two members on backups, beside one that had hung, revived a cancelled order](two_backups_and_lagging_member.md)
 - [Two daemons both called quotes on the same funds done](two_exchanges_one_phrase.md)
+- [Two folders that run `fund` under one request id mint twice](two_funds_mint_twice.md)
 - [Preparing two moves stopped a group, and preparing all of them began the chain again](two_moves_prepared.md)
 - [Two devices replaced one order, and neither order was left](two_replaces_lose_order.md)
 - [A replacement that another folder had done was called refused](unasked_replace_called_refused.md)
@@ -727,6 +751,7 @@ These are in the order of their files' names.
 - [A moved replica's old machine gave advice that did not work](undo_move_as_told.md)
 - [The folder of an undone move revoked the replica that stayed](undone_move_revokes.md)
 - [A settled withdrawal stayed unknown once the operator was gone](unknown_for_ever.md)
+- [An unanswered withdrawal stays `unknown` after a rebuild](unmade_withdrawal_unknown.md)
 - [An empty group could be founded again, as a member had not left its mark](unmarked_member_founds_again.md)
 - [A ledger whose disks were all unmounted began the chain again](unmounted_ledger_founds_chain.md)
 - [Sequencers whose disks were all unmounted started a new log](unmounted_sequencers_start_log.md)

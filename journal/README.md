@@ -203,3 +203,4 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [changed-tests-with-resizing](changed-tests-with-resizing.md) | The tests that changed with resizing, backups and the faster order path |
 | [open-before-0.5.0](open-before-0.5.0.md) | The missed aims and missing checks that the journal listed before 0.5.0 |
 | [release-0.5.0](release-0.5.0.md) | What was and was not checked for release 0.5.0 |
+| [release-0.6.0](release-0.6.0.md) | The same for release 0.6.0 |

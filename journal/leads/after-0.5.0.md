@@ -5,7 +5,7 @@ The testers' reproduced finds are not here, as each has its file in [bugs](../bu
 
 *Fixed* means that a bug's file records a fix and its test. *Open* means that a row of the [known issues](../../docs/known-issues.md) has it, or what is left of it, and the quotation is that row's start.
 *Refuted* means that a run or an argument showed it not to be there. Everything else is *untried*, even if a nearby fix may have removed it.
-Of 162 entries, 26 are fixed, 35 open, 2 refuted and 99 untried.
+Of 162 entries, 28 are fixed, 33 open, 2 refuted and 99 untried.
 
 A source that starts with B was admitted in a bug's file, and one with J elsewhere in the journal. The others name the part that was being tested.
 
@@ -89,7 +89,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J27 | A following backup falls behind on an old chain | Untried | |
 | J28 | Resizing was only argued to lose no commit | Untried | Seeds 802 and 803 of the harness have now passed once each. No resize was run at peak load |
 | J29 | The rejoin of five rests on a timer | Untried | |
-| J30 | Damage passes for a torn write | Open | [Fixed](../bugs/torn_tail_hides_damage.md) for a lone replica. "A majority of a group loses power" |
+| J30 | Damage passes for a torn write | Fixed | [torn_tail_hides_damage](../bugs/torn_tail_hides_damage.md) |
 | J31 | Another folder's repeat of a sweep ends later orders | Open | "A cancel of all takes effect" |
 | J32 | Two folders share a salt | Open | "Two folders sign different orders" |
 | J33 | A step that is filled again reuses its pad | Open | Partly [fixed](../bugs/refilled_step_shows_amounts.md). "A restore loses a posted fill" |
@@ -122,7 +122,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | Clients | `quote` shows a suspended mandate as standing | Fixed | [suspended_mandate_called_open](../bugs/suspended_mandate_called_open.md) |
 | Clients | `quote` restores no price after a halt | Untried | |
 | Clients | A replacement that races the last fill is `invalid_order` | Untried | |
-| Clients | A refused feed lifts the fence while it waits | Untried | |
+| Clients | A refused feed lifts the fence while it waits | Untried | It was [mended by reading](../bugs/feed_end_shuts_out_page.md), and has no test |
 | Clients | `watch_orders` loses over 1,024 updates in a gap | Untried | |
 | Clients | A daemon may run out of threads | Untried | |
 | Core | A leader of four that cannot hear was replaced after 1.03 s | Untried | |
@@ -133,13 +133,13 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | Core | Resizing at 18,000 actions a second | Untried | |
 | Operator | `backup --check` stops at an I/O error or a 403 | Fixed | [check_stops_at_unreadable_piece](../bugs/check_stops_at_unreadable_piece.md) |
 | Operator | A backup deletes files whose names start like its own | Fixed | [backup_deletes_lookalikes](../bugs/backup_deletes_lookalikes.md) |
-| Operator | A sorted or extended hosts file adds replicas twice | Open | [Fixed](../bugs/sorted_hosts_add_twice.md) if it is sorted. "`cluster add` is run again" |
+| Operator | A sorted or extended hosts file adds replicas twice | Fixed | [sorted_hosts_add_twice](../bugs/sorted_hosts_add_twice.md) |
 | Operator | Two backups share one loan of a snapshot | Untried | |
 | Operator | A backup fails if the follower that it reads restarts | Untried | It now [turns to another](../bugs/damaged_follower_stops_backups.md) when one fails |
 | Operator | A traded quote of 0.4.0 was not listed after the upgrade | Untried | |
 | Operator | A restore leaves given-up parts in cold storage | Untried | |
 | Operator | `cluster restart` does not wait for a new index | Fixed | [restart_outruns_index](../bugs/restart_outruns_index.md) |
-| Field | CCXT refuses or ignores some values of `slippage` | Untried | |
+| Field | CCXT refuses or ignores some values of `slippage` | Untried | Zero was [mended by reading](../bugs/slippage_makes_unsignable_total.md) |
 | Field | `mandate --out` overwrites an open mandate's file | Untried | |
 | Guards | A leader's entry could undo a rebuild's fence | Untried | |
 | Guards | A stranded builder wins after a reorganization | Untried | The plain case is [fixed](../bugs/stranded_builder_posts_again.md) |
@@ -164,7 +164,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | Wallet | `balance` lists invoices as open after a freeze | Untried | |
 | Wallet | One fill in 65,536 loses its exact time | Untried | |
 | Wallet | Two folders pay one invoice with moves | Fixed | [twin_payment_refused](../bugs/twin_payment_refused.md) |
-| Operator | The fence does not settle after a restore without the receipt key | Open | [lost_receipt_key_stops_restore](../bugs/lost_receipt_key_stops_restore.md) |
+| Operator | The fence does not settle after a restore without the receipt key | Open | [Fixed](../bugs/lost_receipt_key_stops_restore.md) unless the backup has unsettled trades. "A cluster is restored with" |
 | Operator | A damaged manifest of a kept backup might let its pieces be deleted | Refuted | `a_kept_backup_whose_manifest_is_damaged_keeps_all_that_it_may_name` |
 | Wallet | Another folder pays a refused `pay` or `accept` | Fixed | [refused_pay_paid_by_standby](../bugs/refused_pay_paid_by_standby.md) |
 | Wallet | `cancel --hard` stays `unknown` after a freeze | Fixed | [frozen_hard_cancel_unknown](../bugs/frozen_hard_cancel_unknown.md) |

@@ -24,15 +24,18 @@ def scenario():
         shown = sorted((order["price"], order["amount"]) for order in until(listed, "orders"))
         check(shown == [("2100", "3"), ("3002", "2")], f"another device lists {shown}")
 
-        # The sequencers keep an ended order's terms for a minute.
+        # After a minute, an ended order has left the table.
         time.sleep(max(0, ended + 65 - time.time()))
         repeat = outcome(phone, *later)
         check(
             not repeat.code and repeat["id"] == third["id"] and repeat["repeated"],
             f"the repeat of a replace is not done: {repeat.message}",
         )
-        repeat = phone.attempt(*earlier)
-        check(repeat.kind == "unknown", f"a replace that cannot be known is {repeat.kind}")
+        repeat = outcome(phone, *earlier)
+        check(
+            not repeat.code and repeat["id"] == second["id"] and repeat["repeated"],
+            f"the repeat of an earlier replace is not done: {repeat.message}",
+        )
         new = outcome(phone, "replace", first["id"], "--price", 3003, "--request-id", "new")
         check(new.kind == "refused", "an ended order was replaced")
 

@@ -1,6 +1,6 @@
 """After a backup, a wallet withdraws, and two of three sequencers die. The next backup can save only the ledger. Its restore must keep the withdrawal, and trade.
 
-With `fresh`, the sequencers die before the withdrawal's batch is final. In the control nothing is withdrawn."""
+With `fresh`, the sequencers die as soon as the withdrawal's batch is posted. In the control nothing is withdrawn."""
 
 from ops_site import *
 
@@ -12,7 +12,10 @@ def scenario():
         first = back_up(c)
         if not CONTROL:
             alice("withdraw", 10, "USDC")
-        c.blocks(2) if "fresh" in sys.argv else c.quiet(alice)
+        if "fresh" in sys.argv:
+            until(lambda: c.status()["batches"]["included"] > first["final_batches"], "post")
+        else:
+            c.quiet(alice)
         c.kill(*c.named("sequencer")[:2])
         later = back_up(c, must=False)
         say(first.json, later.json, later.message)
@@ -28,7 +31,7 @@ def scenario():
         c.quiet(owner)
         say(rows(owner))
         kept = len(rows(owner)) == (1 if CONTROL else 2)
-        check(kept or "fresh" in sys.argv, f"the withdrawals are {rows(owner)}")
+        check(kept, f"the withdrawals are {rows(owner)}")
         back_up(c)
         return "the restored cluster has the later blocks, and trades"
 

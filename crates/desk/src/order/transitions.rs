@@ -56,8 +56,10 @@ impl Order {
             self.wanted = row.ticket;
             self.note_signed_on(row.ticket.note);
             self.add_earlier_rows(row);
-            self.work.has_fills_elsewhere |=
-                generation_of(&row.ticket) > 0 && row.ticket.replaces.is_none();
+            // A replacement stands on the note of the row before it, but an unseen row may not have.
+            let last_seen = if self.row.is_some() { self.generation } else { 0 };
+            let on_one_note = last_seen + u32::from(row.ticket.replaces.is_some());
+            self.work.has_fills_elsewhere |= generation_of(&row.ticket) > on_one_note;
         }
         self.has_opened = true;
         self.refusal = None;

@@ -216,3 +216,37 @@ fn a_folder_that_never_saw_them_learns_the_terms_of_orders_that_ended_long_ago()
     assert!(shown(ended) == shown(world.desk(alice).order(old.id).unwrap()));
     world.settle();
 }
+
+/// A quote's row fills while it is being set again, so it goes on on another note, where it is then
+/// renewed. The phone has seen that note's moves but not the fill, and has no gateway at first.
+#[test]
+fn a_cancel_on_another_device_counts_the_fills_of_a_row_before_the_last_two() {
+    let mut world = World::at_level(1, 1, super::LEVEL);
+    let (alice, bob) = (world.trader(&[(FEE, UNIT), (ETH, UNIT)]), world.trader(&FUNDS));
+    let ask = |size| set([("ask", Some(quote(Sell, size, 2000)))]);
+    let first = done(&parts(world.ask(alice, "first", ask(1)))[0]);
+    world.deposit(alice, &[(FEE, UNIT), (ETH, 2 * UNIT)]);
+    let phone = world.restore_phrase(alice);
+    world.run(ms(1000));
+    world.set_online(phone, false);
+    world.call(bob, "take", Wish::Place(immediate(Buy, 1, 2000)));
+    let second = world.call(alice, "second", ask(2));
+    while world.trades() == 0 {
+        world.step();
+    }
+    let with_fill = world.actions().len();
+    world.wait(second);
+    world.run(ms(40_000));
+    world.ask(alice, "renewal", ask(2));
+    assert_eq!(status(&world, alice, &first), Status::Open);
+
+    world.set_gateways_up(false);
+    world.set_online(phone, true);
+    for action in world.actions().split_off(with_fill) {
+        world.input(phone, Input::Settled(action.into()));
+    }
+    let all = world.call(phone, "all", CANCEL_ALL);
+    world.run(ms(3000));
+    world.set_gateways_up(true);
+    assert!(swept(world.wait(all)).iter().map(|it| (it.id, it.traded.fills)).eq([(first.id, 1)]));
+}

@@ -57,3 +57,6 @@ A quote's row filled, and its setting went on with a new row on another note. A 
 A desk that sees another start go on like that now searches all of its notes before it reports the order's end. That costs one round.
 
 `a_sweep_on_another_device_counts_the_fills_of_a_quotes_earlier_row` plays that seed. A script with a deep purchase passed without the fix, and was dropped.
+
+A model then saw by reading that the fix missed an order which was renewed after it had gone on, as its last row replaces another. A scripted run showed it.
+A desk now also searches if it has seen neither of the two rows before the one that it is shown, which costs the same round. The test is `a_cancel_on_another_device_counts_the_fills_of_a_row_before_the_last_two`.

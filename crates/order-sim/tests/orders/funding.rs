@@ -81,3 +81,18 @@ fn crowds_of_takers_share_a_wallets_fees() {
         assert!(world.moves() - before < 384, "{} moves", world.moves() - before);
     }
 }
+
+/// This bug is open: see `journal/bugs/spare_funds_at_silent_exchange.md`.
+#[test]
+#[should_panic(expected = "the order could not be placed before its deadline")]
+fn all_that_is_available_can_be_sold_while_another_orders_exchange_is_down() {
+    let mut world = World::at_level(1, 2, super::LEVEL);
+    let alice = world.trader(&FUNDS);
+    let lost = veil_market::ExchangeId(1 - world.home(ETH_USDC).0);
+    let roomy = veil_desk::Quote { exchange: Some(lost), ..quote(Sell, 2, 2000) };
+    world.ask(alice, "quote", set([("ask", Some(roomy))]));
+    world.set_exchange_up(lost, false);
+    world.run(ms(50));
+    let all = available(&world, alice, ETH);
+    place(&mut world, alice, "all", limit(Sell, all, 2100));
+}

@@ -209,3 +209,14 @@ fn m6_a_final_row_is_kept_only_from_the_second_level_and_no_other_exchange_sees_
         assert!(rows_shown(&mut scene) == [row.filter(|_| is_kept), None]);
     }
 }
+
+/// This bug is open: see `journal/bugs/gateway_replays_reads.md`.
+#[test]
+#[should_panic(expected = "an old read has shown a new row")]
+fn a_read_that_a_gateway_sends_again_much_later_shows_nothing() {
+    let mut scene = raised();
+    let list = scene.signed(ANN, Ask::List { from: OrderId(0) });
+    scene.wait(61 * SECOND);
+    let order = scene.open_maker(|_| {});
+    assert!(!scene.resend(&list).contains(&order.opened()), "an old read has shown a new row");
+}

@@ -2,7 +2,7 @@
 
 A model found it by reading, and the order simulator shows it. It is open.
 
-**How it showed.** One exchange opened a row on a note of its own, under a trader's key and an order's id. The real order, which was for another exchange, was then refused as `cancelled`. Nothing traded, and a new request id works.
+**How it showed.** One exchange opened a row on a note of its own, under a trader's key and an order's id. The real order, which was for another exchange, was then refused. Nothing traded, and a new request id works.
 
 **Cause.** The trader's key does not sign a ticket, and the log has one row for each id. An exchange learns an id from a ticket that it has been sent, or from a cancel or a read that it carries.
 

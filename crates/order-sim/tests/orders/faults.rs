@@ -259,15 +259,12 @@ fn a_clock_that_the_log_did_not_sign_moves_no_deadline() {
 
 /// This bug is open: see `journal/bugs/order_id_taken_by_exchange.md`.
 #[test]
-#[should_panic(expected = "the call was refused as cancelled")]
+#[should_panic(expected = "invariant 8: the log has not barred a refused id")]
 fn a_stranger_s_row_at_one_exchange_does_not_keep_its_id_from_opening_at_another() {
     let mut world = World::at_level(1, 2, super::LEVEL);
     let alice = world.trader(&FUNDS);
     let liar = veil_market::ExchangeId(1 - world.home(ETH_USDC).0);
     world.squat(liar, alice, world.order_id(alice, "ask"));
     world.run(ms(500));
-    let outcome = world.ask(alice, "ask", Wish::Place(limit(Sell, 3, 2000))).outcome;
-    let is_cancelled = outcome == Outcome::Refused(Decline::Cancelled.into());
-    assert!(!is_cancelled, "the call was refused as cancelled");
-    assert_eq!(done(&outcome).status, Status::Open);
+    assert_eq!(place(&mut world, alice, "ask", limit(Sell, 3, 2000)).status, Status::Open);
 }

@@ -27,15 +27,20 @@ An offer's own salt has no room, as it holds the time at which the offer lapses.
 
 **Since the order table.** The log decides each id for all exchanges. `tests/repro/wallet_cannot_know.py` needs a rebuild to lose the id, and its old case passes in `copied_folder_orders_again.py`.
 
-## Why the rest has no fix
+## What has been tried for the rest
 
-Take two histories. In one, a folder places an order that never trades, and a rebuild then loses the log. In the other, nobody places it before that rebuild.
-The order left nothing on the ledger, and exchanges keep nothing on disk. So a copy of the folder gets the same bytes from every node in both, and must answer the same. It must place the order in the second.
-Answering `unknown` in both would refuse every request id for ever after the first rebuild, because the first folder knows no more about its copies than they do about it.
+An order that never trades leaves nothing on the ledger. Once every record of its id is gone, a copy of the folder gets the same bytes from every node whether or not it was placed. This file used to conclude that there is no fix.
+[A reviewer](../changed-tests-after-0.5.0.md) rejected that, as a rebuild loses only the sequencers' record, and other nodes could keep one.
 
-Two things would tell the histories apart. Neither was built.
+**The attempt.** Each member of an exchange kept the latest 2^20 ids that had ended there, across new images, and declined a ticket under one of them. That needs no new message. On real processes, the copy's order then did not open.
+But the repeat was `refused`, as "cancelled while it was on its way", although the first run had been `done`. An exchange's word carries no terms and no outcome, and a desk believes only the log. The script therefore still failed.
+The attempt was dropped, as it swaps one wrong answer for another, holds only while a member keeps running, and can be flushed by anyone who ends a million orders.
+
+**What is left to try.** Another kind of node would keep the log's signed `Ended` answers on disk, and a rebuild would check them and put their ids and rows back. That needs a new stored format and a new input for the table, so it needs a format level. The bug is open until then.
+
+Two other designs were weighed.
 
 | Design | Why not |
 |---|---|
 | Ids that carry their time, with `unknown` for one from before the log's memory | The id is the caller's own text, such as `order-1`, so this script would still fail. It would help only callers who change their ids, and it needs a signed message that says how far back the log remembers. Eras do not say that, as a power cut begins one and loses no id |
-| A move on the ledger before each order | It costs a fee for each order, and its receipt can be lost in the same rebuild unless the order waits for finality |
+| A mark on the ledger before each order | It would let a repeat say `unknown`. But a rebuild can lose it unless the order waits until it is final, and an immediate order has 2 s. It would also post when each order was placed, and cost a fee. It was not built |

@@ -8,4 +8,6 @@ A model found it by reading, and a script then showed it on real processes.
 
 **Fix.** A rerun drops the doubt if the move into its blank is broken. The old withdrawal can settle only after that move, which conflicts with the next earmark or bar. That costs nothing.
 
+**What is left.** If another folder made the earmark, this one has no receipt for that move, and still waits for the expiry.
+
 **Test.** `tests/repro/unmade_withdrawal_unknown.py`.

@@ -62,10 +62,7 @@ impl Wallet {
         };
         let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
         let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
-        // Release 0.5.0 saved a broken fill again each time that its desk found it.
-        let mut seen = HashSet::new();
-        let all = self.state.grievances.iter().cloned().chain(due);
-        Ok(all.filter(|it| seen.insert(it.receipt.to_string())).collect())
+        Ok(distinct(self.state.grievances.iter().cloned().chain(due)))
     }
 
     /// The `broken` receipts are all that the wallet knows of.
@@ -131,5 +128,29 @@ impl Grievance {
         let is_over =
             matches!(result.verdict, Err(Refusal::ReceiptKept | Refusal::AlreadyPunished));
         result.receipt == self.receipt && (is_paid || is_over)
+    }
+}
+
+/// Release 0.5.0 saved a broken fill again each time that its desk found it.
+fn distinct(all: impl Iterator<Item = Grievance>) -> Vec<Grievance> {
+    let mut seen = HashSet::new();
+    all.filter(|it| seen.insert(it.receipt.to_string())).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::{Operator, swap};
+
+    #[test]
+    fn a_receipt_that_was_saved_twice_is_challenged_once() {
+        let mut operator = Operator::new();
+        let mut maker = operator.purse(1, 1000, &[(1, 10)]);
+        let mut taker = operator.purse(2, 1000, &[(2, 10)]);
+        let mut trade = || (*operator.trade(&mut maker, &mut taker, swap((1, 1), (2, 1)))).clone();
+        let receipts = [trade(), trade()];
+        let saved = |at: usize| Grievance { receipt: receipts[at].clone(), spent: Vec::new() };
+        let challenged = distinct([0, 1, 0, 0, 1].into_iter().map(saved));
+        assert_eq!(Vec::from_iter(challenged.into_iter().map(|it| it.receipt)), receipts);
     }
 }

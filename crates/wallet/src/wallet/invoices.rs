@@ -29,7 +29,9 @@ impl Wallet {
     /// This directory's invoices that can still be paid.
     pub(super) fn open_invoices(&self, view: &View) -> impl Iterator<Item = &Invoice> {
         self.state.invoices.iter().filter(|invoice| {
-            view.ahead.unpaid().has(&invoice.nullifier) && !invoice.terms().has_expired(view)
+            !view.ledger.finalized.frozen
+                && view.ahead.unpaid().has(&invoice.nullifier)
+                && !invoice.terms().has_expired(view)
         })
     }
 

@@ -42,7 +42,9 @@ impl Wallet {
 
     /// This directory's offers that the operator would take now.
     pub(super) fn listed_offers(&self, view: &View) -> impl Iterator<Item = &Offer> {
-        self.offers_open_at(view.now()).filter(|offer| view.holds(&offer.nullifier))
+        let is_open =
+            |offer: &&Offer| !view.ledger.finalized.frozen && view.holds(&offer.nullifier);
+        self.offers_open_at(view.now()).filter(is_open)
     }
 
     /// The same for a Unix second by the operator's clock, if that is known.

@@ -143,6 +143,10 @@ impl Wallet {
                 other => other?,
             }
         }
+        // A ledger that takes no entry must not stop other commands. The next look tries again.
+        if view.operator.is_ok() {
+            let _ = Box::pin(self.record_saved_refusals()).await;
+        }
         // Only orders need this, and `catch_up` says why it fails.
         let _ = self.hand_over_remains(&view).await;
         self.confer(&mut view, Duration::ZERO).await;
@@ -198,10 +202,6 @@ impl Wallet {
             if self.unread(&ledger) > unread / 2 && !ledger.finalized.frozen {
                 break;
             }
-        }
-        // A ledger that takes no entry must not stop other commands. The next look tries again.
-        if !ledger.finalized.frozen {
-            let _ = Box::pin(self.record_saved_refusals()).await;
         }
         self.view_of(ledger).await
     }

@@ -62,6 +62,12 @@ impl Wallet {
             };
             match request {
                 Request::Deposit(_) | Request::Transfer(_) => _ = self.bar_in_register(&id).await?,
+                // Another folder may have made it since, and an entry would have that offer revoked.
+                Request::Offer(offer) => match self.split_for(Some(&id), &offer).await {
+                    Ok(Some(_)) => {}
+                    Ok(None) | Err(Error::RefusedElsewhere) => self.record_bar(&id).await?,
+                    Err(error) => return Err(error),
+                },
                 request if is_action(&request) => self.record_bar(&id).await?,
                 _ => continue,
             }

@@ -201,6 +201,7 @@ These are in the order of their files' names.
 - [`balance` paid a finished transfer again](forgotten_transfer.md)
 - [Free calls could run every ledger replica out of memory](free_calls_exhaust_ledger_memory.md)
 - [`withdraw` without `--to` paid the first account](fresh_payee_ignored.md)
+- [`balance` lists invoices and offers as open after a freeze](frozen_chain_lists_invoices.md)
 - [A daemon that was frozen dated most missed fills at its waking](frozen_daemon_misdates_fills.md)
 - [A call that waited in a frozen daemon's socket passed the fence](frozen_daemon_passes_fence.md)
 - [A leader whose text log blocked was never replaced](frozen_disk_keeps_leader.md)
@@ -215,6 +216,7 @@ These are in the order of their files' names.
 - [A daemon refuses to spend a deposit that it called usable](funded_daemon_refuses_order.md)
 - [A gateway that had seen lost final blocks let trading go on](gateway_misses_lost_blocks.md)
 - [A gateway's restart during a `replace` lost the order](gateway_outage_loses_replaced_order.md)
+- [A dishonest gateway can send a read again](gateway_replays_reads.md)
 - [A ledger replica served cold parts of a history that was given up](given_up_cold_parts_served.md)
 - [A ledger replica kept the index of a chain that was given up](given_up_ledger_keeps_index.md)
 - [A new governor voided the revocations of an unfinished move](governor_replaced_during_move.md)
@@ -416,6 +418,7 @@ These are in the order of their files' names.
 - [A cluster from before a new data key overwrote the backup](old_key_overwrites_backup.md)
 - [Replaced receipt keys could take the whole bond](old_keys_drain.md)
 - [A refusal by 0.5.0 binds only its own folder](old_refusal_binds_one_folder.md)
+- [A refusal by 0.5.0 ends an offer that another folder has made since](old_refusal_voids_offer.md)
 - [Another folder placed an order again under a request id from before the upgrade](old_request_id_placed_again.md)
 - [Before an upgrade, sequencers ignored proof of a lost receipt](old_rules_ignore_lost_receipt.md)
 - [Sequencers on old disks overwrote the only backup](old_sequencers_overwrite_backup.md)
@@ -433,6 +436,7 @@ These are in the order of their files' names.
 - [Seeds of the order path's simulation that failed](order-seeds-fail.md)
 - [An order traded after its exchange's gateway had called the match spent, invalid or expired](order_ended_by_lying_gateway.md)
 - [An order with no limit on fills ends after 64](order_ends_after_64_fills.md)
+- [A dishonest exchange can take an order's id](order_id_taken_by_exchange.md)
 - [An immediate order was `refused` on the word of its exchange's gateway, and traded](order_refused_by_lying_gateway.md)
 - [After an orderly stop, a daemon on another exchange could not cancel while the old one was down](orderly_stop_needs_old_exchange.md)
 - [One member's wrong clock expired resting orders](orders_expire_on_failover.md)
@@ -681,6 +685,7 @@ These are in the order of their files' names.
 - [A sold-out quote kept cancel on disconnect from starting](sold_quote_blocks_guard.md)
 - [A setting that sold out was refused](sold_setting_called_refused.md)
 - [A repeated `cluster add` made more replicas if its lines were in another order](sorted_hosts_add_twice.md)
+- [Spare funds cannot be used while their order's exchange is down](spare_funds_at_silent_exchange.md)
 - [A member that was once paused ended a connected trader's orders](stale_guard_ends_orders.md)
 - [A starting sequencer's old height ended resting orders](stale_height_ends_orders.md)
 - [Two folders paid one transfer from different accounts](standby_transfers_twice.md)

@@ -14,6 +14,7 @@ Every order that is off the book has a reason, and one exhaustive match says for
 | What does a taker do at an absent price? | It waits, and the market's line waits behind it | Ending it there would refuse sound orders. Letting later orders pass would break time priority |
 | What bounds a taker's wait? | 200 ms from its arrival, and one longer wait for the market in 5 s | A budget for each maker fails, as keys are free. With no longer wait, a distant maker could never replace an order that takers keep hitting |
 | What bounds a stop's wait? | Its own account, which grows while it is held back and shrinks otherwise | Counting a price for as long as it stood would fail honest makers, who move theirs every few milliseconds. One account for the market could be emptied by a stranger |
+| Does every absence count against a stop? | Not the first 200 ms of one that takers wait for | Counting all of it [fired stops](bugs/busy_maker_fires_stop.md) past a maker that signs each move |
 | Which clock? | A watch that stops while the log owes a verdict or the member is paused | By the log's clock, a stall would use up the owner's time while it could do nothing |
 | Where does an inherited quote count? | At its signed limit, since only the old leader knew its price | Sending prices to standbys would double the traffic of quotes, and would not survive the loss of all members |
 | When does a silent quote end? | When its owner's late setting comes | A row does not say whether it is a mandate, which may rightly have no price for hours. A setting shows who sent it |

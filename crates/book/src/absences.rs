@@ -154,6 +154,7 @@ impl Book {
             listing,
             outlook: Outlook::Awaited,
             since: self.watch.reading,
+            left_at: self.watch.reading,
             stood: self.watch.reading - order.staged_at,
             is_passed: false,
             filed: (Weight::Left, Duration::ZERO),

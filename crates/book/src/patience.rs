@@ -95,10 +95,22 @@ impl Book {
     pub(crate) fn is_held_back(&self, stop: &Listing) -> bool {
         let order = &self.orders[&stop.id];
         let waited = order.held_back_until.saturating_sub(self.watch.reading);
-        STOP_WAITS.into_iter().any(|(weight, most)| {
-            let best = self.absent(order.pair(), 1 - order.side(), weight).next();
-            waited < most && best.is_some_and(|best| best.wants < stop.wants)
-        })
+        let holds = |(weight, most)| waited < most && self.absent_before(stop, weight).is_some();
+        STOP_WAITS.into_iter().any(holds) || self.is_as_good_as_there(stop)
+    }
+
+    /// Whether the price that holds `stop` back has left so lately that every taker still waits for it.
+    /// A maker that signs each move anew is mostly away like that, and can be traded with throughout.
+    fn is_as_good_as_there(&self, stop: &Listing) -> bool {
+        let best = self.absent_before(stop, Weight::Awaited);
+        best.is_some_and(|best| self.watch.reading < self.absences[&best.id].left_at + SHORT_WAIT)
+    }
+
+    /// The best absent price of this weight, if `stop` would not be reached with it.
+    fn absent_before(&self, stop: &Listing, weight: Weight) -> Option<&Listing> {
+        let order = &self.orders[&stop.id];
+        let best = self.absent(order.pair(), 1 - order.side(), weight).next();
+        best.filter(|best| best.wants < stop.wants)
     }
 
     /// A stop's wait grows while only absent prices hold it back, and shrinks as fast at other times.
@@ -109,6 +121,9 @@ impl Book {
             return;
         }
         for stop in Vec::from_iter([0, 1].into_iter().flat_map(|it| self.reached_stops(pair, it))) {
+            if self.is_as_good_as_there(&stop) {
+                continue;
+            }
             let order = self.orders.get_mut(&stop.id).expect("a stop is an order");
             let waited = order.held_back_until.saturating_sub(last_tick) + (now - last_tick);
             order.held_back_until = now + waited;

@@ -95,6 +95,8 @@ pub struct Absence {
     pub listing: Listing,
     pub outlook: Outlook,
     pub since: Duration,
+    /// The reading when its price was last shown. Nothing moves this on.
+    pub left_at: Duration,
     /// How long the price had been listed.
     pub stood: Duration,
     /// Whether a taker has given up waiting for it.

@@ -328,6 +328,22 @@ fn a_price_holds_a_stop_for_long_only_if_it_is_there_more_than_it_is_away() {
 }
 
 #[test]
+fn a_quote_that_signs_each_move_holds_a_stop_only_while_takers_can_count_on_it() {
+    for (away, rounds, fires) in [(60, 200, false), (900, 10, true)] {
+        let mut scene = market(quote);
+        for row in 1..=rounds {
+            let [old, new] = [row - 1, row].map(|row| if row == 0 { 1 } else { 1000 + row });
+            scene.send(trader(1), ToExchange::Set(scene.setting(old, 2, 5, 0)));
+            scene.place(replacing(old, scene.quote(new, Sell, 20, 5)));
+            pass(&mut scene, away);
+            scene.send(trader(1), ToExchange::Set(scene.setting(new, 1, 10, 9)));
+            pass(&mut scene, 10);
+        }
+        assert_eq!(has_fired(&scene), fires, "{away} ms away");
+    }
+}
+
+#[test]
 fn a_maker_that_is_always_away_delays_few_takers_for_long_and_dodges_none() {
     let mut scene = market(|scene| scene.place(scene.maker(1, Sell, 900, 10)));
     let mut slow = 0;

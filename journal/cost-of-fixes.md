@@ -1,6 +1,6 @@
 # What the fixes to 0.5.0 cost
 
-Each [bug's entry](bugs/README.md) has its own cost. This is the sum of those up to 37d9dffc, against 9ce30b5d. Later fixes have not been timed in this way.
+Each [bug's entry](bugs/README.md) has its own cost. This is the sum of those up to 37d9dffc, against 9ce30b5d. Later fixes have not been timed in this way. They include a [second sync for each commit](bugs/torn_tail_hides_damage.md), and 316 bytes on each sequencer's disk for each ended order.
 
 Three runs of each commit show no clear cost. The median receipt may be about 1 ms slower, but the ranges overlap for every measure.
 

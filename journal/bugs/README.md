@@ -73,6 +73,7 @@ These are in the order of their files' names.
 - [A builder that showed a lost batch late neither ended the orders nor kept the refusals](builder_shows_loss_late.md)
 - [A burst through exchanges stops all fills](burst_stops_fills.md)
 - [With a short exit delay, plain load froze the rollup](busy_freeze.md)
+- [A maker that moves its bid under takers fires a stop far below it](busy_maker_fires_stop.md)
 - [A busy connection fails its orders at once](busy_pipeline_misses_deadlines.md)
 - [Members of two groups could take each other for their own](calls_name_no_group.md)
 - [A cancel of all listed no orders if one had a fill under way](cancel_all_hides_fill.md)

@@ -5,7 +5,7 @@ The testers' reproduced finds are not here, as each has its file in [bugs](../bu
 
 *Fixed* means that a bug's file records a fix and its test. *Open* means that a row of the [known issues](../../docs/known-issues.md) has it, or what is left of it, and the quotation is that row's start.
 *Refuted* means that a run or an argument showed it not to be there. Everything else is *untried*, even if a nearby fix may have removed it.
-Of 162 entries, 28 are fixed, 33 open, 2 refuted and 99 untried.
+Of 162 entries, 29 are fixed, 34 open, 2 refuted and 97 untried.
 
 A source that starts with B was admitted in a bug's file, and one with J elsewhere in the journal. The others name the part that was being tested.
 
@@ -73,7 +73,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J11 | A stolen builder shows spent funds | Open | "Someone has stolen the receipt key" |
 | J12 | A busy daemon's memory grows | Open | "A daemon places thousands" |
 | J13 | A guarded quote was `open` after its exchange was lost | Untried | |
-| J14 | A wiped ledger replica did not answer for 30 s | Untried | |
+| J14 | A wiped ledger replica did not answer for 30 s | Open | [starved_transfer_crawls](../bugs/starved_transfer_crawls.md). "A replica needs a snapshot" |
 | J15 | A paused gateway exited with no log line | Untried | |
 | J16 | A power cut after `cp -a` damages all sequencers | Fixed | [unsynced_restore](../bugs/unsynced_restore.md) |
 | J17 | Other work on the provers' cores makes receipts late | Open | [Fixed](../bugs/shared_cores_make_receipts_late.md) for steady work. "A burst meets provers" |
@@ -161,7 +161,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | Soundness | A mandate's fills show its line's earlier steps | Untried | |
 | Soundness | A thief of the receipt key drains a payment with a false fill | Untried | The [sixth rules](../bugs/payment_drains_note.md) should cover it |
 | Wallet | A second device's `available` is one fill too low | Untried | |
-| Wallet | `balance` lists invoices as open after a freeze | Untried | |
+| Wallet | `balance` lists invoices as open after a freeze | Fixed | [frozen_chain_lists_invoices](../bugs/frozen_chain_lists_invoices.md) |
 | Wallet | One fill in 65,536 loses its exact time | Untried | |
 | Wallet | Two folders pay one invoice with moves | Fixed | [twin_payment_refused](../bugs/twin_payment_refused.md) |
 | Operator | The fence does not settle after a restore without the receipt key | Open | [Fixed](../bugs/lost_receipt_key_stops_restore.md) unless the backup has unsettled trades. "A cluster is restored with" |

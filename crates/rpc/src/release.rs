@@ -14,8 +14,10 @@ pub const NAME: &str = env!("CARGO_PKG_VERSION");
 pub const FIRST_LEVEL: u32 = 1;
 /// The level that follows release 0.5.0. `docs/spec/formats.md` lists what starts with it.
 pub const SECOND_LEVEL: u32 = 2;
+/// The level that follows release 0.6.0.
+pub const THIRD_LEVEL: u32 = 3;
 /// The highest level whose formats this build knows.
-pub const NEWEST_LEVEL: u32 = SECOND_LEVEL;
+pub const NEWEST_LEVEL: u32 = THIRD_LEVEL;
 
 static LEVEL: AtomicU32 = AtomicU32::new(FIRST_LEVEL);
 

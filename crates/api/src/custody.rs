@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tonic::{Code, Status};
+use tonic::Status;
 use veil_chain::encode;
 use veil_protocol::{Approval, ChainId, Charter, SigningKey};
 use veil_rpc::{Channel, Directory, Failover, Identity, NodeUrl};
@@ -73,13 +73,11 @@ impl CustodyClient {
         Ok(reply.await?.get_ref().revision)
     }
 
-    /// The [hashes](hash_of_key) of the node's data keys. A node of 0.5.0 names none.
+    /// The [hashes](hash_of_key) of the node's data keys.
     pub async fn data_keys(&self) -> Result<Vec<Vec<u8>>, Status> {
         let list = |mut stub: proto::custody_client::CustodyClient<Channel>| async move {
-            match stub.list_data_keys(proto::DataKeysRequest {}).await {
-                Err(status) if status.code() == Code::Unimplemented => Ok(Vec::new()),
-                reply => Ok(reply?.get_ref().hashes.iter().map(|hash| hash.to_vec()).collect()),
-            }
+            let reply = stub.list_data_keys(proto::DataKeysRequest {}).await?;
+            Ok(reply.get_ref().hashes.iter().map(|hash| hash.to_vec()).collect())
         };
         self.0.call(Duration::ZERO, list).await
     }

@@ -45,7 +45,6 @@ impl Members {
 pub struct Capture {
     /// As of the final block.
     pub charter: Arc<Charter>,
-    pub format_level: u32,
     /// The hashes of the keys under which the sequencers' data may be encrypted.
     pub data_keys: Vec<Vec<u8>>,
     /// What [`ORDERS_ERA`](crate::ORDERS_ERA) holds, if the sequencers know it.
@@ -129,8 +128,6 @@ impl Source {
             {
                 continue;
             }
-            // A backup is no node, so it must not hold the level down.
-            let format_level = self.ledger.exchange_format_levels(u32::MAX).await?;
             // The member has applied all of its image, so it holds every key of that.
             let custody = &self.groups[Group::Sequencers as usize].custodies[0];
             let data_keys =
@@ -143,7 +140,6 @@ impl Source {
             };
             return Ok(Capture {
                 charter: status.charter,
-                format_level,
                 data_keys,
                 orders_era,
                 moment,

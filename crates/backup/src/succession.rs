@@ -3,7 +3,6 @@
 use tonic::Code;
 use veil_protocol::Unavailable;
 use veil_replication::ImageSource;
-use veil_rpc::release::SECOND_LEVEL;
 
 use crate::copier::read_up_to;
 use crate::error::Failure;
@@ -60,9 +59,7 @@ pub(crate) async fn ensure_follows(
             let files = files.and_then(|bytes| borsh::from_slice::<Files>(&bytes).ok());
             let before = files.and_then(|mut files| files.remove(ORDERS_ERA));
             let is_unbroken = before.is_some() && before == capture.orders_era;
-            let succession = without_log(is_unbroken, source.sequencers_trouble().await?)?;
-            // Below that level no backup records the era, so every one would be kept.
-            Ok(if capture.format_level >= SECOND_LEVEL { succession } else { Succession::Sure })
+            Ok(without_log(is_unbroken, source.sequencers_trouble().await?)?)
         }
         _ => Err(Error::SequencersWentBack.into()),
     }

@@ -5,7 +5,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use object_store::PutMode;
 use veil_disk::DataKey;
-use veil_rpc::release::SECOND_LEVEL;
 
 use crate::copier::Copier;
 use crate::error::Failure;
@@ -173,13 +172,10 @@ impl Writer {
             self.store.place.put(&mark, Vec::new(), PutMode::Overwrite).await?;
             warn(Warning::Kept(earlier.number));
         }
-        let Capture { moment, ledger, sequencers, orders_era, format_level, standing_in, .. } =
-            capture;
+        let Capture { moment, ledger, sequencers, orders_era, standing_in, .. } = capture;
         let orders_era = orders_era.or_else(|| standing_in?.remove(ORDERS_ERA));
         let without_sequencers = sequencers.as_ref().err().cloned();
-        files.extend(
-            orders_era.filter(|_| format_level >= SECOND_LEVEL).map(|era| (ORDERS_ERA.into(), era)),
-        );
+        files.extend(orders_era.map(|era| (ORDERS_ERA.into(), era)));
         let earlier = self.latest.as_ref();
         let number = self.number + 1;
         let copier = Copier {

@@ -14,7 +14,6 @@ use veil_disk::{Memory, owner};
 use veil_monitor::Monitor;
 use veil_node::{Custody, DiskWatch, FinalBlockWatch, KeyKind, LOST_FINAL_BLOCKS};
 use veil_protocol::{DEADLINE_BLOCKS, Genesis, RollupState};
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
 use veil_store::Location;
@@ -228,10 +227,8 @@ impl Builder {
         let encode = |built| borsh::to_vec(built).expect("writing to memory cannot fail");
         let built = self.built.borrow().clone().as_ref().map(encode).unwrap_or_default().into();
         let misses_blocks = self.service.final_block.need() == Some(LOST_FINAL_BLOCKS);
-        let exhibits =
-            if format_level() >= SECOND_LEVEL { self.exhibits.encode() } else { Vec::new() };
         BuilderReport {
-            exhibits,
+            exhibits: self.exhibits.encode(),
             builder,
             url,
             misses_blocks,

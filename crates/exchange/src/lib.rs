@@ -42,12 +42,11 @@ const INBOX_MAX: usize = 64;
 
 /// Runs one member until `shutdown`, or until it fails.
 pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
-    let rules = veil_api::read_genesis(&config.genesis)?.rules();
-    let (chain, began_with_pins) = (rules.chain, rules.version.has_pins());
+    let chain = veil_api::read_genesis(&config.genesis)?.rules().chain;
     let custody = Custody::new(&config.identity, &config.ledgers)?;
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
-    let shared = Arc::new(Shared { began_with_pins, ..Shared::new(chain, config.exchange()) });
+    let shared = Arc::new(Shared::new(chain, config.exchange()));
     let monitor = Monitor::start(config.monitor.clone(), &shutdown);
     metrics::report_to(&monitor, &shared);
     tracing::info!(listen = %config.listen, %chain, "exchange started");

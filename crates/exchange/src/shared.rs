@@ -19,8 +19,6 @@ use crate::reach::Reach;
 pub struct Shared {
     pub chain: ChainId,
     pub exchange: ExchangeId,
-    /// The chain began under the sixth rules.
-    pub began_with_pins: bool,
     pub audience: Audience,
     pub bulletin: watch::Sender<Bulletin>,
     /// It has a permit for each `Open` that the sequencers' credit still allows.
@@ -74,7 +72,6 @@ impl Shared {
         Self {
             chain,
             exchange,
-            began_with_pins: false,
             audience: Audience::default(),
             bulletin: watch::Sender::default(),
             credit: Arc::new(Semaphore::new(0)),

@@ -8,7 +8,7 @@ use veil_node::LOST_FINAL_BLOCKS;
 use veil_protocol::{Refusal, RulesVersion, Unavailable};
 use veil_replication::ALL_EMPTY;
 use veil_rpc::Role;
-use veil_rpc::release::FIRST_LEVEL;
+use veil_rpc::release::NEWEST_LEVEL;
 
 use crate::health::Health;
 use crate::listing::Listed;
@@ -19,12 +19,8 @@ const NO_FENCES: &str = "This chain's rules have no fences, so sequencers that g
 const NO_PINS: &str = "This chain lacks the sixth rules, so its operator could make a signature \
                        give more than its owner meant. Run `veil operator upgrade`.";
 
-const AT_FIRST_LEVEL: &str = "This cluster is at format level 1. It may give receipts just before the \
-    rollup freezes, and may miss that a replica's disk has gone back. It forgets the ids of ended \
-    mandates, and one trader can use up the room for everyone's orders and timers. A backup may be \
-    replaced after an unnoticed rollback. A restore does not check the governor's keys, and may lose \
-    markets' rules. A leader that cannot reach the exchanges keeps the lead. \
-    Once every node runs this release, run `veil cluster raise-formats`.";
+const AT_OLD_LEVEL: &str = "This cluster is at an earlier release's format level, and some fixes need \
+    the newest. Once every node runs this release, run `veil cluster raise-formats`.";
 
 const NO_ORDERS: &str = "this chain's rules have no standing orders; run `veil operator upgrade`";
 
@@ -112,7 +108,7 @@ impl Verdict {
         warnings.extend(loss);
         warnings.extend(leader.filter(|it| it.lacks_bond).map(|_| LACKS_BOND.into()));
         warnings.extend(lacks(RulesVersion::Sixth).then(|| NO_PINS.into()));
-        warnings.extend((format_level == Some(FIRST_LEVEL)).then(|| AT_FIRST_LEVEL.into()));
+        warnings.extend(format_level.filter(|it| *it < NEWEST_LEVEL).map(|_| AT_OLD_LEVEL.into()));
         warnings.extend(ledger.filter(|it| it.is_freeze_near).map(|_| FREEZE_NEAR.into()));
         Self {
             trading: Some(refusing.is_none() && exchanges.iter().all(|exchange| exchange.trading)),

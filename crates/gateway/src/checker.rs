@@ -13,7 +13,6 @@ use veil_protocol::{
     Action, Breach, CheckedAction, Encoded, Fee, Height, Refusal, Rules, Submission, Unavailable,
     UnsealingKey,
 };
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 
 use crate::outstanding::Parcel;
 use crate::reply::ReplyTo;
@@ -60,10 +59,7 @@ impl Checker {
         LeaderTerms { charter, height, doubt, .. }: &LeaderTerms,
     ) -> Self {
         let rules = charter.rules_at(*height);
-        // A sequencer of 0.5.0 cannot read the sixth rules, and they cannot start while one may run.
-        let may_pin = charter.version().has_pins() || format_level() >= SECOND_LEVEL;
-        let is_other = |it: &Rules| *it != rules && (may_pin || !it.version.has_pins());
-        let other_rules = charter.all_rules().into_iter().filter(is_other).collect();
+        let other_rules = charter.all_rules().into_iter().filter(|it| *it != rules).collect();
         let changes = charter.fee_changes.iter().copied().filter(|it| it.0 <= *height);
         let fees = [(0, charter.fee_at(0))].into_iter().chain(changes).collect();
         Self { key, rules, other_rules, fees, doubt: *doubt }

@@ -3,7 +3,7 @@
 //! Nearly every short look-up finds nothing spent, and a shared call shows that. The others then make
 //! calls of their own, so that nobody waits while another's spend is fetched from an archive.
 
-use tonic::{Code, Status};
+use tonic::Status;
 use veil_api::gateway::Spend;
 use veil_api::limits::{GATHERED_QUESTIONS_MAX, MESSAGE_ITEMS_MAX};
 use veil_api::sequencer::SequencerClient;
@@ -44,13 +44,7 @@ async fn look_up_together(
     if let [only] = &lookups[..] {
         return Ok(vec![Some(sequencer.lookup(only).await?)]);
     }
-    let mut are_spent = match sequencer.are_spent(&lookups.concat()).await {
-        // Sequencers of 0.4.0 lack this call.
-        Err(status) if status.code() == Code::Unimplemented => {
-            return Ok(vec![None; lookups.len()]);
-        }
-        are_spent => are_spent?.into_iter(),
-    };
+    let mut are_spent = sequencer.are_spent(&lookups.concat()).await?.into_iter();
     let answer = |lookup: &Vec<Nullifier>| {
         let spent = are_spent.by_ref().take(lookup.len()).filter(|is_spent| *is_spent).count();
         (spent == 0).then(|| vec![None; lookup.len()])

@@ -4,11 +4,10 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 
 use crate::types::Position;
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, BorshSerialize)]
 pub(crate) struct Recollection {
     /// The last entry that its memo says it applied.
     pub applied: Position,
@@ -24,16 +23,7 @@ impl Recollection {
     }
 }
 
-/// It ends a message. The first format level writes nothing, so that release 0.5.0 can read that.
-impl BorshSerialize for Recollection {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match format_level() >= SECOND_LEVEL {
-            true => (self.applied, self.is_marked, self.was_founded).serialize(writer),
-            false => Ok(()),
-        }
-    }
-}
-
+/// It ends a message. A member of 0.6.0 leaves it out until it has heard its cluster's format level.
 impl BorshDeserialize for Recollection {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut rest = Vec::new();

@@ -7,7 +7,7 @@
 use std::io;
 
 use tokio::time::timeout;
-use tonic::{Code, Status};
+use tonic::Status;
 
 use crate::node::Node;
 use crate::survey::{Condition, Floor, Report, reporting};
@@ -38,8 +38,7 @@ pub(crate) async fn fetch(
     let entries = match reply.and_then(|reply| reply.get_ref().open::<Entries>()) {
         Ok(entries) if entries.is_empty() => return Ok(false),
         Ok(entries) => entries,
-        // Members of 0.5.0 lack this call.
-        Err(status) => return Ok(status.code() != Code::Unimplemented),
+        Err(_) => return Ok(true),
     };
     node.disk.promise(reports[holder].map(|it| it.ballot).unwrap_or_default()).await?;
     node.disk.log()?.append_synced(entries).await?;

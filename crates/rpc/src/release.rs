@@ -10,16 +10,16 @@ use serde::{Deserialize, Serialize};
 
 /// The name of this build's release.
 pub const NAME: &str = env!("CARGO_PKG_VERSION");
-/// The level of a cluster that has never been raised.
+/// The level of release 0.5.0. Its stored data is read, but no node runs at it.
 pub const FIRST_LEVEL: u32 = 1;
-/// The level that follows release 0.5.0. `docs/spec/formats.md` lists what starts with it.
+/// The level of release 0.6.0, and the lowest at which a node runs.
 pub const SECOND_LEVEL: u32 = 2;
-/// The level that follows release 0.6.0.
+/// The level that follows release 0.6.0. `docs/spec/formats.md` lists what starts with it.
 pub const THIRD_LEVEL: u32 = 3;
 /// The highest level whose formats this build knows.
 pub const NEWEST_LEVEL: u32 = THIRD_LEVEL;
 
-static LEVEL: AtomicU32 = AtomicU32::new(FIRST_LEVEL);
+static LEVEL: AtomicU32 = AtomicU32::new(SECOND_LEVEL);
 
 /// What a node says of itself.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

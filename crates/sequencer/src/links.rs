@@ -7,7 +7,6 @@ use std::time::Duration;
 use veil_api::ledger::LedgerClient;
 use veil_replication::{Need, Replica};
 use veil_rpc::CallersSocket;
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 
 use crate::builders::Builders;
 use crate::driver::CoreHandle;
@@ -54,9 +53,8 @@ pub async fn watch_exchanges(
 ) -> Infallible {
     let lists_any = |it: &OrderingState| !it.orders().table().directory().exchanges.is_empty();
     loop {
-        let is_cut_off = format_level() >= SECOND_LEVEL
-            && Arc::weak_count(&members.sound) == 0
-            && core.read(lists_any).await == Some(true);
+        let is_cut_off =
+            Arc::weak_count(&members.sound) == 0 && core.read(lists_any).await == Some(true);
         replica.set_lacking(Need::Exchange, is_cut_off);
         tokio::time::sleep(CHECK_INTERVAL).await;
     }

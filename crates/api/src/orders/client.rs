@@ -136,15 +136,11 @@ impl OrdersClient {
         self.replicas.call(OPERATOR_PATIENCE, send).await.map(drop)
     }
 
-    /// When any market's rules were last set. Sequencers do not say below format level 2.
+    /// When any market's rules were last set.
     pub async fn rules_time(&self) -> Result<Option<veil_market::Time>, Status> {
-        let ask = |mut replica: Stub| async move {
-            match replica.get_rules_time(TableStatusRequest {}).await {
-                Err(status) if status.code() == tonic::Code::Unimplemented => Ok(None),
-                reply => reply?.get_ref().parse(),
-            }
-        };
-        self.replicas.call_hedged(OPERATOR_PATIENCE, ask).await
+        let ask =
+            |mut replica: Stub| async move { replica.get_rules_time(TableStatusRequest {}).await };
+        self.replicas.call_hedged(OPERATOR_PATIENCE, ask).await?.get_ref().parse()
     }
 
     /// Waits up to `patience` for a leader.

@@ -12,7 +12,6 @@ use veil_backup::{Capture, Files, Keys, Moment, Place, Source, Writer, Written};
 use veil_disk::{DataKey, durable};
 use veil_monitor::Monitor;
 use veil_protocol::SigningKey;
-use veil_rpc::release::SECOND_LEVEL;
 use veil_rpc::{Role, keyfile};
 
 use super::dir::{ADMIN_KEY, ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED, UPGRADE};
@@ -216,7 +215,7 @@ fn report_to(
 /// The files at the top of a cluster's directory that a backup has.
 pub(super) const SHARED_FILES: [&str; 4] = [MANIFEST, GENESIS, UPGRADE, DIRECTORY_FILE];
 
-/// Names the tokens that the backup's final blocks have listed, from format level 2. It is no real file.
+/// Names the tokens that the backup's final blocks have listed. It is no real file, and old backups lack it.
 pub(super) const LISTED_TOKENS: &str = "listed-tokens";
 
 /// What a directory needs beside its keys, which no backup holds, and a mark of each key.
@@ -225,9 +224,7 @@ fn files_of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<Files> {
     let configs = cluster.nodes().iter().map(|node| cluster.node_dir(node).join(CONFIG));
     let paths = shared.into_iter().chain([cluster.market_rules_path()]).chain(configs);
     let mut files = key_marks::of(cluster, capture)?;
-    if capture.format_level >= SECOND_LEVEL {
-        files.insert(LISTED_TOKENS.into(), borsh::to_vec(&capture.charter.listed)?);
-    }
+    files.insert(LISTED_TOKENS.into(), borsh::to_vec(&capture.charter.listed)?);
     for path in paths {
         if path.try_exists().map_err(durable::at(&path))? {
             let name = path.strip_prefix(cluster.path())?.to_string_lossy().into_owned();

@@ -12,7 +12,6 @@ use veil_disk::durable::at;
 use veil_protocol::{SigningKey, UnsealingKey};
 use veil_rpc::Authority;
 use veil_rpc::keyfile;
-use veil_rpc::release::SECOND_LEVEL;
 
 use super::dir::ClusterDir;
 
@@ -48,8 +47,7 @@ pub(super) fn of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<File
         None => Some(of_data_key(&path, &capture.data_keys)?),
     };
     marks.extend(mark.map(|mark| (path, mark)));
-    // Release 0.5.0 would restore only with these files at hand.
-    if let Some(governor) = charter.governor.filter(|_| capture.format_level >= SECOND_LEVEL) {
+    if let Some(governor) = charter.governor {
         for (path, public) in cluster.governor_key_paths().into_iter().zip(governor.0) {
             marks.push((path, borsh::to_vec(&public)?));
         }
@@ -57,7 +55,7 @@ pub(super) fn of(cluster: &ClusterDir, capture: &Capture) -> anyhow::Result<File
     marks.into_iter().map(|(path, mark)| Ok((name(&path)?, mark))).collect()
 }
 
-/// No charter names the data key, so the sequencers say which they hold. Those of 0.5.0 name none.
+/// No charter names the data key, so the sequencers say which they hold.
 ///
 /// A key that a sequencer holds counts even if it never used it, as an earlier leader may have.
 fn of_data_key(path: &Path, held: &[Vec<u8>]) -> anyhow::Result<Vec<u8>> {

@@ -6,7 +6,6 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail};
 use veil_market::OperatorCommand;
 use veil_rpc::Role;
-use veil_rpc::release::SECOND_LEVEL;
 
 use super::dir::{ClusterDir, Node};
 use super::order_table::OrderTable;
@@ -75,15 +74,8 @@ async fn await_index(monitor: &str) {
 async fn unindexed_batches(monitor: &str) -> anyhow::Result<u64> {
     let metrics = veil_monitor::fetch(monitor, "/metrics", None).await?;
     let mut lines = metrics.text.lines();
-    match lines.find_map(|line| line.strip_prefix("veil_ledger_unindexed_batches ")) {
-        Some(count) => Ok(count.parse()?),
-        None => {
-            // A release from before the second level never reports its index, so no wait would help.
-            let release = veil_monitor::release_at(monitor).await;
-            let is_earlier = release.is_some_and(|it| it.newest_format_level < SECOND_LEVEL);
-            is_earlier.then_some(0).context("its metrics do not say")
-        }
-    }
+    let count = lines.find_map(|line| line.strip_prefix("veil_ledger_unindexed_batches "));
+    Ok(count.context("its metrics do not say")?.parse()?)
 }
 
 /// A restarted replica may need all the others to rejoin, so none may be missing.

@@ -10,7 +10,7 @@ use veil_disk::durable;
 use veil_rpc::release::{NAME, NEWEST_LEVEL, format_level, raise_format_level};
 use veil_rpc::{Identity, NodeUrl};
 
-/// In a node's folder, above the first level. With it, an earlier release stops before it opens any data.
+/// In a node's folder. With it, an earlier release stops before it opens any data.
 const FILE: &str = "format-level";
 const INTERVAL: Duration = Duration::from_secs(2);
 
@@ -18,13 +18,17 @@ const INTERVAL: Duration = Duration::from_secs(2);
 pub fn resume(folder: &Path) -> anyhow::Result<()> {
     let path = folder.join(FILE);
     let bytes = match std::fs::read(&path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         bytes => bytes.map_err(durable::at(&path))?,
     };
     // The ledger tells the level again, so a damaged file keeps no node from starting.
-    if let Ok(level) = String::from_utf8_lossy(&bytes).trim().parse() {
-        ensure_known(level)?;
-        raise_format_level(level);
+    let noted = String::from_utf8_lossy(&bytes).trim().parse().unwrap_or(0);
+    ensure_known(noted)?;
+    raise_format_level(noted);
+    if noted < format_level()
+        && let Err(error) = save(folder, format_level())
+    {
+        tracing::warn!(%error, "cannot note the cluster's format level");
     }
     Ok(())
 }

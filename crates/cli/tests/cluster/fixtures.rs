@@ -202,26 +202,16 @@ fn the_fifth_releases_cluster_and_wallets_carry_on_where_they_stopped() {
     trade_on_the_fourth_release(unpack("0.4.0"));
 }
 
-/// A replica of 0.5.0 could not read the decree in its log, whoever had signed it.
 #[test]
-fn an_old_chain_says_that_it_lacks_the_sixth_rules_and_logs_their_decree_only_at_level_2() {
-    use veil_chain::{Call, Decree, Transaction};
-
+fn an_old_chain_says_that_it_lacks_the_sixth_rules_and_the_newest_formats() {
     let cluster = unpack("0.4.0");
     cluster.json("cluster up --dir cluster --detach");
     let warns = || cluster.json("cluster status").to_string().contains("lacks the sixth rules");
     assert!(warns());
     let gateway = cluster.nodes().into_iter().find(|node| node["role"] == "gateway").unwrap();
     eventually("the page's warning", || {
-        ask(&gateway, "/api/state").filter(|(_, page)| page.contains("is at format level 1"))
+        ask(&gateway, "/api/state").filter(|(_, page)| page.contains("veil cluster raise-formats"))
     });
-    let refusal = block_on(async {
-        let (ledger, key) = (cluster.ledger(), veil_protocol::SigningKey::from_bytes(&[1; 32]));
-        let charter = ledger.status().await.unwrap().charter;
-        let call = Call::Decree(Decree::SixthRules.sign(&charter, [&key; 2]).into());
-        ledger.submit(&[Transaction::sign(&key, charter.chain(), 0, call)]).await.unwrap_err()
-    });
-    assert!(refusal.to_string().contains("format level 2"), "{refusal}");
 
     cluster.json("operator upgrade");
     assert!(!warns());

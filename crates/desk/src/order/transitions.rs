@@ -279,10 +279,6 @@ impl Order {
                 self.work.failure = Some(reason.into());
                 self.work.is_absent = true;
             }
-            // An exchange of 0.5.0 holds even an order's rest to the lot, so its call waits no longer.
-            Decline::Misfit(_) if self.row.is_some() && !self.wanted.is_quote => {
-                self.work.gives_up = self.work.gives_up.min(now);
-            }
             _ if self.has_opened => self.work.failure = Some(reason.into()),
             _ => self.refuse(reason.into()),
         }

@@ -9,8 +9,6 @@ use tonic::Status;
 use veil_api::trading::Rejection;
 use veil_market::{Decline, ToExchange};
 use veil_monitor::Stage;
-use veil_protocol::Breach;
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 
 use super::line::{Turn, Waiting};
 use super::stream::Stream;
@@ -75,8 +73,6 @@ async fn judge(stream: &Stream, items: Vec<Waiting>) -> Vec<Result<Checked, u64>
     let (verdicts, are_signed) = tokio::join!(stream.check_orders(opens), are_signed);
     let mut verdicts = verdicts.into_iter();
     let mut are_signed = are_signed.into_iter();
-    // A sequencer of 0.5.0 could read nothing of a parcel that held a pin.
-    let may_pin = stream.shared.began_with_pins || format_level() >= SECOND_LEVEL;
     let judge = |item| {
         let Waiting { number, trader, message, is_over_limit, is_shed, is_delegated, .. } = item;
         let special = match &message {
@@ -84,8 +80,6 @@ async fn judge(stream: &Stream, items: Vec<Waiting>) -> Vec<Result<Checked, u64>
             ToExchange::Open(open) => {
                 let reason =
                     if is_shed { Some(OVERLOADED) } else { verdicts.next().and_then(Result::err) };
-                let is_too_new = open.signed.order.pin.is_some() && !may_pin;
-                let reason = reason.or(is_too_new.then(|| Decline::Bad(Breach::LineTooNew.into())));
                 reason.map(|reason| Verdict::Declined(Box::new(open.ticket), reason))
             }
             ToExchange::Set(set) if is_delegated => Some(Verdict::Delegated(*set)),

@@ -30,7 +30,6 @@ use veil_chain::{
     OpenBlock, Refusal, Settled, Signed, Transaction, Verifier,
 };
 use veil_protocol::{AccountId, Genesis, Nullifier};
-use veil_rpc::release::SECOND_LEVEL;
 
 use crate::archive::{Archive, StoredBatch, StoredBlock, VOLUME_BYTES};
 use crate::barred::Barred;
@@ -127,7 +126,7 @@ impl Ledger {
             // Disks are no part of the replicated state, so the service fills this in.
             short_of_room: false,
             offered_batches: self.offered_batches(),
-            is_freeze_near: self.format_level >= SECOND_LEVEL && self.finalized.is_freeze_near(),
+            is_freeze_near: self.finalized.is_freeze_near(),
             pace: self.clock.latest(),
         }
     }

@@ -18,6 +18,11 @@ impl World {
         self.propose(Input::Operator(command));
     }
 
+    pub fn raise_level(&mut self, level: u32) {
+        self.propose(Input::Level(level));
+        self.commit();
+    }
+
     pub fn era(&self) -> Era {
         self.log.memory.table.moment().era
     }

@@ -1,34 +1,23 @@
-//! The scenarios again, at the format level at which every upgraded cluster starts.
+//! A table that release 0.5.0 began is at the first format level until its log raises it.
 
-#![expect(clippy::duplicate_mod)]
+use veil_market::Side::{Buy, Sell};
+use veil_order_sim::World;
+use veil_order_sim::wishes::*;
 
-#[path = "arrivals.rs"]
-mod arrivals;
-#[path = "bugs.rs"]
-mod bugs;
-#[path = "faults.rs"]
-mod faults;
-#[path = "funding.rs"]
-mod funding;
-#[path = "giving_up.rs"]
-mod giving_up;
-#[path = "notes.rs"]
-mod notes;
-#[path = "other_devices.rs"]
-mod other_devices;
-#[path = "permits.rs"]
-mod permits;
-#[path = "placing.rs"]
-mod placing;
-#[path = "quotes.rs"]
-mod quotes;
-#[path = "scene.rs"]
-mod scene;
-#[path = "settings.rs"]
-mod settings;
-#[path = "switches.rs"]
-mod switches;
-#[path = "taking_back.rs"]
-mod taking_back;
+use super::scene::*;
 
-const LEVEL: u32 = 1;
+#[test]
+fn rows_of_the_first_level_keep_their_priority_and_can_be_cancelled_after_a_raise() {
+    let mut world = World::at_level(1, 1, 1);
+    let [alice, bob, carol] = [(); 3].map(|()| world.trader(&FUNDS));
+    let early = place(&mut world, alice, "early", limit(Sell, 1, 2000));
+    let far = place(&mut world, alice, "far", limit(Sell, 1, 2100));
+    world.raise_level(super::LEVEL);
+    let late = place(&mut world, bob, "late", limit(Sell, 1, 2000));
+    assert_eq!(place(&mut world, carol, "buy", immediate(Buy, 1, 2000)).status, FILLED);
+    world.ask(alice, "cancel", cancel(far.id));
+    world.run(ms(1000));
+    assert_eq!([&early, &far].map(|order| status(&world, alice, order)), [FILLED, CANCELLED]);
+    assert_eq!(status(&world, bob, &late), veil_desk::Status::Open);
+    world.settle();
+}

@@ -187,7 +187,7 @@ fn a_late_repeat_of_a_market_order_makes_up_no_limit_and_no_time() {
         let phone = world.restore_phrase(alice);
         let again = place(&mut world, phone, "lunch", purchase);
         assert_eq!(again.traded.fills, 1);
-        if forgets_ids || super::LEVEL == 1 {
+        if forgets_ids {
             assert!(again.pricing == Pricing::AtUnknownBound && again.times.placed.is_none());
         } else {
             assert!(again.pricing == Pricing::AtMarket);

@@ -285,8 +285,7 @@ fn only_the_operator_founds_a_group_again_even_if_one_member_has_lost_its_mark()
 }
 
 #[test]
-fn one_mark_holds_back_the_whole_group_at_the_second_level() {
-    veil_rpc::release::raise_format_level(veil_rpc::release::SECOND_LEVEL);
+fn one_mark_holds_back_the_whole_group() {
     assert_is_founded_once(1, 2);
 }
 

@@ -150,7 +150,6 @@ fn memos_show_that_a_whole_group_has_gone_back_but_not_that_one_member_has() {
 
 #[test]
 fn one_memo_shows_a_loss_to_all_and_they_know_of_it_until_it_is_dealt_with() {
-    veil_rpc::release::raise_format_level(veil_rpc::release::SECOND_LEVEL);
     let (mut group, mut client) = backed_up(Group::plan(3, Tuning::default()).with_memos());
     client.write(&group, 10);
     client.check(&group);

@@ -15,7 +15,6 @@ use veil_api::building::proto::{
 use veil_api::building::{EXHIBITS_MAX, EndorsedOutline, LANES};
 use veil_protocol::hash_of;
 use veil_replication::Leadership;
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 use veil_rpc::{Role, require_role};
 
 use super::Builders;
@@ -116,7 +115,7 @@ impl Feed for Service {
             name,
             built: built.transpose()?,
             misses_blocks: report.misses_blocks,
-            exhibits: (format_level() >= SECOND_LEVEL).then(|| self.exhibits(&report.exhibits)),
+            exhibits: Some(self.exhibits(&report.exhibits)),
         };
         self.builders.holdings.note(holding, std::time::Instant::now());
         let (place, upstream) = self.builders.place_of(report.builder);

@@ -12,7 +12,6 @@ use veil_disk::{DataKey, uncached};
 use veil_orders::FINAL_ROW_BYTES;
 use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
 use veil_replication::{Finding, GrowingFiles, Inspector};
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 use veil_store::{IdsSeal, KeyFileCopy, Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
@@ -104,9 +103,7 @@ pub fn write(
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
     let State { anchor, notes_before_rebuild, .. } = state;
     let lineage = std::mem::take(&mut state.lineage);
-    if format_level() >= SECOND_LEVEL {
-        write_file(dir, key, HEIGHTS_FILE, std::mem::take(&mut state.heights))?;
-    }
+    write_file(dir, key, HEIGHTS_FILE, std::mem::take(&mut state.heights))?;
     write_file(
         dir,
         key,

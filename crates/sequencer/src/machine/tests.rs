@@ -170,7 +170,6 @@ async fn a_replica_restored_at_any_point_has_the_same_state_and_batches() {
 
 #[tokio::test]
 async fn a_height_that_the_log_jumped_over_is_missed_after_many_more_jumps_and_a_snapshot() {
-    veil_rpc::release::raise_format_level(veil_rpc::release::SECOND_LEVEL);
     let (mut replica, snapshot) = (Replica::new().await, tempfile::tempdir().unwrap());
     let heights = [1, 2, 5].into_iter().chain((6..3000).step_by(2));
     replica.apply(&Vec::from_iter(heights.map(|height| observe(height, 0)))).await;

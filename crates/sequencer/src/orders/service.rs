@@ -14,7 +14,6 @@ use veil_api::orders::proto::{FollowRequest, Operated, TableStatusRequest};
 use veil_api::orders::{ListingRequest, Packed};
 use veil_market::{Ask, Fault, GatewayRequest};
 use veil_orders::VerifiedRequest;
-use veil_rpc::release::{SECOND_LEVEL, format_level};
 use veil_rpc::{CallersSocket, Role, caller_name, require_role};
 
 use super::intake::{Arrival, Content, Intake};
@@ -265,7 +264,7 @@ impl Orders for Service {
             self.node.core.summary.borrow().as_ref().ok_or_else(Node::loading)?.table.rules_set_at;
         // A leader whose own copy is later is about to log that.
         let set_at = logged.max(*self.node.rules_saved_at.borrow());
-        Ok(Response::new(Packed::new(&(format_level() >= SECOND_LEVEL).then_some(set_at))))
+        Ok(Response::new(Packed::new(&Some(set_at))))
     }
 
     async fn get_status(

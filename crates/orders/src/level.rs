@@ -6,38 +6,45 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_market::Time;
 
 use crate::allowances::Allowances;
 
-/// Each level has the state that it adds to the table.
-pub enum Level {
-    First,
-    Second(Allowances),
+/// Each level that has been reached, with the state that it adds to the table.
+#[derive(Default)]
+pub struct Level {
+    pub second: Option<Allowances>,
+    pub third: Option<Third>,
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub struct Third {
+    /// The time of the last break at this level, or zero. The log may have lost entries from before it.
+    pub era_began: Time,
 }
 
 impl Level {
     pub fn number(&self) -> u32 {
-        match self {
-            Self::First => 1,
-            Self::Second(_) => 2,
-        }
+        1 + u32::from(self.second.is_some()) + u32::from(self.third.is_some())
     }
 
     /// Rule M36.
     pub fn raise_to(&mut self, number: u32) {
-        if matches!(self, Self::First) && number >= 2 {
-            *self = Self::Second(Allowances::default());
+        if number >= 2 {
+            self.second.get_or_insert_default();
+        }
+        if number >= 3 {
+            self.third.get_or_insert_default();
         }
     }
 }
 
-/// It ends a snapshot. The first level writes nothing, so that release 0.5.0 can read what it saves.
+/// It ends a snapshot. The first level has no bytes.
 impl BorshSerialize for Level {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self {
-            Self::First => Ok(()),
-            Self::Second(allowances) => (2u8, allowances).serialize(writer),
-        }
+        let Some(second) = &self.second else { return Ok(()) };
+        (self.number() as u8, second).serialize(writer)?;
+        self.third.iter().try_for_each(|third| third.serialize(writer))
     }
 }
 
@@ -45,8 +52,11 @@ impl BorshDeserialize for Level {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let mut number = [0];
         match (reader.read(&mut number)?, number) {
-            (0, _) => Ok(Self::First),
-            (_, [2]) => Allowances::deserialize_reader(reader).map(Self::Second),
+            (0, _) => Ok(Self::default()),
+            (_, [number @ (2 | 3)]) => Ok(Self {
+                second: Some(Allowances::deserialize_reader(reader)?),
+                third: (number == 3).then(|| Third::deserialize_reader(reader)).transpose()?,
+            }),
             (_, [number]) => Err(io::Error::other(format!(
                 "the order table has format level {number}, which this release does not know"
             ))),

@@ -72,7 +72,7 @@ impl Table {
             timers: Timers::default(),
             ends: Ends::default(),
             rows: Rows::default(),
-            level: Level::First,
+            level: Level::default(),
         }
     }
 

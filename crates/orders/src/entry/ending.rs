@@ -9,7 +9,6 @@ use super::Entry;
 use crate::applied::News;
 use crate::ends::End;
 use crate::final_row::Mask;
-use crate::level::Level;
 use crate::row::NoteKey;
 use crate::rows::Slot;
 use crate::{Audience, Rollup, Sender};
@@ -93,15 +92,12 @@ impl<R: Rollup> Entry<'_, R> {
     /// A maker may sign its quotes anew hundreds of times a second, which would shorten all other
     /// ids' memory. But a mandate is a quote too, and a repeat of its request has the same id.
     fn is_stored(&self, ticket: &Ticket, cause: Cause) -> bool {
-        match self.table.level {
-            Level::First => !ticket.is_quote,
-            Level::Second(_) => !ticket.is_quote || cause != Cause::Replaced,
-        }
+        !ticket.is_quote || (self.table.level.second.is_some() && cause != Cause::Replaced)
     }
 
     /// Rule M6. The table is about to drop this `end`.
     pub(super) fn keep_row_of(&mut self, end: &End) {
-        if let (Level::Second(_), Some(row)) = (&self.table.level, &end.row)
+        if let (Some(_), Some(row)) = (&self.table.level.second, &end.row)
             && self.is_stored(&row.listing.ticket, end.cause)
         {
             let row = row.to_row(end.was_suspended);

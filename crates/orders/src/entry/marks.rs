@@ -3,7 +3,6 @@
 use veil_protocol::PublicKey;
 
 use super::Entry;
-use crate::level::Level;
 use crate::{Rollup, Sender};
 
 /// The rows of a trader whose allowances are tried.
@@ -25,7 +24,7 @@ impl<R: Rollup> Entry<'_, R> {
     /// Returns whether the trader may leave a mark, which may use up some of its allowance.
     pub(super) fn admit_mark(&mut self, trader: &PublicKey, sender: Sender, mark: Mark) -> bool {
         let room = &self.table.room;
-        if let Level::First = self.table.level {
+        if self.table.level.second.is_none() {
             return room.fits_mark(sender, 2)
                 || (room.fits_mark(sender, 1) && self.table.rows.any_of(trader).is_some());
         }
@@ -43,7 +42,7 @@ impl<R: Rollup> Entry<'_, R> {
     /// The first level has no allowances to run out of.
     fn spend_allowance(&mut self, trader: &PublicKey, cost: u8) -> bool {
         let now = self.now();
-        let Level::Second(allowances) = &mut self.table.level else { return true };
+        let Some(allowances) = &mut self.table.level.second else { return true };
         let mut rows = self.table.rows.all_of(trader).take(ROWS_TRIED);
         rows.any(|row| allowances.spend(row.key, cost, now))
     }

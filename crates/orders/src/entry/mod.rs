@@ -172,6 +172,9 @@ impl<R: Rollup> Entry<'_, R> {
         if era != self.table.moment.era {
             self.table.moment.era = era;
             self.applied.moment.era = era;
+            if let Some(third) = &mut self.table.level.third {
+                third.era_began = self.table.moment.time;
+            }
             self.table.leads.clear();
             self.table.room.dismiss_idle();
             self.table.suspended_below = self.table.serial;

@@ -10,7 +10,6 @@ use veil_protocol::{Breach, Refusal, TicketHash};
 
 use super::Entry;
 use super::marks::Mark;
-use crate::level::Level;
 use crate::prepared::{Declining, FundingMove, Opening, PreparedParcel};
 use crate::row::{NoteKey, Row, Shown};
 use crate::rows::Slot;
@@ -51,7 +50,7 @@ impl<R: Rollup> Entry<'_, R> {
         let row = &self.table.rows[slot];
         if row.ticket().stop.is_some() && !row.shown.is_triggered && !self.table.is_suspended(row) {
             self.table.rows[slot].shown.is_triggered = true;
-            if let Level::Second(_) = self.table.level {
+            if self.table.level.second.is_some() {
                 self.table.rows[slot].shown.dated = Time(self.take_serial());
             }
             self.tell(Audience::Only(Sender::Exchange(exchange)), Event::Triggered(*id));
@@ -60,7 +59,9 @@ impl<R: Rollup> Entry<'_, R> {
 
     /// Rule M7: the refusals that hold for good with no room taken.
     fn lasting_refusal(&self, ticket: &Ticket, hash: TicketHash) -> Option<Decline> {
-        if ticket.era != self.table.moment.era {
+        // A break may have lost a sweep that came after the owner's call.
+        let era_began = self.table.level.third.as_ref().map_or(Time(0), |third| third.era_began);
+        if ticket.era != self.table.moment.era || ticket.as_of < era_began {
             Some(Decline::OtherEra)
         } else if lapses_after(ticket) < self.now() {
             Some(Decline::Late)
@@ -76,7 +77,7 @@ impl<R: Rollup> Entry<'_, R> {
         let is_immediate = ticket.order.kind == Kind::ImmediateOrCancel && ticket.stop.is_none();
         let sender = Sender::Exchange(parcel.exchange);
         let is_rationed =
-            matches!(table.level, Level::Second(_)) && !is_immediate && opening.replaces.is_none();
+            table.level.second.is_some() && !is_immediate && opening.replaces.is_none();
         let held = || table.rows.count_of(&opening.listing.trader);
         Some(if let Some(reason) = self.lasting_refusal(ticket, opening.listing.ticket_hash) {
             reason
@@ -106,7 +107,7 @@ impl<R: Rollup> Entry<'_, R> {
     /// Rule M32. To open a row and end it costs nothing, so one note could otherwise fill the whole share.
     fn take_ration(&mut self, opening: &Opening, sender: Sender) -> Option<Decline> {
         let now = self.now();
-        let Level::Second(allowances) = &mut self.table.level else { return None };
+        let Some(allowances) = &mut self.table.level.second else { return None };
         let fits = !self.table.room.is_crowded(sender) || allowances.spend(opening.key, 1, now);
         (!fits).then_some(Decline::Full)
     }
@@ -222,9 +223,9 @@ impl<R: Rollup> Entry<'_, R> {
 
     /// Rule M12. A trader sees its row's serial as its place, so that follows the clock and counts nothing.
     fn take_serial(&mut self) -> u64 {
-        let serial = match self.table.level {
-            Level::First => self.table.serial,
-            Level::Second(_) => self.table.serial.max(self.now().0),
+        let serial = match self.table.level.second {
+            None => self.table.serial,
+            Some(_) => self.table.serial.max(self.now().0),
         };
         self.table.serial = serial.saturating_add(1);
         serial

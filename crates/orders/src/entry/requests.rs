@@ -10,7 +10,6 @@ use veil_protocol::PublicKey;
 
 use super::Entry;
 use super::marks::Mark;
-use crate::level::Level;
 use crate::prepared::PreparedRequest;
 use crate::sweeps::Sweep;
 use crate::{Audience, Outcome, Rollup, Sender};
@@ -30,10 +29,10 @@ impl<R: Rollup> Entry<'_, R> {
                 Some(Reply::Done)
             }
             Ask::Bar(_) | Ask::Abandon(_) => {
-                let cause = match (&request.ask, &self.table.level) {
+                let cause = match (&request.ask, &self.table.level.second) {
                     (Ask::Abandon(_), _) => Cause::Unavailable,
-                    (_, Level::First) => Cause::Cancelled,
-                    (_, Level::Second(_)) => Cause::Unfillable,
+                    (_, None) => Cause::Cancelled,
+                    (_, Some(_)) => Cause::Unfillable,
                 };
                 named.try_for_each(|(id, row)| {
                     self.bar_unless_known(row, (trader, *id), cause, sender, marks)
@@ -155,8 +154,7 @@ impl<R: Rollup> Entry<'_, R> {
         }
         let request = Some((prepared.hash, nonce));
         self.begin_sweep(Sweep { trader, market, at: self.now(), request, sender });
-        if let (Level::Second(_), Some(id)) =
-            (&self.table.level, prepared.signed.request.sweep_id())
+        if let (Some(_), Some(id)) = (&self.table.level.second, prepared.signed.request.sweep_id())
         {
             self.remember_sweep(RowId::of(&trader, id))?;
         }
@@ -175,9 +173,9 @@ impl<R: Rollup> Entry<'_, R> {
 
     /// Whether a sweep would. It looks at no more than a page of the trader's rows.
     fn would_end_a_row(&self, trader: &PublicKey, market: Option<Pair>) -> bool {
-        let rows_tried = match self.table.level {
-            Level::First => usize::from(market.is_none()),
-            Level::Second(_) => REQUEST_IDS_MAX,
+        let rows_tried = match self.table.level.second {
+            None => usize::from(market.is_none()),
+            Some(_) => REQUEST_IDS_MAX,
         };
         self.table.rows.all_of(trader).take(rows_tried).any(|row| {
             market.is_none_or(|market| market == row.ticket().order.market.pair())

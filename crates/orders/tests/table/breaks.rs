@@ -1,6 +1,6 @@
 //! Breaks, restores and the operator's decision.
 
-use veil_market::{Cause, Command, Era, Event, OperatorCommand, Rate};
+use veil_market::{Cause, Command, Decline, Era, Event, OperatorCommand, Rate};
 use veil_orders::Input;
 
 use crate::scene::*;
@@ -62,4 +62,21 @@ fn m29_the_operators_first_decision_stands_and_covers_every_undecided_break() {
     assert_eq!(scene.operate(OperatorCommand::Resume(Era(4))), [Seen::Resumed]);
     assert_eq!(scene.operate(OperatorCommand::End(Era(4))), []);
     assert_eq!(scene.take_one(&third), Seen::Traded);
+}
+
+#[test]
+fn m7_an_order_that_was_decided_before_a_break_never_opens_after_it() {
+    for (level, opens) in [(2, true), (3, false)] {
+        let mut scene = Scene::new();
+        scene.log.commit([Input::Level(level)]);
+        let decided = scene.log.table.moment().time;
+        scene.wait(SECOND);
+        scene.cut_power(2);
+        scene.log.table = borsh::from_slice(&borsh::to_vec(&scene.log.table).unwrap()).unwrap();
+        let waited =
+            scene.maker(|ticket| (ticket.as_of, ticket.open_by) = (decided, decided + 9 * SECOND));
+        let verdict = if opens { waited.opened() } else { Seen::Declined(Decline::OtherEra) };
+        assert_eq!(scene.send([waited.opening()]), [verdict]);
+        scene.open_maker(|_| {});
+    }
 }

@@ -36,7 +36,7 @@ fn m36_a_level_comes_only_from_the_log_and_only_adds_to_the_end_of_a_snapshot() 
     assert_eq!(second.strip_prefix(&first[..]).unwrap()[0], 2);
     let level = |bytes: &[u8]| borsh::from_slice::<Table>(bytes).map(|table| table.level()).ok();
     assert_eq!([level(&first), level(&second)], [Some(1), Some(2)]);
-    assert_eq!(level(&[&first[..], &[3]].concat()), None);
+    assert_eq!(level(&[&first[..], &[4]].concat()), None);
 }
 
 #[test]

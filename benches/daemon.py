@@ -277,22 +277,13 @@ def confine_provers(cluster: Path, count: int) -> None:
             subprocess.check_output(["taskset", "-apc", cores, str(node["pid"])])
 
 
-def stand_in_for_proofs(cluster: Path, program: str, cleanup: ExitStack) -> None:
-    for node in veil("cluster", "status", "--dir", cluster)["nodes"]:
-        if node["role"] in ("ledger", "builder", "prover"):
-            folder = cluster / node["name"]
-            os.kill(node["pid"], signal.SIGTERM)
-            subprocess.check_call(["flock", folder / "node.pid", "true"])
-            cleanup.callback(cleanup.enter_context(subprocess.Popen([program, folder])).kill)
-
-
 def measure(work: Path, options: argparse.Namespace) -> None:
     with ThreadPoolExecutor() as owners:
         maker, taker = owners.map(partial(Wallet, work), ["maker", "taker"])
     for base in BASES:
         maker("sell", 10**8, f"{base}/T0", "--price", PRICES["buy"])
         maker("buy", 10**8, f"{base}/T0", "--price", PRICES["sell"])
-    if not options.stand_in:
+    if options.prover_cores:
         confine_provers(work / "cluster", options.prover_cores)
     with Daemon(taker) as daemon:
         asyncio.run(trade(daemon, options))
@@ -312,8 +303,7 @@ def main() -> None:
     parser.add_argument("--warm-up", type=float, default=3, help="seconds, reported apart")
     parser.add_argument("--batch", type=int, default=1, help="orders in each call")
     parser.add_argument("--missing", type=float, default=0, help="the share priced not to fill")
-    parser.add_argument("--prover-cores", type=int, default=1)
-    parser.add_argument("--stand-in", help="the example unproven_node, for a long run")
+    parser.add_argument("--prover-cores", type=int, default=1, help="0 for veil-unproven")
     parser.add_argument("--resting", type=int, help="then rest so many, and time each command")
     options, flags = parser.parse_known_args()
     os.environ["VEIL_PASSPHRASE"] = "benchmark"
@@ -324,8 +314,6 @@ def main() -> None:
         cluster = Path(work) / "cluster"
         cleanup.callback(veil, "cluster", "down", "--dir", cluster)
         veil("cluster", "up", "--dir", cluster, "--detach", *flags)
-        if options.stand_in:
-            stand_in_for_proofs(cluster, options.stand_in, cleanup)
         measure(Path(work), options)
 
 

@@ -1,18 +1,18 @@
 #!/usr/bin/env bash
 # Sends fills straight to a local group of sequencers, and prints what each of their threads pays for one.
-# The sequencers are real. The other nodes have a stand-in for proofs, so this says nothing of settlement.
+# The nodes have a stand-in for proofs, so this says nothing of settlement.
 set -euo pipefail
 
 if [[ $# -lt 3 ]]; then
   cat >&2 <<'END'
 Usage: benches/order-log.sh RESTING_ORDERS SECONDS RATE...
-Needs jq, and `cargo build --release --workspace --bin veil --example order_log --example unproven_node`.
-VEIL names the program to measure, and EXAMPLES the folder of the other two.
+Needs jq, and `cargo build --release --workspace --bin veil-unproven --example order_log`.
+VEIL names the program to measure, and EXAMPLES the folder of the example.
 FLAGS go to `veil cluster up`. DURING is run beside each run.
 END
   exit 2
 fi
-veil=${VEIL:-target/release/veil}
+veil=${VEIL:-target/release/veil-unproven}
 examples=${EXAMPLES:-target/release/examples}
 work=$(mktemp -d)
 cluster=$work/cluster
@@ -40,15 +40,9 @@ costs() {
 read -ra flags <<<"${FLAGS:-}"
 "$veil" cluster up --dir "$cluster" --detach --builders 1 --gateways 1 --exchanges 4 --exchange-members 1 \
   --proof-cost 0s --block-time 3s --provers 1 --prover-slots 32 "${flags[@]}" >/dev/null
-nodes 'select(.role == "sequencer") | "\(if .leader then "leader" else .name end) \(.pid)"' >"$work/measured"
-nodes 'select(.role | test("exchange|ledger|builder|prover")) | "\(.name) \(.pid)"' >"$work/replaced"
-while read -r name pid; do
-  kill "$pid"
-  flock "$cluster/$name/node.pid" true
-  [[ $name == exchange* ]] && continue
-  "$examples/unproven_node" "$cluster/$name" &
-  [[ $name != builder* ]] || echo "$name $!" >>"$work/measured"
-done <"$work/replaced"
+nodes 'select(.role | test("sequencer|builder")) | "\(if .leader then "leader" else .name end) \(.pid)"' >"$work/measured"
+# The example takes the place of the exchanges.
+for name in $(nodes 'select(.role == "exchange").name'); do "$veil" cluster stop --dir "$cluster" "$name" >/dev/null; done
 
 "$examples/order_log" "$cluster" "$@" | while read -r line; do
   if [[ $line == start ]]; then

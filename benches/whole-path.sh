@@ -8,7 +8,6 @@ if [[ $# -eq 0 ]]; then
 Usage: benches/whole-path.sh OPTIONS_OF_VEIL_LOAD...
 Needs jq. VEIL names the program, and FLAGS go to `veil cluster up`.
 With UNTIL=recovered, it also waits for finality and checks every balance.
-STAND_IN names the example unproven_node, which then takes the place of real proofs.
 END
   exit 2
 fi
@@ -37,14 +36,6 @@ sed -i -E 's/^(streams|connections) = .*/\1 = 60000/; s/^(actions_per_second) = 
 nodes '"\(.role)\(if .leader then "-leader" else "s" end) \(.pid)"' >"$work/processes"
 awk '/^prover/ { print "/proc/" $2 "/task" }' "$work/processes" | xargs -n 1 ls | xargs renice 19 >/dev/null || true
 sed -i -E '/^(ledger|prover)/d' "$work/processes"
-if [[ -n ${STAND_IN:-} ]]; then
-  sed -i '/^builder/d' "$work/processes"
-  while read -r name pid; do
-    kill "$pid"
-    flock "$cluster/$name/node.pid" true
-    "$STAND_IN" "$cluster/$name" &
-  done < <(nodes 'select(.role | test("ledger|builder|prover")) | "\(.name) \(.pid)"')
-fi
 
 mkfifo "$work/lines"
 "$veil" load --cluster "$cluster" --out "$work/out" "$@" >"$work/lines" 2>&1 &

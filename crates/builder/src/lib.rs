@@ -47,11 +47,6 @@ pub use crate::recovery_room::RecoveryRoom;
 const RESERVE_MIB: u64 = 1024;
 
 /// Runs a builder as a node of its own, until `shutdown`.
-pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Error> {
-    run_with(config, ProofCheck::REAL, shutdown).await
-}
-
-/// [`run`], with a simulator's stand-in for the proof system.
 pub async fn run_with(
     config: Config,
     verifier: ProofCheck,

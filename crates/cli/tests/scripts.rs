@@ -49,14 +49,14 @@ fn demo() -> Command {
 fn repro(case: &str) -> Trial {
     let mut run = command("python3 -B tests/repro/run.py");
     match Vec::from_iter(case.split("::"))[..] {
-        ["repro" | "long", name] => run.arg(name),
+        ["gate" | "full" | "long", name] => run.arg(name),
         ["control", name] => run.args([name, "control"]),
         ["upgrade", name, commit] => {
             run.arg(name).env("VEIL_OLD", format!("{ROOT}/target/releases/{commit}/veil"))
         }
         _ => panic!("run.py listed {case:?}"),
     };
-    trial(case, run).with_ignored_flag(!case.starts_with("repro::"))
+    trial(case, run).with_ignored_flag(!case.starts_with("gate::") && !case.starts_with("full::"))
 }
 
 fn command(line: &str) -> Command {

@@ -108,7 +108,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     run_with(config, Verifier::new(veil_proof::verify_posted)?, shutdown).await
 }
 
-/// [`run`], with a simulator's stand-in for the proof system.
+/// [`run`], with the proof system that the program names.
 pub async fn run_with(
     config: Config,
     verifier: Verifier,

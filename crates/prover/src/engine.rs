@@ -13,7 +13,7 @@ use crate::meter::{Meter, cost_of};
 type Cancelled<'a> = &'a dyn Fn() -> bool;
 type Members<'a> = &'a [(&'a Statement, &'a [u8])];
 
-/// The proof system. Only a simulator has any but [`Engine::REAL`].
+/// The proof system. No released program has any but [`Engine::REAL`].
 #[derive(Clone, Copy)]
 pub struct Engine {
     pub prove_batch: fn(&Witness, Cancelled) -> Result<Vec<u8>, ProveError>,

@@ -61,7 +61,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), veil
     run_with(config, Engine::REAL, shutdown).await
 }
 
-/// [`run`], with a simulator's stand-in for the proof system.
+/// [`run`], with the proof system that the program names.
 pub async fn run_with(
     config: Config,
     engine: Engine,

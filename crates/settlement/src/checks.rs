@@ -9,8 +9,8 @@ use veil_protocol::{SigningKey, Statement, Violation};
 
 use crate::voucher;
 
-/// The checks on what provers return. Only a simulator has any but [`ProofCheck::REAL`], and the
-/// ledger makes its own.
+/// The checks on what provers return. No released program has any but [`ProofCheck::REAL`], and
+/// the ledger makes its own.
 #[derive(Clone, Copy)]
 pub struct ProofCheck {
     pub batch: fn(&Statement, &[u8]) -> Result<(), Violation>,

@@ -3,6 +3,7 @@
 pub mod format_level;
 mod full_disk;
 pub(crate) mod pid_file;
+mod proofs;
 pub(crate) mod succession;
 
 use std::io::IsTerminal;
@@ -14,8 +15,10 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
 use tracing_subscriber::EnvFilter;
+use veil_chain::Verifier;
 use veil_rpc::{Identity, NodeUrl};
 
+pub use self::proofs::Proofs;
 use crate::allocator::{
     keep_freed_memory, release_freed_memory_below, reuse_memory_between_proofs, touch_ahead,
 };
@@ -83,7 +86,7 @@ pub fn load(config: &Path) -> anyhow::Result<(NodeConfig, PathBuf)> {
 }
 
 impl Command {
-    pub async fn run(self) -> anyhow::Result<()> {
+    pub async fn run(self, proofs: &Proofs) -> anyhow::Result<()> {
         let (mut config, folder) = load(&self.config)?;
         anyhow::ensure!(
             !folder.join(RESTORING).exists(),
@@ -155,7 +158,7 @@ impl Command {
         let run = async || {
             let stop = shutdown.child_token();
             let _stop_all = stop.clone().drop_guard();
-            config.clone().run(stop).await
+            config.clone().run(proofs, stop).await
         };
         let mut outcome = run().await;
         while outcome.as_ref().is_err_and(must_rejoin) && !shutdown.is_cancelled() {
@@ -265,17 +268,17 @@ impl NodeConfig {
         }
     }
 
-    async fn run(self, shutdown: CancellationToken) -> anyhow::Result<()> {
+    async fn run(self, proofs: &Proofs, shutdown: CancellationToken) -> anyhow::Result<()> {
         match self {
-            NodeConfig::Ledger(config) => veil_ledger::run(config, shutdown).await?,
+            NodeConfig::Ledger(config) => veil_ledger::run_with(config, Verifier::new(proofs.by_ledgers)?, shutdown).await?,
             NodeConfig::Sequencer(config) => {
-                on_few_threads(veil_sequencer::run(config, shutdown))?.await??
+                on_few_threads(veil_sequencer::run_with(config, proofs.by_builders, shutdown))?.await??
             }
             NodeConfig::Gateway(config) => {
                 on_few_threads(veil_gateway::run(config, shutdown))?.await??
             }
-            NodeConfig::Builder(config) => veil_builder::run(config, shutdown).await?,
-            NodeConfig::Prover(config) => veil_prover::run(config, shutdown).await?,
+            NodeConfig::Builder(config) => veil_builder::run_with(config, proofs.by_builders, shutdown).await?,
+            NodeConfig::Prover(config) => veil_prover::run_with(config, proofs.engine, shutdown).await?,
             NodeConfig::Exchange(config) => {
                 on_few_threads(veil_exchange::run(config, shutdown))?.await??
             }

@@ -10,7 +10,6 @@ use veil_rpc::Role;
 
 use super::Stage;
 use crate::cluster::{Config, Node, Stop};
-use crate::proofs::Proofs;
 
 const DAY_S: i64 = 24 * 3600;
 const SKEWS_S: [i64; 7] =
@@ -94,7 +93,7 @@ impl Stage<'_> {
     }
 
     pub(super) async fn corrupt_prover(&mut self) -> Result<()> {
-        let (prover, mut other) = (self.any(Role::Prover), Proofs::LIAR);
+        let (prover, mut other) = (self.any(Role::Prover), veil_stand_in::LIAR);
         for share in [0.0, 1.0] {
             self.until(share).await;
             prover.stop(Stop::Kill).await;

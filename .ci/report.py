@@ -1,6 +1,9 @@
-"""Sums up the queues of `.ci/run`: where the time went, and last of all what failed.
+"""Sums up the queues of `.ci/run` or `.ci/full`: where the time went, and last what failed.
 
-It fails unless every test and script ran exactly once, so that no filter can leave one out.
+It fails unless every test and script either ran exactly once or is in the other of the two, so
+that no filter can leave one out.
+
+Usage: report.py FILTERSET_OF_THE_OTHER
 """
 
 import json
@@ -14,7 +17,7 @@ from typing import Any, NamedTuple
 from xml.etree import ElementTree
 
 RESULTS = Path("target/nextest")
-OTHER_CHECKS = ("promises", "demo", "bot", "operators", "old_cpu")
+OTHER_CHECKS = ("promises", "demo", "bot", "operators", "old_cpu", "python_client", "trading_page")
 
 
 class Timing(NamedTuple):
@@ -57,10 +60,24 @@ def expected_tests() -> set[str]:
             tests |= {f"{binary_id(artifact)} {name}" for name in names}
     lists = tomllib.loads(Path("tests/repro/open.toml").read_text())
     left_to_long = {*lists["upgrades"], *lists["long"]}
+    gate = Path("tests/repro/gate.txt").read_text().split()
     for script in Path("tests/repro").glob("*.py"):
-        if script.stem not in left_to_long and re.search(r"(?m)^ *main\(", script.read_text()):
-            tests.add(f"veil::scripts repro::{script.stem}")
+        if script.stem in gate:
+            tests.add(f"veil::scripts gate::{script.stem}")
+        elif script.stem not in left_to_long and re.search(r"(?m)^ *main\(", script.read_text()):
+            tests.add(f"veil::scripts full::{script.stem}")
     return tests
+
+
+def selected_by(filterset: str) -> set[str]:
+    listing = "cargo nextest list --release --workspace --locked --profile all --ignore-default-filter"
+    listed = output_of(*listing.split(), "--message-format", "json", "--filterset", filterset)
+    return {
+        f"{program} {name}"
+        for program, suite in json.loads(listed)["rust-suites"].items()
+        for name, case in suite["testcases"].items()
+        if case["filter-match"]["status"] == "matches"
+    }
 
 
 def tests_in(program: str, *options: str) -> set[str]:
@@ -92,11 +109,13 @@ def main() -> None:
                 failed.append(test)
                 said = "".join(case.findtext(part, "") for part in ("system-out", "system-err"))
                 print(f"\n-- {test}", *(line[:400] for line in said.splitlines()[-40:]), sep="\n")
-    miscounted = sorted(test for test in expected_tests() if ran[test] != 1)
+    elsewhere = selected_by(sys.argv[1])
+    miscounted = sorted(test for test in expected_tests() if ran[test] + (test in elsewhere) != 1)
     for test in miscounted:
         print(f"RAN {ran[test]} TIMES: {test}")
     for test in failed:
         print(f"FAILED: {test}")
+    print(f"{len(elsewhere)} more tests are in the other of .ci/run and .ci/full.")
     print(f"{ran.total() - len(failed)} passed, {len(failed)} failed")
     sys.exit(bool(miscounted))
 

@@ -1,6 +1,6 @@
 """Plays one script of this folder, and holds its outcome against `open.toml`.
 
-Usage: run.py NAME [control]    with VEIL set to the program
+Usage: run.py NAME [control]    with VEIL set to the program, and VEIL_UNPROVEN if there is one
        run.py --list            prints the name of each case in the queue
        run.py --old-builds      prints the commits that the upgrades start from
 """
@@ -19,18 +19,25 @@ LISTS = tomllib.loads((HERE / "open.toml").read_text())
 LONG: list[str] = LISTS["long"]
 OPEN: dict[str, str] = LISTS["open"]
 UPGRADES: dict[str, list[str]] = LISTS["upgrades"]
+GATE = (HERE / "gate.txt").read_text().split()
+# Each test on real processes can fail by chance, so `.ci/run` plays only so many.
+GATE_MAX = 100
+# A script with one of these words keeps real proofs. Audits and imports accept no others.
+ABOUT_PROOFS = re.compile(r'prover|proof|audit|fixture|VEIL_OLD|"import"|--export')
 
 
 def cases() -> Iterator[str]:
     texts = {path.stem: path.read_text() for path in sorted(HERE.glob("*.py"))}
     names = [name for name, text in texts.items() if re.search(r"^ *main\(", text, re.MULTILINE)]
-    if unknown := {*LONG, *OPEN, *UPGRADES} - set(names):
-        sys.exit(f"open.toml names scripts that do not exist: {sorted(unknown)}")
+    if unknown := {*GATE, *LONG, *OPEN, *UPGRADES} - set(names):
+        sys.exit(f"gate.txt or open.toml names scripts that do not exist: {sorted(unknown)}")
+    if len(GATE) > GATE_MAX:
+        sys.exit(f"gate.txt has over {GATE_MAX} scripts; leave some to .ci/full")
     for name in names:
         if name in UPGRADES:
             yield from (f"upgrade::{name}::{commit}" for commit in UPGRADES[name])
             continue
-        yield f"long::{name}" if name in LONG else f"repro::{name}"
+        yield f"{'gate' if name in GATE else 'long' if name in LONG else 'full'}::{name}"
         if re.search(r'\bCONTROL\b|"control"', texts[name]):
             yield f"control::{name}"
 
@@ -51,11 +58,19 @@ def surprise(expected: list[str], status: int, output: str) -> str | None:
     return None
 
 
+def program_for(name: str) -> str:
+    """A proof that waits for a core can shut a cluster, so most scripts use the stand-in."""
+    real = os.environ["VEIL"]
+    if name in UPGRADES or ABOUT_PROOFS.search((HERE / f"{name}.py").read_text()):
+        return real
+    return os.environ.get("VEIL_UNPROVEN", real)
+
+
 def play(name: str, arguments: list[str]) -> None:
     script = [sys.executable, "-B", str(HERE / f"{name}.py"), *arguments]
     done = subprocess.run(
         ["timeout", "--foreground", "-k", "60", str(PATIENCE_S), *script],
-        env=os.environ | {"VEIL_SOURCE": str(HERE.parents[1])},
+        env=os.environ | {"VEIL": program_for(name), "VEIL_SOURCE": str(HERE.parents[1])},
         stdin=subprocess.DEVNULL,
         stdout=subprocess.PIPE,
         stderr=subprocess.STDOUT,

@@ -70,7 +70,9 @@ def expected_tests() -> set[str]:
 
 
 def selected_by(filterset: str) -> set[str]:
-    listing = "cargo nextest list --release --workspace --locked --profile all --ignore-default-filter"
+    listing = (
+        "cargo nextest list --release --workspace --locked --profile all --ignore-default-filter"
+    )
     listed = output_of(*listing.split(), "--message-format", "json", "--filterset", filterset)
     return {
         f"{program} {name}"

@@ -4,6 +4,7 @@ use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
+use clap::builder::ArgPredicate;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::sync::watch;
 use veil_api::ledger::LedgerClient;
@@ -21,8 +22,13 @@ pub struct Command {
     #[command(flatten)]
     target: Target,
     /// The folder for history.jsonl, summary.json, series.csv and phrases.csv.
-    #[arg(long, value_name = "OUT")]
+    #[arg(long, value_name = "OUT", required = false, required_unless_present = "merge")]
+    #[arg(default_value_if("merge", ArgPredicate::IsPresent, "merged"))]
     out: PathBuf,
+    /// Send nothing, but write one summary and one series for these shares of a run, to --out or else to `merged`.
+    #[arg(long, value_name = "OUT", num_args = 1..)]
+    #[arg(conflicts_with_all = ["Traffic", "Book", "trace", "through", "patience", "start_at"])]
+    merge: Vec<PathBuf>,
     /// Send the trades in this folder's funding.csv and trades.csv, not the reference traffic.
     #[arg(long, value_name = "FOLDER", conflicts_with_all = ["Traffic", "Book"])]
     trace: Option<PathBuf>,
@@ -108,6 +114,22 @@ struct Book {
 
 impl Command {
     pub async fn run(self, output: Output) -> Result<()> {
+        let (summary, histories) = if self.merge.is_empty() {
+            (self.send().await?, self.out.join("history.jsonl").display().to_string())
+        } else {
+            (veil_load::merge(&self.merge, &self.out)?, "its share's history.jsonl".into())
+        };
+        output.print(&summary, &summary)?;
+        let broken: Vec<_> = summary.broken.into_keys().collect();
+        ensure!(
+            broken.is_empty(),
+            "the cluster broke a promise: {}. Each trade is in {histories}",
+            broken.join("; "),
+        );
+        Ok(())
+    }
+
+    async fn send(&self) -> Result<Summary> {
         crate::allocator::keep_freed_memory(Duration::from_hours(1));
         // Each idle client takes a descriptor.
         let maximum = getrlimit(Resource::Nofile).maximum;
@@ -143,20 +165,11 @@ impl Command {
                 Through::Swaps => None,
                 Through::Exchange | Through::Book => Some(venues(&self.target)?),
             },
-            out: self.out,
+            out: self.out.clone(),
             patience: self.patience.into(),
             start_at: self.start_at.map(Into::into),
         };
-        let summary = run_showing_progress(&options, workload, &watch::Sender::default()).await?;
-        output.print(&summary, &summary)?;
-        let broken: Vec<_> = summary.broken.into_keys().collect();
-        ensure!(
-            broken.is_empty(),
-            "the cluster broke a promise: {}. Each trade is in {}",
-            broken.join("; "),
-            options.out.join("history.jsonl").display()
-        );
-        Ok(())
+        run_showing_progress(&options, workload, &watch::Sender::default()).await
     }
 }
 

@@ -1,4 +1,5 @@
 use std::io;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use veil_api::ledger::LedgerError;
@@ -24,6 +25,12 @@ pub enum Error {
         "the exchanges took no further order or client for {0:?}; check `veil cluster status` and their limits"
     )]
     OpeningStuck(Duration),
+    #[error("cannot read a finished run from {}: {}; name the --out of each share", .0.display(), .1)]
+    NoShare(PathBuf, io::Error),
+    #[error("{} is named twice; name each share once", .0.display())]
+    ShareRepeated(PathBuf),
+    #[error("{} holds a run, which the totals would replace; give another --out", .0.display())]
+    WouldReplaceRun(PathBuf),
     #[error("cannot write the results: {0}; check the output folder and its disk")]
     Output(#[from] io::Error),
 }

@@ -17,21 +17,30 @@ pub(crate) enum Event {
     Due(Vec<Trade>),
     Answered {
         turn: Turn,
-        /// When it first left the tool, if it did.
-        sent: Option<Duration>,
+        departure: Departure,
         answer: Result<Receipt, Reason>,
     },
     /// A taker met a quote that was shown for another trade. Its answer follows.
-    Strayed { turn: Turn, made: Trade },
+    Strayed {
+        turn: Turn,
+        made: Trade,
+    },
     /// A trade was undone through no fault of its own, and is being signed again.
     Replanned,
     /// One of a trader's splits or merges got a receipt.
-    Moved { trader: Trader, receipt: Receipt },
+    Moved {
+        trader: Trader,
+        receipt: Receipt,
+    },
     /// Makers changed their quotes on an exchange.
     Quoted(Quoted),
     /// Both sides of a fill that the book chose have checked it. The last fill of an order gives that
     /// order its receipt.
-    Filled { trade: Trade, receipt: Receipt, is_last: bool },
+    Filled {
+        trade: Trade,
+        receipt: Receipt,
+        is_last: bool,
+    },
     /// An independent maker's call has been answered.
     Changed(Changed),
     /// An idle client has dialled again, and was answered after this long.
@@ -42,6 +51,15 @@ pub(crate) enum Event {
     Finished,
     /// The next batch is final.
     Final(FinalBatch),
+}
+
+/// When a trade first got how far, if it did. Times count from the start of the run.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Departure {
+    /// The taker's wallet was asked to trade.
+    pub asked: Option<Duration>,
+    /// The trade left the tool.
+    pub sent: Option<Duration>,
 }
 
 /// What one batch of changes did to the makers' quotes.

@@ -26,6 +26,7 @@ pub mod workload;
 
 pub use error::Error;
 pub use progress::{Phase, Progress};
+pub use report::merge::merge;
 pub use report::{Matching, Percentiles, Quoting, Summary};
 pub use run::{DEFAULT_PATIENCE, Options, run};
 pub use tokens::tradable_assets;

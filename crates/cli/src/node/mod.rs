@@ -270,15 +270,22 @@ impl NodeConfig {
 
     async fn run(self, proofs: &Proofs, shutdown: CancellationToken) -> anyhow::Result<()> {
         match self {
-            NodeConfig::Ledger(config) => veil_ledger::run_with(config, Verifier::new(proofs.by_ledgers)?, shutdown).await?,
+            NodeConfig::Ledger(config) => {
+                veil_ledger::run_with(config, Verifier::new(proofs.by_ledgers)?, shutdown).await?
+            }
             NodeConfig::Sequencer(config) => {
-                on_few_threads(veil_sequencer::run_with(config, proofs.by_builders, shutdown))?.await??
+                on_few_threads(veil_sequencer::run_with(config, proofs.by_builders, shutdown))?
+                    .await??
             }
             NodeConfig::Gateway(config) => {
                 on_few_threads(veil_gateway::run(config, shutdown))?.await??
             }
-            NodeConfig::Builder(config) => veil_builder::run_with(config, proofs.by_builders, shutdown).await?,
-            NodeConfig::Prover(config) => veil_prover::run_with(config, proofs.engine, shutdown).await?,
+            NodeConfig::Builder(config) => {
+                veil_builder::run_with(config, proofs.by_builders, shutdown).await?
+            }
+            NodeConfig::Prover(config) => {
+                veil_prover::run_with(config, proofs.engine, shutdown).await?
+            }
             NodeConfig::Exchange(config) => {
                 on_few_threads(veil_exchange::run(config, shutdown))?.await??
             }

@@ -16,7 +16,7 @@ use veil_protocol::{Promise, Receipt};
 use self::matches::Matches;
 use self::pause::Pause;
 use crate::checks::{Model, Settled, Verdict};
-use crate::events::{Event, Quoted, Reason, Received, Turn};
+use crate::events::{Departure, Event, Quoted, Reason, Received, Turn};
 use crate::report::milliseconds;
 use crate::report::{FilledAs, OutDir, Row, RowWriter, Summary, Waits};
 use crate::workload::Trade;
@@ -127,7 +127,7 @@ impl Recorder {
                     let row = Row {
                         row: trade.row,
                         due: trade.due,
-                        sent: None,
+                        departure: Departure::default(),
                         answer: None,
                         filled_as: None,
                         finalized: None,
@@ -135,7 +135,9 @@ impl Recorder {
                     self.open.push_back((trade, row));
                 }
             }
-            Event::Answered { turn, sent, answer } => self.answered(turn, sent, at, answer),
+            Event::Answered { turn, departure, answer } => {
+                self.answered(turn, departure, at, answer)
+            }
             Event::Strayed { turn, made } => self.strayed(turn, made),
             Event::Replanned => self.summary.replans += 1,
             Event::Moved { trader, receipt } => {
@@ -194,7 +196,7 @@ impl Recorder {
     fn answered(
         &mut self,
         turn: Turn,
-        sent: Option<Duration>,
+        departure: Departure,
         at: Duration,
         answer: Result<Receipt, Reason>,
     ) {
@@ -217,7 +219,7 @@ impl Recorder {
                 }
             }
         }
-        row.sent = sent;
+        row.departure = departure;
         row.answer = Some((at, answer));
         self.last_advance = Instant::now();
     }
@@ -285,7 +287,7 @@ impl Recorder {
         self.writer.finish(&mut summary)?;
         summary.extra_actions = self.progress.moves;
         summary.book = self.counts_fills.then(|| self.matches.summary());
-        let trades = summary.book.as_ref().map_or(summary.finalized, |book| book.fills);
+        let trades = summary.trades();
         let costs = self.settled.costs();
         let each = |total: u64, count: u64| total as f64 / count.max(1) as f64;
         summary.posted_bytes_per_trade = each(costs.posted_bytes, trades);

@@ -1,6 +1,7 @@
 //! The files that a run writes.
 
 mod history;
+pub(crate) mod merge;
 mod series;
 mod summary;
 mod tally;
@@ -16,10 +17,9 @@ use veil_wallet::Phrase;
 
 use self::history::Line;
 pub(crate) use self::history::{FilledAs, Row, milliseconds};
-use self::series::Second;
+use self::series::Series;
 pub use self::summary::{Matching, Quoting, Summary};
 pub use self::tally::Percentiles;
-use self::tally::Tally;
 pub(crate) use self::tally::Waits;
 use crate::checks::Model;
 
@@ -85,7 +85,11 @@ impl OutDir {
     /// Holds the Unix time, in milliseconds, from which the other files count.
     pub fn write_started(&self, elapsed: Duration) -> io::Result<()> {
         let start = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().saturating_sub(elapsed);
-        durable::write(&self.0.join(STARTED), format!("{}\n", start.as_millis()).as_bytes())
+        self.write_start(start.as_millis() as u64)
+    }
+
+    fn write_start(&self, unix_ms: u64) -> io::Result<()> {
+        durable::write(&self.0.join(STARTED), format!("{unix_ms}\n").as_bytes())
     }
 
     /// The file appears whole, so a script may wait for it.
@@ -95,73 +99,31 @@ impl OutDir {
     }
 }
 
-/// Writes the history and the series as rows are finished, and keeps only totals.
+/// Writes the history and the series as rows are finished.
 pub(crate) struct RowWriter {
     history: BufWriter<File>,
-    series: csv::Writer<File>,
-    second: (u64, Tally),
-    whole: Tally,
-    last_due: Duration,
-    first_and_last_final: Option<(Duration, Duration)>,
+    series: Series,
 }
 
 impl RowWriter {
     pub fn create(out: &OutDir) -> io::Result<Self> {
         Ok(Self {
             history: BufWriter::with_capacity(1 << 20, File::create(out.0.join(HISTORY))?),
-            series: csv::Writer::from_path(out.0.join(SERIES))?,
-            second: (0, Tally::new()),
-            whole: Tally::new(),
-            last_due: Duration::ZERO,
-            first_and_last_final: None,
+            series: Series::create(&out.0.join(SERIES))?,
         })
     }
 
     /// Rows must come in the order in which they fell due.
     pub fn write(&mut self, row: &Row) -> io::Result<()> {
-        serde_json::to_writer(&mut self.history, &Line::from(row))?;
+        let line = Line::from(row);
+        serde_json::to_writer(&mut self.history, &line)?;
         self.history.write_all(b"\n")?;
-        if row.due.as_secs() != self.second.0 {
-            self.end_second()?;
-            self.second = (row.due.as_secs(), Tally::new());
-        }
-        self.second.1.add(row);
-        self.whole.add(row);
-        self.last_due = row.due;
-        if let Some(at) = row.finalized {
-            let (first, last) = self.first_and_last_final.unwrap_or((at, at));
-            self.first_and_last_final = Some((first.min(at), last.max(at)));
-        }
-        Ok(())
+        self.series.add(&line)
     }
 
     /// Closes the files, and fills in the figures that follow from the rows.
     pub fn finish(mut self, summary: &mut Summary) -> io::Result<()> {
-        self.end_second()?;
-        self.series.flush()?;
         self.history.flush()?;
-        let Tally { offered, refused, send_lag, receipt, finality } = self.whole;
-        let settling =
-            self.first_and_last_final.map_or(Duration::ZERO, |(first, last)| last - first);
-        let span = settling.max(self.last_due).max(Duration::from_secs(1));
-        summary.offered = offered;
-        summary.receipted = receipt.count();
-        summary.refused = refused;
-        summary.unknown = offered - refused - receipt.count();
-        summary.finalized = finality.count();
-        summary.settled_per_s = finality.count() as f64 / span.as_secs_f64();
-        summary.send_lag_ms = send_lag.percentiles(Duration::from_millis(1));
-        summary.receipt_ms = receipt.percentiles(Duration::from_millis(1));
-        summary.wait_ms = receipt.percentiles_among(offered, Duration::from_millis(1));
-        summary.final_s = finality.percentiles(Duration::from_secs(1));
-        Ok(())
-    }
-
-    fn end_second(&mut self) -> io::Result<()> {
-        let (second, tally) = &self.second;
-        if tally.offered > 0 {
-            self.series.serialize(Second::new(*second, tally))?;
-        }
-        Ok(())
+        self.series.finish(summary)
     }
 }

@@ -32,6 +32,9 @@ pub struct Summary {
     pub send_lag_ms: Percentiles,
     /// From due to receipt, for trades that got one.
     pub receipt_ms: Percentiles,
+    /// From asking the taker's wallet to receipt. It leaves out the wait for a maker's quote to open.
+    #[serde(default)]
+    pub taker_ms: Percentiles,
     /// From due to receipt, for all trades. A refusal is an infinite wait.
     pub wait_ms: Percentiles,
     /// From receipt to final.
@@ -93,6 +96,13 @@ pub struct Matching {
     pub reconnect_ms: Percentiles,
 }
 
+impl Summary {
+    /// The trades that bytes and gas are counted for.
+    pub(crate) fn trades(&self) -> u64 {
+        self.book.as_ref().map_or(self.finalized, |book| book.fills)
+    }
+}
+
 impl fmt::Display for Matching {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Self { fills, requotes, cancels, failed_changes, reconnected, .. } = self;
@@ -128,6 +138,7 @@ impl fmt::Display for Summary {
             "receipt    {} ms; longest pause {:.0} ms",
             self.receipt_ms, self.longest_pause_ms
         )?;
+        writeln!(f, "taker      {} ms, from when its wallet was asked", self.taker_ms)?;
         writeln!(f, "send lag   {} ms, which is the part spent in this tool", self.send_lag_ms)?;
         if let Some(Quoting { signed, repriced, fills, later_fills, strayed, requote_ms }) =
             &self.quoting

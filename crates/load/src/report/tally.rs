@@ -5,7 +5,7 @@ use std::time::Duration;
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
-use super::Row;
+use super::history::{Line, Outcome};
 
 const SIGNIFICANT_DIGITS: u8 = 3;
 
@@ -25,6 +25,8 @@ pub(super) struct Tally {
     pub send_lag: Waits,
     /// From due to receipt.
     pub receipt: Waits,
+    /// From asking the taker's wallet to receipt.
+    pub taker: Waits,
     /// From receipt to final.
     pub finality: Waits,
 }
@@ -38,25 +40,19 @@ impl Tally {
             refused: 0,
             send_lag: Waits::new(),
             receipt: Waits::new(),
+            taker: Waits::new(),
             finality: Waits::new(),
         }
     }
 
-    pub fn add(&mut self, row: &Row) {
+    pub fn add(&mut self, line: &Line) {
         self.offered += 1;
-        if let Some(sent) = row.sent {
-            self.send_lag.add(sent.saturating_sub(row.due));
-        }
-        match row.answer {
-            Some((answered, Ok(_))) => {
-                self.receipt.add(answered.saturating_sub(row.due));
-                if let Some(finalized) = row.finalized {
-                    self.finality.add(finalized.saturating_sub(answered));
-                }
-            }
-            Some((_, Err(_))) => self.refused += 1,
-            None => {}
-        }
+        self.refused += u64::from(line.outcome == Outcome::Refused);
+        let receipted = line.answered_ms.filter(|_| line.outcome == Outcome::Receipt);
+        self.send_lag.add_between(Some(line.due_ms), line.sent_ms);
+        self.receipt.add_between(Some(line.due_ms), receipted);
+        self.taker.add_between(line.asked_ms, receipted);
+        self.finality.add_between(receipted, line.final_ms);
     }
 }
 
@@ -73,6 +69,12 @@ impl Waits {
 
     pub fn add(&mut self, wait: Duration) {
         self.0.record(wait.as_micros() as u64).expect("the histogram grows to fit");
+    }
+
+    fn add_between(&mut self, start_ms: Option<f64>, end_ms: Option<f64>) {
+        if let (Some(start), Some(end)) = (start_ms, end_ms) {
+            self.add(Duration::from_micros(((end - start) * 1e3).round() as u64));
+        }
     }
 
     pub fn count(&self) -> u64 {

@@ -122,8 +122,9 @@ fn every_trade_is_receipted_written_in_order_and_accounted_for() {
             (line["row"].as_u64(), line["outcome"].as_str()),
             (Some(trade.row), Some("receipt"))
         );
-        let times = ["due_ms", "sent_ms", "answered_ms"].map(|time| line[time].as_f64().unwrap());
-        assert!(times[0] < times[1] && times[1] <= times[2] && line["final_ms"].is_number());
+        let times = ["due_ms", "asked_ms", "sent_ms", "answered_ms"]
+            .map(|time| line[time].as_f64().unwrap());
+        assert!(times[0] < times[2] && times.is_sorted() && line["final_ms"].is_number());
         line["receipt"].as_str().unwrap().parse::<veil_protocol::Receipt>().unwrap();
     }
 }

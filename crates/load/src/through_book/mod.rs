@@ -22,7 +22,7 @@ use veil_protocol::Receipt;
 use self::fills::{Half, Halves, Made, Taken};
 pub(crate) use self::opening::Books;
 use crate::brokerage::{Session, new_request_id};
-use crate::events::{Event, Reason, Turn};
+use crate::events::{Departure, Event, Reason, Turn};
 use crate::setback::{NEVER_ENDED, ONE_SIDED, PATIENCE, Setback, order_of};
 use crate::trading::{Pit, Venue};
 use crate::workload::Trade;
@@ -120,13 +120,13 @@ impl Venue for ThroughBook {
         self: &Arc<Self>,
         _: Turn,
         trade: &mut Trade,
-        first_sent: &mut Option<Duration>,
+        departure: &mut Departure,
     ) -> Result<Receipt, Reason> {
         let brokerage = &self.books.brokerage;
         let taker = trade.taker.trader;
         let placement @ Placement { market, side, size, .. } = self.placement(trade);
         let placed = Instant::now();
-        first_sent.get_or_insert(placed - self.pit.events.start);
+        departure.sent = Some(*departure.asked.get_or_insert(placed - self.pit.events.start));
         let outcome = brokerage.insist(taker, &new_request_id(), &Wish::Place(placement)).await;
         brokerage.report_moves(&self.pit.events);
         let order = match order_of(outcome, taker, self.pit.swap(trade).get) {

@@ -3,7 +3,6 @@
 use std::pin::pin;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -15,7 +14,7 @@ use veil_protocol::Receipt;
 use super::quote::{Quote, Sale};
 use super::state::ThroughExchange;
 use crate::brokerage::{Letter, Session, new_request_id};
-use crate::events::{Event, Quoted, Reason};
+use crate::events::{Departure, Event, Quoted, Reason};
 use crate::setback::{BEYOND_LIMIT, ONE_SIDED, PATIENCE, STALE, Setback, UNEQUAL, order_of};
 use crate::workload::Trader;
 
@@ -41,8 +40,9 @@ impl ThroughExchange {
         self: &Arc<Self>,
         sale: Sale,
         quote: Arc<Quote>,
-        first_sent: &mut Option<Duration>,
+        departure: &mut Departure,
     ) -> Result<Deal, Setback> {
+        departure.asked.get_or_insert_with(|| self.pit.events.start.elapsed());
         let number = self.offers.lock().begin_taker();
         let request_id = new_request_id();
         let first_call = request_id.clone();
@@ -54,7 +54,7 @@ impl ThroughExchange {
         let mut outcome = pin!(outcome);
         let outcome = tokio::select! {
             outcome = &mut outcome => outcome,
-            open = open => self.deliver(sale, number, quote, open, outcome, first_sent).await,
+            open = open => self.deliver(sale, number, quote, open, outcome, departure).await,
         };
         let outcome = match outcome {
             Outcome::Unknown => {
@@ -79,7 +79,7 @@ impl ThroughExchange {
         quote: Arc<Quote>,
         open: Letter,
         outcome: impl Future<Output = Outcome>,
-        first_sent: &mut Option<Duration>,
+        departure: &mut Departure,
     ) -> Outcome {
         let id = quote.id;
         self.offers.lock().note_shown(number, sale);
@@ -91,7 +91,7 @@ impl ThroughExchange {
         self.keep_quoting(&sale);
         let Met { was_shown, cancels, retreat } = meeting.await;
         tokio::spawn(self.clone().follow_retreat(number, retreat));
-        first_sent.get_or_insert_with(|| self.pit.events.start.elapsed());
+        departure.sent.get_or_insert_with(|| self.pit.events.start.elapsed());
         let repriced = 2 * u64::from(was_shown);
         self.pit.events.send(Event::Quoted(Quoted { repriced, ..Quoted::default() }));
         let outcome = outcome.await;

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
-use std::time::Duration;
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -16,7 +15,7 @@ use super::markets::Spread;
 use super::quote::{Quote, Sale, Stand, Terms};
 use super::state::{Book, ThroughExchange};
 use crate::brokerage::new_request_id;
-use crate::events::{Event, Quoted, Reason};
+use crate::events::{Departure, Event, Quoted, Reason};
 use crate::setback::{Setback, order_of};
 use crate::workload::Trader;
 
@@ -28,23 +27,23 @@ const GREATEST_SHARE: u32 = 3;
 type Made = Result<Deal, Setback>;
 
 impl ThroughExchange {
-    pub(super) async fn make(self: &Arc<Self>, sale: Sale, sent: &mut Option<Duration>) -> Made {
+    pub(super) async fn make(self: &Arc<Self>, sale: Sale, departure: &mut Departure) -> Made {
         let is_market_maker = self.makers.count(sale.maker, sale.taker);
         let spread = self.enter(&sale).await;
         let ask = spread.ask(sale.market);
         let can_stand = |ask: &Rate| Terms::standing(&sale, sale.sold.amount, *ask).is_some();
         if let Some(ask) = ask.filter(|ask| is_market_maker && can_stand(ask)) {
             spread.makers.lock().insert(sale.maker);
-            return self.make_on_stand(sale, ask, sent).await;
+            return self.make_on_stand(sale, ask, departure).await;
         }
         match ask.and_then(|ask| Terms::brief(new_request_id(), &sale, ask)) {
-            Some(terms) => self.make_once(sale, terms, spread, sent).await,
+            Some(terms) => self.make_once(sale, terms, spread, departure).await,
             // No price is out of reach, so the trade has the market to itself.
             None => {
                 drop(spread);
                 let alone = self.markets.of(&sale).write_owned().await;
                 let terms = Terms::brief(new_request_id(), &sale, sale.price);
-                self.make_once(sale, terms.expect("a trade's amounts fit"), alone, sent).await
+                self.make_once(sale, terms.expect("a trade's amounts fit"), alone, departure).await
             }
         }
     }
@@ -95,11 +94,11 @@ impl ThroughExchange {
         sale: Sale,
         terms: Terms,
         market: impl Send + 'static,
-        sent: &mut Option<Duration>,
+        departure: &mut Departure,
     ) -> Made {
         let name = terms.name.clone();
         let made = match self.open(&sale, terms).await {
-            Ok(quote) => self.cross(sale, quote, sent).await,
+            Ok(quote) => self.cross(sale, quote, departure).await,
             Err(setback) => Err(setback),
         };
         let this = self.clone();
@@ -116,7 +115,7 @@ impl ThroughExchange {
         self: &Arc<Self>,
         sale: Sale,
         ask: Rate,
-        sent: &mut Option<Duration>,
+        departure: &mut Departure,
     ) -> Made {
         let place = self.book_of(sale.maker).lock().trade_in(sale.market);
         let claim = |stand: &Stand| stand.quote.clone().filter(|quote| quote.claim(&sale));
@@ -140,7 +139,7 @@ impl ThroughExchange {
         drop(turn);
         let unclaimed = quote.unclaimed.load(Ordering::Relaxed);
         let is_later = unclaimed + sale.sold.amount < quote.terms.size;
-        let deal = self.cross(sale, quote, sent).await?;
+        let deal = self.cross(sale, quote, departure).await?;
         self.pit.events.send(Event::Quoted(Quoted { filled: Some(is_later), ..Quoted::default() }));
         Ok(deal)
     }

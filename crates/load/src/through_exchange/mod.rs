@@ -16,7 +16,6 @@ mod sold;
 mod state;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::timeout;
@@ -26,7 +25,7 @@ use veil_protocol::{Fee, Receipt};
 use self::crossing::Deal;
 use self::quote::Sale;
 pub(crate) use self::state::ThroughExchange;
-use crate::events::{Reason, Turn};
+use crate::events::{Departure, Reason, Turn};
 use crate::setback::{NEVER_ENDED, ONE_SIDED, PATIENCE, Setback};
 use crate::trading::Venue;
 use crate::workload::Trade;
@@ -36,13 +35,13 @@ impl Venue for ThroughExchange {
         self: &Arc<Self>,
         _: Turn,
         trade: &mut Trade,
-        first_sent: &mut Option<Duration>,
+        departure: &mut Departure,
     ) -> Result<Receipt, Reason> {
         let swap = self.pit.swap(trade);
         swap.need(Fee::ZERO)?;
         let sale = Sale::new(trade.maker.trader, trade.taker.trader, swap);
         self.brokerage.wake(sale.taker);
-        let made = self.make(sale, first_sent).await;
+        let made = self.make(sale, departure).await;
         self.brokerage.report_moves(&self.pit.events);
         match made {
             Ok(Deal { receipt, maker, paid }) => {

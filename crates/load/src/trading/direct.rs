@@ -11,7 +11,7 @@ use veil_protocol::{Receipt, Refusal};
 use super::purses::{Flight, Move, Purses, Signed};
 use super::venue::{Operator, Venue};
 use super::{ORDER_LIFETIME_BLOCKS, Pit};
-use crate::events::{Event, Reason, Turn};
+use crate::events::{Departure, Event, Reason, Turn};
 use crate::workload::{Trade, Trader};
 
 /// More than one, so that a thread has its next trade ready.
@@ -36,9 +36,10 @@ impl<O: Operator> Venue for Direct<O> {
         self: &Arc<Self>,
         turn: Turn,
         trade: &mut Trade,
-        first_sent: &mut Option<Duration>,
+        departure: &mut Departure,
     ) -> Result<Receipt, Reason> {
         let trade @ Trade { maker, taker, .. } = &*trade;
+        departure.asked.get_or_insert_with(|| self.pit.events.start.elapsed());
         let signer = self.signers.acquire().await;
         // Without this, a free thread would always find a permit, and no trade would ever wait for one.
         tokio::task::yield_now().await;
@@ -53,7 +54,7 @@ impl<O: Operator> Venue for Direct<O> {
         drop(signer);
         match answer {
             Ok(answer) => {
-                first_sent.get_or_insert_with(|| self.pit.events.start.elapsed());
+                departure.sent.get_or_insert_with(|| self.pit.events.start.elapsed());
                 self.resolve(&flight, answer).await
             }
             Err(error) => Err(self.roll_back(&flight, error.into()).await),

@@ -12,7 +12,7 @@ use veil_protocol::{Breach, Refusal};
 
 use super::gate::{Gate, Release};
 use super::venue::Venue;
-use crate::events::{Event, Events, Reason, Turn};
+use crate::events::{Departure, Event, Events, Reason, Turn};
 use crate::workload::Trade;
 
 /// How long a trade goes on being signed again.
@@ -64,7 +64,8 @@ impl<V: Venue> Sender<V> {
     }
 
     fn turn_down(&self, turn: Turn, reason: Reason) {
-        self.events.send(Event::Answered { turn, sent: None, answer: Err(reason) });
+        let departure = Departure::default();
+        self.events.send(Event::Answered { turn, departure, answer: Err(reason) });
     }
 
     async fn see_through(self: Arc<Self>, turn: Turn, planned: Trade) {
@@ -75,10 +76,10 @@ impl<V: Venue> Sender<V> {
             .with_max_delay(REPLAN_PAUSE_MAX)
             .without_max_times()
             .build();
-        let mut sent = None;
+        let mut departure = Departure::default();
         let mut permit = None;
         let answer = loop {
-            match self.venue.attempt(turn, &mut trade, &mut sent).await {
+            match self.venue.attempt(turn, &mut trade, &mut departure).await {
                 Err(reason) if deserves_replan(&reason) && began.elapsed() < REPLAN_PATIENCE => {
                     drop(permit.take());
                     sleep(pauses.next().unwrap_or(REPLAN_PAUSE_MAX)).await;
@@ -96,7 +97,7 @@ impl<V: Venue> Sender<V> {
         if has_strayed {
             self.events.send(Event::Strayed { turn, made: trade });
         }
-        self.events.send(Event::Answered { turn, sent, answer });
+        self.events.send(Event::Answered { turn, departure, answer });
         let released = match has_strayed {
             true => self.gate.lock().strayed(turn, &planned, &trade),
             false => self.gate.lock().answered(turn, &trade, receipted),

@@ -1,13 +1,12 @@
 //! Where a trade is made.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use veil_api::gateway::Pending;
 use veil_api::gateways::Gateways;
 use veil_protocol::{Receipt, Refusal, Submission};
 
-use crate::events::{Reason, Turn};
+use crate::events::{Departure, Reason, Turn};
 use crate::workload::Trade;
 
 /// Where actions go.
@@ -31,13 +30,13 @@ pub(crate) trait Venue: Send + Sync + 'static {
     /// Starts whatever goes on beside the trades.
     fn open(self: &Arc<Self>) {}
 
-    /// Tries once, and sets `first_sent` as the trade first leaves. After an error it has not happened.
+    /// Tries once, and fills in what `departure` lacks. After an error the trade has not happened.
     /// With a receipt, `trade` is left as it was made.
     fn attempt(
         self: &Arc<Self>,
         turn: Turn,
         trade: &mut Trade,
-        first_sent: &mut Option<Duration>,
+        departure: &mut Departure,
     ) -> impl Future<Output = Result<Receipt, Reason>> + Send;
 
     /// Ends whatever the trades have left behind.

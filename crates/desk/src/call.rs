@@ -238,6 +238,14 @@ pub enum Failure {
     /// An earlier run gave the order up for a cause that passes, and left no record of which.
     #[error("an earlier run of this request could not place the order; try again as a new request")]
     Abandoned,
+    #[error(
+        "too little is available, as an open order, an offer or a withdrawal holds the funds; see `veil wallet balance`"
+    )]
+    FundsHeld,
+    #[error(
+        "too little FEE is available, as an open order, an offer or a withdrawal holds it; deposit or buy more"
+    )]
+    FeesHeld,
 }
 
 /// An order as its owner sees it, over all the rows that the desk has signed for it.

@@ -8,8 +8,8 @@ use veil_market::{
     Directory, ExchangeId, FromExchange, GatewayRequest, Market, Rules, SignedAnswer, ToExchange,
 };
 use veil_protocol::{
-    Action, Charter, Height, HeldNote, Nullifier, PostedAction, PublicKey, Receipt, RollupState,
-    SealingKey, Seed,
+    Action, Asset, Charter, Height, HeldNote, Nullifier, PostedAction, PublicKey, Receipt,
+    RollupState, SealingKey, Seed,
 };
 
 use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary, Wish};
@@ -44,14 +44,21 @@ pub struct Chain {
     pub exchanges: Vec<ExchangeId>,
     /// Those that the operator has set.
     pub rules: Vec<Rules>,
+    /// Those of each token, by its number. The other markets' rules follow from them.
+    pub decimals: Vec<u8>,
     /// Orders' moves are sealed to it. It is `None` until the wallet has had a listing.
     pub move_key: Option<SealingKey>,
 }
 
 impl Chain {
-    /// Those that the operator has set for `market`.
-    pub(crate) fn rules_of(&self, market: Market) -> Option<&Rules> {
-        self.rules.iter().find(|rules| rules.market.pair() == market.pair())
+    /// `None` if the chain lacks one of the market's tokens.
+    pub(crate) fn rules_of(&self, market: Market) -> Option<Rules> {
+        let set = self.rules.iter().find(|rules| rules.market.pair() == market.pair());
+        set.copied().or_else(|| {
+            let market = market.pair().market();
+            let decimals = |asset: Asset| self.decimals.get(usize::from(asset.0)).copied();
+            Some(Rules::usual(market, [decimals(market.base)?, decimals(market.quote)?]))
+        })
     }
 
     pub(crate) fn is_halted(&self, market: Market) -> bool {

@@ -67,6 +67,7 @@ mod planner;
 mod pool;
 mod prices;
 mod record;
+mod rehearsal;
 mod times;
 
 pub use call::{

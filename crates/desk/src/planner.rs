@@ -47,6 +47,8 @@ pub(crate) enum Obstacle {
     Away,
     /// The free and busy notes have too little of this.
     Short(Asset),
+    /// This would run out before the last move, whatever open orders gave up.
+    Beyond(Asset),
 }
 
 /// What to do if only a busy note fits.
@@ -168,6 +170,24 @@ impl Planner<'_> {
         let half = Slot { asset, amount: half - half % need.funds.amount.max(1) };
         (half.amount >= need.of(asset) && fees >= need.fees)
             .then(|| Move::giving(*key, None, half, fees, self.fee))
+    }
+
+    /// Whether to replace an open order for this `amount` that it can spare.
+    pub fn is_worth_freeing(&self, asset: Asset, amount: u64) -> bool {
+        asset != Asset::FEE || amount > self.fee
+    }
+
+    /// Sends the `freed` funds and the `spare_fees` off an open order's note. A free note pays the fee
+    /// and takes them, unless the order's can pay for a split itself.
+    pub fn move_out(&self, from: Key, freed: Slot, spare_fees: u64) -> Result<Move, Obstacle> {
+        let Some(rest) = spare_fees.checked_sub(self.fee) else {
+            let payer = Need { room: Some(freed), ..Need::fees(self.fee) };
+            return Ok(Move::giving(from, Some(self.find(&payer, Patience::Waits)?), freed, 0, 0));
+        };
+        Ok(match freed.asset {
+            Asset::FEE => Move::giving(from, None, Slot { amount: rest, ..freed }, 0, self.fee),
+            _ => Move::giving(from, None, freed, rest, self.fee),
+        })
     }
 
     /// Makes the fullest free note fit.

@@ -45,7 +45,8 @@ pub(crate) struct Entry {
 #[derive(Default)]
 pub(crate) struct Pool {
     entries: BTreeMap<Key, Entry>,
-    ranked: BTreeSet<(Use, Asset, u64, Key)>,
+    /// Equal amounts go by their notes' FEE. A move changes a note's key, so that must decide no plan.
+    ranked: BTreeSet<(Use, Asset, u64, u64, Key)>,
     sums: BTreeMap<(Use, Asset), u128>,
 }
 
@@ -64,6 +65,10 @@ impl Entry {
     pub fn held(&self, asset: Asset) -> u64 {
         held(&self.balances, asset)
     }
+
+    fn rank(&self, slot: Slot) -> (Use, Asset, u64, u64, Key) {
+        (self.usage, slot.asset, slot.amount, self.held(Asset::FEE), self.key)
+    }
 }
 
 impl Pool {
@@ -71,7 +76,7 @@ impl Pool {
     pub fn put(&mut self, entry: Entry) {
         self.remove(&entry.key);
         for slot in entry.balances.held() {
-            self.ranked.insert((entry.usage, slot.asset, slot.amount, entry.key));
+            self.ranked.insert(entry.rank(slot));
             *self.sums.entry((entry.usage, slot.asset)).or_default() += u128::from(slot.amount);
         }
         self.entries.insert(entry.key, entry);
@@ -80,7 +85,7 @@ impl Pool {
     pub fn remove(&mut self, key: &Key) {
         let Some(entry) = self.entries.remove(key) else { return };
         for slot in entry.balances.held() {
-            self.ranked.remove(&(entry.usage, slot.asset, slot.amount, entry.key));
+            self.ranked.remove(&entry.rank(slot));
             *self.sums.entry((entry.usage, slot.asset)).or_default() -= u128::from(slot.amount);
         }
     }
@@ -95,13 +100,14 @@ impl Pool {
 
     /// The notes in this use that hold any of `asset`, the fullest first.
     pub fn fullest(&self, usage: Use, asset: Asset) -> impl Iterator<Item = &Entry> {
-        let all = (usage, asset, 0, FIRST_KEY)..=(usage, asset, u64::MAX, LAST_KEY);
+        let all = (usage, asset, 0, 0, FIRST_KEY)..=(usage, asset, u64::MAX, u64::MAX, LAST_KEY);
         self.ranked.range(all).rev().map(|(.., key)| &self.entries[key])
     }
 
     /// The free notes that hold at least these `funds`, the smallest first.
     pub fn holding(&self, Slot { asset, amount }: Slot) -> impl Iterator<Item = &Entry> {
-        let enough = (Use::Free, asset, amount, FIRST_KEY)..=(Use::Free, asset, u64::MAX, LAST_KEY);
+        let enough = (Use::Free, asset, amount, 0, FIRST_KEY)
+            ..=(Use::Free, asset, u64::MAX, u64::MAX, LAST_KEY);
         self.ranked.range(enough).map(|(.., key)| &self.entries[key])
     }
 

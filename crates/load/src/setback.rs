@@ -38,7 +38,7 @@ pub(crate) fn order_of(outcome: Outcome, trader: Trader, funds: Slot) -> Result<
         Outcome::Refused(failure) | Outcome::Failed(failure) => failure,
     };
     Err(Setback::Other(match failure {
-        Failure::NoFunds => return Err(Setback::Short(trader, funds)),
+        Failure::NoFunds | Failure::FundsHeld => return Err(Setback::Short(trader, funds)),
         Failure::Declined(Decline::Unavailable(refusal) | Decline::Move(refusal)) => {
             Reason::Operator(refusal)
         }

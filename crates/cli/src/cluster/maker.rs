@@ -10,7 +10,7 @@ use veil_api::ledger::LedgerClient;
 use veil_market::Side;
 use veil_protocol::RulesVersion;
 use veil_rpc::{Role, keyfile};
-use veil_wallet::trader::{OrderRequest, ReplaceRequest, Status};
+use veil_wallet::trader::{Failure, OrderRequest, ReplaceRequest, Status, TradeError};
 use veil_wallet::{Command, Connection, Error, Phrase, Request, Rollup, Vault, Wallet};
 
 use super::dir::{ClusterDir, Node};
@@ -109,7 +109,11 @@ impl ClusterDir {
             match quote(&mut wallet).await.map_err(anyhow::Error::downcast) {
                 Ok(()) => fs::write(self.maker_progress(), QUOTING)?,
                 Err(Ok(
-                    Error::NoFunds | Error::NoFeeTokens | Error::SetAside | Error::FeesSetAside,
+                    Error::NoFunds
+                    | Error::NoFeeTokens
+                    | Error::Trade(TradeError::Desk(Failure::FundsHeld | Failure::FeesHeld))
+                    | Error::SetAside
+                    | Error::FeesSetAside,
                 )) => {
                     let more = Command { wait: true, ..fund.clone().into() };
                     wallet.run(more).await.into_result().err().inspect(|error| notice!("{error}"));

@@ -157,6 +157,8 @@ impl ErrorCode {
             Failure::Forbidden(_) => Self::Forbidden,
             Failure::NoFunds => Self::InsufficientFunds,
             Failure::NoFees | Failure::NotSpent => Self::InsufficientFee,
+            Failure::FundsHeld => Self::FundsLocked,
+            Failure::FeesHeld => Self::FeeLocked,
             Failure::NoPrice => Self::Unmatched,
             Failure::NothingToReplace | Failure::OffBook(OffBook::NoSuchQuote) => Self::OrderEnded,
             Failure::Deadline | Failure::Rejected(RequestFault::Stale) => Self::Timeout,

@@ -10,7 +10,7 @@
 
 use std::time::Duration;
 
-use veil_market::{LimitOrder, MATCH_FILLS_MAX, OrderId};
+use veil_market::{Decline, LimitOrder, MATCH_FILLS_MAX, OrderId};
 use veil_protocol::{Asset, Slot};
 
 use super::signing::{Draft, FILLS_USUAL};
@@ -70,7 +70,13 @@ impl Desk {
                 self.draft_replacement(old, terms, self.fills_to_pay(order))
             }
         };
-        self.sign(id, draft?);
+        // The exchange has the last word on its rules, unless asking it would cost moves.
+        let is_costly =
+            matches!(draft, Err(Obstacle::Moves(_) | Obstacle::Crowd(_) | Obstacle::Short(_)));
+        match is_costly.then(|| self.misfit_of(order)).flatten() {
+            Some(misfit) => self.fail_signing(id, Decline::Misfit(misfit).into()),
+            None => self.sign(id, draft?),
+        }
         Ok(())
     }
 
@@ -124,16 +130,18 @@ impl Desk {
             true => self.draft_immediate(order, terms, fills, waiting),
             false => self.draft_resting(order, terms, fills, waiting),
         };
-        let can_free_fees = self.orders.sparing(Asset::FEE).any(|(_, amount)| amount > self.fee());
-        if !matches!(drafted, Err(Obstacle::Short(Asset::FEE))) || can_free_fees {
+        let lacks_fees = match drafted {
+            Err(Obstacle::Short(Asset::FEE)) => self.sparing(Asset::FEE).next().is_none(),
+            _ => matches!(drafted, Err(Obstacle::Beyond(Asset::FEE))),
+        };
+        if !lacks_fees {
             return drafted;
         }
-        // Nothing can pay for a move, so any note that holds enough will have to do.
-        let key =
-            self.planner().find(&self.need_of(order, &terms, fills.min(1)), Patience::Waits)?;
+        // Nothing can pay for another move, so any note that holds enough will have to do.
+        let key = self.find_note(&self.need_of(order, &terms, fills.min(1)), Patience::Waits)?;
         let is_fit =
             self.notes.pool.get(&key).is_some_and(|note| note.fitness != Fitness::MustMove);
-        is_fit.then(|| Draft::on(key, terms, fills)).ok_or(Obstacle::Short(Asset::FEE))
+        if is_fit { Ok(Draft::on(key, terms, fills)) } else { drafted }
     }
 
     fn draft_immediate(
@@ -147,9 +155,9 @@ impl Desk {
         let need = self.need_of(order, &terms, fills);
         let patience = self.patience(order, waiting);
         let is_ready = |key: &Key| self.notes.pool.is_ready(key);
-        let mut key = planner.find(&need, patience)?;
+        let mut key = self.find_note(&need, patience)?;
         if !is_ready(&key) {
-            key = planner.find(&need.and_fees(planner.fee), patience)?;
+            key = self.find_note(&need.and_fees(planner.fee), patience)?;
         }
         let wanted = if waiting < CROWD { 0 } else { 2 * self.crowd_behind(order) };
         if let Some(split) = planner.spread(&key, &need, wanted) {
@@ -195,7 +203,7 @@ impl Desk {
             return self.draft_beside_fees(need, terms, fills, self.patience(order, waiting));
         }
         let with_split = Need { room: None, ..need.and_fees(planner.fee) };
-        let from = planner.find(&with_split, self.patience(order, waiting))?;
+        let from = self.find_note(&with_split, self.patience(order, waiting))?;
         if let Some(split) =
             planner.spread(&from, &with_split, self.crowd_behind(order) / SPLITS_A_NOTE)
         {
@@ -217,10 +225,10 @@ impl Desk {
         let (planner, fees) = (self.planner(), Slot { asset: Asset::FEE, amount: need.fees });
         let joining = Need { funds: need.funds, fees: planner.fee, room: None };
         let Some(to) = planner.holding_only(fees) else {
-            let from = planner.find(&joining.and_fees(need.fees + planner.fee), patience)?;
+            let from = self.find_note(&joining.and_fees(need.fees + planner.fee), patience)?;
             return Err(Obstacle::Moves(vec![Move::giving(from, None, fees, 0, planner.fee)]));
         };
-        let from = planner.find(&joining, patience)?;
+        let from = self.find_note(&joining, patience)?;
         Ok(Draft::receiving(Move::giving(from, Some(to), need.funds, 0, planner.fee), terms, fills))
     }
 

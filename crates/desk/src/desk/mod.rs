@@ -6,12 +6,13 @@
 //! | `calls`, `placing`, `slippage`, `quoting`, `cancelling`, `permitting` | Turn calls into orders and wishes |
 //! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `stating`, `outcomes`, `accounting` | Take an order's next step, state it if it is a quote, answer its calls, and index it |
-//! | `waiting`, `funding`, `replacing`, `signing`, `chores` | Queue for a note, choose one, sign on it, and make moves |
+//! | `waiting`, `funding`, `affording`, `replacing`, `signing`, `chores` | Queue for a note, choose one, check that its moves can be paid, sign on it, and make moves |
 //! | `requests`, `searching`, `looking` | Ask the log, the gateways and the exchanges until they answer |
 //! | `taking_back` | Undo the actions of broken receipts |
 
 mod accounting;
 mod advancing;
+mod affording;
 mod answers;
 mod calls;
 mod cancelling;

@@ -6,13 +6,15 @@ use veil_market::{
     Ask, BadTicket, Cause, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
     TICKET_LIFETIME, Ticket,
 };
-use veil_protocol::{Asset, RulesVersion};
+use veil_protocol::{Asset, RulesVersion, Slot};
 
 use super::calls::patience_of;
 use super::signing::FILLS_USUAL;
 use super::slippage::{best, slipped};
 use super::state::{Desk, Stopped};
-use crate::call::{Call, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Status, Wish};
+use crate::call::{
+    Balance, Call, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Status, Wish,
+};
 use crate::names::{Tag, order_id};
 use crate::order::{Awaits, Caller, Order, Replacing, give_and_get, plain_ticket};
 use crate::permit::Forbidden;
@@ -193,13 +195,17 @@ impl Desk {
 
     /// Why `need` does not fit what is available, and the `freed` funds of an order that it replaces.
     pub(super) fn shortfall(&self, need: &Need, freed: u64) -> Option<Failure> {
-        let asset = need.funds.asset;
-        if self.available(asset) + u128::from(freed) < need.funds.amount.into() {
-            return Some(Failure::NoFunds);
+        let Slot { asset, amount } = need.funds;
+        if self.available(asset) + u128::from(freed) < amount.into() {
+            let is_held = self.balance(asset).total >= amount.into();
+            return Some(if is_held { Failure::FundsHeld } else { Failure::NoFunds });
         }
         let freed = if asset == Asset::FEE { freed } else { 0 };
-        (self.available(Asset::FEE) + u128::from(freed) < need.of(Asset::FEE).into())
-            .then_some(Failure::NoFees)
+        let fees = need.of(Asset::FEE).into();
+        (self.available(Asset::FEE) + u128::from(freed) < fees).then(|| {
+            let is_held = self.balance(Asset::FEE).total >= fees;
+            if is_held { Failure::FeesHeld } else { Failure::NoFees }
+        })
     }
 
     pub(super) fn route(
@@ -267,7 +273,11 @@ impl Desk {
             deadline: self.clock.at(call.arrived) + lifetime,
             ..plain_ticket(self.trader.public(), id, terms)
         });
-        order.work.failure = (all == Some(0)).then_some(Failure::NoFunds).or(price.err());
+        let nothing_to_sell = (all == Some(0)).then(|| {
+            let Balance { total, available, .. } = self.balance(market.base);
+            if total > available { Failure::FundsHeld } else { Failure::NoFunds }
+        });
+        order.work.failure = nothing_to_sell.or(price.err());
         order.fills_max = place.fills.map(u32::from);
         order.is_at_market = matches!(place.limit, Limit::Slippage(_));
         Some(Ok(order))

@@ -69,29 +69,41 @@ impl Desk {
 
     /// Takes some of `asset` back from the resting order that can spare the most.
     pub(super) fn reclaim(&mut self, asset: Asset) -> Result<(), Obstacle> {
-        let least = if asset == Asset::FEE { self.fee() } else { 0 };
-        let sparing = self.orders.sparing(asset).take(PROBES).filter(|(_, amount)| *amount > least);
-        let sparing = Vec::from_iter(sparing.filter_map(|(id, _)| self.orders.get(id)));
+        let sparing = Vec::from_iter(self.sparing(asset).take(PROBES));
         let ready = sparing.iter().find(|order| self.can_replace_unasked(order));
         let Some(id) = ready.map(|order| order.id) else {
-            let is_away = |order: &&Order| self.leader(order.wanted.exchange).is_none();
-            if !sparing.is_empty() && sparing.iter().all(is_away) {
-                return Err(Obstacle::Away);
-            }
-            // What is available and cannot be had yet is in a row that is entering, or out of reach.
-            let usable = self.unlent(asset) - self.notes.pool.sum(Use::LastResort, asset);
-            // No order commits the fees of its moves, so that sum says nothing of FEE.
-            let fits = match asset {
-                Asset::FEE => self.quotes.values().any(|id| self.will_spare_fees(*id)),
-                _ => usable >= self.orders.committed(asset).max(1),
-            };
-            let is_to_come = fits || !sparing.is_empty();
-            return Err(if is_to_come { Obstacle::Busy } else { Obstacle::Short(asset) });
+            let is_in_reach = sparing.iter().any(|it| self.leader(it.wanted.exchange).is_some());
+            let wait = if is_in_reach { Some(Obstacle::Busy) } else { self.reason_to_wait(asset) };
+            return Err(wait.unwrap_or(Obstacle::Short(asset)));
         };
         match self.replace_unasked(id, Purpose::Free(asset)) {
             Err(Obstacle::Short(Asset::FEE)) if asset != Asset::FEE => self.reclaim(Asset::FEE),
             replaced => replaced,
         }
+    }
+
+    /// Why more of `asset` may come than can be had now.
+    pub(super) fn reason_to_wait(&self, asset: Asset) -> Option<Obstacle> {
+        let is_away = |order: &Order| self.leader(order.wanted.exchange).is_none();
+        if self.sparing(asset).any(is_away) {
+            return Some(Obstacle::Away);
+        }
+        // What is available and cannot be had yet is in a row that is entering.
+        let usable = self.unlent(asset) - self.notes.pool.sum(Use::LastResort, asset);
+        // No order commits the fees of its moves, so that sum says nothing of FEE.
+        let fits = match asset {
+            Asset::FEE => self.quotes.values().any(|id| self.will_spare_fees(*id)),
+            _ => usable >= self.orders.committed(asset).max(1),
+        };
+        fits.then_some(Obstacle::Busy)
+    }
+
+    /// The orders from which `asset` can be taken back, the one with the most first.
+    pub(super) fn sparing(&self, asset: Asset) -> impl Iterator<Item = &Order> {
+        let planner = self.planner();
+        let worth = self.orders.sparing(asset);
+        let worth = worth.take_while(move |(_, amount)| planner.is_worth_freeing(asset, *amount));
+        worth.filter_map(|(id, _)| self.orders.get(id))
     }
 
     /// Whether this quote's row is entering the book, and then has FEE that a move can take back.
@@ -207,7 +219,7 @@ impl Desk {
     ) -> Result<Draft, Obstacle> {
         let donor = if lacking.funds.amount > 0 { lacking } else { Need::fees(lacking.fees) };
         let donor = donor.and_fees(self.fee());
-        let from = self.planner().find(&donor, Patience::Waits)?;
+        let from = self.find_note(&donor, Patience::Waits)?;
         let terms = self.with_room(old, draft.terms, &from, &donor);
         let gives = |terms: &LimitOrder| give_and_get(terms, terms.size).0.amount;
         let amount = lacking.funds.amount + (gives(&terms) - gives(&draft.terms));
@@ -222,21 +234,10 @@ impl Desk {
         Ok(Draft::receiving(step, terms, draft.fills))
     }
 
-    /// Sends off what `kept` holds of FEE and of the `freed` asset beyond its `need`. A free note pays
-    /// the fee and takes them, unless `kept` can pay for a split itself.
+    /// Sends off what `kept` holds of FEE and of the `freed` asset beyond its `need`.
     fn move_out(&self, kept: &Kept, need: &Need, freed: Option<Asset>) -> Result<Move, Obstacle> {
         let spare = |asset| held(&kept.held.note.balances, asset) - need.of(asset);
-        let fee = self.fee();
         let freed = freed.map_or(Slot::default(), |asset| Slot { asset, amount: spare(asset) });
-        if spare(Asset::FEE) < fee {
-            let payer = Need { room: Some(freed), ..Need::fees(fee) };
-            let payer = self.planner().find(&payer, Patience::Waits)?;
-            Ok(Move::giving(kept.key(), Some(payer), freed, 0, 0))
-        } else if freed.asset == Asset::FEE {
-            let rest = Slot { asset: Asset::FEE, amount: spare(Asset::FEE) - fee };
-            Ok(Move::giving(kept.key(), None, rest, 0, fee))
-        } else {
-            Ok(Move::giving(kept.key(), None, freed, spare(Asset::FEE) - fee, fee))
-        }
+        self.planner().move_out(kept.key(), freed, spare(Asset::FEE))
     }
 }

@@ -66,6 +66,9 @@ impl Desk {
                 Ok(()) => return true,
                 Err(obstacle) => Some(obstacle),
             },
+            Err(Obstacle::Beyond(lacking)) => {
+                self.reason_to_wait(lacking).or(Some(Obstacle::Beyond(lacking)))
+            }
             Err(obstacle) => Some(obstacle),
         };
         let is_for_order = matches!(waiter, Waiter::Order(_));
@@ -104,6 +107,7 @@ impl Desk {
                 }
                 self.turn_away(waiter, lacking);
             }
+            Some(Obstacle::Beyond(lacking)) => self.turn_away(waiter, lacking),
         }
         self.queues.entry(asset).or_default().waiters.pop_front();
         if let Waiter::Order(id) = waiter
@@ -133,7 +137,7 @@ impl Desk {
 
     fn lend(&mut self, call: CallId, loan: LoanId, need: &Need) -> Result<(), Obstacle> {
         if self.calls.pending.contains_key(&call) {
-            let key = self.planner().find(need, Patience::Waits)?;
+            let key = self.find_note(need, Patience::Waits)?;
             self.notes.set_holder(&key, Some(Holder::Loan(loan)));
             let name = self.notes.get(&key).expect("the planner found it").name;
             self.finish(call, Outcome::Done(Effect::Lent(name)));

@@ -79,6 +79,7 @@ impl Route {
             directory,
             exchanges: self.exchanges(),
             rules: self.listing.rules.clone(),
+            decimals: self.rollup.tokens().iter().map(|token| token.decimals).collect(),
             move_key: Some(self.listing.move_key),
         }
     }

@@ -50,6 +50,7 @@ impl World {
                 directory: Directory { spread: ids.clone(), ..Directory::default() },
                 exchanges: ids.clone(),
                 rules: Vec::new(),
+                decimals: memory.rollup.decimals.clone(),
                 move_key: Some(memory.move_key.public()),
             },
             log: Sequencers {

@@ -1,5 +1,6 @@
 //! Scripted scenarios and random seeds, on real desks, books and the order table.
 
+mod affording;
 mod arrivals;
 mod bugs;
 mod faults;

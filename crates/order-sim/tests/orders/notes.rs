@@ -112,7 +112,7 @@ fn a_borrowed_note_is_followed_and_comes_back_after_a_crash() {
     let (loan, funds) = (LoanId(7), Slot { asset: ETH, amount: 50 * UNIT });
     let too_much =
         Wish::Borrow { loan, funds: Slot { amount: 71 * UNIT, ..funds }, fees: FLAT_FEE };
-    assert_eq!(failure(&world.ask(alice, "too much", too_much).outcome), Failure::NoFunds);
+    assert_eq!(failure(&world.ask(alice, "too much", too_much).outcome), Failure::FundsHeld);
     let lent = world.ask(alice, "withdrawal", Wish::Borrow { loan, funds, fees: FLAT_FEE });
     let Outcome::Done(Effect::Lent(name)) = lent.outcome else { panic!("nothing was lent") };
     world.crash(alice);

@@ -98,6 +98,7 @@ pub(super) fn chain_of(rollup: &Rollup, ago: Duration, listing: Option<&Listing>
         exchanges: directory.exchanges.keys().copied().collect(),
         directory,
         rules: listing.map(|listing| listing.rules.clone()).unwrap_or_default(),
+        decimals: rollup.tokens().iter().map(|token| token.decimals).collect(),
         move_key: listing.map(|listing| listing.move_key),
     }
 }

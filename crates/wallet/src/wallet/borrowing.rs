@@ -81,7 +81,9 @@ impl Wallet {
         let fees = FEES_WANTED * self.rollup().fee() + allowance;
         let lent = match self.call_desk(Wish::Borrow { loan: LoanId::BRIEF, funds, fees }).await? {
             Outcome::Done(Effect::Lent(name)) => Some(Nullifier::of_key(&name)),
-            Outcome::Failed(Failure::NoFunds | Failure::NoFees) => None,
+            Outcome::Failed(
+                Failure::NoFunds | Failure::NoFees | Failure::FundsHeld | Failure::FeesHeld,
+            ) => None,
             _ => return Err(Error::NotFreed),
         };
         self.loans.add(lent.as_slice());

@@ -13,7 +13,7 @@ use crate::order::Order;
 use crate::queue::{Absence, Listing, Off, Outlook, Weight};
 
 /// An owner that is silent for this long has left, as the owner of a guard has.
-const AWAITED_MAX: Duration = GUARD_LIFETIME;
+pub const AWAITED_MAX: Duration = GUARD_LIFETIME;
 /// A desk that withdraws a quote in order to sign it anew sends the replacement in this time.
 /// Takers wait no longer than the price stood, so one that only flashes up delays nobody.
 const WITHDRAWN_MAX: Duration = Duration::from_millis(100);
@@ -180,6 +180,5 @@ impl Book {
         self.queue_of(pair).absent[side][weight as usize].insert(listing);
         self.watch.deadlines.insert((until, id));
         self.absences.insert(id, Absence { filed, ..absence });
-        self.keep_ticking();
     }
 }

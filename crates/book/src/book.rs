@@ -37,7 +37,7 @@ pub enum Alarm {
     Trader(PublicKey),
     /// A pause at the start of a term is over.
     Markets,
-    /// It comes for as long as any price is absent.
+    /// It comes for as long as any price is absent, or any order waits.
     Tick,
 }
 
@@ -53,7 +53,7 @@ pub struct Watch {
     pub deadlines: BTreeSet<(Duration, RowId)>,
     /// Until then owners are stating their orders again, and nobody runs out of patience.
     pub restating_until: Duration,
-    /// The markets in which an absent price has held back a stop since the last tick.
+    /// The markets in which a missing price has held back a stop since the last tick.
     pub holding_stops: BTreeSet<Pair>,
 }
 

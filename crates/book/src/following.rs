@@ -89,6 +89,7 @@ impl Book {
     pub fn set_credit(&mut self, credit: Credit) {
         if self.credit.refusal.is_some() && credit.refusal.is_none() {
             self.unpark();
+            self.await_all_makers();
         }
         self.credit = credit;
         self.unmatched.append(&mut self.blocked);
@@ -192,7 +193,7 @@ impl Book {
                     self.await_halted_quotes(pair);
                 }
                 self.unpark();
-                self.touch(pair);
+                self.await_makers(pair);
             }
             Event::Chain(chain) => self.chain = chain.clone(),
         }
@@ -367,9 +368,7 @@ impl Book {
             order.ending.is_some() || order.ticket.guard.is_some() || order.inherits_trigger
         };
         self.marked.extend(in_rank_order(self.tended_orders().filter(is_due)));
-        for pair in Vec::from_iter(self.queues.keys().copied()) {
-            self.touch(pair);
-        }
+        self.await_all_makers();
     }
 
     /// Whether it cannot stand until its owner has spoken to this leader.

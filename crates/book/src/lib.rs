@@ -7,14 +7,15 @@
 //! # An order's states
 //!
 //! An order is *unconfirmed* from when its `Open` is passed on until the log has judged that, and
-//! *confirmed* while it has a row. Apart from that, it is at one of four stages:
+//! *confirmed* while it has a row. Apart from that, it is at one of five stages:
 //!
 //! | Stage | Holds |
 //! |---|---|
 //! | Waiting | Orders that are still to be matched, in order of arrival |
 //! | Listed | Orders that takers can meet, by price and then by place |
 //! | Stop | Orders that wait for a price |
-//! | Off | The rest: used up, closing, suspended, not stated, or near a deadline |
+//! | Suspended | Orders that would be listed but for a break |
+//! | Off | The rest: used up, closing, not stated, or near a deadline |
 //!
 //! One function, in `staging`, works out the stage from the order's facts. Every input only
 //! changes facts, and marks the orders that they concern.
@@ -29,6 +30,7 @@
 //! 5. An order whose cancel this member has heard is never matched again, whatever its role was then.
 //! 6. Shown prices come from confirmed orders alone, and are never crossed.
 //! 7. An order that is briefly away still counts for stops and takers, within the bounds of `patience`.
+//! 8. No stop is triggered while makers are kept out of its market, or before they have had time to return.
 
 mod absences;
 mod book;
@@ -44,6 +46,7 @@ mod quotes;
 mod requests;
 mod sparing;
 mod staging;
+mod stops;
 mod term;
 #[cfg(test)]
 mod tests;

@@ -1,11 +1,11 @@
-//! Matches each market's waiting orders, triggers its stops, and keeps it from staying crossed.
+//! Matches each market's waiting orders, and keeps it from staying crossed.
 
 use veil_market::{Cause, Command, OffBook, Pair, RowId};
 
 use crate::book::Book;
 use crate::order::Order;
 use crate::plan::{End, Plan};
-use crate::queue::{Listing, Queue, Stage};
+use crate::queue::{Listing, Stage};
 use crate::term::{Pending, Reservation};
 
 impl Book {
@@ -20,9 +20,10 @@ impl Book {
             }
             self.unmatched.remove(&pair);
         }
+        self.keep_ticking();
     }
 
-    fn may_match(&self) -> bool {
+    pub(crate) fn may_match(&self) -> bool {
         self.leadership.as_ref().is_some_and(|led| led.matches_from <= self.now)
     }
 
@@ -220,37 +221,6 @@ impl Book {
         self.change(reservation.taker, |order| {
             order.reserved = order.reserved - reservation.taker_usage;
             order.takings = order.takings.saturating_sub(1);
-        });
-    }
-
-    /// Triggers one stop whose price the other side has reached.
-    fn trigger(&mut self, pair: Pair) -> bool {
-        for side in [0, 1] {
-            let Some(stop) = self.reached_stops(pair, side).next() else { continue };
-            if !self.is_held_back(&stop) {
-                self.fire(stop.id);
-                return true;
-            }
-            self.watch.holding_stops.insert(pair);
-        }
-        false
-    }
-
-    /// The stops on one side whose prices the listed orders have reached. An empty side has no price.
-    pub(crate) fn reached_stops(&self, pair: Pair, side: usize) -> impl Iterator<Item = Listing> {
-        let may_trigger = |queue: &&Queue| self.may_match() && !queue.rules.halted;
-        let queue = self.queues.get(&pair).filter(may_trigger);
-        let stops = queue.map(|queue| &queue.stops[side]).filter(|stops| !stops.is_empty());
-        let best = stops.and_then(|_| self.best(pair, 1 - side, Order::is_confirmed));
-        let is_reached = move |stop: &Listing| best.is_some_and(|best| best.wants >= stop.wants);
-        stops.into_iter().flatten().copied().take_while(is_reached)
-    }
-
-    pub(crate) fn fire(&mut self, stop: RowId) {
-        self.send(Command::Trigger(stop), Pending::Trigger(stop));
-        self.change(stop, |order| {
-            order.is_triggering = true;
-            order.has_entered = false;
         });
     }
 }

@@ -1,4 +1,4 @@
-//! How long takers and stops wait for absent orders.
+//! How long takers wait for absent orders.
 //!
 //! Any trader can make absences, one after another and under new keys. So the bounds go by who waits,
 //! and not by who is absent.
@@ -10,27 +10,25 @@ use veil_protocol::Fee;
 
 use crate::book::{Alarm, Book};
 use crate::order::Order;
-use crate::queue::{Listing, Weight};
 
 /// Waits are looked at this often, so that no flood of messages can make the book visit every stop.
 const TICK: Duration = Duration::from_millis(20);
 /// The watch stops once the log has owed a verdict for this long.
 const LOG_SILENCE: Duration = Duration::from_millis(50);
+/// Makers may have given up on a member that has been paused for this long.
+const LONG_PAUSE: Duration = Duration::from_secs(1);
 /// Every taker may wait this long, which is a few round trips to a desk.
-const SHORT_WAIT: Duration = Duration::from_millis(200);
+pub const SHORT_WAIT: Duration = Duration::from_millis(200);
 /// A market's takers wait this much longer for a slow desk, once in each period.
 const LONG_WAIT: Duration = Duration::from_secs(1);
 const LONG_WAIT_PERIOD: Duration = Duration::from_secs(5);
-/// How long absences of each weight can hold back one stop.
-const STOP_WAITS: [(Weight, Duration); 3] = [
-    (Weight::Awaited, Duration::from_secs(4)),
-    (Weight::Late, Duration::from_secs(4)),
-    (Weight::Left, Duration::from_secs(1)),
-];
 
 impl Book {
     /// The caller has not run until `now`, so no owner could have brought an order back meanwhile.
     pub fn skip_to(&mut self, now: Time) {
+        if self.now + LONG_PAUSE < now {
+            self.await_all_makers();
+        }
         self.now = self.now.max(now);
     }
 
@@ -42,7 +40,10 @@ impl Book {
     }
 
     pub(crate) fn keep_ticking(&mut self) {
-        if self.watch.last_tick.is_none() && !self.absences.is_empty() {
+        let is_waiting = !self.absences.is_empty()
+            || !self.blocked.is_empty()
+            || !self.watch.holding_stops.is_empty();
+        if self.watch.last_tick.is_none() && is_waiting {
             self.watch.last_tick = Some(self.watch.reading);
             self.alarms.insert((self.now + TICK, Alarm::Tick));
         }
@@ -58,7 +59,6 @@ impl Book {
             self.queues.get_mut(pair).into_iter().for_each(|queue| queue.has_stalled = true);
         }
         self.unmatched.append(&mut self.blocked);
-        self.keep_ticking();
     }
 
     /// Whether an order with no fees must enter now, even out of turn. It can take nothing from anyone.
@@ -89,47 +89,5 @@ impl Book {
         let Some(queue) = self.queues.get(&maker.pair()) else { return false };
         let first = queue.waiting.values().next().filter(|_| queue.is_overdue);
         first.is_some_and(|first| self.orders[first].side() != maker.side())
-    }
-
-    /// Whether an absent price keeps this `stop` from being triggered.
-    pub(crate) fn is_held_back(&self, stop: &Listing) -> bool {
-        let order = &self.orders[&stop.id];
-        let waited = order.held_back_until.saturating_sub(self.watch.reading);
-        let holds = |(weight, most)| waited < most && self.absent_before(stop, weight).is_some();
-        STOP_WAITS.into_iter().any(holds) || self.is_as_good_as_there(stop)
-    }
-
-    /// Whether the price that holds `stop` back has left so lately that every taker still waits for it.
-    /// A maker that signs each move anew is mostly away like that, and can be traded with throughout.
-    fn is_as_good_as_there(&self, stop: &Listing) -> bool {
-        let best = self.absent_before(stop, Weight::Awaited);
-        best.is_some_and(|best| self.watch.reading < self.absences[&best.id].left_at + SHORT_WAIT)
-    }
-
-    /// The best absent price of this weight, if `stop` would not be reached with it.
-    fn absent_before(&self, stop: &Listing, weight: Weight) -> Option<&Listing> {
-        let order = &self.orders[&stop.id];
-        let best = self.absent(order.pair(), 1 - order.side(), weight).next();
-        best.filter(|best| best.wants < stop.wants)
-    }
-
-    /// A stop's wait grows while only absent prices hold it back, and shrinks as fast at other times.
-    /// So a price that is away more than it is there holds no stop for long.
-    fn charge_stops(&mut self, pair: Pair, last_tick: Duration) {
-        let now = self.watch.reading;
-        if now < self.watch.restating_until || self.hindrance(pair).is_some() {
-            return;
-        }
-        for stop in Vec::from_iter([0, 1].into_iter().flat_map(|it| self.reached_stops(pair, it))) {
-            if self.is_as_good_as_there(&stop) {
-                continue;
-            }
-            let order = self.orders.get_mut(&stop.id).expect("a stop is an order");
-            let waited = order.held_back_until.saturating_sub(last_tick) + (now - last_tick);
-            order.held_back_until = now + waited;
-            if !self.is_held_back(&stop) {
-                self.fire(stop.id);
-            }
-        }
     }
 }

@@ -31,6 +31,7 @@ pub enum Stage {
     Waiting(u64),
     Listed(Listing),
     Stop(Listing),
+    Suspended(Listing),
 }
 
 /// Why an order is off the book.
@@ -119,6 +120,11 @@ pub struct Queue {
     /// Whether its line has stood still at a tick, and has not been searched for hurried orders since.
     pub has_stalled: bool,
     pub stops: [BTreeSet<Listing>; 2],
+    /// Until this reading of the watch, makers may still be on their way back.
+    pub refills_until: Duration,
+    pub suspended: [BTreeSet<Listing>; 2],
+    /// The best that each side has offered its stops since orders were last suspended.
+    pub best_since_break: [Option<Rate>; 2],
     /// The prices that were last given out.
     pub shown: Prices,
     /// Whether it has changed since then.
@@ -166,6 +172,9 @@ impl Queue {
             is_overdue: false,
             has_stalled: false,
             stops: Default::default(),
+            refills_until: Duration::ZERO,
+            suspended: Default::default(),
+            best_since_break: [None; 2],
             shown: Prices::default(),
             is_unshown: false,
         }
@@ -177,17 +186,33 @@ impl Queue {
             Stage::Waiting(turn) => _ = self.waiting.remove(&turn),
             Stage::Listed(listing) => _ = self.listed[side].remove(&listing),
             Stage::Stop(listing) => _ = self.stops[side].remove(&listing),
+            Stage::Suspended(listing) => _ = self.suspended[side].remove(&listing),
         }
         match to {
             Stage::Off => {}
             Stage::Waiting(turn) => _ = self.waiting.insert(turn, id),
             Stage::Listed(listing) => _ = self.listed[side].insert(listing),
             Stage::Stop(listing) => _ = self.stops[side].insert(listing),
+            Stage::Suspended(listing) => {
+                self.suspended[side].insert(listing);
+                self.best_since_break[side] = None;
+            }
         }
     }
 
+    pub fn note_best(&mut self, side: usize) {
+        if !self.suspended[side].is_empty() {
+            let best = self.best_confirmed(side).map(|best| best.wants);
+            self.best_since_break[side] = best.into_iter().chain(self.best_since_break[side]).min();
+        }
+    }
+
+    fn best_confirmed(&self, side: usize) -> Option<&Listing> {
+        self.listed[side].iter().find(|listing| listing.is_confirmed)
+    }
+
     pub fn prices(&self) -> Prices {
-        let best = |side: usize| self.listed[side].iter().find(|listing| listing.is_confirmed);
+        let best = |side| self.best_confirmed(side);
         match (best(1).map(|bid| bid.wants.inverse()), best(0).map(|ask| ask.wants)) {
             // An order is about to be replaced, or a new leader is about to match.
             (Some(bid), Some(ask)) if bid >= ask => self.shown,
@@ -204,7 +229,8 @@ impl Queue {
     }
 
     pub fn is_empty(&self) -> bool {
-        let mut sides = self.listed.iter().chain(self.absent.iter().flatten()).chain(&self.stops);
-        self.waiting.is_empty() && sides.all(BTreeSet::is_empty)
+        let staged = [&self.listed, &self.stops, &self.suspended].into_iter().flatten();
+        self.waiting.is_empty()
+            && staged.chain(self.absent.iter().flatten()).all(BTreeSet::is_empty)
     }
 }

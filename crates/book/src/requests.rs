@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, LimitOrder, OffBook, Open,
-    Pair, REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
+    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, LimitOrder, OffBook,
+    Open, Pair, REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
 };
 use veil_protocol::{PublicKey, TicketHash};
 
@@ -70,6 +70,11 @@ impl Book {
 
     /// Turns an `Open` away without matching it, as one whose signature there is no time to check.
     pub fn decline(&mut self, ticket: &Ticket, reason: Decline) {
+        if matches!(reason, Decline::Overloaded { .. })
+            && ticket.order.kind != Kind::ImmediateOrCancel
+        {
+            self.await_makers(ticket.order.market.pair());
+        }
         self.send(Command::Decline { ticket: Box::new(*ticket), reason }, Pending::Nothing);
     }
 

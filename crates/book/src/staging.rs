@@ -152,7 +152,9 @@ impl Book {
     }
 
     fn due_stage(&self, order: &Order, rules: &Rules) -> Result<Stage, Off> {
-        if let Some(reason) = self.reason_to_be_off(order, rules) {
+        if order.is_suspended && !order.is_immediate() && order.awaits_stop().is_none() {
+            Ok(Stage::Suspended(order.listing()))
+        } else if let Some(reason) = self.reason_to_be_off(order, rules) {
             Err(reason)
         } else if let Some(stop) = order.awaits_stop() {
             let listing = Listing { wants: order.wants_at(stop).inverse(), ..order.listing() };
@@ -229,6 +231,7 @@ impl Book {
     /// Moves an order to its `due` stage, or off the book, and says whether its price still counts.
     fn place(&mut self, id: RowId, due: Result<Stage, Off>) {
         match due {
+            Ok(Stage::Suspended(_)) => _ = self.end_absence(id),
             Ok(stage) if stage.shown().is_some() => _ = self.end_absence(id),
             Ok(_) if self.orders[&id].is_confirmed() => self.note_absence(id, Outlook::Due),
             Err(reason) if self.orders[&id].is_confirmed() => {
@@ -250,6 +253,10 @@ impl Book {
                 self.last_turn = self.last_turn.max(turn);
             }
             self.queue_of(pair).shift(id, side, from, stage);
+            // Its owner is back, and may be about to give another price.
+            if let Stage::Suspended(_) = from {
+                self.await_makers(pair);
+            }
         }
         // It may have become firm without moving.
         self.touch(pair);
@@ -280,7 +287,7 @@ impl Book {
         };
         let rests = match order.stage {
             Stage::Waiting(_) => false,
-            Stage::Listed(_) | Stage::Stop(_) => true,
+            Stage::Listed(_) | Stage::Stop(_) | Stage::Suspended(_) => true,
             Stage::Off => !order.is_immediate(),
         };
         let is_settled = order.is_confirmed() && order.takings == 0;

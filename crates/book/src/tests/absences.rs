@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use veil_market::Side::{Buy, Sell};
 use veil_market::{
-    Ask, Cause, Credit, Decline, Event, GuardId, OrderId, Rules, Ticket, Timer, ToExchange,
+    Ask, Cause, Credit, Decline, Event, GuardId, OrderId, Rules, Set, Ticket, Timer, ToExchange,
 };
 use veil_protocol::{Fee, Unavailable};
 
@@ -212,6 +212,117 @@ fn late_copy(scene: &mut Scene, ask: Ask) {
     signed.request.as_of = Default::default();
     scene.log.replays.push(signed.request.clone());
     scene.send(trader(1), ToExchange::Request(signed.into()));
+}
+
+fn refuse_trades(scene: &mut Scene, refuses: bool) {
+    let refusal = refuses.then(|| Unavailable::NoProvers.retry_after(Duration::ZERO));
+    scene.books[0].set_credit(Credit { opens: 9, fills: 9, refusal });
+}
+
+fn cancel(scene: &mut Scene) {
+    scene.ask(1, Ask::Cancel(vec![OrderId(1)]));
+    scene.settle();
+}
+
+#[test]
+fn a_stop_waits_four_seconds_for_makers_that_were_kept_out() {
+    let cases: [(&str, Step); 6] = [
+        ("a halt", |scene| {
+            halt(scene, true);
+            cancel(scene);
+            pass(scene, 10_000);
+            halt(scene, false);
+        }),
+        ("new rules", |scene| {
+            halt(scene, false);
+            cancel(scene);
+        }),
+        ("a refusal", |scene| {
+            refuse_trades(scene, true);
+            cancel(scene);
+            pass(scene, 10_000);
+            refuse_trades(scene, false);
+        }),
+        ("a new leader", |scene| {
+            cancel(scene);
+            scene.elect(1);
+        }),
+        ("a pause", |scene| {
+            scene.send(
+                trader(1),
+                ToExchange::Set(Set {
+                    until: scene.now + Duration::from_secs(4),
+                    ..scene.setting(1, 2, 10, 9)
+                }),
+            );
+            scene.now = scene.now + Duration::from_secs(9);
+            scene.books[0].skip_to(scene.now);
+        }),
+        ("an overload", |scene| {
+            cancel(scene);
+            let turned_away = scene.maker(2, Sell, 9, 10);
+            scene.books[0].decline(&turned_away, Decline::Overloaded { retry_after_ms: 100 });
+        }),
+    ];
+    for (name, keep_out) in cases {
+        for comes_back in [true, false] {
+            let mut scene = market(quote);
+            keep_out(&mut scene);
+            pass(&mut scene, 3900);
+            assert!(!has_fired(&scene), "{name}");
+            if comes_back {
+                scene.place(scene.maker(3, Sell, 9, 10));
+            }
+            pass(&mut scene, 200);
+            assert_eq!(has_fired(&scene), !comes_back, "{name}");
+        }
+    }
+}
+
+#[test]
+fn refusals_that_come_and_go_hold_a_stop_for_four_seconds_of_trading() {
+    let mut scene = market(plain);
+    refuse_trades(&mut scene, true);
+    cancel(&mut scene);
+    for round in 0..45 {
+        for (refuses, millis) in [(true, 300), (false, 100)] {
+            refuse_trades(&mut scene, refuses);
+            pass(&mut scene, millis);
+        }
+        assert!(round > 35 || !has_fired(&scene));
+    }
+    assert!(has_fired(&scene));
+}
+
+#[test]
+fn a_suspended_price_holds_a_stop_until_it_ends_or_the_market_shows_where_it_is() {
+    let cases: [(&str, Step, bool); 5] = [
+        ("nothing", |_| {}, false),
+        ("a bid below the stop", |scene| scene.place(scene.maker(2, Buy, 1, 19)), false),
+        ("a bid at the stop", |scene| scene.place(scene.maker(2, Buy, 1, 20)), true),
+        ("a cancel", cancel, true),
+        (
+            "an ask that comes and is bought",
+            |scene| {
+                scene.place(scene.maker(2, Sell, 1, 15));
+                scene.place(scene.taker(TAKER, Buy, 1, 15));
+            },
+            true,
+        ),
+    ];
+    for (name, step, fires) in cases {
+        let mut scene = Scene::new();
+        plain(&mut scene);
+        scene.log.break_era();
+        scene.elect(1);
+        scene.place(scene.maker(WORSE, Sell, 500, 50));
+        scene.place(Ticket { stop: Some(rate(20)), ..scene.taker(STOP, Buy, 1, 99) });
+        pass(&mut scene, 60_000);
+        assert!(!has_fired(&scene), "{name}");
+        step(&mut scene);
+        pass(&mut scene, 4100);
+        assert_eq!(has_fired(&scene), fires, "{name}");
+    }
 }
 
 #[test]

@@ -48,7 +48,7 @@ impl Holdings {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Account {
-    /// The number of its transactions so far, pieces aside.
+    /// That of its next transaction, unless a floor is higher.
     pub nonce: u64,
     pub holdings: Holdings,
 }
@@ -86,6 +86,10 @@ pub(crate) struct Accounts(Map<AccountId, Arc<Account>>);
 impl Accounts {
     pub fn get(&self, id: &AccountId) -> Option<&Account> {
         self.0.get(id).map(Arc::as_ref)
+    }
+
+    pub fn highest_nonce(&self) -> u64 {
+        self.0.values().map(|account| account.nonce).max().unwrap_or(0)
     }
 
     pub fn put(&mut self, id: AccountId, account: Account) {

@@ -45,6 +45,8 @@ pub enum Decree {
     FifthRules,
     /// The same for the sixth rules, which let a signature cover its note's balances.
     SixthRules,
+    /// The same for the seventh rules, which guard a chain that is restored.
+    SeventhRules,
 }
 
 /// A decree with the signatures of two of the governor's keys. Any account may send it.

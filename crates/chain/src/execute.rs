@@ -8,8 +8,9 @@ use crate::accounts::Payment;
 use crate::postage::Postage;
 use crate::verifier::Verdict;
 use crate::{
-    Account, Arrival, Call, Cause, ChainState, DEPOSIT_NOTES_MAX, Hash, Header, Limits, Movement,
-    NewNote, Place, Refusal, Settled, Signed, Transaction, Verifier, ensure, final_height, gas,
+    Account, Arrival, Call, Cause, ChainState, DEPOSIT_NOTES_MAX, FLOOR_STEP, Hash, Header, Limits,
+    Movement, NewNote, Place, Refusal, Settled, Signed, Transaction, Verifier, ensure,
+    final_height, gas,
 };
 
 /// What a block did to the rollup.
@@ -74,9 +75,12 @@ impl OpenBlock {
         // anything else.
         let mut sender = self.state.account(&transaction.sender()).cloned().unwrap_or_default();
         if transaction.piece().is_none() {
-            let expected = sender.nonce;
-            ensure(transaction.nonce() == expected, Refusal::NonceAhead { expected })?;
-            sender.nonce += 1;
+            let (nonce, expected) = (transaction.nonce(), sender.nonce);
+            // Rule T7. No block states the floor, so any that is ahead will do.
+            let is_floor =
+                self.charter().version().has_nonce_floors() && nonce.is_multiple_of(FLOOR_STEP);
+            ensure(nonce == expected || is_floor, Refusal::NonceAhead { expected })?;
+            sender.nonce = nonce + 1;
         }
         let (mut gas, funds) = (gas::of_call(transaction.call()), sender.holdings.get(Asset::FEE));
         sender.pay(gas::cost(gas))?;

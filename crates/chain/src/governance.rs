@@ -13,7 +13,7 @@ use crate::{ChainState, POSTING_FLOAT, Refusal, ensure};
 pub const FEE_NOTICE_BLOCKS: Height = 50;
 
 impl ChainState {
-    /// Rules D1 to D8, and U4 to U7. An error changes nothing.
+    /// Rules D1 to D8, and U4 to U8. An error changes nothing.
     pub(crate) fn govern(&mut self, signed: &SignedDecree) -> Result<Vec<Payment>, Refusal> {
         let SignedDecree { revision, decree, approval } = signed;
         let charter = self.charter();
@@ -41,6 +41,7 @@ impl ChainState {
             Decree::FourthRules => return is_new(RulesVersion::Fourth),
             Decree::FifthRules => return is_new(RulesVersion::Fifth),
             Decree::SixthRules => return is_new(RulesVersion::Sixth),
+            Decree::SeventhRules => return is_new(RulesVersion::Seventh),
             Decree::RevokeCertificate(_) => true,
             Decree::OperatorKey { key, consent } => {
                 key.has_signed(CONSENT_DOMAIN, charter.chain(), consent)
@@ -95,13 +96,14 @@ impl ChainState {
             Decree::FourthRules => rollup.begin(RulesVersion::Fourth, height),
             Decree::FifthRules => rollup.begin(RulesVersion::Fifth, height),
             Decree::SixthRules => rollup.begin(RulesVersion::Sixth, height),
+            Decree::SeventhRules => rollup.begin(RulesVersion::Seventh, height),
         }
         None
     }
 }
 
 impl Rollup {
-    /// Rules U4 to U7. The decree has counted its own revision of the charter.
+    /// Rules U4 to U8. The decree has counted its own revision of the charter.
     fn begin(&mut self, version: RulesVersion, height: Height) {
         let charter = Arc::make_mut(&mut self.charter);
         let starts_list = version.lists_spent_keys() && !charter.version().lists_spent_keys();

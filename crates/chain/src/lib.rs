@@ -58,7 +58,7 @@ pub use rollup::{ANCHOR_BLOCKS, POSTING_FLOAT, Settled, Settlement};
 pub use staged::{STAGED_AHEAD_BYTES, STAGED_BYTES_MAX, UPLOAD_BYTES_MIN};
 pub use state::ChainState;
 pub use tokens::standard_tokens;
-pub use transaction::{Call, NewNote, Signed, Transaction};
+pub use transaction::{Call, FLOOR_STEP, NewNote, Signed, Transaction};
 pub use upload::Piece;
 pub use upload::Place;
 pub use verifier::{Check, Verifier};

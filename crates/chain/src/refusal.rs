@@ -9,7 +9,7 @@ pub enum Refusal {
     #[error("the transaction is not signed by its sender for this chain (rule T1)")]
     Unsigned,
     #[error(
-        "the account's next nonce is {expected}, and this one is used (rule T2); once that use is final, sign it again"
+        "the account's next nonce is {expected}, and this one is used (rule T2), perhaps by this very transaction; trace it before you sign another"
     )]
     NonceUsed { expected: u64 },
     #[error(

@@ -136,7 +136,12 @@ impl ChainState {
         ensure(piece.batch >= self.rollup.state.batches, Refusal::AlreadyPosted)
     }
 
-    /// The nonce of the account's next transaction.
+    /// The greatest [`Self::nonce`] of any account. It reads them all.
+    pub fn highest_nonce(&self) -> u64 {
+        self.accounts.highest_nonce()
+    }
+
+    /// The nonce of the account's next transaction, unless a floor is higher.
     pub fn nonce(&self, id: &AccountId) -> u64 {
         self.account(id).map_or(0, |account| account.nonce)
     }

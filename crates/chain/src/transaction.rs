@@ -14,6 +14,9 @@ use crate::{
     Challenge, Hash, Limits, Piece, REVOCATIONS_MAX, Refusal, SignedDecree, encoded_len, ensure,
 };
 
+/// Rule T7. A floor under nonces is a multiple of this, which no account reaches by counting.
+pub const FLOOR_STEP: u64 = 1 << 32;
+
 const SIGNATURE_DOMAIN: &str = "veil/ledger/transaction";
 
 /// What a transaction asks the ledger to do.
@@ -70,9 +73,9 @@ impl Call {
         }
     }
 
-    /// Rule U7: release 0.5.0 cannot decode such a call.
-    pub fn starts_sixth_rules(&self) -> bool {
-        matches!(self, Self::Decree(signed) if signed.decree == crate::Decree::SixthRules)
+    /// Rule U8: release 0.6.0 cannot decode such a call.
+    pub fn starts_seventh_rules(&self) -> bool {
+        matches!(self, Self::Decree(signed) if signed.decree == crate::Decree::SeventhRules)
     }
 
     /// Rules U4 and U6: no call may name a Schnorr key before the third rules, or a line before the fifth.

@@ -7,8 +7,8 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use serde_json::json;
-use veil_api::ledger::{Fate, LedgerClient, LedgerStatus, ReorgReport, SettingsChange, Until};
-use veil_chain::{Call, Transaction, export};
+use veil_api::ledger::{Fate, LedgerClient, LedgerStatus, ReorgReport, SettingsChange};
+use veil_chain::{Call, export};
 use veil_disk::durable;
 use veil_ledger::Imported;
 use veil_protocol::{Asset, Height, RulesVersion, SigningKey, Slot};
@@ -168,22 +168,17 @@ async fn fund_operator(ledger: &LedgerClient, amount: &str) -> anyhow::Result<()
     let funds = rollup.funds(amount, rollup.symbol(Asset::FEE))?;
     let to = ledger.status().await?.operator;
     let payment = Call::Transfer { to, asset: funds.asset, amount: funds.amount.into() };
-    pay_from_faucet(ledger, &rollup, funds, payment).await
+    pay_from_faucet(ledger, funds, payment).await
 }
 
 /// Makes `payment` from a new account, to which the faucet gives `funds`.
 pub(crate) async fn pay_from_faucet(
     ledger: &LedgerClient,
-    rollup: &Rollup,
     funds: Slot,
     payment: Call,
 ) -> anyhow::Result<()> {
-    let payer = SigningKey::from_bytes(&rand::random());
-    let calls = [(0, Call::Faucet(vec![(funds.asset, funds.amount)])), (1, payment)];
-    let signed = calls.map(|(nonce, call)| Transaction::sign(&payer, rollup.chain(), nonce, call));
-    for outcome in ledger.commit(&signed, Until::Final).await? {
-        outcome.context("the ledger refused the payment")?;
-    }
+    let paid = ledger.commit_from_faucet(vec![(funds.asset, funds.amount)], payment).await?;
+    paid.context("the ledger refused the payment")?;
     Ok(())
 }
 
@@ -203,19 +198,26 @@ async fn export_to(ledger: &LedgerClient, out: &Path) -> anyhow::Result<Height> 
 
 async fn write_export(ledger: &LedgerClient, path: &Path) -> anyhow::Result<Height> {
     let genesis = ledger.genesis().await?;
+    warn_without_floors(ledger).await?;
     let mut writer = export::Writer::new(BufWriter::new(File::create(path)?), &genesis)?;
-    // Release 0.5.0 neither serves nor reads them, and cannot follow a chain with the sixth rules.
-    let has_refusals = ledger.status().await?.charter.version() >= RulesVersion::Sixth;
-    // They come first, so that the blocks show each nonce that ends one meanwhile.
-    let refusals = if has_refusals { ledger.refusals().await? } else { Vec::new() };
     let (mut blocks, mut height) = (ledger.blocks(1), 0);
     while let Some(block) = blocks.try_next().await? {
         writer.write(&block)?;
         height = block.header.height;
     }
-    writer.write_refusals(&refusals)?;
     writer.finish()?.get_ref().sync_all()?;
     Ok(height)
+}
+
+/// Backups and exports lack the ledger's later refusals, and only a floor makes up for that (rule T7).
+pub(crate) async fn warn_without_floors(ledger: &LedgerClient) -> anyhow::Result<()> {
+    if ledger.status().await?.charter.version() < RulesVersion::Seventh {
+        notice!(
+            "warning: this chain lacks the seventh rules, so a ledger transaction that was refused \
+             after a backup can be paid once that is restored; run `veil operator upgrade`"
+        );
+    }
+    Ok(())
 }
 
 async fn import(file: &Path, config: &Path, output: Output) -> anyhow::Result<()> {
@@ -226,7 +228,7 @@ async fn import(file: &Path, config: &Path, output: Output) -> anyhow::Result<()
     std::env::set_current_dir(folder)?;
     replica.replication.roster_copy = Some(node::ROSTER_COPY.into());
     let imported = veil_ledger::import(replica, export).await.context("nothing was imported")?;
-    let Imported { before, after, is_alone } = imported;
+    let Imported { before, after, is_changed, is_alone } = imported;
     let next_step = match is_alone {
         true => "Start it.",
         false => {
@@ -235,6 +237,9 @@ async fn import(file: &Path, config: &Path, output: Output) -> anyhow::Result<()
         }
     };
     let text = match after - before {
+        0 if is_changed => {
+            format!("The replica has {after} final blocks, and the export adds none. {next_step}")
+        }
         0 => format!("The replica has {after} final blocks, and the export adds none."),
         _ => format!("Imported final blocks {} to {after}. {next_step}", before + 1),
     };

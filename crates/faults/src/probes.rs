@@ -147,9 +147,11 @@ impl Probes {
         let (seed, chain, owner) = (phrase.seed(), self.rollup.chain(), self.enrol(&phrase));
         let (key, funds) = (seed.account_key(), [0, 1, 2].map(|asset| (Asset(asset), amount)));
         let balances = Balances::of(amount, &funds[1..]).expect("three slots fit");
-        let note = OwnedNote::to_deposit(&seed, &self.rollup, (&key.public(), 1, 0), balances);
+        let first = self.ledger.first_nonce().await?;
+        let note =
+            OwnedNote::to_deposit(&seed, &self.rollup, (&key.public(), first + 1, 0), balances);
         let deposit = Call::Deposit(vec![NewNote { lock: note.keys.lock(), balances }]);
-        let calls = [(0, Call::Faucet(funds.into())), (1, deposit)];
+        let calls = [(first, Call::Faucet(funds.into())), (first + 1, deposit)];
         let transactions = calls.map(|(nonce, call)| Transaction::sign(&key, chain, nonce, call));
         let depositing = async {
             for outcome in self.ledger.commit(&transactions, Until::Final).await? {

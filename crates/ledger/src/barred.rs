@@ -1,15 +1,10 @@
 //! Refused transactions, which must not take effect when a copy arrives later (rule T6).
 
-use std::ops::Bound::{Excluded, Unbounded};
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::export::{Refused, RefusedKey};
 use veil_chain::persistent::Map;
 use veil_chain::{Hash, Refusal, Transaction};
 use veil_protocol::{Charter, RulesVersion};
-
-/// That is under a megabyte.
-const PAGE_REFUSALS: usize = 8192;
 
 /// Each is kept until its nonce is final, and through reorgs, as its sender has heard the refusal.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -29,13 +24,11 @@ impl Barred {
         }
     }
 
-    pub fn page_after(&self, after: Option<RefusedKey>) -> Vec<Refused> {
-        let later = self.0.range((after.map_or(Unbounded, Excluded), Unbounded));
-        later.take(PAGE_REFUSALS).map(|(key, refusal)| (*key, refusal.clone())).collect()
-    }
-
-    pub fn import(&mut self, refusals: impl Iterator<Item = Refused>) {
+    /// Returns whether any is new.
+    pub fn import(&mut self, refusals: impl Iterator<Item = Refused>) -> bool {
+        let before = self.0.len();
         self.0.extend(refusals);
+        self.0.len() > before
     }
 
     /// Forgets the refused transactions whose nonce `taker` has used in a final block.
@@ -50,8 +43,8 @@ impl Barred {
     }
 
     #[cfg(test)]
-    pub fn count(&self) -> usize {
-        self.0.len()
+    pub fn all(&self) -> Vec<Refused> {
+        self.0.iter().map(|(key, refusal)| (*key, refusal.clone())).collect()
     }
 }
 

@@ -7,6 +7,7 @@ use veil_chain::{Refusal, Transaction};
 use veil_protocol::{Encoded, Genesis};
 use veil_replication::Replica;
 
+use crate::floor::NewReign;
 use crate::group_time::GroupTime;
 use crate::machine::{Command, Output, Shared};
 
@@ -29,7 +30,8 @@ pub async fn call_for_blocks(
             shared.view().map_or_else(Instant::now, |view| view.last_block_at.into()) + block_time;
         while leadership.borrow().leading == Some(term) {
             sleep_until(due).await;
-            if let Some(call) = call_for_block(upgrade, shared, time, block_time) {
+            let call = call_for_block(upgrade, shared, time, block_time, replica.reign());
+            if let Some(call) = call {
                 match replica.propose_in(term, call.encode().into()).await {
                     // An earlier leader's upgrade may have come first.
                     Ok(Output::Upgrade(Err(refusal))) if refusal != Refusal::OtherRules => {
@@ -50,14 +52,22 @@ fn call_for_block(
     shared: &Shared,
     time: &GroupTime,
     block_time: Duration,
+    reign: u64,
 ) -> Option<Command> {
-    let status = &shared.view()?.status;
+    let view = shared.view()?;
+    let status = &view.status;
     if !status.charter.version().has_governor() {
         return upgrade.cloned().map(Command::Upgrade);
     }
     let due = status.pace.map(|mark| mark.time_of(status.head.height + 1, block_time));
     let due = due.and_then(|due| due.duration_since(SystemTime::UNIX_EPOCH).ok());
     let unix_ms = time.unix_ms(due.map(|due| due.as_millis() as u64));
-    let call = Command::TimedBlock { revision: status.revision, head: status.head.hash(), unix_ms };
+    // A new reign makes no other block before its floor.
+    let call = match view.reign.is_some_and(|floored| floored != reign) {
+        true => Command::Floor(NewReign { reign, unix_ms, draw: rand::random() }),
+        false => {
+            Command::TimedBlock { revision: status.revision, head: status.head.hash(), unix_ms }
+        }
+    };
     (!status.settings.stalled).then_some(call)
 }

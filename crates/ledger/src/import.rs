@@ -16,6 +16,8 @@ use crate::{Config, Error, archive, group_name};
 pub struct Imported {
     pub before: Height,
     pub after: Height,
+    /// Whether its data is new, though perhaps with no new block.
+    pub is_changed: bool,
     /// Whether it knows of no other replica, and so goes on with no order from the operator.
     pub is_alone: bool,
 }
@@ -38,7 +40,7 @@ pub enum ImportError {
 /// Replays the final blocks that the replica lacks from `export`, with every proof, and keeps all of
 /// them or none. Its data may be a backup, or empty. Give it a buffered source.
 ///
-/// If any are new, the other members of its group must start on empty directories, and this one then
+/// If that changes it, the other members of its group must start on empty directories, and this one then
 /// waits for [`veil_replication::trust_disk`]. It blocks its thread on the disk and on proofs.
 pub async fn import(config: Config, export: impl Read) -> Result<Imported, ImportError> {
     let genesis = Arc::new(veil_api::read_genesis(&config.genesis).map_err(Error::from)?);
@@ -50,17 +52,20 @@ pub async fn import(config: Config, export: impl Read) -> Result<Imported, Impor
     archive::Mover::open(&config.archive_dir, &config.cold, member, &group)
         .map_err(Error::ColdStorage)?;
     let verifier = Verifier::new(veil_proof::verify_posted).map_err(Error::from)?;
-    let machine = Machine::new(genesis, verifier, config.archive_dir);
+    let machine = Machine::new(genesis, verifier, config.archive_dir, 0);
     let shared = machine.shared();
     let amendment = Amendment::open(&config.replication, &group, machine).await;
     let amendment = amendment.map_err(Error::from)?;
     let amend = async {
-        let (before, after) =
+        let (before, after, has_new_refusals) =
             replay(shared.ledger.write().as_mut().ok_or_else(not_restored)?, blocks)?;
-        if after > before {
+        // A lone replica is never trusted, so only this can begin the reign that raises its floor.
+        let is_alone = amendment.is_alone();
+        let is_changed = after > before || has_new_refusals || is_alone;
+        if is_changed {
             amendment.save().await.map_err(Error::from)?;
         }
-        Ok(Imported { before, after, is_alone: amendment.is_alone() })
+        Ok(Imported { before, after, is_changed, is_alone })
     };
     let outcome = amend.await;
     amendment.close().await;
@@ -70,11 +75,11 @@ pub async fn import(config: Config, export: impl Read) -> Result<Imported, Impor
 fn replay(
     ledger: &mut Ledger,
     mut blocks: export::Reader<impl Read>,
-) -> Result<(Height, Height), ImportError> {
+) -> Result<(Height, Height, bool), ImportError> {
     let (before, head) = (ledger.archive().height(), ledger.head().header().height);
     for block in &mut blocks {
         ledger.import(&block?)??;
     }
-    ledger.end_import(head, blocks.into_refusals())?;
-    Ok((before, ledger.archive().height()))
+    let has_new_refusals = ledger.end_import(head, blocks.into_refusals())?;
+    Ok((before, ledger.archive().height(), has_new_refusals))
 }

@@ -10,6 +10,7 @@ mod archive;
 mod barred;
 mod clock;
 mod dropped;
+mod floor;
 mod gateways;
 mod group_time;
 mod import;
@@ -66,6 +67,9 @@ pub struct Config {
     /// Below this much free disk the operator stops taking trades. Below half of it posts are
     /// refused, and below a quarter all writes. The default is 2,048, or a quarter of a small disk.
     pub reserve_mib: Option<u64>,
+    /// How many final transactions are remembered, and as many refused ones. The archive is searched for
+    /// older ones. The default is 1,048,576.
+    pub remembered_outcomes: Option<usize>,
     /// Other disks, to which the older parts of the archive are moved.
     #[serde(default)]
     pub cold: ColdStorage,
@@ -129,7 +133,8 @@ pub async fn run_with(
     let mover = archive::Mover::open(&config.archive_dir, &config.cold, member, &group);
     let mover = mover.map_err(Error::ColdStorage)?;
     let index_dir = config.archive_dir.join("index");
-    let machine = Machine::new(genesis.clone(), verifier, config.archive_dir);
+    let remembered = config.remembered_outcomes.unwrap_or(outcomes::REMEMBERED_BY_DEFAULT);
+    let machine = Machine::new(genesis.clone(), verifier, config.archive_dir, remembered);
     let shared = machine.shared();
     let custody = Custody::new(&config.identity, &config.replication.members)?;
     let replica = Replica::start(config.replication, &config.identity, &group, machine).await?;

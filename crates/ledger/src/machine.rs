@@ -15,6 +15,7 @@ use veil_protocol::{Encoded, Format, Genesis, before_schnorr};
 use veil_replication::{GrowingFile, Inspector, Saved, SnapshotJob, StateMachine, snapshot_job};
 
 use crate::archive::{Archive, Checksums};
+use crate::floor::NewReign;
 use crate::index::Index;
 use crate::ledger::{AdminError, Ledger};
 use crate::pool::Luck;
@@ -41,6 +42,8 @@ pub enum Command {
     DrawnSubmit(Vec<Transaction>, Luck),
     /// A format level that the cluster was created with, or that its chain's rules need.
     FormatLevel(u32),
+    /// Only under the seventh rules, and so from format level 3.
+    Floor(NewReign),
 }
 
 impl Encoded for Command {
@@ -60,6 +63,7 @@ pub enum Output {
     Admin(Result<ReorgReport, AdminError>),
     Upgrade(Result<(), Refusal>),
     FormatLevel,
+    Floor,
 }
 
 /// The part of the state that can be read while a block is being made.
@@ -69,6 +73,8 @@ pub struct View {
     pub undoable: Vec<veil_chain::Header>,
     pub archive: Archive,
     pub format_level: u32,
+    /// See [`Ledger::reign`].
+    pub reign: Option<u64>,
     /// By this replica's clock.
     pub last_block_at: Instant,
 }
@@ -92,6 +98,7 @@ impl Shared {
             undoable: ledger.undoable_headers(),
             archive: ledger.archive().clone(),
             format_level: ledger.format_level(),
+            reign: ledger.reign(),
             last_block_at,
         };
         self.views.send_replace(Some(Arc::new(view)));
@@ -102,14 +109,20 @@ pub struct Machine {
     genesis: Arc<Genesis>,
     verifier: Arc<Verifier>,
     archive_dir: PathBuf,
+    remembered: usize,
     shared: Shared,
     last_block_at: Instant,
 }
 
 impl Machine {
-    pub fn new(genesis: Arc<Genesis>, verifier: Verifier, archive_dir: PathBuf) -> Self {
+    pub fn new(
+        genesis: Arc<Genesis>,
+        verifier: Verifier,
+        archive_dir: PathBuf,
+        remembered: usize,
+    ) -> Self {
         let (verifier, shared) = (verifier.into(), Shared::default());
-        Self { genesis, verifier, archive_dir, shared, last_block_at: Instant::now() }
+        Self { genesis, verifier, archive_dir, remembered, shared, last_block_at: Instant::now() }
     }
 
     pub fn shared(&self) -> Shared {
@@ -159,6 +172,10 @@ impl StateMachine for Machine {
                 ledger.raise_format_level(level);
                 Output::FormatLevel
             }
+            Command::Floor(new) => {
+                ledger.raise_floor(new)?;
+                Output::Floor
+            }
         };
         if !matches!(output, Output::Submit(_)) || ledger.offered_batches() != offered {
             self.shared.publish(ledger, self.last_block_at);
@@ -183,6 +200,7 @@ impl StateMachine for Machine {
             self.verifier.clone(),
             &self.archive_dir,
             snapshot,
+            self.remembered,
         )?;
         self.shared.publish(&ledger, self.last_block_at);
         *self.shared.ledger.write() = Some(ledger);
@@ -235,7 +253,7 @@ mod tests {
         let mut genesis = veil_testkit::chain::genesis();
         (genesis.ledger.bond, genesis.starts_under) = (bond, RulesVersion::Second);
         let verifier = Verifier::without_threads(veil_proof::verify_posted);
-        let mut machine = Machine::new(genesis.into(), verifier, dir.join(bond.to_string()));
+        let mut machine = Machine::new(genesis.into(), verifier, dir.join(bond.to_string()), 100);
         block_on(machine.restore(None)).unwrap();
         machine
     }

@@ -15,7 +15,7 @@ use veil_api::ledger::{
 use veil_chain::{Hash, Transaction, encode};
 use veil_protocol::{AccountId, Encoded, Genesis, Height, Nullifier};
 use veil_replication::Replica;
-use veil_rpc::release::{SECOND_LEVEL, format_level};
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 
 use crate::gateways::Gateways;
 use crate::group_time::own_unix_ms;
@@ -212,11 +212,11 @@ impl ledger_server::Ledger for Service {
                 .await;
         }
         self.room.admit(&transactions)?;
-        if transactions.iter().any(|sent| sent.call().starts_sixth_rules())
-            && self.reads.current_view().await?.format_level < SECOND_LEVEL
+        if transactions.iter().any(|sent| sent.call().starts_seventh_rules())
+            && self.reads.current_view().await?.format_level < THIRD_LEVEL
         {
             return Err(Status::invalid_argument(
-                "the sixth rules need format level 2; run `veil cluster raise-formats` first",
+                "the seventh rules need format level 3; run `veil cluster raise-formats` first",
             ));
         }
         let command = Command::DrawnSubmit(transactions, rand::random());
@@ -374,16 +374,6 @@ impl ledger_server::Ledger for Service {
         Ok(Response::new(proto::ClockReply { marks: marks.into() }))
     }
 
-    async fn get_refusals(
-        &self,
-        request: Request<proto::RefusalsRequest>,
-    ) -> Reply<proto::RefusalsReply> {
-        self.meter.charge(&request, PAGE)?;
-        let after = decode(&request.get_ref().after)?;
-        let page = self.reads.state(move |ledger| encode(&ledger.barred().page_after(after)));
-        Ok(Response::new(proto::RefusalsReply { refusals: page.await?.into() }))
-    }
-
     async fn get_note_paths(
         &self,
         request: Request<proto::NotePathsRequest>,
@@ -444,8 +434,9 @@ impl ledger_server::Ledger for Service {
         self.releases.hear(told.newest_level, epoch, Instant::now());
         let view = self.reads.current_view().await?;
         let logged = view.format_level;
-        // An imported export can have the sixth rules, and has no level.
-        let needed = if view.status.charter.version().has_pins() { SECOND_LEVEL } else { logged };
+        // An imported export can have the seventh rules, and has no level.
+        let needed =
+            if view.status.charter.version().has_nonce_floors() { THIRD_LEVEL } else { logged };
         // A new cluster has its level only in its folders. Later nodes and backups need it in the log.
         let level = logged.max(needed).max(format_level());
         if level > logged {

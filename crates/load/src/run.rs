@@ -139,11 +139,11 @@ impl<'a> Run<'a> {
     async fn fund(&self, workload: &Workload) -> Result<Vec<Purse>, Error> {
         let (rollup, tokens, out) = (self.rollup.clone(), self.tokens.clone(), self.out.clone());
         let (traders, funding) = (workload.traders.clone(), workload.funding.clone());
-        let fee_tokens = workload.fee_tokens;
+        let (fee_tokens, first_nonce) = (workload.fee_tokens, self.ledger.first_nonce().await?);
         let deposits = off_runtime(move || {
             let phrases: Vec<_> = traders.par_iter().map(|_| Phrase::generate()).collect();
             out.write_phrases(&traders, &phrases)?;
-            Ok(Deposits::sign(&rollup, &tokens, &phrases, &funding, fee_tokens))
+            Ok(Deposits::sign(&rollup, &tokens, &phrases, &funding, fee_tokens, first_nonce))
         });
         let funder = Funder {
             ledger: &self.ledger,

@@ -159,9 +159,16 @@ impl Charter {
 
     /// The key that signs the receipts of a batch of this height. So a retry gets the same bytes.
     pub fn receipt_key_at(&self, height: Height) -> PublicKey {
-        let signs = |(_, replaced): &&(_, Height)| height < replaced + RECEIPT_KEY_NOTICE_BLOCKS;
-        let retired = self.retired_receipt_keys.iter().find(signs);
-        retired.map_or(self.receipt_key, |(key, _)| *key)
+        self.endorsers_at(height).next().unwrap_or(self.receipt_key)
+    }
+
+    /// Rule P8: the keys that may endorse a batch of this height, the oldest first. A later key stands
+    /// in for one that is lost.
+    pub fn endorsers_at(&self, height: Height) -> impl Iterator<Item = PublicKey> {
+        let has_ended = move |(_, at): &&(_, Height)| at + RECEIPT_KEY_NOTICE_BLOCKS <= height;
+        let retired = self.retired_receipt_keys.iter().skip_while(has_ended).map(|(key, _)| *key);
+        let count = if self.version() >= RulesVersion::Seventh { usize::MAX } else { 1 };
+        retired.chain([self.receipt_key]).take(count)
     }
 
     /// The key that signed `receipt`, among those that the bond answers for.

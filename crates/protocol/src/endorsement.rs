@@ -30,13 +30,10 @@ impl BatchOutline {
         receipt_key.sign(DOMAIN, &(chain, self))
     }
 
-    /// Whether `endorsement` is by the key that signs this batch's receipts.
+    /// Whether `endorsement` is by a key that may endorse this batch.
     pub fn is_endorsed(&self, charter: &Charter, endorsement: &Signature) -> bool {
-        charter.receipt_key_at(self.height).has_signed(
-            DOMAIN,
-            &(charter.chain(), self),
-            endorsement,
-        )
+        let signed = (charter.chain(), self);
+        charter.endorsers_at(self.height).any(|key| key.has_signed(DOMAIN, &signed, endorsement))
     }
 }
 

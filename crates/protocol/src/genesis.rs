@@ -134,7 +134,7 @@ pub enum BadGenesis {
 }
 
 impl Encoded for Genesis {
-    const FORMAT: Format = Format { name: "genesis", version: 6, bytes_max: 1 << 20 };
+    const FORMAT: Format = Format { name: "genesis", version: 7, bytes_max: 1 << 20 };
 
     /// Version 1 ends before the governor, and version 2 after it.
     fn own_version(&self) -> Option<u8> {

@@ -26,16 +26,29 @@ pub enum RulesVersion {
     Fifth,
     /// A signature may cover its note's balances.
     Sixth,
+    /// Like the fourth, they bind only the ledger. Actions and proofs stay as the sixth rules have them.
+    Seventh,
 }
 
 impl RulesVersion {
-    pub const ALL: [Self; 6] =
-        [Self::First, Self::Second, Self::Third, Self::Fourth, Self::Fifth, Self::Sixth];
+    pub const ALL: [Self; 7] = [
+        Self::First,
+        Self::Second,
+        Self::Third,
+        Self::Fourth,
+        Self::Fifth,
+        Self::Sixth,
+        Self::Seventh,
+    ];
 
-    /// The version that a batch states under these rules. No batch states the fourth, so that its
-    /// proof and its place in a log are the same on both sides of that upgrade.
+    /// The version that a batch states under these rules. No batch states the fourth or the seventh,
+    /// so that its proof and its place in a log are the same on both sides of those upgrades.
     pub fn of_batches(self) -> Self {
-        if self == Self::Fourth { Self::Third } else { self }
+        match self {
+            Self::Fourth => Self::Third,
+            Self::Seventh => Self::Sixth,
+            other => other,
+        }
     }
 
     /// Rule U1.
@@ -71,6 +84,11 @@ impl RulesVersion {
     /// Rule L16.
     pub fn has_pins(self) -> bool {
         self >= Self::Sixth
+    }
+
+    /// Rule T7.
+    pub fn has_nonce_floors(self) -> bool {
+        self >= Self::Seventh
     }
 }
 

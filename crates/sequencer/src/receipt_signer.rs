@@ -69,7 +69,8 @@ impl ReceiptSigner {
     /// Takes an encoded [`SealedBatch`].
     pub fn endorse(&self, batch: Vec<u8>) -> Result<Endorsed, Status> {
         let (charter, outline) = (self.charter(), SealedBatch::outline_of(&batch)?);
-        let key = self.key(&charter.receipt_key_at(outline.height))?;
+        let mut held = charter.endorsers_at(outline.height).flat_map(|it| self.key(&it));
+        let key = held.next().ok_or(LacksKey)?;
         Ok(Endorsed::new(batch.into(), &outline, charter.chain(), &key))
     }
 

@@ -46,7 +46,7 @@ pub fn genesis() -> Genesis {
             exit_delay: 100_000,
         },
         governor: Some(Governor(governor_keys().map(|key| key.public()))),
-        starts_under: veil_protocol::RulesVersion::Sixth,
+        starts_under: veil_protocol::RulesVersion::Seventh,
     }
 }
 

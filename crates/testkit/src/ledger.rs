@@ -55,6 +55,7 @@ impl TestLedger {
                 listen: addresses[member],
                 genesis: genesis_path.clone(),
                 upgrade: None,
+                remembered_outcomes: None,
                 archive_dir: dir.join("archive"),
                 reserve_mib: None,
                 cold: Default::default(),

@@ -7,10 +7,10 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use futures::TryFutureExt;
 use tonic::{Response, Status};
 use veil_chain::{Call, Hash, Refusal, Transaction, encode};
-use veil_protocol::{Height, SigningKey};
+use veil_protocol::{Asset, Height, SigningKey};
 
 use super::{
-    LedgerClient, LedgerError, Progress, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, Stub, decode,
+    LedgerClient, LedgerError, Progress, REQUEST_ITEMS_MAX, SUBMIT_BYTES_MAX, Sent, Stub, decode,
     one_each, proto,
 };
 
@@ -29,6 +29,8 @@ pub enum Until {
 impl LedgerClient {
     /// Sends any number of transactions and waits until each is in a block or refused, sending
     /// again whatever is lost on the way. Returns the height or the refusal of each.
+    ///
+    /// [`Refusal::NonceUsed`] means here that the transaction is in no block, and never will be.
     ///
     /// One account's transactions must be listed in nonce order. Waits for as long as the ledger is
     /// stalled. After an error, calling again with the same list is safe and resumes the wait.
@@ -50,10 +52,13 @@ impl LedgerClient {
         let mut flight =
             Flight { transactions, progress: vec![Progress::Unknown; transactions.len()] };
         let mut status = self.status().await?;
+        let first_head = status.head.height;
         loop {
             let lost = flight.select(|progress| *progress == Progress::Unknown);
-            let sending: Vec<_> = lost.iter().map(|&at| transactions[at].clone()).collect();
-            flight.update(&lost, self.submit(&sending).await?);
+            let sending = flight.pick(&lost);
+            let answers = self.submit(&sending).await?;
+            // An earlier call may have sent them, at any time.
+            flight.update(&lost, self.confirm(&sending, answers, 0).await?);
             if let Some(outcomes) = flight.outcomes(until) {
                 return Ok(outcomes);
             }
@@ -67,9 +72,41 @@ impl LedgerClient {
             let open = flight.select(|progress| {
                 matches!(progress, Progress::Pending | Progress::Included { .. })
             });
-            let ids: Vec<_> = open.iter().map(|&at| transactions[at].id()).collect();
-            flight.update(&open, self.progress(&ids).await?);
+            let waiting = flight.pick(&open);
+            let answers =
+                self.progress(&Vec::from_iter(waiting.iter().map(Transaction::id))).await?;
+            flight.update(&open, self.confirm(&waiting, answers, first_head).await?);
         }
+    }
+
+    /// A replica forgets old transactions, and then takes them for unknown, or their nonces for used by
+    /// others. So this traces each such answer. None of the `sent` was final when the head was at `head`.
+    async fn confirm(
+        &self,
+        sent: &[Transaction],
+        mut answers: Vec<Progress>,
+        head: Height,
+    ) -> Result<Vec<Progress>, LedgerError> {
+        let is_doubtful = |(sent, answer): &(&Transaction, &mut Progress)| {
+            matches!(answer, Progress::Unknown | Progress::Refused(Refusal::NonceUsed { .. }))
+                && sent.piece().is_none()
+        };
+        let doubtful = Vec::from_iter(sent.iter().zip(&mut answers).filter(is_doubtful));
+        let traces = self.trace(doubtful.iter().map(|(it, _)| Sent::new(it, head)).collect());
+        for ((_, answer), trace) in doubtful.into_iter().zip(traces.await?) {
+            match trace {
+                // Its nonce is not final, so it is sent again.
+                Some(Progress::Refused(_)) => *answer = Progress::Unknown,
+                Some(progress) => *answer = progress,
+                None => {}
+            }
+        }
+        Ok(answers)
+    }
+
+    /// The nonce of a new account's first transaction, which is zero until the ledger is restored (rule T7).
+    pub async fn first_nonce(&self) -> Result<u64, LedgerError> {
+        Ok(self.account(&SigningKey::from_bytes(&rand::random()).public()).await?.next_nonce)
     }
 
     /// Commits `call` until it is final, from a fresh account that the faucet funds. So it says
@@ -78,11 +115,27 @@ impl LedgerClient {
         &self,
         call: Call,
     ) -> Result<Result<Height, Refusal>, LedgerError> {
+        self.commit_from_faucet(Vec::new(), call).await
+    }
+
+    /// [`Self::commit_anonymously`], for a call that needs these `funds` beside its gas.
+    pub async fn commit_from_faucet(
+        &self,
+        funds: Vec<(Asset, u64)>,
+        call: Call,
+    ) -> Result<Result<Height, Refusal>, LedgerError> {
         let chain = *self.status().await?.charter.chain();
-        let key = SigningKey::from_bytes(&rand::random());
-        let transactions = [(0, Call::Faucet(Vec::new())), (1, call)]
-            .map(|(nonce, call)| Transaction::sign(&key, &chain, nonce, call));
-        Ok(self.commit(&transactions, Until::Final).await?.remove(1))
+        loop {
+            let (key, nonce) = (SigningKey::from_bytes(&rand::random()), self.first_nonce().await?);
+            let transactions = [(nonce, Call::Faucet(funds.clone())), (nonce + 1, call.clone())]
+                .map(|(nonce, call)| Transaction::sign(&key, &chain, nonce, call));
+            let outcomes = self.commit(&transactions, Until::Final).await?;
+            match outcomes.into_iter().try_fold(0, |_, outcome| outcome) {
+                // Nobody else has the key, so a floor has ended the call.
+                Err(refusal) if !refusal.is_lasting() => {}
+                outcome => return Ok(outcome),
+            }
+        }
     }
 
     /// Hands transactions to the ledger once, in order, without waiting for a block. Safe to repeat.
@@ -171,6 +224,10 @@ struct Flight<'a> {
 }
 
 impl Flight<'_> {
+    fn pick(&self, positions: &[usize]) -> Vec<Transaction> {
+        positions.iter().map(|&at| self.transactions[at].clone()).collect()
+    }
+
     fn select(&self, wanted: impl Fn(&Progress) -> bool) -> Vec<usize> {
         (0..self.progress.len()).filter(|&at| wanted(&self.progress[at])).collect()
     }
@@ -228,7 +285,7 @@ mod tests {
     use parking_lot::Mutex;
     use tonic::codegen::http::{HeaderMap, Uri};
     use tonic::service::Routes;
-    use veil_protocol::{Asset, ChainId};
+    use veil_protocol::ChainId;
     use veil_rpc::{Authority, Role};
 
     use super::super::PASS_ON_HEADER;

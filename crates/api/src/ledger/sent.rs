@@ -15,7 +15,7 @@ pub struct SentPage {
     pub next: Option<(Height, u32)>,
     /// The height of the final block.
     pub finalized: Height,
-    /// The number of the account's transactions up to there, of any kind.
+    /// No transaction with a lower nonce can take effect after that block.
     pub final_nonce: u64,
     /// Those in later blocks and in the pool.
     pub open: Vec<Transaction>,

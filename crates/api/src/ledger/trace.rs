@@ -22,7 +22,7 @@ pub struct Sent {
 pub enum Trace {
     /// It is final only with this signature, and unknown only while its nonce is not final.
     Progress(Progress),
-    /// Another transaction has its nonce in a final block, so it can never take effect.
+    /// Another transaction has its nonce in a final block, or a floor has ended it. It can never take effect.
     Displaced,
     /// Its nonce is final, and it is in no block up to this one. Ask again from there.
     NotBy(Height),

@@ -32,6 +32,21 @@ fn t2_rejects_a_replay_and_a_gap() {
 }
 
 #[test]
+fn t7_u8_a_nonce_may_jump_only_up_to_a_floor_and_only_under_the_seventh_rules() {
+    let mut world = World::credulous(|genesis| genesis.starts_under = RulesVersion::Sixth);
+    let (chain, floor) = (world.chain, 7 * FLOOR_STEP);
+    let faucet = |nonce| Transaction::sign(&key("ann"), &chain, nonce, Call::Faucet(Vec::new()));
+    let ahead = Err(Refusal::NonceAhead { expected: 0 });
+    assert_eq!(world.send(faucet(floor)), ahead);
+    world.decree(Decree::SeventhRules).unwrap();
+    assert_eq!(world.state.charter().rules_at(world.height()).version, RulesVersion::Sixth);
+
+    let used = Err(Refusal::NonceUsed { expected: floor + 2 });
+    let sent = [floor + 1, floor, floor + 1, floor, floor - FLOOR_STEP, 0].map(faucet);
+    assert_eq!(world.block(&sent), [ahead, Ok(()), Ok(()), used.clone(), used.clone(), used]);
+}
+
+#[test]
 fn t3_limits_are_exact_for_posts_and_blocks() {
     let mut world = World::new();
     let faucet = |who| world.sign(who, Call::Faucet(vec![(USDC, 1); 500]));

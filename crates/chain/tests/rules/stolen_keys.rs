@@ -167,6 +167,32 @@ fn p8_a_stolen_operator_key_settles_no_batch_but_those_that_the_sequencers_seale
 }
 
 #[test]
+fn p8_u8_a_later_receipt_key_endorses_a_batch_only_under_the_seventh_rules_and_no_earlier_key_does()
+{
+    let mut world = World::credulous(|genesis| genesis.starts_under = RulesVersion::Sixth);
+    let post = |world: &mut World, group: &Group, by| {
+        let (chain, batch) = (world.chain, &group.batches[0]);
+        world.block(&group.data_pieces(&chain, 1 << 20));
+        let endorsements = vec![batch.outline().endorse(&chain, &key(by))];
+        let posted = PostedGroup { endorsements, ..group.posted(&chain) };
+        let pieces =
+            Transaction::group_pieces(&key("operator"), &chain, batch.number, &posted, 1 << 20);
+        world.send(pieces[0].clone())
+    };
+    let earlier = world.batch(Vec::new());
+    world.decree(Decree::ReceiptKey(id("second"))).unwrap();
+    assert_eq!(post(&mut world, &earlier, "second"), Err(Refusal::NotEndorsed { batch: 0 }));
+    world.decree(Decree::SeventhRules).unwrap();
+    assert_eq!(post(&mut world, &earlier, "operator"), Err(Refusal::NotEndorsed { batch: 0 }));
+    post(&mut world, &earlier, "second").unwrap();
+
+    world.wait(2 * FINALITY_DEPTH);
+    let later = world.batch(Vec::new());
+    assert_eq!(post(&mut world, &later, "receipts"), Err(Refusal::NotEndorsed { batch: 1 }));
+    post(&mut world, &later, "second").unwrap();
+}
+
+#[test]
 fn p8_a_stolen_operator_key_gains_nothing_by_a_height_from_before_the_third_rules() {
     let Theft { case: Receipted { mut world, posted, .. }, .. } = Theft::new(Second);
     world.decree(Decree::FourthRules).unwrap();

@@ -25,7 +25,7 @@ const BLOCK_TIME_MIN: Duration = Duration::from_millis(200);
 const PROOF_COST: Duration = Duration::from_secs(30);
 /// Three days of 12-second blocks.
 const EXIT_DELAY_BLOCKS: u32 = 21_600;
-const STARTS_UNDER: RulesVersion = RulesVersion::Sixth;
+const STARTS_UNDER: RulesVersion = RulesVersion::Seventh;
 
 /// What is fixed when a cluster is created.
 #[derive(Clone, Default, clap::Args)]

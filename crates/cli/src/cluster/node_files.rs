@@ -99,6 +99,7 @@ impl NodeFiles<'_> {
                 listen: self.listen()?,
                 genesis,
                 upgrade: self.upgrade()?,
+                remembered_outcomes: None,
                 archive_dir: Path::new(DATA).join("archive"),
                 reserve_mib: None,
                 cold: Default::default(),

@@ -11,7 +11,7 @@ use serde_json::json;
 use veil_api::ledger::LedgerClient;
 use veil_chain::{Call, Decree, FEE_NOTICE_BLOCKS, Refusal};
 use veil_protocol::{Address, Asset, Fee, Height, RulesVersion, Token};
-use veil_rpc::release::SECOND_LEVEL;
+use veil_rpc::release::THIRD_LEVEL;
 use veil_wallet::Rollup;
 
 pub(crate) use self::courier::Courier;
@@ -146,6 +146,7 @@ impl Session<'_> {
             "fourth_rules_since_block": charter.since(RulesVersion::Fourth),
             "fifth_rules_since_block": charter.since(RulesVersion::Fifth),
             "sixth_rules_since_block": charter.since(RulesVersion::Sixth),
+            "seventh_rules_since_block": charter.since(RulesVersion::Seventh),
         });
         self.output.print(&report, text)
     }
@@ -196,7 +197,7 @@ impl Session<'_> {
 
     async fn add_bond(&self, amount: &str) -> anyhow::Result<()> {
         let funds = self.rollup.funds(amount, self.rollup.symbol(Asset::FEE))?;
-        pay_from_faucet(&self.ledger, &self.rollup, funds, Call::Bond(funds.amount)).await?;
+        pay_from_faucet(&self.ledger, funds, Call::Bond(funds.amount)).await?;
         let bond = self.amount(self.ledger.status().await?.finalized.bond);
         self.output.print(&json!({ "bond": bond }), format!("The bond is now {bond} FEE."))
     }
@@ -226,33 +227,33 @@ impl Session<'_> {
                  cluster publish`. The cause: {error:#}"
             );
         }
-        let since = match self.ledger.status().await?.charter.since(RulesVersion::Sixth) {
+        let since = match self.ledger.status().await?.charter.since(RulesVersion::Seventh) {
             Some(since) => since,
-            None => self.start_sixth_rules().await?,
+            None => self.start_seventh_rules().await?,
         };
         // The nodes' folders need not be at hand for this command.
         if let Ok(cluster) = self.command.cluster() {
             cluster.warn_of_shared_keys().ok();
         }
-        let text = format!("The chain has the sixth rules, from block {since}.");
+        let text = format!("The chain has the seventh rules, from block {since}.");
         self.output.print(&json!({ "from_block": since }), text)
     }
 
-    /// A node of 0.5.0 cannot read these rules, so the format level must first rule such nodes out.
-    async fn start_sixth_rules(&self) -> anyhow::Result<Height> {
+    /// A node of 0.6.0 cannot read these rules, so the format level must first rule such nodes out.
+    async fn start_seventh_rules(&self) -> anyhow::Result<Height> {
         let governor = self.governor().await?;
         let starting = async {
             if self.command.target.cluster.is_some() {
-                reach_format_level(&self.command.cluster()?, SECOND_LEVEL).await?;
+                reach_format_level(&self.command.cluster()?, THIRD_LEVEL).await?;
             }
-            governor.enact(Decree::SixthRules).await
+            governor.enact(Decree::SeventhRules).await
         };
         let started = starting.await;
         // An older chain may not trade at all until it has newer rules, and those need no level.
-        if started.is_err() && governor.charter().await?.version() < RulesVersion::Fifth {
-            governor.enact(Decree::FifthRules).await?;
+        if started.is_err() && governor.charter().await?.version() < RulesVersion::Sixth {
+            governor.enact(Decree::SixthRules).await?;
         }
-        started.context("the chain has the fifth rules, but may lack the sixth; run this again")
+        started.context("the chain has the sixth rules, but may lack the seventh; run this again")
     }
 
     /// A chain of the first rules gets its governor when its cluster comes up, which may be just now.

@@ -75,6 +75,10 @@ fn resume(release: &str) -> Cluster {
         eventually("the upgrade", || success(&cluster.run("operator upgrade --json", "")));
     assert_eq!(cluster.json("operator upgrade"), upgraded);
     assert_eq!(cluster.json("operator status")["fifth_rules_since_block"], upgraded["from_block"]);
+    assert_eq!(
+        cluster.json("operator status")["seventh_rules_since_block"],
+        upgraded["from_block"]
+    );
     assert_eq!(cluster.json("operator status")["sixth_rules_since_block"], upgraded["from_block"]);
     cluster.json("cluster up --dir cluster --detach");
     cluster

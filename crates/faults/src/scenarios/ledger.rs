@@ -105,11 +105,16 @@ impl Stage<'_> {
     /// Moves nearly all of the operator's fee tokens away, and later refills it as its manual says.
     pub(super) async fn dry_account(&mut self) -> Result<()> {
         let (ledger, operator) = (self.cluster.ledger()?, self.cluster.key("operator.key")?);
-        let amount =
-            ledger.account(&operator.public()).await?.balance(Asset::FEE) - LEFT_IN_ACCOUNT;
+        let account = ledger.account(&operator.public()).await?;
+        let amount = account.balance(Asset::FEE) - LEFT_IN_ACCOUNT;
         let to = SigningKey::from_bytes(&self.rng.random()).public();
         let away = Call::Transfer { to, asset: Asset::FEE, amount };
-        let drain = [Transaction::sign(&operator, &self.cluster.genesis.rules().chain, 0, away)];
+        let drain = [Transaction::sign(
+            &operator,
+            &self.cluster.genesis.rules().chain,
+            account.next_nonce,
+            away,
+        )];
         // Another fault may keep the ledger down for the whole episode.
         if let Ok(outcomes) = timeout_at(self.end, ledger.commit(&drain, Until::Final)).await {
             outcomes?.remove(0)?;

@@ -1,8 +1,9 @@
 //! Finding transactions that the ledger no longer remembers, in the blocks that their sender used.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::io;
 
+use foldhash::fast::RandomState;
 use veil_api::ledger::{Fingerprint, PAGE_BYTES, Progress, Sent, SentPage, Trace};
 use veil_protocol::{AccountId, Height};
 
@@ -12,16 +13,15 @@ use super::Index;
 const SEARCHED_BLOCKS_MAX: usize = 256;
 
 impl Index {
-    /// Takes a step for one of the senders whose `traces` are open. It must cover the blocks that
+    /// Takes a step for all of the transactions whose `traces` are open. It must cover the blocks that
     /// made their nonces final.
     pub fn trace(&self, sent: &[Sent], traces: &mut [Trace]) -> io::Result<()> {
         let mut open = Vec::from_iter(sent.iter().zip(traces));
         open.retain(|(_, trace)| matches!(trace, Trace::NotBy(_)));
-        let Some(sender) = open.first().map(|(sent, _)| sent.sender) else { return Ok(()) };
-        open.retain(|(sent, _)| sent.sender == sender);
+        let senders = open.iter().map(|(sent, _)| Fingerprint::from(&sent.sender)).collect();
         let mut searched = open.iter().map(|(sent, _)| sent.after).min().unwrap_or_default();
         let mut places: HashMap<_, _> = open.iter().map(|(sent, _)| (sent.id, None)).collect();
-        let (blocks, mut bytes) = (self.blocks_used_by(&sender, searched), 0);
+        let (blocks, mut bytes) = (self.blocks_used_by(&senders, searched), 0);
         for &height in blocks.iter().take(SEARCHED_BLOCKS_MAX) {
             if bytes >= PAGE_BYTES || places.values().all(Option::is_some) {
                 break;
@@ -59,7 +59,8 @@ impl Index {
         (from, skipped): (Height, u32),
         mut page: SentPage,
     ) -> io::Result<SentPage> {
-        let (blocks, mut bytes) = (self.blocks_recording(account, from.saturating_sub(1)), 0);
+        let (wanted, mut bytes) = (Fingerprint::from(account), 0);
+        let blocks = self.blocks_where(from.saturating_sub(1), |owners| owners.contains(&wanted));
         let blocks = blocks.into_iter().take_while(|height| *height <= page.finalized);
         for (nth, height) in blocks.enumerate() {
             let count = self.archive.header(height)?.map_or(0, |header| header.transactions);
@@ -77,20 +78,25 @@ impl Index {
         Ok(page)
     }
 
-    /// The first blocks after `after` that may have a transaction of `sender`'s, one more than a step reads.
-    fn blocks_used_by(&self, sender: &AccountId, after: Height) -> Vec<Height> {
+    /// The first blocks after `after` that may have a transaction of one of the `senders`, one more than a step reads.
+    fn blocks_used_by(
+        &self,
+        senders: &HashSet<Fingerprint, RandomState>,
+        after: Height,
+    ) -> Vec<Height> {
         let (first, last) =
             (self.movements.read().blocks.first().map(|it| it.0), self.archive.height());
         // Earlier releases kept no movements.
         let unrecorded = (after..first.map_or(last, |height| height - 1)).map(|before| before + 1);
-        let blocks = unrecorded.chain(self.blocks_recording(sender, after));
+        let has_any = |owners: &[Fingerprint]| owners.iter().any(|it| senders.contains(it));
+        let blocks = unrecorded.chain(self.blocks_where(after, has_any));
         blocks.take_while(|height| *height <= last).take(SEARCHED_BLOCKS_MAX + 1).collect()
     }
 
-    /// Like `blocks_used_by`, but only among the blocks whose movements were recorded.
-    fn blocks_recording(&self, sender: &AccountId, after: Height) -> Vec<Height> {
-        let (owners, wanted) = (self.movements.read(), Fingerprint::from(sender));
-        let recorded = owners.blocks_after(after).filter(|(_, owners)| owners.contains(&wanted));
+    /// As many of the blocks whose movements were recorded, and are of owners that are `wanted`.
+    fn blocks_where(&self, after: Height, wanted: impl Fn(&[Fingerprint]) -> bool) -> Vec<Height> {
+        let owners = self.movements.read();
+        let recorded = owners.blocks_after(after).filter(|(_, owners)| wanted(owners));
         recorded.map(|it| it.0).take(SEARCHED_BLOCKS_MAX + 1).collect()
     }
 }

@@ -46,24 +46,24 @@ impl Ledger {
     }
 
     /// The head was at `height` before the import, and as in a reorg it never goes back.
-    pub fn end_import(&mut self, height: Height, refusals: Vec<Refused>) -> io::Result<()> {
+    ///
+    /// Returns whether any of the `refusals`, which only an export of 0.6.0 has, is new.
+    pub fn end_import(&mut self, height: Height, refusals: Vec<Refused>) -> io::Result<bool> {
         let is_open = |((sender, nonce, _), _): &Refused| *nonce >= self.finalized.nonce(sender);
-        self.barred.import(refusals.into_iter().filter(is_open));
+        let is_any_new = self.barred.import(refusals.into_iter().filter(is_open));
         // One may have been waiting when the backup was made.
-        let waiting = std::mem::take(&mut self.pool);
-        let unjudged = waiting.iter().filter(|it| self.barred.get(it).is_none());
-        unjudged.for_each(|transaction| self.pool.insert(transaction.clone()));
+        self.pool.retain(|waiting| self.barred.get(waiting).is_none());
         while self.head().header().height < height {
             self.extend()?;
         }
-        Ok(())
+        Ok(is_any_new)
     }
 
     /// The export went another way, and has whichever of these transactions took effect.
     fn forget_unfinal(&mut self) {
         let (undone, waiting) = (std::mem::take(&mut self.recent), std::mem::take(&mut self.pool));
         let shown = undone.iter().flat_map(|block| &block.transactions).chain(waiting.iter());
-        self.dropped.add(shown.map(|signed| &**signed));
+        self.dropped.add(shown.map(|signed| &**signed), &self.finalized);
         self.included.undo_above(self.finalized.header().height);
         self.refused.undo_above(self.finalized.header().height);
     }

@@ -4,6 +4,7 @@ mod admin;
 mod errand;
 mod import;
 mod present;
+mod reign;
 mod reorg;
 mod snapshot;
 #[cfg(test)]
@@ -34,8 +35,9 @@ use veil_protocol::{AccountId, Genesis, Nullifier};
 use crate::archive::{Archive, StoredBatch, StoredBlock, VOLUME_BYTES};
 use crate::barred::Barred;
 use crate::dropped::Dropped;
+use crate::floor::Floor;
 use crate::outcomes::{Outcomes, Stamp};
-use crate::pool::{Luck, Pool};
+use crate::pool::{Luck, Pool, Terms};
 
 pub struct Ledger {
     genesis: Arc<Genesis>,
@@ -50,6 +52,7 @@ pub struct Ledger {
     pool: Pool,
     barred: Barred,
     dropped: Dropped,
+    floor: Floor,
     archive: Archive,
     lookahead: Lookahead,
     /// Those from before the start have no stamp.
@@ -88,10 +91,6 @@ impl Ledger {
     /// Call it between blocks, at the same points of the log on every replica.
     pub fn close_full_volume(&mut self) -> io::Result<()> {
         self.archive.close_volume_at(VOLUME_BYTES)
-    }
-
-    pub fn barred(&self) -> &Barred {
-        &self.barred
     }
 
     pub fn format_level(&self) -> u32 {
@@ -149,14 +148,15 @@ impl Ledger {
 
     pub fn account(&self, id: &AccountId) -> AccountStatus {
         let balances = self.head().account(id).map(|account| account.holdings.as_slice().to_vec());
-        AccountStatus {
-            next_nonce: self.pool.next_nonce(self.head(), id),
-            balances: balances.unwrap_or_default(),
-        }
+        AccountStatus { next_nonce: self.next_nonce(id), balances: balances.unwrap_or_default() }
     }
 
     pub fn final_nonce(&self, id: &AccountId) -> u64 {
-        self.finalized.nonce(id)
+        self.finalized.nonce(id).max(self.floor.nonce)
+    }
+
+    fn next_nonce(&self, id: &AccountId) -> u64 {
+        self.pool.next_nonce(id, self.head().nonce(id).max(self.floor.nonce))
     }
 
     pub fn progress(&self, id: &Hash) -> Progress {
@@ -197,15 +197,19 @@ impl Ledger {
             let signed = signed.and_then(|signed| screen(signed.call()).map(|()| signed));
             let admitted = signed.and_then(|signed| {
                 self.barred.get(&signed).cloned().map_or(Ok(()), Err)?;
-                match self.pool.admit(signed, &head, limits, &self.verifier, luck) {
+                let terms = Terms { head: &head, floor: self.floor.nonce, limits };
+                match self.pool.admit(signed, terms, &self.verifier, luck) {
                     // One that waits is judged by its block, under the limits of that time.
                     Err(Refusal::TooLarge { .. }) if !is_new && transaction.piece().is_none() => {
                         Ok(())
                     }
                     Err(refusal @ Refusal::TooLarge { .. }) => {
-                        if transaction.nonce() >= head.nonce(&transaction.sender()) {
-                            self.barred.record(transaction, &refusal, head.charter());
+                        // It may have been paid under an earlier limit.
+                        let expected = terms.nonce_of(&transaction.sender());
+                        if transaction.nonce() < expected && transaction.piece().is_none() {
+                            return Err(Refusal::NonceUsed { expected });
                         }
+                        self.barred.record(transaction, &refusal, head.charter());
                         Err(refusal)
                     }
                     admitted => admitted,
@@ -239,6 +243,11 @@ impl Ledger {
         self.make_block()
     }
 
+    /// Makes the head final at once.
+    fn bury_head(&mut self) -> io::Result<()> {
+        (0..FINALITY_DEPTH).try_for_each(|_| self.extend().and_then(|()| self.finish_block()))
+    }
+
     /// Makes final the block that the new head has buried.
     fn finish_block(&mut self) -> io::Result<()> {
         if self.recent.len() > FINALITY_DEPTH as usize {
@@ -260,8 +269,12 @@ impl Ledger {
             if keeps_movements {
                 self.archive.record(&movements)?;
             }
-            transactions.iter().for_each(|taker| self.barred.close_nonce(taker));
-            self.dropped.keep(|it| it.nonce() >= state.nonce(&it.sender()));
+            for taker in &transactions {
+                self.barred.close_nonce(taker);
+                self.dropped.close_nonce(taker);
+            }
+            self.included.trim(state.header().height);
+            self.refused.trim(state.header().height);
             self.finalized = state;
         }
         Ok(())

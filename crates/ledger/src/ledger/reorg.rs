@@ -38,7 +38,7 @@ impl Ledger {
         // What was still waiting stays out of the new blocks, or it would be final early.
         let waiting = std::mem::take(&mut self.pool);
         let shown = undone.iter().flat_map(|block| &block.transactions).chain(waiting.iter());
-        self.dropped.add(shown.map(|signed| &**signed));
+        self.dropped.add(shown.map(|signed| &**signed), &self.finalized);
         for (slot, survivors) in survivors(&undone, reorg).into_iter().enumerate() {
             survivors.into_iter().for_each(|transaction| self.pool.insert(transaction));
             if slot < undone.len() {

@@ -1,7 +1,7 @@
 //! Saving the ledger's state, and starting from it or from genesis.
 
 use std::fs::{self, File};
-use std::io::{self, BufWriter, ErrorKind, Write};
+use std::io::{self, BufWriter, ErrorKind, Read, Seek};
 use std::path::Path;
 use std::sync::Arc;
 
@@ -17,17 +17,20 @@ use super::{Controls, Ledger};
 use crate::archive::{Archive, Extent, StoredBlock, damaged};
 use crate::barred::Barred;
 use crate::dropped::Dropped;
-use crate::outcomes::{Outcomes, REMEMBERED_MAX};
+use crate::floor::Floor;
+use crate::outcomes::Outcomes;
 use crate::pool::Pool;
 
 const FILE: &str = "ledger";
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 /// What the third version adds at the end, as it stands for an earlier one: no movements and no marks.
 const THIRD_PARTS: [u8; 12] = [0; 12];
 /// What the fourth version adds: nothing is barred or dropped.
 const FOURTH_PARTS: [u8; 12] = [0; 12];
 /// What the fifth version adds: the format level is the first, and no volume is full.
 const FIFTH_PARTS: [u8; 8] = [FIRST_LEVEL as u8, 0, 0, 0, 0, 0, 0, 0];
+/// What the sixth version adds: there is no floor.
+const SIXTH_PARTS: [u8; 16] = [0; 16];
 
 /// How far back a starting replica reads to learn which transactions were included: a day.
 const RECALL_BLOCKS: usize = 7200;
@@ -45,13 +48,22 @@ pub struct Snapshot<State = ChainState> {
     dropped: Dropped,
     format_level: u32,
     volume_ends: Vec<u64>,
+    floor: Floor,
 }
 
 impl Snapshot {
     pub fn write(&self, dir: &Path) -> io::Result<()> {
         let path = dir.join(FILE);
-        let mut file = BufWriter::new(File::create(&path).map_err(at(&path))?);
-        (VERSION, self).serialize(&mut file).and_then(|()| file.flush()).map_err(at(&path))
+        // Only the seventh rules have floors. Until there is one, release 0.6.0 can read the snapshot.
+        let (version, unused) =
+            if self.floor == Floor::default() { (5, SIXTH_PARTS.len()) } else { (VERSION, 0) };
+        let write = || {
+            let mut file = BufWriter::new(File::create(&path)?);
+            (version, self).serialize(&mut file)?;
+            let length = file.stream_position()?;
+            file.into_inner()?.set_len(length - unused as u64)
+        };
+        write().map_err(at(&path))
     }
 
     /// Only damage is `InvalidData`, which makes the replica discard its data and rejoin.
@@ -60,16 +72,9 @@ impl Snapshot {
         let unusable = |why: String| at(&path)(io::Error::new(ErrorKind::Unsupported, why));
         let snapshot = match fs::read(&path).map_err(at(&path))?.split_first() {
             None => return Err(damaged("its snapshot is empty")),
-            Some((&VERSION, body)) => Some(Self::try_from_slice(body).map_err(damaged)?),
-            Some((4, body)) => {
-                Some(Self::try_from_slice(&[body, &FIFTH_PARTS].concat()).map_err(damaged)?)
-            }
-            Some((3, body)) => Some(
-                Self::try_from_slice(&[body, &FOURTH_PARTS, &FIFTH_PARTS].concat())
-                    .map_err(damaged)?,
-            ),
-            Some((2, body)) => Some(from_earlier(body)?),
-            Some((1, body)) => Self::migrate(from_earlier(body)?, genesis),
+            Some((&version @ 3..=VERSION, body)) => Some(complete(version, body)?),
+            Some((2, body)) => Some(before_schnorr(|| complete(2, body))?),
+            Some((1, body)) => Self::migrate(before_schnorr(|| complete(2, body))?, genesis),
             Some((version, _)) => {
                 return Err(unusable(format!(
                     "the snapshot has format version {version}, and this release reads version {VERSION}"
@@ -95,6 +100,7 @@ impl Snapshot {
             dropped,
             format_level,
             volume_ends,
+            floor,
         } = first;
         Some(Self {
             controls,
@@ -107,6 +113,7 @@ impl Snapshot {
             dropped,
             format_level,
             volume_ends,
+            floor,
         })
     }
 
@@ -122,16 +129,16 @@ impl Snapshot {
             dropped: Dropped::default(),
             format_level: FIRST_LEVEL,
             volume_ends: Vec::new(),
+            floor: Floor::default(),
         }
     }
 }
 
-/// Reads the body of a snapshot of the first or the second version.
-fn from_earlier<T: BorshDeserialize>(body: &[u8]) -> io::Result<T> {
-    before_schnorr(|| {
-        borsh::from_slice(&[body, &THIRD_PARTS, &FOURTH_PARTS, &FIFTH_PARTS].concat())
-    })
-    .map_err(damaged)
+/// Reads a `body` that has the parts of `version`, which is at least the second.
+fn complete<T: BorshDeserialize>(version: u8, body: &[u8]) -> io::Result<T> {
+    let later: [&[u8]; 4] = [&THIRD_PARTS, &FOURTH_PARTS, &FIFTH_PARTS, &SIXTH_PARTS];
+    let missing = later[usize::from(version) - 2..].concat();
+    borsh::from_reader(&mut body.chain(missing.as_slice())).map_err(damaged)
 }
 
 impl Ledger {
@@ -148,6 +155,7 @@ impl Ledger {
             dropped: self.dropped.clone(),
             format_level: self.format_level,
             volume_ends: self.archive.volume_ends(),
+            floor: self.floor,
         }
     }
 
@@ -157,6 +165,7 @@ impl Ledger {
         verifier: Arc<Verifier>,
         archive_dir: &Path,
         snapshot_dir: Option<&Path>,
+        remembered: usize,
     ) -> io::Result<Self> {
         let snapshot = match snapshot_dir {
             Some(dir) => Snapshot::read(dir, &genesis)?,
@@ -174,9 +183,10 @@ impl Ledger {
             pool: Pool::default(),
             barred: snapshot.barred,
             dropped: snapshot.dropped,
+            floor: snapshot.floor,
             archive: Archive::open(archive_dir, snapshot.archive, &snapshot.volume_ends)?,
-            included: Outcomes::default(),
-            refused: Outcomes::default(),
+            included: Outcomes::new(remembered),
+            refused: Outcomes::new(remembered),
         };
         ledger.recall_included()?;
         // A block holds only what was found valid when it was made, and its header binds all of it.
@@ -198,13 +208,14 @@ impl Ledger {
         let mut newest_first = Vec::new();
         for height in (1..=self.finalized.header().height).rev().take(RECALL_BLOCKS) {
             newest_first.extend(self.archive.ids(height)?.into_iter().map(|id| (height, id)));
-            if newest_first.len() >= REMEMBERED_MAX {
+            if newest_first.len() >= self.included.remembered {
                 break;
             }
         }
         for (height, id) in newest_first.into_iter().rev() {
             self.included.record(height, id, None);
         }
+        self.included.trim(self.finalized.header().height);
         Ok(())
     }
 }

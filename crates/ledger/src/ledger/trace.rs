@@ -1,7 +1,7 @@
 //! What the state alone can say of a transaction and its signature. The index says the rest.
 
 use veil_api::ledger::{PAGE_BYTES, Progress, Sent, SentPage, Trace};
-use veil_chain::{Refusal, Transaction};
+use veil_chain::{FLOOR_STEP, Refusal, Transaction};
 use veil_protocol::AccountId;
 
 use super::Ledger;
@@ -13,18 +13,12 @@ impl Ledger {
         let included = self.recent.iter().flat_map(|block| &block.transactions);
         let open = included.chain(self.pool.iter()).filter(|it| SentPage::lists(account, it));
         let open = Vec::from_iter(open);
-        let is_out = |it: &&Transaction| {
-            it.sender() == *account
-                && self.inclusion(&it.id()).is_none()
-                && !self.pool.contains(&it.id())
-        };
-        let mut bytes = 0;
-        let dropped = self.dropped.iter().filter(is_out).take_while(|it| {
-            bytes += it.size();
-            bytes <= PAGE_BYTES as u64
-        });
-        (open.iter().map(|it| it.size()).sum::<u64>() <= PAGE_BYTES as u64).then(|| SentPage {
-            dropped: dropped.cloned().collect(),
+        let is_out =
+            |it: &&Transaction| self.inclusion(&it.id()).is_none() && !self.pool.contains(&it.id());
+        let dropped = Vec::from_iter(self.dropped.of(*account).filter(is_out));
+        let bytes = open.iter().map(|it| it.size()).chain(dropped.iter().map(|it| it.size()));
+        (bytes.sum::<u64>() <= PAGE_BYTES as u64).then(|| SentPage {
+            dropped: dropped.into_iter().cloned().collect(),
             finalized: self.finalized.header().height,
             final_nonce: self.final_nonce(account),
             open: open.into_iter().map(|signed| Transaction::clone(signed)).collect(),
@@ -33,6 +27,11 @@ impl Ledger {
     }
 
     pub fn trace(&self, sent: &Sent) -> Trace {
+        let expected = self.next_nonce(&sent.sender);
+        // It was signed for a floor of a history that has been lost since.
+        if sent.nonce / FLOOR_STEP > expected / FLOOR_STEP {
+            return Trace::Displaced;
+        }
         let taken = match self.included.get(&sent.id) {
             Some((_, stamp)) => *stamp,
             None => self.pool.get(&sent.id).map(|waiting| Stamp::of(waiting.signature())),
@@ -42,7 +41,6 @@ impl Ledger {
         match (is_own, is_closed) {
             (Some(true), _) | (None, false) => Trace::Progress(self.progress(&sent.id)),
             (Some(false), false) => {
-                let expected = self.pool.next_nonce(self.head(), &sent.sender);
                 Trace::Progress(Progress::Refused(Refusal::NonceUsed { expected }))
             }
             (Some(false), true) => Trace::Displaced,

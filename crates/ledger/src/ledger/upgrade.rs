@@ -2,7 +2,7 @@
 
 use std::io;
 
-use veil_chain::{FINALITY_DEPTH, OpenBlock, Refusal, Transaction};
+use veil_chain::{OpenBlock, Refusal, Transaction};
 
 use super::Ledger;
 
@@ -22,14 +22,8 @@ impl Ledger {
         self.push(state, stored, effects);
 
         // The sequencers prove their batches again, and post them in the new form.
-        let waiting = std::mem::take(&mut self.pool);
-        let calls = waiting.iter().filter(|transaction| transaction.piece().is_none());
-        calls.for_each(|call| self.pool.insert(call.clone()));
+        self.pool.retain(|waiting| waiting.piece().is_none());
         self.finish_block()?;
-        for _ in 0..FINALITY_DEPTH {
-            self.extend()?;
-            self.finish_block()?;
-        }
-        Ok(Ok(()))
+        self.bury_head().map(Ok)
     }
 }

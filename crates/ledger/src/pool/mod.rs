@@ -27,6 +27,22 @@ pub struct Pool {
     loads: [Load; 3],
 }
 
+/// What a transaction is admitted against.
+#[derive(Clone, Copy)]
+pub struct Terms<'a> {
+    pub head: &'a ChainState,
+    /// Rule T7.
+    pub floor: u64,
+    pub limits: &'a Limits,
+}
+
+impl Terms<'_> {
+    /// The least nonce that the account has free, whatever waits.
+    pub fn nonce_of(&self, account: &AccountId) -> u64 {
+        self.head.nonce(account).max(self.floor)
+    }
+}
+
 impl Pool {
     pub fn contains(&self, id: &Hash) -> bool {
         self.ids.contains_key(id)
@@ -50,28 +66,28 @@ impl Pool {
         self.pieces.last_batch()
     }
 
-    /// The nonce after those of the account's transactions in the chain and in the pool.
-    pub fn next_nonce(&self, head: &ChainState, account: &AccountId) -> u64 {
+    /// The nonce after those of the account's transactions in the pool, and at least `least`.
+    pub fn next_nonce(&self, account: &AccountId, least: u64) -> u64 {
         let last = self.nonces.range((*account, 0)..=(*account, u64::MAX)).next_back();
-        last.map_or(0, |(_, nonce)| nonce + 1).max(head.nonce(account))
+        last.map_or(0, |(_, nonce)| nonce + 1).max(least)
     }
 
     /// Takes a transaction that a block might include, if there is room. A repeat is no error.
     pub fn admit(
         &mut self,
         transaction: Signed,
-        head: &ChainState,
-        limits: &Limits,
+        terms: Terms,
         verifier: &Verifier,
         luck: Option<Luck>,
     ) -> Result<(), Refusal> {
+        let Terms { head, limits, .. } = terms;
         head.screen(&transaction, limits)?;
         if self.contains(&transaction.id()) {
             return Ok(());
         }
         match transaction.piece() {
             Some(piece) => self.evict_pieces_after(piece.batch, &transaction),
-            None => self.check_nonce(&transaction, head)?,
+            None => self.check_nonce(&transaction, terms.nonce_of(&transaction.sender()))?,
         }
         let wins = |luck| {
             head.charter().version() >= RulesVersion::Fourth && self.wins_place(&transaction, luck)
@@ -87,6 +103,11 @@ impl Pool {
     /// Adds a transaction that was admitted before, whatever the room.
     pub fn insert(&mut self, transaction: Signed) {
         self.insert_at(self.calls.len(), transaction);
+    }
+
+    pub fn retain(&mut self, is_kept: impl Fn(&Signed) -> bool) {
+        let waiting = std::mem::take(self);
+        waiting.iter().filter(|it| is_kept(it)).for_each(|it| self.insert(it.clone()));
     }
 
     /// `place` is in the queue of calls. Pieces have an order of their own.
@@ -156,12 +177,12 @@ impl Pool {
     }
 
     /// Nothing waits for a missing nonce, so the pool needs no expiry.
-    fn check_nonce(&self, transaction: &Signed, head: &ChainState) -> Result<(), Refusal> {
+    fn check_nonce(&self, transaction: &Signed, least: u64) -> Result<(), Refusal> {
         let (sender, nonce) = (transaction.sender(), transaction.nonce());
-        if self.nonces.contains(&(sender, nonce)) {
-            Err(Refusal::NonceUsed { expected: self.next_nonce(head, &sender) })
-        } else if nonce > head.nonce(&sender) && !self.nonces.contains(&(sender, nonce - 1)) {
-            Err(Refusal::NonceAhead { expected: self.next_nonce(head, &sender).min(nonce - 1) })
+        if nonce < least || self.nonces.contains(&(sender, nonce)) {
+            Err(Refusal::NonceUsed { expected: self.next_nonce(&sender, least) })
+        } else if nonce > least && !self.nonces.contains(&(sender, nonce - 1)) {
+            Err(Refusal::NonceAhead { expected: self.next_nonce(&sender, least).min(nonce - 1) })
         } else {
             Ok(())
         }

@@ -31,7 +31,8 @@ impl Fixture {
     fn admit(&mut self, who: &str, nonce: u64, call: Call) -> Result<(), Refusal> {
         let chain = self.head.rules().chain;
         let signed = Transaction::sign(&key(who), &chain, nonce, call).check_signature(&chain)?;
-        self.pool.admit(signed, &self.head, &self.limits, &self.verifier, None)
+        let terms = Terms { head: &self.head, floor: 0, limits: &self.limits };
+        self.pool.admit(signed, terms, &self.verifier, None)
     }
 
     /// The first `bytes` bytes of a batch that never ends.
@@ -213,7 +214,13 @@ fn k5_a_flood_of_valid_revocations_that_never_ends_does_not_keep_another_out() {
     }
     let mut draws = 0_u128..;
     let mut send = |Fixture { pool, head, limits, verifier }: &mut Fixture, it: &Signed| {
-        pool.admit(it.clone(), head, limits, verifier, draws.next().map(u128::to_le_bytes)).is_ok()
+        pool.admit(
+            it.clone(),
+            Terms { head, floor: 0, limits },
+            verifier,
+            draws.next().map(u128::to_le_bytes),
+        )
+        .is_ok()
     };
     let (mut nonce, mut next) = (1, revoke("flood", 1));
     let mut flood = |fixture: &mut Fixture, send: &mut dyn FnMut(&mut Fixture, &Signed) -> bool| {
@@ -242,7 +249,13 @@ fn k5_a_flood_that_refills_the_pool_after_each_block_does_not_keep_an_owner_from
         let asset = if who == "ann" { Asset::FEE } else { Asset(u16::MAX) };
         let call = Call::Faucet(vec![(asset, 1); amounts]);
         let signed = Transaction::sign(&key(who), &chain, 0, call).checked_before();
-        pool.admit(signed, head, limits, verifier, draws.next().map(u128::to_le_bytes)).is_ok()
+        pool.admit(
+            signed,
+            Terms { head, floor: 0, limits },
+            verifier,
+            draws.next().map(u128::to_le_bytes),
+        )
+        .is_ok()
     };
     let is_in = (0..50).any(|_| {
         let mut names = (0..).map(|number| format!("flood {number}"));
@@ -264,7 +277,8 @@ fn k5_an_owner_gets_into_a_full_pool_whatever_the_lot() {
     let mut send = |who: &str, amounts, luck| {
         let call = Call::Faucet(vec![(Asset::FEE, 1); amounts]);
         let signed = Transaction::sign(&key(who), &head.rules().chain, 0, call).checked_before();
-        pool.admit(signed, &head, &limits, &verifier, luck).is_ok()
+        pool.admit(signed, Terms { head: &head, floor: 0, limits: &limits }, &verifier, luck)
+            .is_ok()
     };
     let mut names = (0..).map(|number| format!("flood {number}"));
     for amounts in [100_000, 1000, 10, 1] {

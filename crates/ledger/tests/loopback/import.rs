@@ -1,6 +1,7 @@
 use std::process::Command;
 use std::time::Duration;
 
+use veil_chain::Refusal;
 use veil_chain::export::Writer;
 use veil_ledger::{ImportError, Imported, Misfit};
 use veil_rpc::Role;
@@ -66,7 +67,7 @@ async fn a_ledger_goes_on_from_an_export_whether_it_has_a_backup_or_nothing() {
         let Imported { before, after, .. } = cluster.import(&blocks).await.unwrap();
         assert_eq!((before > 0, after as usize), (backup.is_some(), blocks.len()));
         let again = cluster.import(&blocks).await.unwrap();
-        assert_eq!(again, Imported { before: after, after, is_alone: false });
+        assert_eq!(again, Imported { before: after, after, is_changed: false, is_alone: false });
 
         cluster.replace("ledger-1", None);
         cluster.replace("ledger-2", Some("backup-2"));
@@ -79,7 +80,12 @@ async fn a_ledger_goes_on_from_an_export_whether_it_has_a_backup_or_nothing() {
         cluster.replace("ledger-2", None);
         cluster.ledger.start_replica(2);
         cluster.trust_until(|answer| answer.is_ok()).await;
-        cluster.commit(&cluster.payments("cat", 5)).await;
+        // What was signed before the import is never taken (rule T7).
+        let earlier =
+            cluster.client.commit(&cluster.payments("cat", 5), Until::Final).await.unwrap();
+        let floor = cluster.client.first_nonce().await.unwrap();
+        assert_eq!(earlier, vec![Err(Refusal::NonceUsed { expected: floor }); 6]);
+        cluster.commit(&cluster.payments_from(floor, "cat", 5)).await;
 
         // An old disk that turns up later only catches up.
         cluster.replica(2).status().await.unwrap();

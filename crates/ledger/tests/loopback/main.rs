@@ -68,11 +68,15 @@ impl Cluster {
 
     /// For `who`: a faucet, and then `count` transfers of 1 USDC to "sink".
     fn payments(&self, who: &str, count: u64) -> Vec<Transaction> {
+        self.payments_from(0, who, count)
+    }
+
+    fn payments_from(&self, first_nonce: u64, who: &str, count: u64) -> Vec<Transaction> {
         let transfer = Call::Transfer { to: key("sink").public(), asset: USDC, amount: 1 };
         let calls =
             [Call::Faucet(vec![(USDC, count)])].into_iter().chain(vec![transfer; count as usize]);
         calls
-            .zip(0..)
+            .zip(first_nonce..)
             .map(|(call, nonce)| Transaction::sign(&key(who), &self.chain, nonce, call))
             .collect()
     }

@@ -66,3 +66,39 @@ async fn an_account_is_shown_all_that_it_sent_after_a_block_whether_final_or_wai
     assert_eq!(cluster.client.sent_by(ann, first).await.unwrap().settled, all.settled[1..]);
     assert_eq!(cluster.client.sent_by(ann, all.finalized).await.unwrap().settled, []);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_the_replicas_have_forgotten_is_reported_as_paid_and_only_its_rival_as_refused() {
+    let mut cluster = Cluster::start();
+    for replica in 0..3 {
+        cluster.ledger.stop_replica(replica).await;
+        cluster.ledger.configs[replica].remembered_outcomes = Some(10);
+        cluster.ledger.start_replica(replica);
+    }
+    let sent = Vec::from_iter((0..3000).flat_map(|n| cluster.payments(&format!("payer {n}"), 1)));
+    let heights = cluster.commit(&sent).await;
+    assert_eq!(cluster.client.progress(&[sent[0].id()]).await.unwrap(), [Progress::Unknown]);
+    assert_eq!((cluster.commit(&sent).await, cluster.usdc("sink").await), (heights, 3000));
+
+    let rival = &cluster.payments("payer 0", 2)[..1];
+    let outcomes = cluster.client.commit(rival, Until::Included).await.unwrap();
+    assert_eq!(outcomes, [Err(Refusal::NonceUsed { expected: 2 })]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_is_not_called_refused_while_its_rival_can_still_lose_the_nonce() {
+    let cluster = Cluster::start();
+    let (rival, own) = (&cluster.payments("ann", 1)[..1], cluster.payments("ann", 2));
+    cluster.stall(true).await;
+    cluster.client.submit(rival).await.unwrap();
+    let (waits, mut heard) = tokio::sync::mpsc::unbounded_channel();
+    let report = |_: &[Progress]| waits.send(()).unwrap();
+    let mut committing =
+        std::pin::pin!(cluster.client.commit_reporting(&own[..1], Until::Final, report));
+    tokio::select! {
+        outcome = &mut committing => panic!("{outcome:?} while the rival only waits"),
+        _ = heard.recv() => {}
+    }
+    cluster.stall(false).await;
+    assert_eq!(committing.await.unwrap(), [Err(Refusal::NonceUsed { expected: 1 })]);
+}

@@ -26,20 +26,21 @@ pub(crate) struct Deposits {
 }
 
 impl Deposits {
-    /// The phrases are new, so their accounts start at nonce 0.
+    /// The phrases are new, so their accounts start at the `first_nonce` of all new ones.
     pub fn sign(
         rollup: &Rollup,
         tokens: &Tokens,
         phrases: &[Phrase],
         funding: &[Funding],
         fee_tokens: u64,
+        first_nonce: u64,
     ) -> Self {
         let mut funds = vec![vec![(Asset::FEE, fee_tokens)]; phrases.len()];
         for row in funding {
             funds[row.trader as usize].push((tokens.asset(row.token), row.amount));
         }
         let (transactions, purses): (Vec<_>, Vec<_>) = (phrases.par_iter().zip(funds))
-            .map(|(phrase, funds)| sign_one(rollup, phrase.seed(), funds))
+            .map(|(phrase, funds)| sign_one(rollup, phrase.seed(), funds, first_nonce))
             .unzip();
         let notes = purses.par_iter().flat_map_iter(Purse::notes);
         let notes = notes.map(|owned| owned.note()).collect();
@@ -47,12 +48,17 @@ impl Deposits {
     }
 }
 
-fn sign_one(rollup: &Rollup, seed: Seed, funds: Funds) -> (Vec<Transaction>, Purse) {
+fn sign_one(
+    rollup: &Rollup,
+    seed: Seed,
+    funds: Funds,
+    first_nonce: u64,
+) -> (Vec<Transaction>, Purse) {
     let key = seed.account_key();
     let layout: Vec<_> =
         rounds(funds).iter().flat_map(|round| deposit_layout(round, SLOTS)).collect();
     let (mut transactions, mut notes) = (Vec::new(), Vec::new());
-    for (chunk, nonce) in layout.chunks(NOTES_PER_TRANSACTION).zip((0..).step_by(2)) {
+    for (chunk, nonce) in layout.chunks(NOTES_PER_TRANSACTION).zip((first_nonce..).step_by(2)) {
         let mut minted = chunk.concat();
         minted.push((Asset::FEE, INBOX_ALLOWANCE_PER_NOTE * chunk.len() as u64));
         let deposited = chunk.iter().zip(0..).map(|(funds, index)| {
@@ -112,8 +118,12 @@ mod tests {
     fn a_wide_trader_deposits_everything_in_the_smallest_posts() {
         let mut funds: Funds = (0..=1000).map(|asset| (Asset(asset), 5)).collect();
         funds.extend([(Asset(1), 5), (Asset(2), u64::MAX), (Asset(2), u64::MAX)]);
-        let (transactions, purse) =
-            sign_one(&Rollup::new(veil_testkit::chain::genesis()), Seed::from_entropy(&[1]), funds);
+        let (transactions, purse) = sign_one(
+            &Rollup::new(veil_testkit::chain::genesis()),
+            Seed::from_entropy(&[1]),
+            funds,
+            0,
+        );
         assert!(transactions.iter().all(|sent| sent.size() <= Limits::POST_BYTES.0.into()));
         let totals = purse.totals();
         assert_eq!(totals.len(), 1001);

@@ -34,7 +34,8 @@ fn run(behaviour: Behaviour, workload: Workload) -> Outcome {
     let (rollup, traders) = (operator.rollup.clone(), workload.traders.len());
     let tokens = Tokens::find(&rollup, workload.tokens).unwrap();
     let phrases: Vec<_> = (0..traders).map(|_| Phrase::generate()).collect();
-    let purses = Deposits::sign(&rollup, &tokens, &phrases, &workload.funding, FEE_TOKENS).purses;
+    let purses =
+        Deposits::sign(&rollup, &tokens, &phrases, &workload.funding, FEE_TOKENS, 0).purses;
     operator.deposit(&purses);
 
     let dir = tempfile::tempdir().unwrap();

@@ -20,7 +20,8 @@ impl Strength {
             RulesVersion::Third
             | RulesVersion::Fourth
             | RulesVersion::Fifth
-            | RulesVersion::Sixth => Self::Proven,
+            | RulesVersion::Sixth
+            | RulesVersion::Seventh => Self::Proven,
         }
     }
 }

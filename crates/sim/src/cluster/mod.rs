@@ -50,7 +50,7 @@ impl Cluster {
     /// No node is running yet. Each has a folder in `dir`, which is its disk.
     pub fn create(schedule: &Schedule, proofs: Proofs, dir: &Path) -> Result<Self> {
         let mut genesis = veil_sample::genesis(AGED, dir)?;
-        genesis.starts_under = RulesVersion::Sixth;
+        genesis.starts_under = RulesVersion::Seventh;
         genesis.tokens.truncate(TOKENS);
         genesis.ledger.block_time_ms = BLOCK_TIME.as_millis() as u32;
         let authority = Authority::from_seed(&rand::random())?;
@@ -206,6 +206,7 @@ impl Plan<'_> {
                     listen,
                     genesis,
                     upgrade: None,
+                    remembered_outcomes: None,
                     archive_dir: data_dir.join("archive"),
                     identity,
                     replication,

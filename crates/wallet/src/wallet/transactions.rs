@@ -9,7 +9,7 @@
 use std::collections::BTreeSet;
 
 use veil_api::ledger::{AccountStatus, Progress, Sent};
-use veil_chain::{Call, Limits, NewNote, Refusal, Transaction, gas, postage_max};
+use veil_chain::{Call, FLOOR_STEP, Limits, NewNote, Refusal, Transaction, gas, postage_max};
 use veil_protocol::{AccountId, Asset, Balances, InboxEntry, Nullifier};
 
 use super::awaiting::Goal;
@@ -247,7 +247,7 @@ impl Wallet {
         self.note_progress(&progress)?;
         let mut outgoing = Vec::new();
         for (sender, account) in senders.into_iter().zip(accounts) {
-            for nonce in account.next_nonce..=self.last_nonce(sender).unwrap_or(0) {
+            for nonce in account.next_nonce..=self.last_nonce(sender, &account).unwrap_or(0) {
                 let mut own = self.state.transactions.iter().zip(&progress);
                 outgoing.push(
                     match own.find(|(it, _)| (it.sender(), it.nonce()) == (sender, nonce)) {
@@ -342,11 +342,13 @@ impl Wallet {
     }
 
     pub(super) fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
-        self.last_nonce(sender).map_or(0, |last| last + 1).max(account.next_nonce)
+        self.last_nonce(sender, account).map_or(0, |last| last + 1).max(account.next_nonce)
     }
 
-    fn last_nonce(&self, sender: AccountId) -> Option<u64> {
-        self.state.transactions.iter().rfind(|it| it.sender() == sender).map(Sending::nonce)
+    /// One that was signed for a floor which the ledger has since lost does not count.
+    fn last_nonce(&self, sender: AccountId, account: &AccountStatus) -> Option<u64> {
+        let own = self.state.transactions.iter().filter(|it| it.sender() == sender);
+        own.map(Sending::nonce).rfind(|nonce| nonce / FLOOR_STEP <= account.next_nonce / FLOOR_STEP)
     }
 
     fn notes_of(&self, sending: &Sending) -> Vec<OwnedNote> {

@@ -1,18 +1,21 @@
 use std::path::Path;
 
-use veil_api::ledger::{Fate, Reorg};
+use veil_api::ledger::{Fate, Reorg, Sent, Trace};
 use veil_protocol::{Asset, DEADLINE_BLOCKS, RulesVersion};
 use veil_testkit::chain::{self, Group, TestRollup, key};
 
 use super::*;
 
+mod floors;
+
+const BLANK: Call = Call::Faucet(Vec::new());
 const USDC: Asset = Asset(1);
 const SHORT: Progress = Progress::Refused(Refusal::InsufficientFunds);
 
 fn open(dir: &Path, starts_under: RulesVersion, snapshot: Option<&Path>) -> Ledger {
     let genesis = Genesis { starts_under, ..veil_testkit::chain::genesis() };
     let verifier = Verifier::without_threads(veil_proof::verify_posted);
-    Ledger::restore(genesis.into(), verifier.into(), &dir.join("archive"), snapshot).unwrap()
+    Ledger::restore(genesis.into(), verifier.into(), &dir.join("archive"), snapshot, 100).unwrap()
 }
 
 impl Ledger {
@@ -60,7 +63,10 @@ fn t6_a_refused_transaction_never_takes_effect_even_after_a_reorg_and_a_restart(
     let afresh = ledger.sign("ann", 1, payment.call().clone());
     assert!(matches!(ledger.send(&afresh), Progress::Included { .. }));
     (0..FINALITY_DEPTH).for_each(|_| ledger.make_block().unwrap());
-    assert_eq!((ledger.barred.count(), ledger.account(&key("bob").public()).balance(USDC)), (0, 5));
+    assert_eq!(
+        (ledger.barred.all().len(), ledger.account(&key("bob").public()).balance(USDC)),
+        (0, 5)
+    );
 }
 
 #[test]
@@ -71,9 +77,8 @@ fn t6_an_import_brings_refusals_along_even_of_what_still_waited_in_the_backup() 
     let payment = lost.refuse_and_fund();
     let funding = restored.sign("ann", 0, Call::Faucet(vec![(USDC, 5)]));
     restored.submit(&[funding, payment.clone()], None);
-    let refusals = lost.barred.page_after(None);
-    assert_eq!(lost.barred.page_after(Some(refusals[0].0)), []);
-    restored.end_import(1, refusals).unwrap();
+    assert!(restored.end_import(1, lost.barred.all()).unwrap());
+    assert!(!restored.end_import(1, lost.barred.all()).unwrap());
     assert_eq!(restored.send(&payment), SHORT);
     assert_eq!(restored.account(&key("bob").public()).balance(USDC), 0);
 }
@@ -95,7 +100,7 @@ fn what_a_reorg_dropped_is_listed_after_a_restart_and_until_its_nonce_is_final()
 
     ledger.send(&ledger.sign("ann", 0, Call::Faucet(Vec::new())));
     (0..FINALITY_DEPTH).for_each(|_| ledger.make_block().unwrap());
-    assert!(!ledger.dropped.iter().any(|it| *it == sent[0]));
+    assert!(!ledger.dropped.of(ann).any(|it| *it == sent[0]));
 }
 
 #[test]
@@ -149,7 +154,7 @@ fn t6_the_refusals_that_are_kept_do_not_grow_with_those_that_are_made() {
         let unpaid = Call::Transfer { to: key("bob").public(), asset: USDC, amount: 5 };
         assert!(matches!(ledger.send(&ledger.sign("ann", 0, unpaid)), Progress::Refused(_)));
     }
-    assert!(ledger.barred.count() < 100, "each refusal is kept");
+    assert!(ledger.barred.all().len() < 100, "each refusal is kept");
 }
 
 /// With a poster that sends everything again before each block.
@@ -160,7 +165,7 @@ fn assert_that_posts_last(reorg_rate: f64) {
     let mut rollup = TestRollup::new(&dir.path().join("rollup"), &genesis);
     let (id, verifier) = (genesis.rules().chain, Verifier::without_threads(|_, _| Ok(())));
     let archive = dir.path().join("archive");
-    let mut ledger = Ledger::restore(genesis.into(), verifier.into(), &archive, None).unwrap();
+    let mut ledger = Ledger::restore(genesis.into(), verifier.into(), &archive, None, 100).unwrap();
     ledger.controls.settings.reorg_rate = reorg_rate;
     for number in 0..200 {
         let height = ledger.finalized.header().height;
@@ -223,4 +228,34 @@ fn blocks_read_the_same_from_several_volumes_after_a_restart_that_drops_the_unsa
         assert_eq!(block.transactions, [veil_chain::encode(transaction)]);
         assert_eq!(ledger.archive.transaction(height, 0).unwrap().id(), transaction.id());
     }
+}
+
+#[test]
+fn a_replica_that_has_forgotten_a_payment_never_says_that_it_was_too_large_or_is_unknown() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(dir.path(), RulesVersion::Seventh, None);
+    let large = ledger.sign("ann", 0, Call::Faucet(vec![(USDC, 1); 500]));
+    let later = Vec::from_iter((0..200).map(|nonce| ledger.sign("bob", nonce, BLANK)));
+    ledger.submit(&[std::slice::from_ref(&large), &later].concat(), None);
+    ledger.make_block().unwrap();
+    assert_eq!(ledger.progress(&large.id()), Progress::Included { height: 1 });
+
+    ledger.bury_head().unwrap();
+    ledger.controls.settings.limits.max_post_bytes = 4096;
+    assert_eq!(ledger.send(&large), Progress::Refused(Refusal::NonceUsed { expected: 1 }));
+    assert_eq!(ledger.trace(&Sent::new(&large, 0)), Trace::NotBy(0));
+}
+
+#[test]
+fn a_dropped_payment_is_listed_however_much_was_dropped_after_it() {
+    let dir = tempfile::tempdir().unwrap();
+    let mut ledger = open(dir.path(), RulesVersion::Seventh, None);
+    let payment = ledger.sign("ann", 0, Call::Faucet(vec![(USDC, 5)]));
+    let large = |nonce| ledger.sign("bob", nonce, Call::Faucet(vec![(USDC, 1); 100_000]));
+    let sent = Vec::from_iter([payment.clone()].into_iter().chain((0..20).map(large)));
+    ledger.submit(&sent, None);
+    ledger.make_block().unwrap();
+    ledger.reorg(Reorg { depth: 1, fate: Fate::Drop, seed: 0 }).unwrap();
+    assert_eq!(ledger.sent_lately(&key("ann").public()).unwrap().dropped, [payment]);
+    assert!(ledger.sent_lately(&key("bob").public()).is_none(), "a page left some out");
 }

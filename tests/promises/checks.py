@@ -158,9 +158,9 @@ def the_book_keeps_its_orders_and_cancels(events: list[Event]) -> Iterator[str]:
 def a_power_cut_suspends_orders_and_loses_none(events: list[Event]) -> Iterator[str]:
     for resumed in of_type(events, "resumed"):
         if resumed["before"] != {"statuses": ["suspended"], "filled": "0"}:
-            yield f"before the operator resumed orders: {resumed['before']}"
+            yield f"before the owner resumed it: {resumed['before']}"
         if resumed["after"] != {"statuses": ["open"], "filled": "1"}:
-            yield f"after the operator resumed orders: {resumed['after']}"
+            yield f"after the owner resumed it: {resumed['after']}"
 
 
 def deposits_count_once_and_exits_pay_all(events: list[Event]) -> Iterator[str]:

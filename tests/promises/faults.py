@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import re
 import shutil
 import signal
 import time
@@ -22,6 +23,13 @@ def frozen(pid: int) -> Iterator[None]:
         yield
     finally:
         os.kill(pid, signal.SIGCONT)
+
+
+def erase_memo(pid: int) -> None:
+    for link in os.scandir(f"/proc/{pid}/fd"):
+        with contextlib.suppress(FileNotFoundError):
+            if re.fullmatch("/dev/shm/veil-[0-9a-f]{32}", file := os.readlink(link)):
+                os.unlink(file)
 
 
 async def pause(cluster: Cluster, role: str, count: int = 1) -> None:
@@ -54,7 +62,9 @@ async def reorganize(cluster: Cluster) -> None:
 
 
 async def cut_power(cluster: Cluster, resume: Callable[[], Awaitable[None]]) -> None:
-    """Kills every sequencer, which suspends all orders until the operator resumes them."""
+    """Kills every sequencer and erases its memo, which suspends all orders until their owners resume them."""
+    for node in await cluster.nodes("sequencer"):
+        erase_memo(node["pid"])
     await kill(cluster, "sequencer", count=3)
     await cluster.recovers()
     await resume()

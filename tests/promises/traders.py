@@ -133,7 +133,9 @@ class Sleeper(Traders):
 
     async def wake(self) -> None:
         before = await self.look()
-        await self.cluster.must("operator", "orders", "resume", "--cluster", self.cluster.dir)
+        orders = (*self.cluster.wallet(self.seller), "orders")
+        (order,) = (await self.cluster.must(*orders))["orders"]
+        await self.cluster.must(*orders, "--resume", order["id"])
         self.cluster.record.add("resumed", before=before, after=await self.look())
 
 

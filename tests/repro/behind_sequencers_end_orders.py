@@ -1,4 +1,4 @@
-"""The sequencers start on an old backup by mistake, and then on their latest data: resting orders must stand once the operator resumes them."""
+"""The sequencers start on an old backup by mistake, and then on their latest data: resting orders must stand once their owner resumes them."""
 
 from fleet import *
 
@@ -31,7 +31,8 @@ def scenario():
             for name in sequencers:
                 c.restore(name, "latest")
         c.start(*sequencers)
-        c.resume_orders()
+        c.accepting()
+        alice.resume_orders()
 
         orders = [
             (order["status"], order["reason"]) for order in alice("orders", "--all")["orders"]

@@ -33,6 +33,7 @@ def scenario():
         c.blocks(3)
         c.trading()
         c.operator("orders", "resume", must=False)
+        CONTROL and alice.resume_orders()
         c.blocks(3)
         filled = take(bob)
         if CONTROL:

@@ -30,7 +30,7 @@ def scenario():
         c.resume()
         for gateway in gateways:
             veil("cluster", "start", "--dir", c.dir, gateway["name"])
-        c.resume_orders()
+        c.accepting()
         bid = until(lambda: taker.get("/book?market=ETH/USDC", False).json.get("bid"), "book")
         sold = placed(taker, side="sell", amount="1", price="1900", ioc=True)["filled"]
         check(

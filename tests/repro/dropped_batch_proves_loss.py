@@ -1,4 +1,4 @@
-"""An order is cancelled, and a builder that joined after a backup is cut off with a later batch. The sequencer goes back to that backup unnoticed, the order is resumed, and another batch settles. The builder reaches the ledger and drops its batch, and only then reaches the sequencer. The cancelled order must not trade after that.
+"""An order is cancelled, and a builder that joined after a backup is cut off with a later batch. The sequencer goes back to that backup unnoticed, a device that never heard of the cancel resumes the order, and another batch settles. The builder reaches the ledger and drops its batch, and only then reaches the sequencer. The cancelled order must not trade after that.
 
 In the control nothing is cancelled or goes back, and the order trades."""
 
@@ -18,7 +18,7 @@ def scenario():
         alice, bob = c.funded(alice="5 ETH 1 FEE", bob="9000 USDC 1 FEE")
         order = alice("sell", 1, "ETH/USDC", "--price", 2000)["id"]
         c.quiet(alice, bob)
-        owner = Owner(c)
+        owner, unaware = Owner(c), alice.copy("unaware")
         c.back_up("sequencer-0")
         trading(c)
         c.start("builder-0")
@@ -41,7 +41,7 @@ def scenario():
             c.restore("sequencer-0")
         c.start("sequencer-0", "builder-1", *witnesses)
         c.trading(180)
-        c.operator("orders", "resume")
+        unaware.resume_orders()
         until(lambda: bob.attempt("withdraw", 20, "USDC").code == 0, "a new receipt")
         c.quiet(bob)
 

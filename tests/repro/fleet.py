@@ -1,7 +1,6 @@
 """A cluster as docs/deployment.md makes it: `cluster init`, then one `veil node` for each folder, each on its own loopback address."""
 
 import random
-import re
 import urllib.error
 import urllib.request
 
@@ -13,7 +12,6 @@ OLD = os.environ.get("VEIL_OLD")
 CONTROL = "control" in sys.argv[1:]
 # Which of these a receipt gets depends on how much of a busy machine its prover is given.
 SETTLED = ("final", "late")
-MEMO = re.compile("/dev/shm/veil-[0-9a-f]{32}")
 STARTED = time.monotonic()
 
 
@@ -107,11 +105,8 @@ class Fleet(Cluster):
 
     def cut_power(self, *names):
         """Kills the nodes, and erases the memos that they keep in their machines' memory."""
-        files = [it for name in names for it in open_files(self.running[name].pid)]
-        memos = [it for it in files if MEMO.fullmatch(it)]
-        self.kill(*names)
-        for memo in memos:
-            os.unlink(memo)
+        with erasing_memos(self.running[name].pid for name in names):
+            self.kill(*names)
 
     def signal(self, how, *names):
         for name in names:

@@ -19,7 +19,7 @@ def scenario():
                 c.stop(name)
                 c.start(name)
                 c.ready(name)
-            c.resume_orders()
+            c.accepting()
             if not CONTROL:
                 disk.fill()
             alice("sell", 1, "ETH/USDC", "--price", 200)

@@ -18,7 +18,7 @@ def scenario():
                 c.stop(name)
                 c.start(name)
                 c.ready(name)
-            c.resume_orders()
+            c.accepting()
             c.stop("exchange-0")
             c.operator("upgrade")
             c.blocks(8)

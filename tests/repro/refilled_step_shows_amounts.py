@@ -1,4 +1,4 @@
-"""The ledger and the sequencer go back to one backup, and so lose a final fill of a resting order. The operator resumes the orders, and that one fills again. A watcher that has read both batches must not learn the difference of the two amounts.
+"""The ledger and the sequencer go back to one backup, and so lose a final fill of a resting order. Its owner resumes it, and it fills again. A watcher that has read both batches must not learn the difference of the two amounts.
 
 In the control nothing goes back, and the watcher compares two successive fills."""
 
@@ -36,13 +36,14 @@ def scenario():
         for taker in bob, carol:
             take(taker, "0.01")
         c.quiet(alice, bob, carol)
+        unaware = alice.copy("unaware")
         c.stop(*c.running)
         copy_data(c, *restored)
 
         def start():
             c.start(*c.running)
             c.trading()
-            c.operator("orders", "resume", must=False)
+            unaware.resume_orders()
 
         start()
         name, first = watch(bob, "0.51234567")

@@ -13,7 +13,7 @@ def scenario():
         use(NEW)
         (alice,) = c.funded(alice="10000000 USDC 5 FEE")
         if CONTROL:
-            c.down(), c.up(), c.resume_orders()
+            c.down(), c.up(), c.accepting()
         else:
             veil("cluster", "restart", "--dir", c.dir)
         veil("cluster", "raise-formats", "--dir", c.dir, "--yes")

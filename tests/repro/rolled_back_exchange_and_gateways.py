@@ -9,7 +9,7 @@ def scenario():
         with exchange.stopped(*(name for name in c.running if name != EXCHANGE)):
             if not CONTROL:
                 exchange.go_back()
-        c.resume_orders()
+        c.accepting()
         return exchange.check_cancel_held()
 
 

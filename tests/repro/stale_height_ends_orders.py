@@ -1,4 +1,4 @@
-"""After a cut of the fee, the ledger and the sequencers lose power and start in some order: resting orders must be suspended, and stand once the operator resumes them."""
+"""After a cut of the fee, the ledger and the sequencers lose power and start in some order: resting orders must be suspended, and stand once their owner resumes them."""
 
 from fleet import *
 
@@ -18,8 +18,8 @@ def scenario():
             time.sleep(2)
         c.accepting()
         status = alice("orders", order["id"])["status"]
-        check(status == "suspended", f"before the operator's word the order is {status}")
-        c.resume_orders()
+        check(status == "suspended", f"before its owner's word the order is {status}")
+        alice.resume_orders()
         order = alice("orders", order["id"])
         say("the fee is", c.operator("status")["fee"], "and the order is", order["status"])
         check(

@@ -1,4 +1,4 @@
-"""`quote` prints what is open now, and a quote that is off the book has no price. The only sequencer restarts, which suspends a mandate's order. `quote` must say that it is off the book, and must not confirm a new price. In the control the operator resumes the orders first."""
+"""`quote` prints what is open now, and a quote that is off the book has no price. The only sequencer loses power, which suspends a mandate's order. `quote` must say that it is off the book, and must not confirm a new price. In the control the owner resumes the order first."""
 
 from clients_common import *
 
@@ -11,10 +11,10 @@ def scenario():
         bot = Quoter(c, file)
         bot.set(id, 2000, 1)
         (sequencer,) = c.nodes("sequencer")
-        c.kill(sequencer)
+        c.cut_power(sequencer)
         c.start(sequencer)
         until(lambda: alice.attempt("orders", id).json.get("status") == "suspended", "suspension")
-        CONTROL and c.resume_orders()
+        CONTROL and alice.resume_orders()
         time.sleep(5)
 
         def compare(when):

@@ -95,9 +95,12 @@ impl Book {
                 let orders = self.orders_of(&request.trader, *scope).take(REQUEST_IDS_MAX);
                 orders.filter(|id| self.is_swept(id, request)).any(|id| is_standing(&id))
             }
-            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) | Ask::Abandon(_) => {
-                false
-            }
+            Ask::Timer { .. }
+            | Ask::Read(_)
+            | Ask::List { .. }
+            | Ask::Bar(_)
+            | Ask::Abandon(_)
+            | Ask::Resume(_) => false,
         }
     }
 

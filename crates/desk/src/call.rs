@@ -104,6 +104,8 @@ pub enum Wish {
     CancelQuotes(Option<Pair>),
     /// Only uses the request id up, for a command that is not the desk's.
     Reserve,
+    /// Lets those of these orders trade again that a break has suspended.
+    Resume(Vec<OrderId>),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -291,7 +293,7 @@ pub enum Status {
     Open,
     /// A quote is open, and its exchange has not acknowledged its price in this term.
     OffBook,
-    /// It waits for the operator's decision after a break.
+    /// A break has stopped it from trading, until its owner resumes it.
     Suspended,
     /// There is no cause if the log has forgotten it.
     Ended(Option<Cause>),
@@ -379,17 +381,22 @@ impl Wish {
             | Self::Timer { .. }
             | Self::CancelQuotes(_) => true,
             Self::Quotes(changes) => changes.iter().all(|(_, quote)| quote.is_none()),
-            Self::Place(_) | Self::Replace { .. } | Self::Borrow { .. } | Self::Reserve => false,
+            Self::Place(_)
+            | Self::Replace { .. }
+            | Self::Borrow { .. }
+            | Self::Reserve
+            | Self::Resume(_) => false,
         }
     }
 
-    /// Whether it spends notes in another way than by trading, which no permit allows.
+    /// Whether it spends notes in another way than by trading, or revives any program's orders. No permit allows that.
     pub(crate) fn needs_owner(&self) -> bool {
         matches!(
             self,
             Self::Cancel { is_hard: true, .. }
                 | Self::Sweep { is_hard: true, .. }
                 | Self::Borrow { .. }
+                | Self::Resume(_)
         )
     }
 

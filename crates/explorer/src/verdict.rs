@@ -184,8 +184,9 @@ fn witnessed_loss(nodes: &[(Listed, Health)]) -> Option<String> {
 fn suspension(count: u64) -> String {
     let orders = if count == 1 { "1 order is".into() } else { format!("{count} orders are") };
     format!(
-        "{orders} suspended, because the sequencers stopped. Run `veil operator orders end` if any \
-         sequencer's data came back from a backup, and `veil operator orders resume` if not."
+        "{orders} suspended, because the sequencers stopped and cannot tell their disks from old \
+         copies. An owner can run `veil wallet orders --resume ID`, and `veil operator orders end` \
+         ends them all."
     )
 }
 

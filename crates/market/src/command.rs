@@ -77,7 +77,7 @@ pub struct Credit {
 pub enum OperatorCommand {
     Rules(Rules),
     Directory(Directory),
-    /// Lets the suspended rows trade again, if this is still the era.
+    /// Only the logs of earlier releases have this. It resumed every suspended row.
     Resume(Era),
     /// Ends the suspended rows as restored, if this is still the era.
     End(Era),

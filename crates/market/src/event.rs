@@ -54,7 +54,7 @@ pub enum Event {
     },
     /// A new era has begun. Every term is over, and every row is suspended.
     Break,
-    /// The suspended rows may trade again.
+    /// An operator of an earlier release has resumed every suspended row.
     Resumed,
     Timer(Timer),
     Rules(Rules),

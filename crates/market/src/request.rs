@@ -43,12 +43,15 @@ pub enum Ask {
     Bar(Vec<OrderId>),
     /// The same for orders that were given up for a cause that passes. Their ids end as `Unavailable`.
     Abandon(Vec<OrderId>),
+    /// Reads these orders, and lets those that are suspended trade again. Its `as_of` is when the owner
+    /// asked, which must be in this era. Only a gateway may carry it, and only from format level 3.
+    Resume(Vec<OrderId>),
 }
 
 #[derive(Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Request {
     pub trader: PublicKey,
-    /// The latest signed era and time that the desk knew. Only sweeps and timers depend on them.
+    /// The latest signed era and time that the desk knew. Only sweeps, timers and resumes depend on them.
     pub era: Era,
     pub as_of: Time,
     /// It names the request in its answer, and grows with each request of one desk. That of a sweep
@@ -95,7 +98,11 @@ impl Ask {
     /// The orders that it names.
     pub fn ids(&self) -> &[OrderId] {
         match self {
-            Self::Cancel(ids) | Self::Read(ids) | Self::Bar(ids) | Self::Abandon(ids) => ids,
+            Self::Cancel(ids)
+            | Self::Read(ids)
+            | Self::Bar(ids)
+            | Self::Abandon(ids)
+            | Self::Resume(ids) => ids,
             Self::Sweep(_) | Self::Timer { .. } | Self::List { .. } => &[],
         }
     }

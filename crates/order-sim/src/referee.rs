@@ -158,7 +158,8 @@ impl Referee {
     fn see_open(&mut self, row: &Row, moment: Moment) {
         let ticket = row.ticket;
         let id = row.ticket.row_id();
-        if let Some(known) = self.rows.get(&id).filter(|known| known.hash == row.ticket_hash) {
+        if let Some(known) = self.rows.get_mut(&id).filter(|known| known.hash == row.ticket_hash) {
+            known.is_suspended &= row.is_suspended;
             return assert!(known.end.is_none(), "invariant 4: an ended row is open again");
         }
         let is_lost =

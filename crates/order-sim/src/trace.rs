@@ -24,6 +24,7 @@ pub(crate) fn show_wish(wish: &Wish) -> String {
         Wish::Quotes(changes) => format!("{} quotes", changes.len()),
         Wish::Borrow { .. } => "borrow".into(),
         Wish::CancelQuotes(market) => format!("cancel the quotes of {market:?}"),
+        Wish::Resume(orders) => format!("resume {} orders", orders.len()),
         Wish::Reserve => "reserve".into(),
     }
 }

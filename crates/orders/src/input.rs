@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use veil_market::Fault;
 use veil_market::{
-    Claim, Command, Era, ExchangeId, GatewayRequest, MATCH_FILLS_MAX, MoveKey, Open,
+    Ask, Claim, Command, Era, ExchangeId, GatewayRequest, MATCH_FILLS_MAX, MoveKey, Open,
     OperatorCommand, PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX,
     SignedRequest, Term,
 };
@@ -42,7 +42,7 @@ pub struct VerifiedParcel {
     pub(crate) exchange: ExchangeId,
     pub(crate) term: Term,
     pub(crate) first: u64,
-    /// A bad `Open` has become a `Decline`, and a forged request `None`.
+    /// A bad `Open` has become a `Decline`, and a request that is forged or only for gateways `None`.
     pub(crate) commands: Vec<Option<Command>>,
     pub(crate) rules: Rules,
     pub(crate) refusal: Option<Refusal>,
@@ -91,6 +91,7 @@ impl VerifiedParcel {
                 Ok(()) => command,
                 Err(reason) => Command::Decline { ticket: Box::new(open.ticket), reason },
             }),
+            Command::Request(request) if matches!(request.request.ask, Ask::Resume(_)) => None,
             Command::Request(request) => request.is_signed(&rules.chain).then_some(command),
             _ => Some(command),
         };

@@ -111,7 +111,7 @@ impl Table {
         self.rows.holder_of(key).is_some()
     }
 
-    /// The rows that wait for the operator to decide a break.
+    /// The rows that wait for their owners to resume them.
     pub fn suspended_rows(&self) -> u64 {
         if self.suspended_below > self.void_below.0 { self.suspended } else { 0 }
     }
@@ -132,9 +132,12 @@ impl Table {
                 let own = self.rows.of_trader(trader, OrderId(0));
                 own.map(|(_, slot)| slot).take(REQUEST_IDS_MAX + 1).collect()
             }
-            Ask::Timer { .. } | Ask::Read(_) | Ask::List { .. } | Ask::Bar(_) | Ask::Abandon(_) => {
-                Vec::new()
-            }
+            Ask::Timer { .. }
+            | Ask::Read(_)
+            | Ask::List { .. }
+            | Ask::Bar(_)
+            | Ask::Abandon(_)
+            | Ask::Resume(_) => Vec::new(),
         };
         if slots.len() > REQUEST_IDS_MAX {
             return self.leads.keys().copied().collect();
@@ -167,6 +170,11 @@ impl Table {
             timers: self.timers.all_running().collect(),
             rows: rows.map(|row| self.show(row)).collect(),
         }
+    }
+
+    /// Zero below the third level.
+    pub(crate) fn era_began(&self) -> Time {
+        self.level.third.as_ref().map_or(Time(0), |third| third.era_began)
     }
 
     pub(crate) fn is_suspended(&self, row: &Row) -> bool {

@@ -5,18 +5,24 @@
 //! others did. So a rolling restart is no break. One member's word is never enough: it may have hung
 //! while the others were restored.
 //!
-//! A member that shows that it has forgotten nothing counts as having run through its restart, if some
-//! other member really has. So a stop of the whole group is always a break.
+//! A member that [resumes](crate::resumption) from its memo has only paused, so it counts as having run. One
+//! that is known to have stopped in order counts only if some other member really has run meanwhile.
+
+use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use tokio::time::sleep;
 
 use crate::membership::{Membership, Seats};
 use crate::node::Node;
 use crate::survey::{Report, reporting};
 
+/// How often the members that could still make up a majority are asked, once a majority has answered.
+const SURVEYS: usize = 3;
+const SURVEY_PAUSE: Duration = Duration::from_millis(25);
+
 /// The entry since which a majority has run, by the `reports` that a starting member has gathered.
-/// Its own has none yet, so it does not count itself.
 pub(crate) fn majority_running_since(
     reports: &[Option<Report>],
     voters: Membership,
@@ -27,8 +33,8 @@ pub(crate) fn majority_running_since(
         .min()
 }
 
-/// The same for a member that has forgotten nothing of a run since the entry `before`.
-pub(crate) fn resumed_since(reports: &[Option<Report>], before: u64) -> Option<u64> {
+/// The same for a member that has [parted](crate::parting) after a run since the entry `before`.
+pub(crate) fn parted_since(reports: &[Option<Report>], before: u64) -> Option<u64> {
     Some(reports.iter().flatten().filter_map(|report| report.running_since).min()?.max(before))
 }
 
@@ -42,16 +48,25 @@ pub(crate) async fn is_unbroken_since(node: &Node, index: u64) -> bool {
         true => Some(node.report()),
         false => node.peers[member].settled_report().await,
     };
-    let asked =
-        node.seating().taken.iter().map(|member| ask(member).map(move |report| (member, report)));
-    let (mut reports, mut running) = (FuturesUnordered::from_iter(asked), Seats::default());
-    while let Some((member, report)) = reports.next().await {
-        if report.is_some_and(|report| has_run(&report, index)) {
-            running = running | Seats::only(member);
+    let mut surveys = 0;
+    while surveys < SURVEYS {
+        let (members, voters) = (node.seating().taken, node.membership());
+        let asked = members.iter().map(|member| ask(member).map(move |report| (member, report)));
+        let mut reports = FuturesUnordered::from_iter(asked);
+        let (mut running, mut stopped) = (Seats::NONE, Seats::NONE);
+        while let Some((member, report)) = reports.next().await {
+            // A member can vote a moment before it knows since when it has run.
+            match report.and_then(|report| report.running_since) {
+                Some(since) if since <= index => running = running | Seats::only(member),
+                Some(_) => stopped = stopped | Seats::only(member),
+                None => {}
+            }
+            if voters.is_quorum(running) || !voters.is_quorum(voters.all_voters() - stopped) {
+                return voters.is_quorum(running);
+            }
         }
-        if node.membership().is_quorum(running) {
-            return true;
-        }
+        surveys += usize::from(voters.is_quorum(running | stopped));
+        sleep(SURVEY_PAUSE).await;
     }
     false
 }

@@ -9,11 +9,11 @@ use tonic::Status;
 
 use crate::Error;
 use crate::applier::{Applier, Raft};
-use crate::breaks::{majority_running_since, resumed_since};
+use crate::breaks::{majority_running_since, parted_since};
 use crate::disk::Damage;
 use crate::membership::{Membership, Seating, Seats};
 use crate::network::Network;
-use crate::node::Node;
+use crate::node::{Node, Standing};
 use crate::parting::Parting;
 use crate::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide, reign_of};
 use crate::testimony::Run;
@@ -174,6 +174,7 @@ impl<'a> Join<'a> {
                 return Ok(false);
             }
             memo.confirm()?;
+            standing.lock().running_since = memo.running_since();
         }
         *is_surveying = false;
         Ok(true)
@@ -209,11 +210,18 @@ impl<'a> Join<'a> {
             sleep(RETRY_PAUSE).await;
         }
         self.node.disk.drop_abandoned_transfer().await;
-        let mut standing = self.node.standing.lock();
-        (standing.condition, standing.waiting_for) = (Condition::Current, None);
+        {
+            let mut standing = self.node.standing.lock();
+            (standing.condition, standing.waiting_for) = (Condition::Current, None);
+        }
         self.node.leadership.send_modify(|leadership| leadership.ready = true);
         self.node.config.caught_up.cancel();
         tracing::info!("caught up with the group");
+        // Members that started together with this one may have resumed since it surveyed them.
+        let reports = reports_in(&self.ask_all().await.1);
+        if let Some(index) = majority_running_since(&reports, self.node.membership()) {
+            self.note_running_since(&mut self.node.standing.lock(), index)?;
+        }
         Ok(())
     }
 
@@ -227,14 +235,19 @@ impl<'a> Join<'a> {
         let (mut standing, past) = (self.node.standing.lock(), *self.past.lock());
         standing.floor = None;
         standing.is_unbroken |= past.is_unbroken;
-        let running_since = past.running_since.unwrap_or(floor.index + 1);
-        self.node.memo.note_running_since(running_since)?;
-        standing.running_since = Some(running_since);
+        self.note_running_since(&mut standing, past.running_since.unwrap_or(floor.index + 1))?;
         // A vouched disk must stay so until the members that rely on it have joined.
         if standing.condition != Condition::Vouched {
             standing.condition = Condition::Current;
         }
         Ok(true)
+    }
+
+    fn note_running_since(&self, standing: &mut Standing, index: u64) -> io::Result<()> {
+        let earliest = standing.running_since.map_or(index, |known| known.min(index));
+        self.node.memo.note_running_since(earliest)?;
+        standing.running_since = Some(earliest);
+        Ok(())
     }
 
     /// Also returns for how long the member had been up when it asked.
@@ -279,9 +292,7 @@ impl<'a> Join<'a> {
             }
             let is_unbroken = reports.iter().flatten().any(|report| report.is_unbroken);
             let parting = self.parting.as_ref().filter(|_| is_witnessed);
-            let by_memo = self.resumed_floor(&reports).and(self.node.memo.running_since());
-            let before = by_memo.or(parting.and_then(|parting| parting.running_since));
-            let own = before.and_then(|before| resumed_since(&reports, before));
+            let own = parting.and_then(|parting| parted_since(&reports, parting.running_since?));
             let running_since =
                 majority_running_since(&reports, lineup.latest).into_iter().chain(own).min();
             *self.past.lock() = Past { is_unbroken, running_since };

@@ -221,7 +221,7 @@ impl<O: Send + Sync + 'static> Replica<O> {
 
     /// Whether a majority of the members has kept running ever since the entry `index` was committed,
     /// through any rolling restart. Otherwise there has been a *break*, and the log may have gone back
-    /// to a backup. It takes about a second to say so, and a member that is silent does not count.
+    /// to a backup. It waits until a majority has answered, and a member that is still silent then does not count.
     ///
     /// A machine notes the index of the command that answered the last break, and each new
     /// [epoch](Leadership)'s leader asks about that before it proposes anything else.

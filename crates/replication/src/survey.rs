@@ -74,7 +74,7 @@ pub(crate) struct Report {
     pub lacks: Lacks,
     /// See [`crate::Replica::is_unbroken`].
     pub is_unbroken: bool,
-    /// See [`crate::breaks`]. `None` until the member's log has reached its floor.
+    /// See [`crate::breaks`]. `None` until the member has resumed, or its log has reached its floor.
     pub running_since: Option<u64>,
     pub incarnations: Incarnations,
     pub released: Released,

@@ -25,7 +25,6 @@ use crate::saved_rules::{RulesFile, SavedRules};
 const TICK: Duration = Duration::from_millis(20);
 const RULES_RETRY: Duration = Duration::from_secs(1);
 const BUSY_PAUSE: Duration = Duration::from_millis(1);
-const BREAK_SURVEYS: usize = 3;
 const PURGE_BLOCKS: u32 = 10;
 
 /// Where each part of the core's [`Surroundings`] comes from.
@@ -145,11 +144,7 @@ async fn look_for_break(
 ) {
     let mut is_unbroken = false;
     if let Some(index) = since {
-        // A false break suspends every order, and a member that is slow to answer counts against the
-        // majority. So it is asked again.
-        for _ in 0..BREAK_SURVEYS {
-            is_unbroken = is_unbroken || replica.is_unbroken_since(index).await;
-        }
+        is_unbroken = replica.is_unbroken_since(index).await;
         if !is_unbroken {
             tracing::warn!(
                 "no majority of sequencers kept running, so any open orders are suspended"

@@ -35,7 +35,6 @@ def wind_down(w: World) -> None:
     """With no fault left, resolves what is unknown, ends all orders and waits for finality."""
     c = w.c
     c.trading(180)
-    c.operator("orders", "resume", must=False)
     w.add("calm")
 
     def resolve(d: Device) -> None:

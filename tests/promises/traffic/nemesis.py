@@ -89,8 +89,17 @@ class Nemesis:
 
     def recover(self, role: str) -> None:
         self.c.ready(*self.c.named(role), seconds=90)
-        if role == "sequencer":
-            self.tool("operator", "orders", "resume", "--cluster", self.c.dir)
+        if role == "sequencer" and within(90, self.is_suspension_known):
+            for device in self.devices() if self.c.status()["suspended_orders"] else []:
+                self.resume_orders(device)
+
+    def is_suspension_known(self) -> bool:
+        return self.c.status()["suspended_orders"] is not None
+
+    def resume_orders(self, device: Device) -> None:
+        orders = (device.run(["orders"]).json or {}).get("orders", [])
+        if suspended := [it["id"] for it in orders if it["status"] == "suspended"]:
+            device.run(["orders", "--resume", *suspended])
 
     def kill(self, whole: bool = False, wipe: bool = False) -> object:
         with self.holding(

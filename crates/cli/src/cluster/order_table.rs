@@ -7,7 +7,7 @@ use futures::{StreamExt, TryStreamExt};
 use tonic::Status;
 use veil_api::ledger::LedgerClient;
 use veil_api::orders::{OPERATOR_PATIENCE, OrdersClient, TableStatus};
-use veil_market::{Era, Listing, OperatorCommand, Rules, Time};
+use veil_market::{Listing, OperatorCommand, Rules, Time};
 use veil_protocol::Token;
 use veil_rpc::Role;
 
@@ -40,12 +40,20 @@ impl<'a> OrderTable<'a> {
         })
     }
 
-    /// Resumes or ends the suspended orders, and returns how many there were.
-    pub async fn decide_break(&self, decision: fn(Era) -> OperatorCommand) -> anyhow::Result<u64> {
-        let TableStatus { era, suspended } =
-            self.sequencers.status(OPERATOR_PATIENCE).await.map_err(unanswered)?;
-        self.operate(decision(era)).await?;
-        Ok(suspended)
+    pub async fn status(&self) -> anyhow::Result<TableStatus> {
+        self.sequencers.status(OPERATOR_PATIENCE).await.map_err(unanswered)
+    }
+
+    /// Fails, and says why, if any order is suspended.
+    pub async fn ensure_none_suspended(&self) -> anyhow::Result<()> {
+        let TableStatus { suspended, .. } = self.status().await?;
+        ensure!(
+            suspended == 0,
+            "the operator cannot resume suspended orders, of which there are {suspended}. The \
+             sequencers cannot tell their disks from old copies, which would lack the latest cancels. \
+             Each owner can run `veil wallet orders --resume ID`, or `veil operator orders end` ends all"
+        );
+        Ok(())
     }
 
     /// Logs the directory of exchanges, unless the log has a later one.

@@ -4,11 +4,9 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use veil_market::OperatorCommand;
 use veil_rpc::Role;
 
 use super::dir::{ClusterDir, Node};
-use super::order_table::OrderTable;
 use super::raise_formats::is_at_newest_level;
 use super::status::Status;
 use super::up::{POLL, START_PATIENCE};
@@ -36,11 +34,6 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
         wait_until_ready(cluster, node, START_PATIENCE).await.context("the restart stops here")?;
         if node.role == Role::Ledger {
             await_index(&node.monitor).await;
-        }
-        // The restart of one of fewer than three sequencers is a break, at which no backup can have come back.
-        let was_break = node.role == Role::Sequencer && cluster.members(node).count() < 3;
-        if was_break && status.verdict.suspended_orders == Some(0) {
-            OrderTable::of(cluster)?.decide_break(OperatorCommand::Resume).await?;
         }
     }
     // The maker is a wallet, which cannot go back. So it keeps its program while the nodes can.

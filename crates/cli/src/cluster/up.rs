@@ -7,7 +7,6 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use veil_api::gateway::GatewayClient;
-use veil_market::OperatorCommand;
 use veil_node::LOST_FINAL_BLOCKS;
 use veil_rpc::{Role, free_ports};
 
@@ -56,7 +55,7 @@ pub struct Up {
     /// Also run a funded maker, which quotes ETH/USDC, BTC/USDC and FEE/USDC on both sides.
     #[arg(long)]
     pub maker: bool,
-    /// Let the orders that the stop suspended trade again. Never give it after restoring a backup.
+    /// Warn if any order is suspended. Orders resume by themselves unless the machine has rebooted.
     #[arg(long)]
     pub resume_orders: bool,
     #[command(flatten)]
@@ -77,8 +76,10 @@ impl Up {
         let starts = cluster.nodes().iter().map(|node| cluster.start(veil, node, self.detach));
         futures::future::try_join_all(starts).await?;
         wait_until_accepting(&cluster).await?;
-        if self.resume_orders {
-            OrderTable::of(&cluster)?.decide_break(OperatorCommand::Resume).await?;
+        if self.resume_orders
+            && let Err(cause) = OrderTable::of(&cluster)?.ensure_none_suspended().await
+        {
+            notice!("warning: {cause:#}");
         }
         if self.maker || cluster.maker().is_some() {
             cluster.start_maker(veil, self.detach).await?;

@@ -52,7 +52,7 @@ enum Action {
     },
     /// Set a market's tick, lot, least value and home exchange, or halt it.
     Market(market::Command),
-    /// Decide what becomes of the orders that were suspended when the sequencers stopped.
+    /// End the orders that were suspended when the sequencers stopped.
     #[command(subcommand)]
     Orders(orders::Command),
     /// Add fee tokens from the faucet to the bond, for good.

@@ -1,6 +1,7 @@
-//! `veil operator orders`: decides what becomes of the orders that a break has suspended.
+//! `veil operator orders`: ends the orders that a break has suspended.
 
 use serde_json::json;
+use veil_api::orders::TableStatus;
 use veil_market::OperatorCommand;
 
 use crate::Output;
@@ -8,9 +9,9 @@ use crate::cluster::{ClusterDir, OrderTable};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Let them trade again. Only do so if no sequencer's data came back from a backup or a snapshot.
+    /// Check that none is suspended. Only its owner can resume one that is.
     Resume,
-    /// End them all, as a restored copy may lack their cancels. Their owners can place them again.
+    /// End them all. Their owners can place them again.
     End,
 }
 
@@ -18,12 +19,13 @@ impl Command {
     pub async fn run(&self, cluster: &ClusterDir, output: Output) -> anyhow::Result<()> {
         let table = OrderTable::of(cluster)?;
         let (verb, count) = match self {
-            Self::Resume => ("resumed", table.decide_break(OperatorCommand::Resume).await?),
+            Self::Resume => ("resumed", table.ensure_none_suspended().await.map(|()| 0)?),
             Self::End => {
-                let count = table.decide_break(OperatorCommand::End).await?;
+                let TableStatus { era, suspended } = table.status().await?;
+                table.operate(OperatorCommand::End(era)).await?;
                 // The copy may lack a halt or an exchange too.
                 table.publish().await?;
-                ("ended", count)
+                ("ended", suspended)
             }
         };
         let text = match count {

@@ -142,7 +142,7 @@ impl ErrorCode {
             Forgotten(_) => Self::OrderEnded,
             AmbiguousOrder | StrangeExchange | OldExchangeGone => Self::InvalidRequest,
             CannotLookUp | NoListing => Self::OperatorUnavailable,
-            OrderUnknown(_) | Unconfirmed | HostSilent => Self::Timeout,
+            OrderUnknown(_) | Unconfirmed | ResumeUnconfirmed | HostSilent => Self::Timeout,
             PlacedElsewhere(_) => Self::RequestIdReused,
             ExchangeSilent(_) => Self::ExchangeUnavailable,
             Unsaved(_) | Unreadable(_) | OnlyCancelled(_) => Self::Storage,

@@ -64,7 +64,7 @@ impl Standing {
             Status::OffBook => (OrderStatus::OffBook, "its exchange has not confirmed its price"),
             Status::Suspended => (
                 OrderStatus::Suspended,
-                "the sequencers have restarted, so it waits for the operator; cancel or replace it",
+                "the sequencers have restarted and may have lost a cancel; resume, cancel or replace it",
             ),
         };
         Self { status, cause: None, reason: Some(reason.into()) }

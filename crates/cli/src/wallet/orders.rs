@@ -30,6 +30,9 @@ pub struct List {
     /// Sign anew what was left of each order that an upgrade has ended. None is placed twice.
     #[arg(long, conflicts_with_all = ["id", "all"])]
     place_again: bool,
+    /// Let these suspended orders trade again. Name none that you have cancelled on any device.
+    #[arg(long, value_name = "ID", num_args = 1.., conflicts_with_all = ["id", "all", "place_again"])]
+    resume: Vec<OrderName>,
 }
 
 #[derive(clap::Args)]
@@ -74,6 +77,11 @@ impl List {
         let trader = session.trader_to_read().await?;
         if self.place_again {
             return place_again(session, &trader).await;
+        }
+        if !self.resume.is_empty() {
+            let resumed = trading::resume(&trader, &self.resume, None).await;
+            trader.release();
+            return outcome::print(session, resumed);
         }
         if let Some(name) = &self.id {
             let shown = order_rows::with_fills(&trader.rollup(), &trader.order(name).await?);

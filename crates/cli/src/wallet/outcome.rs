@@ -290,6 +290,7 @@ impl From<anyhow::Error> for Failure {
                 | Error::Undecided(_)
                 | Error::Trade(
                     TradeError::Unconfirmed
+                    | TradeError::ResumeUnconfirmed
                     | TradeError::OrderUnknown(_)
                     | TradeError::OnlyCancelled(_)
                     | TradeError::UsedElsewhere(_),

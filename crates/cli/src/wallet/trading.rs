@@ -25,6 +25,12 @@ pub enum Cancelled {
     },
 }
 
+#[derive(Serialize, ToSchema)]
+pub struct Resumed {
+    /// Each order as it is now. One may have ended.
+    orders: Vec<OrderRow>,
+}
+
 pub async fn place(
     trader: &Trader,
     request: OrderRequest,
@@ -43,6 +49,17 @@ pub async fn replace(
     let (order, market) = trader.identify_replaced(name, id).await?;
     let outcome = trader.replace(change.request(&trader.rollup(), order, market)?, id).await;
     placed(&trader.rollup(), outcome)
+}
+
+pub async fn resume(
+    trader: &Trader,
+    names: &[OrderName],
+    id: Option<&RequestId>,
+) -> Judged<Resumed> {
+    let (outcome, rollup) = (trader.resume(names, id).await, trader.rollup());
+    judge(&rollup, outcome, |orders| {
+        Ok(order_rows::listed(&rollup, &orders).map(|orders| Resumed { orders }))
+    })
 }
 
 pub fn cancelled(

@@ -14,8 +14,14 @@ const RELEASES: [&str; 2] = ["0.5.0", "0.6.0"];
 fn resume(release: &str) -> Cluster {
     let cluster = unpack(release);
     cluster.json("cluster up --dir cluster --detach");
-    eventually("the orders", || success(&cluster.run("operator orders resume --json", "")));
+    eventually("the upgrade", || success(&cluster.run("operator upgrade --json", "")));
     cluster
+}
+
+/// The fixtures come with no memos, so their orders are suspended.
+fn resume_order(trader: &Trader, order: &Value) {
+    let resumed = trader.json(&format!("orders --resume {}", order["id"].as_str().unwrap()));
+    assert_ne!(resumed["orders"][0]["status"], "suspended");
 }
 
 fn await_ask(trader: &Trader, market: &str, price: Value) {
@@ -39,6 +45,7 @@ fn the_receipt_orders_offer_exit_view_key_and_audit_carry_on_where_they_stopped(
         assert_eq!(sentence(&alice.json("balance")["in_offers"]), "0.0012 FEE, 50 USDC");
         await_funds(&bob, "110 USDC, 3.75 ETH");
         assert_eq!(bob.json("orders")["orders"][0]["filled"], "0.25");
+        resume_order(&bob, &bob.json("orders")["orders"][0]);
         alice.await_final();
         await_carols_exit(&cluster);
 
@@ -75,6 +82,7 @@ fn the_invoices_token_fills_and_mandate_carry_on_where_they_stopped() {
         let orders = dave.json("orders")["orders"].take();
         let mandate =
             orders.as_array().unwrap().iter().find(|order| order["price"] == "70").unwrap();
+        resume_order(&dave, mandate);
         let mut bot = cluster.spawn("wallet quote mandate.json --wallet nowhere");
         let line = json!({ "order": mandate["id"], "price": "75", "amount": "1" });
         writeln!(bot.stdin.as_ref().unwrap(), "{line}").unwrap();

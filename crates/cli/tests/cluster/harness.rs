@@ -122,6 +122,14 @@ impl Cluster {
         LedgerClient::new(&self.target().ledger_urls().unwrap(), None).unwrap()
     }
 
+    /// The running replicas' memos, which show whether a disk is current until a reboot erases them.
+    pub fn memos(&self) -> Vec<PathBuf> {
+        let pids = self.nodes().into_iter().filter_map(|node| node["pid"].as_u64());
+        let open = pids.flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/fd"))).flatten();
+        let paths = open.flatten().flat_map(|file| std::fs::read_link(file.path()));
+        paths.filter(|path| path.parent() == Some("/dev/shm".as_ref())).collect()
+    }
+
     pub fn nodes(&self) -> Vec<Value> {
         self.json("cluster status")["nodes"].as_array().unwrap().clone()
     }

@@ -26,21 +26,23 @@ fn await_no_orders(trader: &Trader) {
 }
 
 #[test]
-fn a_stop_suspends_orders_until_the_operator_resumes_or_ends_them() {
+fn a_reboot_suspends_orders_until_their_owner_resumes_or_the_operator_ends_them() {
     let cluster = Cluster::up("--block-time 500ms");
     let (alice, _) = cluster.trader("alice", "10 ETH 1 FEE");
     let (bob, _) = cluster.trader("bob", "1000 USDC 1 FEE");
     await_deposits(&[&alice, &bob]);
     let take = || bob.json("buy 1 ETH/USDC --price 100 --ioc")["filled"].take();
     let await_fill = || eventually("a fill", || (take() == "1").then_some(()));
-    let stop_and_start = |options: &str| {
-        cluster.json("cluster stop sequencer-0");
-        cluster.json(&format!("{UP} {options}"))["suspended_orders"].take()
+    let stop_and_start = |reboots: bool| {
+        let memos = cluster.memos();
+        cluster.json("cluster down");
+        memos.iter().filter(|_| reboots).for_each(|memo| fs::remove_file(memo).unwrap());
+        cluster.json(&format!("{UP} --resume-orders"))["suspended_orders"].take()
     };
-    alice.json("sell 5 ETH/USDC --price 100");
+    let order = alice.json("sell 5 ETH/USDC --price 100")["id"].as_str().unwrap().to_owned();
 
-    assert_eq!(stop_and_start(""), 1);
-    let advice = "`veil operator orders resume`";
+    assert_eq!(stop_and_start(true), 1);
+    let advice = "`veil wallet orders --resume ID`";
     assert!(String::from_utf8(cluster.run("cluster status", "").stdout).unwrap().contains(advice));
     let gateway = cluster.nodes().into_iter().find(|node| node["role"] == "gateway").unwrap();
     eventually("the page", || {
@@ -48,18 +50,21 @@ fn a_stop_suspends_orders_until_the_operator_resumes_or_ends_them() {
     });
     cluster.json("cluster restart sequencer-0");
     assert_eq!(cluster.json(UP)["suspended_orders"], 1, "a restart decided an earlier break");
+    assert!(stderr(&cluster.run("operator orders resume", "")).contains("cannot resume"));
+    bob.fails(&format!("orders --resume {order}"), "no such order");
     assert_eq!(take(), "0");
-    assert_eq!(cluster.json("operator orders resume")["resumed"], 1);
+    assert_eq!(alice.json(&format!("orders --resume {order}"))["orders"][0]["status"], "open");
     await_fill();
 
-    assert_eq!(stop_and_start("--resume-orders"), 0);
+    assert_eq!(stop_and_start(false), 0);
     cluster.json("cluster restart sequencer-0");
     assert_eq!(cluster.json(UP)["suspended_orders"], 0);
     await_fill();
 
-    assert_eq!(stop_and_start(""), 1);
+    assert_eq!(stop_and_start(true), 1);
     assert_eq!(cluster.json("operator orders end")["ended"], 1);
     assert_eq!(cluster.json("operator orders resume")["resumed"], 0);
+    assert_eq!(alice.json(&format!("orders --resume {order}"))["orders"][0]["cause"], "restored");
     assert_eq!(take(), "0");
     assert_eq!(suspended(&cluster), 0);
     await_no_orders(&alice);

@@ -167,14 +167,6 @@ fn an_exchange_with_an_old_disk_hides_no_fill_repeats_no_order_and_revives_none(
     assert_eq!(bob.history("trade").len(), 1);
 }
 
-/// The running replicas' memos. They would show a backup that lacks a receipt, unless a reboot erases them.
-fn memos(cluster: &Cluster) -> Vec<std::path::PathBuf> {
-    let pids = cluster.nodes().into_iter().filter_map(|node| node["pid"].as_u64());
-    let open = pids.flat_map(|pid| fs::read_dir(format!("/proc/{pid}/fd"))).flatten().flatten();
-    let paths = open.flat_map(|file| fs::read_link(file.path()));
-    paths.filter(|path| path.parent() == Some("/dev/shm".as_ref())).collect()
-}
-
 #[test]
 fn a_wallet_says_when_the_ledger_has_gone_back() {
     let cluster = Cluster::up("--block-time 1s");
@@ -187,7 +179,7 @@ fn a_wallet_says_when_the_ledger_has_gone_back() {
         change();
         cluster.json("cluster up --dir cluster --detach");
     };
-    let memos = memos(&cluster);
+    let memos = cluster.memos();
     let go_back = || {
         memos.iter().for_each(|memo| fs::remove_file(memo).unwrap());
         fs::remove_dir_all(&dir).unwrap();
@@ -215,7 +207,7 @@ fn a_rerun_does_not_report_a_withdrawal_whose_receipt_the_operator_has_forgotten
     copy_dir(&data, &old);
     cluster.json("cluster up --dir cluster --detach");
 
-    let memos = memos(&cluster);
+    let memos = cluster.memos();
     let withdraw = "withdraw 7 USDC --request-id rent";
     let mut tries = 0;
     let withdraw = eventually("a receipt that cannot settle", || {

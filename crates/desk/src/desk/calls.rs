@@ -137,6 +137,7 @@ impl Desk {
                 self.cancel_quotes(call, *market);
                 true
             }
+            Wish::Resume(orders) => self.resume(call, orders),
             Wish::Reserve => {
                 self.finish(call.id, Outcome::Done(Effect::Nothing));
                 true

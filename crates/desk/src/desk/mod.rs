@@ -30,6 +30,7 @@ mod quoting;
 mod reading;
 mod replacing;
 mod requests;
+mod resuming;
 mod searching;
 mod signing;
 mod slippage;

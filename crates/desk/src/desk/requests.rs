@@ -66,6 +66,12 @@ impl Desk {
             return;
         };
         let outcome = match reply {
+            // Only its owner may ask again. An earlier copy may have taken effect before the break.
+            Reply::Rejected(RequestFault::Stale)
+                if matches!(errand.signed.request.ask, Ask::Resume(_)) =>
+            {
+                Outcome::Unknown
+            }
             Reply::Rejected(RequestFault::Stale) => {
                 let request = &errand.signed.request;
                 self.run_errand_as(request.sweep_id(), request.ask.clone(), errand.callers);
@@ -107,7 +113,7 @@ impl Desk {
                 // Only a gateway is told of the rows at every exchange.
                 (Some(0), Ask::Sweep(_)) if self.chain.exchanges.len() > 1 => Route::Gateway,
                 (Some(0), Ask::Sweep(_) | Ask::Timer { .. }) => Route::Leader(None),
-                (Some(0), _) | (_, Ask::List { .. }) => Route::Gateway,
+                (Some(0), _) | (_, Ask::List { .. } | Ask::Resume(_)) => Route::Gateway,
                 (Some(_), _) => Route::Everyone(None),
             };
             due.push((errand.signed.clone(), route));

@@ -142,7 +142,7 @@ impl Reading<'_> {
         let named = match &message {
             ToExchange::Open(open) => &open.ticket.trader,
             ToExchange::Request(signed) => match &signed.request.ask {
-                Ask::List { .. } => return Err(Rejection::ForGateways),
+                Ask::List { .. } | Ask::Resume(_) => return Err(Rejection::ForGateways),
                 ask if ask.ids().len() > REQUEST_IDS_MAX => return Err(Rejection::Oversized),
                 _ => &signed.request.trader,
             },

@@ -113,6 +113,8 @@ struct Standing {
     offers: HashSet<Owner>,
     /// How much of the order has filled.
     orders: HashMap<Owner, u64>,
+    /// When each owner's latest order was sent.
+    rested_ms: HashMap<Owner, u64>,
     /// When a break of the sequencers may have kept orders off the book.
     suspension: Range<u64>,
 }
@@ -128,8 +130,17 @@ impl Standing {
         if !command.is_done() {
             return None;
         }
-        let may_be_suspended =
-            command.sent_ms < self.suspension.end && self.suspension.start < command.ended_ms;
+        // No customer resumes an order.
+        let may_be_suspended = |maker| {
+            self.rested_ms.get(&maker).is_some_and(|rested| *rested < self.suspension.end)
+                && self.suspension.start < command.ended_ms
+        };
+        let is_excused =
+            matches!(command.asked, Asked::Take { maker, .. } if may_be_suspended(maker));
+        if matches!(command.asked, Asked::Rest { .. } | Asked::Replace { .. } | Asked::RacedReplace)
+        {
+            self.rested_ms.insert(owner, command.sent_ms);
+        }
         match command.asked {
             Asked::Offer => drop(self.offers.insert(owner)),
             Asked::Revoke => drop(self.offers.remove(&owner)),
@@ -149,7 +160,7 @@ impl Standing {
             }
             Asked::Take { maker, size, .. } => match self.orders.get_mut(&maker) {
                 None if *filled > 0 => return Some("filled an order that was not open"),
-                Some(_) if *filled == 0 && may_be_suspended => {}
+                Some(_) if *filled == 0 && is_excused => {}
                 Some(_) if (*filled, receipts.len()) != (size, 1) => {
                     return Some("missed a confirmed order");
                 }

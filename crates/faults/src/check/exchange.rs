@@ -88,7 +88,7 @@ pub(super) fn stuck_funds(record: &Record) -> Vec<String> {
     troubles.chain(stuck.iter().map(|owner| format!("trader {owner} could not withdraw"))).collect()
 }
 
-/// A break takes an order off the book until the operator resumes it, and nothing else does.
+/// A break takes an order off the book until its owner resumes it, and nothing else does.
 pub(super) fn lost_orders(record: &Record) -> Vec<String> {
     let Some(vigil) = record.vigil else { return Vec::new() };
     let had_break = vigil.resumed_ms.is_some();

@@ -58,8 +58,8 @@ pub enum Promise {
     /// An exchange cannot strand funds. It is broken if an order cannot be placed, cancelled or followed, or
     /// its trader cannot withdraw at the end.
     FundsAreFree,
-    /// No fault loses an order, and after a break orders wait for the operator. It is broken if an order that
-    /// rested through the storm is gone, is on the book between a power cut and `veil operator orders resume`, or
+    /// No fault loses an order, and after a break orders wait for their owners. It is broken if an order that
+    /// rested through the storm is gone, is on the book between a power cut and its owner's resume, or
     /// is suspended or off the book at any other time.
     OrdersOutlastFaults,
     /// Every wallet command can be brought to an end. It is broken if one is still unknown after 50 block times

@@ -126,6 +126,15 @@ impl<'a> Client<'a> {
         insist(async || self.ask_gateway(Ask::Read(vec![id])).await).await
     }
 
+    /// Returns once the order is not suspended.
+    pub async fn resume(&mut self, id: OrderId) {
+        while matches!(self.read(id).await, Answer::Open(row) if row.is_suspended) {
+            let moment = self.listing().await.moment;
+            let request = self.request(Ask::Resume(vec![id]));
+            self.send_to_gateway(Request { era: moment.era, as_of: moment.time, ..request }).await;
+        }
+    }
+
     /// Also opens streams to the members that it lists, if they have moved.
     pub async fn listing(&mut self) -> Listing {
         let listing = insist(async || self.gateway.listing().await.ok()).await.listing;
@@ -232,8 +241,12 @@ impl<'a> Client<'a> {
 
     /// The log's first answer to `ask`.
     async fn ask_gateway(&self, ask: Ask) -> Option<Answer> {
+        self.send_to_gateway(self.request(ask)).await
+    }
+
+    async fn send_to_gateway(&self, request: Request) -> Option<Answer> {
         let chain = &self.cluster.genesis.rules().chain;
-        let signed = Arc::new(self.request(ask).sign(chain, &self.key));
+        let signed = Arc::new(request.sign(chain, &self.key));
         let request = GatewayRequest::new(signed, chain, &self.key);
         let asking = async { self.gateway.ask_log(&request).await?.try_concat().await };
         let answers = timeout(GATEWAY_PATIENCE, asking).await.ok()?.ok()?;

@@ -1,4 +1,4 @@
-//! One order that rests through the whole storm, and the operator who resumes orders after a break.
+//! One order that rests through the whole storm, and that its owner resumes after a break.
 
 use anyhow::{Context, Result};
 use tokio::time::{sleep, timeout};
@@ -38,14 +38,14 @@ impl<'a> Watch<'a> {
         Ok(Self { cluster, maker, visitor, era, rested_ms: now_ms() })
     }
 
-    /// Looks for the order before and after the operator's decision, which only a break calls for.
+    /// Looks for the order before and after it is resumed, which only a break calls for.
     pub async fn end(mut self) -> Result<Vigil> {
         let patience = self.cluster.patience();
         let looking = async {
             let before = self.look().await?;
             let had_break = self.maker.listing().await.moment.era != self.era;
             if had_break {
-                self.cluster.operate(&["operator", "orders", "resume", "--cluster"]).await?;
+                self.maker.resume(RESTING).await;
             }
             let resumed_ms = had_break.then(now_ms);
             Ok(Vigil {

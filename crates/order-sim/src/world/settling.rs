@@ -53,17 +53,28 @@ impl World {
         devices.into_iter().for_each(|device| self.check_device(device));
     }
 
-    /// Does as the manual tells the operator: it ends the orders after a restore, or else resumes them.
+    /// The operator ends the orders after a restore. Otherwise their owners resume them, as the operator
+    /// did in the logs of the earlier levels.
     pub fn decide_break(&mut self) {
-        let era = self.era();
-        let is_restored = self.referee.is_undecided_restore;
-        self.operate(if is_restored {
-            OperatorCommand::End(era)
+        if self.referee.is_undecided_restore {
+            self.operate(OperatorCommand::End(self.era()));
+        } else if self.log.memory.table.level() < 3 {
+            self.operate(OperatorCommand::Resume(self.era()));
         } else {
-            OperatorCommand::Resume(era)
-        });
+            (0..self.devices.len()).map(Device).for_each(|device| self.resume_orders(device));
+        }
         self.commit();
         self.referee.is_undecided_restore &= !self.log.is_up;
+    }
+
+    fn resume_orders(&mut self, device: Device) {
+        let orders = self.devices[device.0].desk.iter().flat_map(|desk| desk.orders());
+        let suspended = orders.filter(|order| order.status == Status::Suspended);
+        let suspended = Vec::from_iter(suspended.map(|order| order.id));
+        if !suspended.is_empty() {
+            let request_id = format!("resume {}", self.next_number());
+            self.call(device, &request_id, veil_desk::Wish::Resume(suspended));
+        }
     }
 
     /// Checks what must hold at any time.

@@ -2,6 +2,7 @@
 
 mod affording;
 mod arrivals;
+mod breaks;
 mod bugs;
 mod faults;
 mod first_level;

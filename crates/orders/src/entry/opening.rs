@@ -60,8 +60,7 @@ impl<R: Rollup> Entry<'_, R> {
     /// Rule M7: the refusals that hold for good with no room taken.
     fn lasting_refusal(&self, ticket: &Ticket, hash: TicketHash) -> Option<Decline> {
         // A break may have lost a sweep that came after the owner's call.
-        let era_began = self.table.level.third.as_ref().map_or(Time(0), |third| third.era_began);
-        if ticket.era != self.table.moment.era || ticket.as_of < era_began {
+        if ticket.era != self.table.moment.era || ticket.as_of < self.table.era_began() {
             Some(Decline::OtherEra)
         } else if lapses_after(ticket) < self.now() {
             Some(Decline::Late)
@@ -222,7 +221,7 @@ impl<R: Rollup> Entry<'_, R> {
     }
 
     /// Rule M12. A trader sees its row's serial as its place, so that follows the clock and counts nothing.
-    fn take_serial(&mut self) -> u64 {
+    pub(super) fn take_serial(&mut self) -> u64 {
         let serial = match self.table.level.second {
             None => self.table.serial,
             Some(_) => self.table.serial.max(self.now().0),

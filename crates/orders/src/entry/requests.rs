@@ -43,6 +43,13 @@ impl<R: Rollup> Entry<'_, R> {
                 named.try_for_each(|(id, row)| self.read(row, (trader, *id), sender))?;
                 Some(Reply::Done)
             }
+            Ask::Resume(_) if self.is_stale(request) || request.as_of < self.table.era_began() => {
+                Some(Reply::Rejected(RequestFault::Stale))
+            }
+            Ask::Resume(_) => {
+                named.try_for_each(|(id, row)| self.resume(row, (trader, *id), sender))?;
+                Some(Reply::Done)
+            }
             Ask::List { .. } if sender != Sender::Gateway => {
                 Some(Reply::Rejected(RequestFault::NeedsGateway))
             }
@@ -121,6 +128,25 @@ impl<R: Rollup> Entry<'_, R> {
             self.answer(sender, Answer::Absent { trader, id });
         }
         Ok(())
+    }
+
+    /// Rule M29.
+    fn resume(&mut self, id: &RowId, name: (PublicKey, OrderId), sender: Sender) -> io::Result<()> {
+        if let Some(slot) = self.table.rows.find(id)
+            && let row = &self.table.rows[slot]
+            && self.table.is_suspended(row)
+        {
+            // A new serial would also take it out of a sweep that has yet to reach it.
+            if let Some(cause) = self.table.lapse_of(row) {
+                self.end(slot, cause, Some(sender));
+                return Ok(());
+            }
+            let exchange = Sender::Exchange(row.ticket().exchange);
+            self.table.rows[slot].serial = self.take_serial();
+            self.table.suspended -= 1;
+            self.show(slot, exchange);
+        }
+        self.read(id, name, sender)
     }
 
     /// Rule M27.

@@ -1,6 +1,8 @@
-//! Breaks, restores and the operator's decision.
+//! Breaks, restores, and what becomes of suspended rows.
 
-use veil_market::{Cause, Command, Decline, Era, Event, OperatorCommand, Rate};
+use veil_market::{
+    Ask, Cause, Command, Decline, Era, Event, Fault, Moment, OperatorCommand, Rate, RequestFault,
+};
 use veil_orders::Input;
 
 use crate::scene::*;
@@ -79,4 +81,31 @@ fn m7_an_order_that_was_decided_before_a_break_never_opens_after_it() {
         assert_eq!(scene.send([waited.opening()]), [verdict]);
         scene.open_maker(|_| {});
     }
+}
+
+#[test]
+fn m29_a_row_trades_again_only_once_its_owner_has_named_it_in_the_new_era() {
+    let mut scene = Scene::new();
+    scene.log.commit([Input::Level(3)]);
+    let [named, other] = [(); 2].map(|()| scene.open_maker(|_| {}));
+    let (resume, place) = (Ask::Resume(vec![named.id()]), scene.row(&named).place);
+    let before = scene.log.table.moment();
+    scene.wait(SECOND);
+    scene.cut_power(2);
+    let [early, held_up] = [before, Moment { era: Era(2), ..before }]
+        .map(|asked| scene.traders[named.who].request(resume.clone(), asked));
+    for request in [early, held_up] {
+        assert_eq!(scene.resend(&request), [Seen::Rejected(RequestFault::Stale)]);
+    }
+    assert_eq!(scene.ask(1 - named.who, resume.clone()), [Seen::Absent, Seen::Done]);
+    let carried = Command::Request(scene.signed(named.who, resume.clone()));
+    assert_eq!(scene.send([carried]), [Seen::Fault(Fault::Forged)]);
+    assert_eq!(scene.take_one(&named), named.not_open());
+
+    for _ in 0..2 {
+        assert_eq!(scene.ask(named.who, resume.clone()).last(), Some(&Seen::Done));
+        assert_eq!((scene.log.table.suspended_rows(), scene.row(&named).place), (1, place));
+    }
+    assert_eq!([&named, &other].map(|it| scene.take_one(it)), [Seen::Traded, other.not_open()]);
+    assert_eq!(scene.operate(OperatorCommand::End(Era(2))), [other.ended(Cause::Restored)]);
 }

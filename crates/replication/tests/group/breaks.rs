@@ -48,7 +48,7 @@ fn a_restart_of_a_majority_is_one_break() {
 }
 
 #[test]
-fn a_member_that_shows_its_disk_whole_makes_no_break_unless_all_have_stopped() {
+fn a_member_that_shows_its_disk_whole_makes_no_break() {
     for size in [3, 5] {
         let (mut group, mut client) =
             (Group::plan(size, Tuning::default()).with_memos(), Client::new(100));
@@ -65,9 +65,39 @@ fn a_member_that_shows_its_disk_whole_makes_no_break_unless_all_have_stopped() {
             group.wait_ready(member);
             assert!(is_unbroken_since(&group, index), "member {member} of {size}");
         }
-        restart(&mut group, &Vec::from_iter(0..majority));
-        assert!(!is_unbroken_since(&group, index));
     }
+}
+
+#[test]
+fn a_stop_of_all_is_a_break_unless_a_majority_has_its_memos() {
+    for (size, rebooted) in [(1, 0), (1, 1), (3, 0), (3, 1), (3, 2), (3, 3), (5, 2), (5, 3)] {
+        for stop in [Group::kill, stop_in_order] {
+            let (mut group, mut client) =
+                (Group::plan(size, Tuning::default()).with_memos(), Client::new(100));
+            group.start_all();
+            let index = answer_break(&group, &mut client);
+            (0..size).for_each(|member| stop(&mut group, member));
+            (0..rebooted).for_each(|member| group.reboot(member));
+            group.start_all();
+            let has_memos = size - rebooted > size / 2;
+            assert_eq!(is_unbroken_since(&group, index), has_memos, "{rebooted} of {size}");
+        }
+    }
+}
+
+#[test]
+fn a_return_of_all_to_old_copies_is_a_break_though_they_have_their_memos() {
+    let mut group = Group::plan(3, Tuning::default()).with_memos();
+    group.start_all();
+    let index = answer_break(&group, &mut Client::new(100));
+    (0..3).for_each(|member| group.kill(member));
+    let (mut group, mut client) = backed_up(group);
+    client.write(&group, 20);
+    (0..3).for_each(|member| restart_with(Fault::OldCopy, &mut group, member));
+    group.start_all();
+    assert!(!is_unbroken_since(&group, index));
+    restart(&mut group, &[0, 1, 2]);
+    assert!(!is_unbroken_since(&group, index));
 }
 
 /// The leader never stopped and has the longest log, so nothing shows that the others went on

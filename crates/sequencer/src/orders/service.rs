@@ -12,8 +12,9 @@ use veil_api::limits::GATHERED_QUESTIONS_MAX;
 use veil_api::orders::proto::orders_server::{Orders, OrdersServer};
 use veil_api::orders::proto::{FollowRequest, Operated, TableStatusRequest};
 use veil_api::orders::{ListingRequest, Packed};
-use veil_market::{Ask, Fault, GatewayRequest};
+use veil_market::{Ask, Fault, GatewayRequest, OperatorCommand};
 use veil_orders::VerifiedRequest;
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{CallersSocket, Role, caller_name, require_role};
 
 use super::intake::{Arrival, Content, Intake};
@@ -97,6 +98,11 @@ impl Service {
     ) -> Result<(Vec<Logged>, OwnedSemaphorePermit), Status> {
         self.epoch()?;
         let asks = || asked.iter().map(|it| &it.signed.request.ask);
+        if format_level() < THIRD_LEVEL && asks().any(|ask| matches!(ask, Ask::Resume(_))) {
+            return Err(Status::failed_precondition(
+                "orders can be resumed only from format level 3",
+            ));
+        }
         let (room, checks) = match asks().all(Ask::is_question) {
             true => (&self.reads, &self.other_checks),
             false => (&self.changes, &self.urgent_checks),
@@ -242,7 +248,11 @@ impl Orders for Service {
 
     async fn operate(&self, request: Request<Packed>) -> Result<Response<Operated>, Status> {
         require_role(&request, &[Role::Admin])?;
-        let mut logged = self.log(Interest::Result, Call::Operator(request.get_ref().parse()?))?;
+        let command = request.get_ref().parse()?;
+        if matches!(command, OperatorCommand::Resume(_)) {
+            return Err(Status::failed_precondition("only its owner can resume an order"));
+        }
+        let mut logged = self.log(Interest::Result, Call::Operator(command))?;
         if let Some(fault) = logged.receive().await?.parse::<Option<Fault>>()? {
             return Err(Status::failed_precondition(fault.to_string()));
         }

@@ -143,12 +143,20 @@ impl Market {
 
     /// The answers that a gateway gives the seller, without the reply.
     async fn ask(&mut self, ask: Ask) -> Vec<Answer> {
+        self.ask_as(|dealers| &mut dealers.seller, ask).await
+    }
+
+    async fn ask_as(
+        &mut self,
+        who: fn(&mut Dealers) -> &mut veil_orders::testing::Trader,
+        ask: Ask,
+    ) -> Vec<Answer> {
         let (chain, key) = (self.cluster.genesis.rules().chain, self.cluster.genesis.receipt_key);
         let gateway = self.cluster.client(0);
         let listed = eventually("a listing", async || gateway.listing().await.ok()).await;
         assert!(listed.is_signed(&chain, &key));
-        let signed = self.dealers.seller.request(ask, listed.listing.moment);
-        let request = self.dealers.seller.for_gateway(signed);
+        let signed = who(&mut self.dealers).request(ask, listed.listing.moment);
+        let request = who(&mut self.dealers).for_gateway(signed);
         let asking = async || gateway.ask_log(&request).await.ok()?.try_concat().await.ok();
         let mut answers = eventually("the log's answers", asking).await;
         for signed in &answers {
@@ -227,7 +235,7 @@ async fn no_change_of_leader_fills_twice_or_suspends_an_order_and_the_fills_sett
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn after_a_power_cut_no_order_is_lost_and_none_fills_until_the_operator_resumes() {
+async fn after_a_power_cut_no_order_is_lost_and_none_fills_until_its_owner_resumes_it() {
     let mut market = Market::open().await;
     market.grow_log().await;
     let first = market.fill().await.unwrap();
@@ -241,10 +249,13 @@ async fn after_a_power_cut_no_order_is_lost_and_none_fills_until_the_operator_re
         eventually("a status", async || market.admin.status(Duration::ZERO).await.ok()).await;
     assert_eq!((before.suspended, after.suspended), (0, 2));
     assert_eq!(market.receipts().await.last(), Some(&first));
-    let stale = market.admin.operate(&OperatorCommand::Resume(before.era)).await;
-    assert_eq!(stale.unwrap_err().code(), Code::FailedPrecondition);
+    let refused = market.admin.operate(&OperatorCommand::Resume(after.era)).await;
+    assert_eq!(refused.unwrap_err().code(), Code::FailedPrecondition);
+    veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
     assert_eq!(market.fill().await, Err(FillFault::NotOpen));
-    market.admin.operate(&OperatorCommand::Resume(after.era)).await.unwrap();
+    market.ask(Ask::Resume(vec![market.sell.ticket.id])).await;
+    assert_eq!(market.fill().await, Err(FillFault::NotOpen));
+    market.ask_as(|dealers| &mut dealers.buyer, Ask::Resume(vec![market.buy.ticket.id])).await;
     assert!(market.fill().await.is_ok());
 
     let swept = market.ask(Ask::Sweep(None)).await;

@@ -53,6 +53,11 @@ pub enum TradeError {
     OnlyCancelled(String),
     #[error("its exchange is no longer at the same address; name one with --exchange")]
     OldExchangeGone,
+    #[error(
+        "the sequencers have not confirmed it; see `veil wallet orders`. They resume no order until \
+         the operator has run `veil operator upgrade` for this release"
+    )]
+    ResumeUnconfirmed,
 }
 
 impl TradeError {

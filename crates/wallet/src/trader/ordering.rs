@@ -231,7 +231,7 @@ impl Trader {
         self.with_fills(&summary).await
     }
 
-    fn outcome<T>(&self, called: &Called, result: Result<T, Error>) -> Outcome<T> {
+    pub(super) fn outcome<T>(&self, called: &Called, result: Result<T, Error>) -> Outcome<T> {
         let verdict = match (&result, &called.outcome) {
             (Ok(_), _) => Verdict::Done,
             (Err(_), Ending::Refused(_)) => Verdict::Refused,

@@ -15,7 +15,7 @@ use crate::wallet::order_rows::{OrderDetails, SideName};
 use crate::wallet::order_terms::{Change, Terms, parts_per_million};
 use crate::wallet::outcome::{Done, Judged};
 use crate::wallet::session::lifetime_ms;
-use crate::wallet::trading::{self, Cancelled};
+use crate::wallet::trading::{self, Cancelled, Resumed};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -75,6 +75,15 @@ pub struct CancelCall {
     /// Also spend the orders' notes, for a fee.
     #[serde(default)]
     hard: bool,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ResumeCall {
+    /// A repeat with the id of a call that was done resumes nothing, even after another break.
+    request_id: Option<String>,
+    #[schema(min_items = 1, max_items = 256)]
+    ids: Vec<String>,
 }
 
 /// Place an order, which may take. The answer comes once it has filled or rests.
@@ -143,6 +152,23 @@ pub async fn cancel(
     let cancel = Cancel { order, market: market.transpose().context("market")?, hard: call.hard };
     let outcome = trader.cancel(&cancel, Some(&id)).await;
     answer(trading::cancelled(&trader.rollup(), &cancel, outcome))
+}
+
+/// Let suspended orders trade again. Name none that you have cancelled on any device.
+#[utoipa::path(
+    post, path = "/orders/resume", request_body = ResumeCall,
+    responses((status = 200, description = "Done", body = Done<Resumed>), Problems)
+)]
+pub async fn resume(
+    Arrived(trader): Arrived,
+    Body(call): Body<ResumeCall>,
+) -> Answer<Done<Resumed>> {
+    if call.ids.is_empty() {
+        return Err(anyhow!("`ids` must name an order").into());
+    }
+    let id = call.request_id.as_deref().map(request_id).transpose()?;
+    let names: Result<Vec<_>, _> = call.ids.iter().map(|id| id.parse()).collect();
+    answer(trading::resume(&trader, &names.map_err(anyhow::Error::msg)?, id.as_ref()).await)
 }
 
 fn request_id(text: &str) -> anyhow::Result<RequestId> {

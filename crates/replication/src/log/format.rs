@@ -11,6 +11,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::error::damage;
 use crate::types::{Ballot, Payload, Position};
 
+/// The folder of the files of records.
+pub(super) const CHUNKS: &str = "chunks";
+/// The single mark, or from its second version a sign that there is a [ring](super::ring).
+pub(super) const SYNCED: &str = "synced";
+pub(super) const RING: &str = "ring";
+
 const KIND_PADDING: [u8; 3] = [0; 3];
 const CHECKSUM_BYTES: usize = 8;
 

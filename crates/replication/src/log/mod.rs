@@ -3,10 +3,15 @@
 //! A change takes effect in memory at once, and is queued for a thread that writes and syncs it. So
 //! nothing that holds the log's lock ever waits for the disk.
 
+mod file;
 mod format;
 mod index;
+#[cfg(test)]
+mod power_cuts;
 mod recovery;
+mod ring;
 mod storage;
+mod store;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -26,10 +31,11 @@ use veil_disk::durable::at;
 use veil_disk::uncached;
 use veil_host::Thread;
 
-use self::format::{Record, file_path};
+use self::format::{CHUNKS, Record, file_path};
 pub(crate) use self::index::Extent;
 use self::index::{Index, Run};
-use self::recovery::{Recovered, recover};
+use self::recovery::recover;
+use self::ring::BLOCK_BYTES;
 use self::writer::{OnSynced, Step, Writer};
 use crate::error::damage;
 use crate::files::blocking;
@@ -43,6 +49,9 @@ use crate::wire::APPEND_BYTES;
 const CACHED_FILES: u64 = 2;
 /// What is read at once for the state machine.
 pub(crate) const READ_BYTES: u64 = 2 << 20;
+/// Half of the ring is this share of a file. A larger one is full less often, but then takes longer to free.
+const RINGS_IN_FILE: usize = 32;
+const RING_BLOCKS_MIN: usize = 8;
 const APPEND_BYTES_MIN: u64 = 1 << 10;
 
 /// A handle on the log. Clones share it.
@@ -71,14 +80,14 @@ impl Log {
     ///
     /// A file is closed once it has `file_bytes`.
     pub fn open(dir: &Path, file_bytes: u64, timer: Timer) -> io::Result<Self> {
-        let (dir, mark_path) = (dir.join("chunks"), dir.join("synced"));
-        let Recovered { index, open_file: file, mark } = recover(&dir, &mark_path)?;
-        let (end, synced) = (index.end(), Arc::new(AtomicU64::new(index.end())));
-        let writer = Writer { dir: dir.clone(), file, mark, synced: synced.clone(), end, timer };
+        let ring_blocks = (file_bytes as usize / RINGS_IN_FILE / BLOCK_BYTES).max(RING_BLOCKS_MIN);
+        let (index, store) = recover(dir, ring_blocks)?;
+        let synced = Arc::new(AtomicU64::new(index.end()));
+        let writer = Writer { store, synced: synced.clone(), timer };
         let state =
             Mutex::new(State { index, is_file_closed: false, writer: Some(writer.start()?) });
         Ok(Self(Arc::new(Shared {
-            dir,
+            dir: dir.join(CHUNKS),
             file_bytes,
             state,
             synced,
@@ -169,11 +178,13 @@ impl Log {
         let (queue, _) = writer.as_ref().ok_or_else(closed)?;
         let mut steps = Vec::new();
         let added = records.into_iter().try_for_each(|record| {
-            if std::mem::take(is_file_closed)
+            let is_erasing = std::mem::take(is_file_closed);
+            if is_erasing
                 || index.open_file().is_none_or(|start| index.end() - start >= *file_bytes)
             {
                 let checkpoint = index.checkpoint();
-                steps.push(Step::StartFile(index.end()));
+                steps.push(Step::StartFile);
+                steps.extend(is_erasing.then_some(Step::DropCopies));
                 index.start_file(index.end());
                 index.add(&checkpoint)?;
                 steps.push(Step::Write(checkpoint));

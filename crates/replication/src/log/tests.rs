@@ -98,6 +98,30 @@ async fn a_later_file_shows_damage_even_if_a_power_cut_has_taken_the_mark() {
 }
 
 #[tokio::test]
+async fn the_third_level_starts_a_ring_which_mends_the_log_and_keeps_nothing_of_a_closed_file() {
+    let dir = tempfile::tempdir().unwrap();
+    let (ring, log) = (dir.path().join(format::RING), open(dir.path(), LARGE_FILES).unwrap());
+    log.append_synced(entries(1, 0..1, 100)).await.unwrap();
+    assert!(!ring.exists());
+    assert_eq!(crate::record::read(&dir.path().join("synced")).unwrap(), Some(log.extent().bytes));
+    let before = fs::read(&files(dir.path())[0]).unwrap();
+
+    veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
+    log.append_synced(entries(1, 1..2, 100)).await.unwrap();
+    log.close().await;
+    fs::write(&files(dir.path())[0], before).unwrap();
+    let mut log = open(dir.path(), LARGE_FILES).unwrap();
+    assert_eq!(contents(&mut log).await, encoded(&entries(1, 0..2, 100)));
+
+    let has_third_entry = || fs::read(&ring).unwrap().windows(100).any(|it| it == [3; 100]);
+    log.append_synced(entries(1, 2..3, 100)).await.unwrap();
+    assert!(has_third_entry());
+    log.close_file();
+    log.append_synced(entries(1, 3..4, 100)).await.unwrap();
+    assert!(!has_third_entry());
+}
+
+#[tokio::test]
 async fn a_purge_deletes_just_the_files_that_hold_no_later_entry() {
     let dir = tempfile::tempdir().unwrap();
     let mut log = open(dir.path(), SMALL_FILES).unwrap();

@@ -2,21 +2,19 @@
 //!
 //! Whatever is queued while one sync runs shares the next.
 
-use std::fs::{File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Release};
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
-use veil_disk::durable::{self, at};
-use veil_disk::uncached;
+use veil_disk::{durable, uncached};
 use veil_host::Thread;
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 
-use super::format::{Record, file_path};
-use super::recovery::SyncedMark;
+use super::format::Record;
+use super::store::Store;
 use crate::timing::Timer;
 
 /// A sync covers at most about this much, so that the first in a long queue are answered early.
@@ -30,8 +28,10 @@ pub(super) type OnSynced = Box<dyn FnOnce(io::Result<()>) + Send>;
 /// Carried out in order.
 pub(super) enum Step {
     Write(Record),
-    /// Closes the open file, and starts the one that begins here.
-    StartFile(u64),
+    /// Closes the open file, and starts the next.
+    StartFile,
+    /// Empties the ring, so that nothing is left of the closed files once they are deleted.
+    DropCopies,
     /// Deletes the file that begins here, once the steps so far are synced.
     Delete(u64),
     /// Reports once the steps so far are synced. They were queued at this time.
@@ -44,13 +44,9 @@ enum Chore {
 }
 
 pub(super) struct Writer {
-    pub dir: PathBuf,
-    /// The open file, unless the log is new.
-    pub file: Option<(PathBuf, File)>,
-    pub mark: SyncedMark,
+    pub store: Store,
     /// How far the log is synced.
     pub synced: Arc<AtomicU64>,
-    pub end: u64,
     pub timer: Timer,
 }
 
@@ -97,7 +93,7 @@ impl Writer {
             outcome = outcome.and_then(|()| self.sync(&mut group));
             // A simulated disk takes its time here.
             tokio::task::yield_now().await;
-            self.synced.store(self.end, Release);
+            self.synced.store(self.store.end(), Release);
             for (since, done) in group.waiting.drain(..) {
                 done(outcome.as_ref().map_err(copy).copied());
                 self.timer.record_since(since);
@@ -114,32 +110,26 @@ impl Writer {
                 group.has_entry |= matches!(record, Record::Entry(..));
                 record.append_to(&mut group.bytes)?
             }
-            Step::StartFile(start) => {
+            Step::StartFile => {
                 // Recovery relies on this: a file with a record in it follows only whole files.
                 self.sync(group)?;
-                let path = file_path(&self.dir, start);
-                let file = OpenOptions::new().append(true).create_new(true).mode(0o600).open(&path);
-                let file = file.map_err(at(&path))?;
-                durable::sync_dir(&self.dir)?;
-                let closed = self.file.replace((path, file));
-                group.chores.extend(closed.map(|(path, _)| Chore::Uncache(path)));
+                group.chores.extend(self.store.start_file()?.map(Chore::Uncache));
             }
-            Step::Delete(start) => group.chores.push(Chore::Delete(file_path(&self.dir, start))),
+            Step::DropCopies if self.store.has_ring() => self.store.renew_ring()?,
+            Step::DropCopies => {}
+            Step::Delete(start) => group.chores.push(Chore::Delete(self.store.path_of(start))),
             Step::Sync(since, done) => group.waiting.push((since, done)),
         }
         Ok(())
     }
 
     fn sync(&mut self, Group { bytes, has_entry, .. }: &mut Group) -> io::Result<()> {
-        let Some((path, file)) = self.file.as_mut().filter(|_| !bytes.is_empty()) else {
-            return Ok(());
-        };
-        file.write_all(bytes).and_then(|()| file.sync_data()).map_err(at(path))?;
-        self.end += bytes.len() as u64;
+        if !self.store.has_ring() && format_level() >= THIRD_LEVEL {
+            self.store.renew_ring()?;
+        }
+        self.store.append(bytes, std::mem::take(has_entry))?;
         bytes.clear();
-        self.mark.raise(self.end)?;
-        // No confirmed command rests on a vote alone, so an election need not wait for the mark.
-        if std::mem::take(has_entry) { self.mark.sync() } else { Ok(()) }
+        Ok(())
     }
 }
 
@@ -170,37 +160,5 @@ async fn tidy(mut chores: UnboundedReceiver<Chore>) {
                 }
             }
         }
-    }
-}
-
-#[cfg(target_os = "linux")]
-#[cfg(test)]
-mod tests {
-    use tokio::sync::oneshot;
-
-    use super::*;
-    use crate::log::format::Checkpoint;
-    use crate::membership::{Membership, Seats};
-    use crate::types::Position;
-
-    /// `/dev/null` takes every write and refuses every sync, so it shows which records wait for one.
-    #[tokio::test]
-    async fn an_entry_of_a_group_of_three_counts_only_once_the_mark_is_synced() {
-        let dir = tempfile::tempdir().unwrap();
-        let mark = SyncedMark(OpenOptions::new().write(true).open("/dev/null").unwrap());
-        let (synced, timer) = (Arc::default(), Timer::new("sync"));
-        let writer = Writer { dir: dir.path().into(), file: None, mark, synced, end: 0, timer };
-        let (queue, _thread) = writer.start().unwrap();
-        let write = async |record| {
-            let (sender, synced) = oneshot::channel();
-            let done = Step::Sync(Instant::now(), Box::new(|result| drop(sender.send(result))));
-            assert!(queue.send(vec![Step::Write(record), done]).is_ok());
-            synced.await.unwrap()
-        };
-        assert!(queue.send(vec![Step::StartFile(0)]).is_ok());
-        write(Record::Checkpoint(Checkpoint::new(None, None, None))).await.unwrap();
-        let three = Membership::of(Seats::from_iter(0..3));
-        let refusal = write(Record::Entry(Position::default(), three.into())).await.unwrap_err();
-        assert_eq!(refusal.kind(), io::ErrorKind::InvalidInput);
     }
 }

@@ -1,0 +1,115 @@
+//! Makes bytes of the log durable, in a way that lets [recovery](super::recovery) tell a torn write from damage.
+//!
+//! | From format level 3 | Syncs |
+//! |---|---|
+//! | The bytes go into the log's file and the [ring](super::ring), and only that is synced | 1 |
+//! | If they are many, or the ring is full, the file is synced and then the ring gets a mark | 2 |
+//!
+//! Before that level the file is always synced, and then the mark in the file `synced`.
+
+use std::io;
+use std::path::{Path, PathBuf};
+
+use veil_disk::durable;
+
+use super::file::OpenFile;
+use super::format::{CHUNKS, RING, SYNCED, file_path};
+use super::ring::Ring;
+use crate::record;
+
+pub(super) struct Store {
+    dir: PathBuf,
+    ring_blocks: usize,
+    /// The file that takes new records, and where it starts. A new log has none.
+    open: Option<(u64, OpenFile)>,
+    /// How far the log is durable.
+    end: u64,
+    mark: Mark,
+}
+
+enum Mark {
+    Single(OpenFile),
+    Ring(Ring),
+}
+
+impl Store {
+    /// For a log whose files are synced to `end`. One that `has_ring` keeps that at any level.
+    pub fn new(
+        dir: &Path,
+        ring_blocks: usize,
+        open: Option<(u64, OpenFile)>,
+        end: u64,
+        has_ring: bool,
+    ) -> io::Result<Self> {
+        let mark =
+            if has_ring { Mark::ring(dir, ring_blocks, end) } else { Mark::single(dir, end) };
+        Ok(Self { dir: dir.into(), ring_blocks, open, end, mark: mark? })
+    }
+
+    pub fn end(&self) -> u64 {
+        self.end
+    }
+
+    pub fn has_ring(&self) -> bool {
+        matches!(self.mark, Mark::Ring(_))
+    }
+
+    /// Starts a ring that holds no copies, in place of the single mark or of the last ring.
+    pub fn renew_ring(&mut self) -> io::Result<()> {
+        self.open.iter().try_for_each(|(_, file)| file.sync())?;
+        self.mark = Mark::ring(&self.dir, self.ring_blocks, self.end)?;
+        Ok(())
+    }
+
+    /// Returns once `bytes` are durable.
+    pub fn append(&mut self, bytes: &[u8], has_entry: bool) -> io::Result<()> {
+        let Some((start, file)) = self.open.as_ref().filter(|_| !bytes.is_empty()) else {
+            return Ok(());
+        };
+        file.write_at(bytes, self.end - start)?;
+        let end = self.end + bytes.len() as u64;
+        match &mut self.mark {
+            Mark::Ring(ring) if ring.takes(bytes.len()) => ring.copy(self.end, bytes)?,
+            Mark::Ring(ring) => file.sync().and_then(|()| ring.mark(end))?,
+            // Recovery relies on this: the mark can be torn only while the files are whole.
+            Mark::Single(mark) if has_entry => {
+                file.sync()?;
+                mark.write_at(&record::encode(&end)?, 0)?;
+                mark.sync()?;
+            }
+            // No confirmed command rests on a vote alone, so an election need not wait for the mark.
+            Mark::Single(_) => file.sync()?,
+        }
+        self.end = end;
+        Ok(())
+    }
+
+    /// Starts the next file, and returns the path of the last.
+    pub fn start_file(&mut self) -> io::Result<Option<PathBuf>> {
+        // Recovery relies on this: only the last file may lack bytes that the ring has.
+        if let (Some((_, file)), Mark::Ring(ring)) = (&self.open, &mut self.mark) {
+            file.sync().and_then(|()| ring.mark(self.end))?;
+        }
+        let file = OpenFile::create(self.path_of(self.end))?;
+        durable::sync_dir(&self.dir.join(CHUNKS))?;
+        Ok(self.open.replace((self.end, file)).map(|(_, closed)| closed.path))
+    }
+
+    pub fn path_of(&self, start: u64) -> PathBuf {
+        file_path(&self.dir.join(CHUNKS), start)
+    }
+}
+
+impl Mark {
+    fn single(dir: &Path, end: u64) -> io::Result<Self> {
+        record::write(&dir.join(SYNCED), &end)?;
+        OpenFile::open(dir.join(SYNCED)).map(Self::Single)
+    }
+
+    fn ring(dir: &Path, blocks: usize, end: u64) -> io::Result<Self> {
+        let ring = Ring::create(dir.join(RING), blocks, end)?;
+        // This shows if the ring goes missing, and stops a release that does not know of rings.
+        record::write_second(&dir.join(SYNCED), &None::<u64>)?;
+        Ok(Self::Ring(ring))
+    }
+}

@@ -40,7 +40,7 @@
 //! | Rejoining | `join` drives the rule in `survey`. A majority is enough after a crash (`memo`, `resumption`), an orderly stop (`parting`, `testimony`) or the operator's order (`trust`) |
 //! | Noticing old data | `breaks` tells when the whole group may have gone back, and `tenancy` when a folder is from before the group grew |
 //! | Starting from nothing | `founding` lets that happen only once without the operator's order |
-//! | Changing members | `roster` spreads the news, `resizing` makes the log follow it, and `membership` counts majorities |
+//! | Changing members | `removal` judges the operator's order, `roster` spreads the news, `resizing` makes the log follow it, and `membership` counts majorities |
 //! | Replacing a dead leader | `takeover` does so early, and `silence` says how long to wait otherwise |
 //! | Replacing a poor leader | `succession` hands over, on the evidence of `needs`, `fitness`, `standstill`, `port` and `knocking` |
 //! | Backups and imports | `image` copies a running group and plants the copy, and `amendment` changes a stopped member |
@@ -84,6 +84,7 @@ mod port;
 mod proposal;
 mod recollection;
 mod record;
+mod removal;
 mod replica;
 mod resizing;
 mod resumption;
@@ -118,8 +119,8 @@ pub use machine::{
 pub use needs::{Lacks, Need};
 pub use old_keys::erase_old_keys;
 pub use proposal::Proposal;
+pub use removal::{Remainder, check_removal, remove_members};
 pub use replica::Replica;
-pub use resizing::remove_members;
 pub use snapshot::SPARE_SUFFIX;
 pub use snapshot::receive::arriving_files;
 pub use status::{Leadership, Status, status_of};

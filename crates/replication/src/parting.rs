@@ -1,8 +1,9 @@
 //! How a member that stopped in order shows that it has forgotten nothing since.
 //!
-//! All who see it stop are its *witnesses*, if they make a majority with it. It writes that down with the end
-//! of its log. Any later run must ask one of them before it takes part, even one that [resumes](crate::resumption).
-//! So if none has heard of another run, the disk is the latest. Unlike a memo, this outlasts a reboot.
+//! All who see it stop and would vote for it are its *witnesses*, if they make a majority with it. It writes that
+//! down with the end of its log. Any later run must ask one of them before it takes part, even one that
+//! [resumes](crate::resumption). So if none has heard of another run, the disk is the latest. Unlike a memo,
+//! this outlasts a reboot.
 //!
 //! A witness that stops can speak no more. It then *releases* the member, which can resume without it.
 
@@ -76,6 +77,24 @@ impl Parting {
         let is_whole = matches!(condition, Condition::Restarted | Condition::Resuming);
         (is_whole && (ballot, last) == (parting.ballot, parting.last)).then_some(parting)
     }
+}
+
+/// The other end of [`announce`]. Returns whether this member is a witness for the one in `seat`.
+pub(crate) async fn witness(node: &Node, seat: usize, part: Part) -> io::Result<bool> {
+    part.released.into_iter().try_for_each(|run| node.memo.note_released(run))?;
+    node.peers[seat].testimony.lock().note_parting(part.run);
+    Ok(would_vote_for(node, seat).await && !node.leaving.is_cancelled())
+}
+
+/// Witnesses end a member's survey, and only during that can its disk be [trusted](crate::trust). So they
+/// must be able to elect it.
+async fn would_vote_for(node: &Node, seat: usize) -> bool {
+    if node.raft.get().is_none() {
+        return false;
+    }
+    let Some(floor) = node.standing.lock().floor else { return true };
+    let report = timeout(WITNESS_TIMEOUT, node.peers[seat].report()).await;
+    matches!(report, Ok(Ok(report)) if report.last >= floor)
 }
 
 /// Tells the others, and returns those that can be witnesses.

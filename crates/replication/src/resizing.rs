@@ -10,67 +10,15 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use tokio::time::{sleep, timeout};
-use tonic::Status;
-use veil_rpc::{Identity, MEMBERS_MAX, Member, NodeUrl, Stage};
+use veil_rpc::{Member, Stage};
 
 use crate::Error;
 use crate::applier::Raft;
 use crate::membership::{Membership, Seats};
 use crate::node::{Node, metrics};
-use crate::status::admin_client;
 use crate::survey::{ANSWER_TIMEOUT, Condition, Report, reign_of, reporting};
-use crate::wire::Frame;
 
 const INTERVAL: Duration = Duration::from_millis(250);
-const ORDER_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Has the group that the replica at `url` leads remove those that have left in `roster`. Returns
-/// whether they are gone. Until they are, call it again, on whichever replica leads.
-pub async fn remove_members(
-    url: &NodeUrl,
-    admin: &Identity,
-    roster: &[Member],
-) -> Result<bool, Status> {
-    let mut client = admin_client(url, admin)?;
-    let reply = timeout(ORDER_TIMEOUT, client.remove_members(Frame::of(&roster))).await;
-    reply.map_err(|_| Status::deadline_exceeded("it did not answer in time"))??.get_ref().open()
-}
-
-/// The leader's end of [`remove_members`].
-pub(crate) async fn remove(node: &Node, roster: Vec<Member>) -> Result<bool, Status> {
-    // Two orders that are each safe could together leave nobody.
-    let _alone = node.resizing.lock().await;
-    if node.leadership.borrow().leading.is_none() {
-        return Err(Status::unavailable("this replica does not lead"));
-    }
-    let ready = reporting(&ask_all(node).await, |report| report.is_ready);
-    // The group may not have heard of a member that never started, and must still keep it out.
-    let unstaged = |member: &Member| match member.stage() {
-        Stage::Left => Member { stage: Stage::Joining.into(), ..member.clone() },
-        _ => member.clone(),
-    };
-    let mut members = node.roster.members.borrow().clone();
-    members.extend(roster.iter().take(MEMBERS_MAX).skip(members.len()).map(unstaged));
-    let named = Seats::at(&roster, |stage| stage == Stage::Left)
-        .filter(|seat| roster[seat].is_later_than(&members[seat]));
-    if named.is_empty() {
-        return Ok(true);
-    }
-    let staying = Seats::at(&members, Stage::is_staying);
-    let rest = staying - named;
-    // Newcomers get their votes before any voter leaves, unless they wait for another one.
-    let rest = if (rest - ready).is_empty() { rest } else { rest & node.membership().voters };
-    if !(named & staying).is_empty() && !ready.has_majority_of(rest) {
-        return Err(Status::failed_precondition(format!(
-            "only {} of the {} voters that would be left are ready, which is no majority",
-            (ready & rest).len(),
-            rest.len()
-        )));
-    }
-    named.iter().for_each(|seat| members[seat].clone_from(&roster[seat]));
-    node.roster.advance(&members, named, Stage::Leaving).await?;
-    Ok(false)
-}
 
 /// Runs until the disk fails, or the group turns out to have gone on without this leader.
 pub(crate) async fn run(node: &Node, raft: &Raft) -> Result<(), Error> {
@@ -137,7 +85,7 @@ async fn take_step(
 }
 
 /// By seat.
-async fn ask_all(node: &Node) -> Vec<Option<Report>> {
+pub(crate) async fn ask_all(node: &Node) -> Vec<Option<Report>> {
     let ask = async |seat: usize| match seat == node.config.member {
         true => Some(node.report()),
         false => timeout(ANSWER_TIMEOUT, node.peers[seat].report()).await.ok()?.ok(),

@@ -28,7 +28,9 @@ const GROUP_HEADER: &str = "veil-group";
 pub(crate) const SETTLING_TIME: Duration = Duration::from_secs(1);
 
 pub(crate) struct Roster {
-    paths: Vec<PathBuf>,
+    path: PathBuf,
+    /// See [`Config::roster_copy`].
+    copy: Option<PathBuf>,
     pub own: Caller,
     pub run: Run,
     /// Groups of one role, as two exchanges, have certificates that are alike.
@@ -56,7 +58,8 @@ impl Roster {
         let members = config.roster();
         let route = |seat| Route::new(config.members.get(seat).unwrap_or(config.own_url()));
         let mut roster = Self {
-            paths: config.roster_copy.iter().cloned().chain([config.data_dir.join(FILE)]).collect(),
+            path: config.data_dir.join(FILE),
+            copy: config.roster_copy.clone(),
             own: Caller { member: config.member, moves: members[config.member].former.len() },
             run: rand::random(),
             group: blake3::hash(group.as_bytes()).to_hex()[..16].try_into().expect("it is hex"),
@@ -66,7 +69,7 @@ impl Roster {
             changed_at: Mutex::default(),
             write_failure: Mutex::default(),
         };
-        for path in &roster.paths {
+        for path in roster.copy.iter().chain([&roster.path]) {
             if let Some(members) = roster.merged(read(path)?) {
                 roster.members.send_replace(members);
             }
@@ -87,8 +90,17 @@ impl Roster {
         }
         let writing = self.learning.clone().lock_owned().await;
         let Some(members) = self.merged(heard) else { return Ok(()) };
-        let (paths, stored) = (self.paths.clone(), members.clone());
-        let write = move || paths.iter().try_for_each(|path| record::write_second(path, &stored));
+        let (path, copy, stored) = (self.path.clone(), self.copy.clone(), members.clone());
+        let needs_copy = !only_departs(&self.members.borrow(), &members);
+        let write = move || {
+            match copy.map_or(Ok(()), |copy| record::write_second(&copy, &stored)) {
+                Err(error) if !needs_copy => {
+                    tracing::warn!(%error, "cannot copy who the members are")
+                }
+                copied => copied?,
+            }
+            record::write_second(&path, &stored)
+        };
         // The write goes on even if the caller gives up, so it holds the lock.
         let written = blocking(move || write().map(|()| writing)).await;
         let failure = written.as_ref().err().map(ToString::to_string);
@@ -181,6 +193,12 @@ impl Roster {
             now => Error::Replaced(now.address.clone()),
         }
     }
+}
+
+/// A member that has lost such news only waits for more members than it needs to, until one of them tells it.
+fn only_departs(known: &[Member], later: &[Member]) -> bool {
+    let departs = |(old, new): (&Member, &Member)| old == new || !new.stage().is_staying();
+    known.len() == later.len() && known.iter().zip(later).all(departs)
 }
 
 fn read(path: &Path) -> io::Result<Vec<Member>> {

@@ -23,10 +23,10 @@ use crate::survey::Condition;
 use crate::types::{Ballot, Incarnation};
 use crate::wire::proto::replication_server::{Replication, ReplicationServer};
 use crate::wire::{
-    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Part, Piece,
+    Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Piece,
     SurveyReply, SurveyRequest, VoteReply, VoteRequest,
 };
-use crate::{append, divergence, going_back, resizing, tail, takeover, trust};
+use crate::{append, divergence, going_back, parting, removal, tail, takeover, trust};
 
 type Answer = Result<Response<Frame>, Status>;
 
@@ -145,8 +145,11 @@ impl Replication for Service {
     }
 
     async fn remove_members(&self, request: Request<Frame>) -> Answer {
-        veil_rpc::require_role(&request, &[veil_rpc::Role::Admin])?;
-        answer(&resizing::remove(&self.node, request.get_ref().open()?).await?)
+        answer(&removal::remove(&self.node, from_admin(&request)?).await?)
+    }
+
+    async fn check_removal(&self, request: Request<Frame>) -> Answer {
+        answer(&removal::check(&self.node, from_admin(&request)?).await?)
     }
 
     async fn survey(&self, request: Request<Frame>) -> Answer {
@@ -177,10 +180,7 @@ impl Replication for Service {
 
     async fn part(&self, request: Request<Frame>) -> Answer {
         let caller = self.require_member(&request)?;
-        let Part { run, released } = request.get_ref().open()?;
-        released.into_iter().try_for_each(|run| self.node.memo.note_released(run))?;
-        self.node.peers[caller.member].testimony.lock().note_parting(run);
-        answer(&!self.node.leaving.is_cancelled())
+        answer(&parting::witness(&self.node, caller.member, request.get_ref().open()?).await?)
     }
 
     async fn read_tail(&self, request: Request<Frame>) -> Answer {

@@ -45,7 +45,7 @@ pub(super) async fn remove(
     for role in shrinking {
         let roster = seats::roster(&rest, role, &[])?;
         seats::edited_configs(&rest, role, &roster)?;
-        seats::ensure_majority(cluster, &rest, role).await?;
+        seats::ensure_majority(cluster, role, &roster).await?;
         rosters.push((role, roster));
     }
     let charter = quorum.charter().await?;

@@ -5,14 +5,14 @@
 //!
 //! The list of nodes is saved last, so a run that is interrupted is finished by the next.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
-use toml::Value;
+use toml::{Table, Value};
 use veil_chain::Decree;
 use veil_protocol::{Charter, SigningKey};
 use veil_replication::Status;
@@ -30,18 +30,38 @@ use crate::settings;
 /// It covers a restart.
 const MEMBER_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Moves the replica `name` to `host`. In a local cluster it is restarted there, with the program `veil`.
-/// The members in `lost` have no machine that holds their data.
+/// Moves the replicas `names`, which are of different groups, to `host`. In a local cluster they are restarted
+/// there, with the program `veil`. The members in `lost` have no machine that holds their data.
 pub async fn replace(
     cluster: &mut ClusterDir,
     veil: &Path,
-    name: &str,
+    names: &[&str],
     host: &str,
     lost: &[String],
     governor: impl AsyncFnOnce(&ClusterDir) -> anyhow::Result<[SigningKey; 2]>,
-) -> anyhow::Result<Node> {
+) -> anyhow::Result<Vec<Node>> {
     cluster.ensure_upgraded()?;
     let _lock = cluster.lock_keys()?;
+    let mut moved = Vec::new();
+    for name in names {
+        moved.push(plan(cluster, name, host, lost, &moved).await?);
+    }
+    let keys = if cluster.manifest.local { None } else { Some(governor(cluster).await?) };
+    // All that could be refused has been tried.
+    for new in &moved {
+        carry_out(cluster, veil, new, keys.as_ref()).await?;
+    }
+    Ok(moved)
+}
+
+/// The node `name` as it will be on `host`, beside the `earlier` ones, if it may move there.
+async fn plan(
+    cluster: &ClusterDir,
+    name: &str,
+    host: &str,
+    lost: &[String],
+    earlier: &[Node],
+) -> anyhow::Result<Node> {
     let old = cluster.node(name)?.clone();
     ensure!(
         old.group().is_some(),
@@ -52,41 +72,54 @@ pub async fn replace(
         "{name} has no other member to copy its data from, or to tell of its new address; \
          add a second with `veil cluster add`, and then remove this one"
     );
-    let others = cluster.nodes().iter().filter(|node| node.name != name);
+    let others = cluster.nodes().iter().filter(|node| node.name != name).chain(earlier);
     let place = hosts::one(old.role, host, others.flat_map(Node::addresses).collect())?;
     let old_url = old.url.as_ref().context("the node has no address")?;
     let address = place.address.context("the node has no address")?;
     let url = NodeUrl::new(old.role, &address, old_url.authority())?;
     let monitor = if cluster.manifest.local { old.monitor.clone() } else { place.monitor };
-    let new = Node { url: Some(url.clone()), monitor, ..old.clone() };
+    let new = Node { url: Some(url), monitor, ..old.clone() };
+    edited_configs(cluster, &new)?;
 
     if old.role == Role::Exchange {
         cluster.catch_up_directory().await?;
     }
     if cluster.manifest.local {
         restart::ensure_spare(cluster, &old).await?;
+    } else if old.role == Role::Exchange {
+        ensure_standby(cluster, &old).await?;
     } else {
-        if old.role == Role::Exchange {
-            ensure_standby(cluster, &old).await?;
-        } else {
-            former_addresses(cluster, &new, &url)?;
-            ensure_moves_finished(cluster, &old, lost).await?;
-        }
-        renew_certificate(cluster, &old, governor(cluster).await?)?;
+        ensure_moves_finished(cluster, &old, lost).await?;
     }
-    rewrite_configs(cluster, old_url, &new, &url)?;
-    cluster.manifest.nodes.iter_mut().filter(|it| it.name == name).for_each(|it| *it = new.clone());
+    Ok(new)
+}
+
+/// With the governor's `keys`, the node also gets a new certificate.
+async fn carry_out(
+    cluster: &mut ClusterDir,
+    veil: &Path,
+    new: &Node,
+    keys: Option<&[SigningKey; 2]>,
+) -> anyhow::Result<()> {
+    if let Some(keys) = keys {
+        renew_certificate(cluster, cluster.node(&new.name)?, keys)?;
+    }
+    for (path, file) in edited_configs(cluster, new)? {
+        settings::write(&path, &file)?;
+    }
+    let listed = cluster.manifest.nodes.iter_mut().filter(|it| it.name == new.name);
+    listed.for_each(|it| *it = new.clone());
     cluster.save()?;
     if new.role == Role::Exchange {
         OrderTable::of(cluster)?.announce_exchanges().await;
     }
     cluster.send_listing(&[]).await?;
     if cluster.manifest.local {
-        cluster.stop(&new).await?;
-        cluster.start(veil, &new, true).await?;
-        restart::wait_until_ready(cluster, &new, START_PATIENCE).await?;
+        cluster.stop(new).await?;
+        cluster.start(veil, new, true).await?;
+        restart::wait_until_ready(cluster, new, START_PATIENCE).await?;
     }
-    Ok(new)
+    Ok(())
 }
 
 /// Wallets look for the member at its new address from now on, so another must serve them meanwhile.
@@ -181,7 +214,7 @@ async fn shows(
 fn renew_certificate(
     cluster: &ClusterDir,
     node: &Node,
-    keys: [SigningKey; 2],
+    keys: &[SigningKey; 2],
 ) -> anyhow::Result<()> {
     let identity = cluster.identity(node)?;
     let charter = Charter::at_genesis(&cluster.genesis()?);
@@ -192,13 +225,12 @@ fn renew_certificate(
     Ok(authority.introduce_to(&identity)?)
 }
 
-/// They are edited and not written anew, so that their owner's settings stay.
-fn rewrite_configs(
-    cluster: &ClusterDir,
-    old: &NodeUrl,
-    moved: &Node,
-    new: &NodeUrl,
-) -> anyhow::Result<()> {
+/// Every node's configuration once it has `moved`. They are edited and not made anew, so that their
+/// owner's settings stay.
+fn edited_configs(cluster: &ClusterDir, moved: &Node) -> anyhow::Result<Vec<(PathBuf, Table)>> {
+    let urls = cluster.node(&moved.name)?.url.as_ref().zip(moved.url.as_ref());
+    let (old, new) = urls.context("the node has no address")?;
+    let mut files = Vec::new();
     let is_replica = moved.role != Role::Exchange;
     let former = is_replica.then(|| former_addresses(cluster, moved, new)).transpose()?;
     let others = cluster.nodes().iter().filter(|node| node.name != moved.name);
@@ -218,9 +250,9 @@ fn rewrite_configs(
                 set(config, "monitor", "listen", interface_for(&moved.monitor)?.to_string())?;
             }
         }
-        settings::write(&cluster.node_dir(node).join(CONFIG), &file)?;
+        files.push((cluster.node_dir(node).join(CONFIG), file));
     }
-    Ok(())
+    Ok(files)
 }
 
 /// Those of the whole group, once `moved` is at `new`.

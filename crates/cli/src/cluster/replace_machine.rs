@@ -33,7 +33,7 @@ pub(super) async fn replace(
         .ok()
         .filter(|(old, port)| port.is_none() && is_known(old));
     let Some((old, _)) = old.filter(|_| cluster.node(name).is_err()) else {
-        return Ok(vec![replace::replace(cluster, veil, name, host, lost, keys).await?]);
+        return replace::replace(cluster, veil, &[name], host, lost, keys).await;
     };
     let (new, port) = Host::with_port(&host.trim().to_lowercase())?;
     ensure!(port.is_none(), "give the new machine without a port, as each node gets its own");
@@ -50,12 +50,9 @@ pub(super) async fn replace(
             member.name
         );
     }
-    // Without the keys, nothing is to be changed.
-    keys(cluster).await?;
     cluster.manifest.replaced_host = Some(old.to_string());
-    for member in members {
-        replace::replace(cluster, veil, &member.name, host, lost, &keys).await?;
-    }
+    let names = Vec::from_iter(members.iter().map(|member| member.name.as_str()));
+    replace::replace(cluster, veil, &names, host, lost, keys).await?;
     for node in others {
         add_successor(cluster, node, host).await?;
         remove::remove(cluster, std::slice::from_ref(&node.name), governor).await?;

@@ -5,6 +5,8 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use futures::future::join_all;
 use toml::Value;
+use tonic::Code;
+use veil_replication::Remainder;
 use veil_rpc::{MEMBERS_MAX, Member, NodeUrl, Role, Stage};
 
 use super::dir::{ClusterDir, Node};
@@ -26,6 +28,8 @@ pub(super) fn roster(
     added: &[Node],
 ) -> anyhow::Result<Vec<Member>> {
     let is_old = |node: &&Node| added.iter().all(|new| new.name != node.name);
+    // Each is about to be edited, and none must be unless all can.
+    cluster.nodes().iter().filter(is_old).try_for_each(|it| read_config(cluster, it).map(drop))?;
     let mut known = Vec::new();
     for node in cluster.with_role(role).filter(is_old) {
         known.push((node, group_of(cluster, node)?));
@@ -137,36 +141,54 @@ pub(super) fn write(cluster: &ClusterDir, role: Role, roster: &[Member]) -> anyh
     Ok(())
 }
 
-/// The leader judges this too, but only when another group may have been changed already.
+/// Fails unless [`vacate`] would work now, as another group may have been changed by the time that it runs.
 pub(super) async fn ensure_majority(
-    whole: &ClusterDir,
-    rest: &ClusterDir,
+    cluster: &ClusterDir,
     role: Role,
+    roster: &[Member],
 ) -> anyhow::Result<()> {
-    let (urls, admin) = (rest.urls(role), rest.admin_identity());
-    let ask = async |urls: &[NodeUrl]| {
-        join_all(urls.iter().map(|url| veil_replication::status_of(url, &admin))).await
-    };
-    // A replica takes some seconds to notice that its disk hangs, so it must also show that it keeps up.
-    let mut before = ask(&whole.urls(role)).await.into_iter().flatten();
-    let due = before.find(|it| it.leadership.leading.is_some()).map_or(0, |it| it.applied_index);
-    let started = Instant::now();
-    loop {
-        let statuses = ask(&urls).await;
-        let ready =
-            statuses.iter().flatten().filter(|it| it.could_vote() && it.applied_index >= due);
-        // Members that have never started do not vote.
-        let voters = ready.clone().filter_map(|status| status.voters).max().unwrap_or(usize::MAX);
-        let (ready, voters) = (ready.count(), voters.min(urls.len()));
-        if ready > voters / 2 {
-            return Ok(());
-        }
-        ensure!(
-            started.elapsed() < REFUSAL_PATIENCE,
-            "nothing was removed, as only {ready} of the {voters} {role} replicas that would be left \
-             are ready; remove those that are down, or bring them back"
-        );
+    let (started, mut due) = (Instant::now(), None);
+    while let Err(cause) = judge(cluster, role, roster, &mut due).await {
+        ensure!(started.elapsed() < REFUSAL_PATIENCE, "nothing was removed, as {cause}");
         tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+/// `due` is the last entry that the leader had applied when it first agreed.
+async fn judge(
+    cluster: &ClusterDir,
+    role: Role,
+    roster: &[Member],
+    due: &mut Option<u64>,
+) -> Result<(), String> {
+    let (urls, admin) = (cluster.urls(role), cluster.admin_identity());
+    let asked = urls.iter().map(|url| veil_replication::check_removal(url, &admin, roster));
+    let verdict = join_all(asked).await.into_iter().find_map(|answer| match answer {
+        Ok(remainder) => Some(Ok(remainder)),
+        Err(it) if it.code() == Code::FailedPrecondition => Some(Err(it.message().to_owned())),
+        Err(_) => None,
+    });
+    let leaderless = || {
+        format!(
+            "no leader of the {role} replicas answers; bring a majority back, and finish any upgrade"
+        )
+    };
+    let refusal = |cause: String| {
+        format!("{cause}; remove the {role} replicas that are down, or bring them back")
+    };
+    let Remainder { voters, applied_index } = verdict.ok_or_else(leaderless)?.map_err(refusal)?;
+
+    // A replica takes some seconds to notice that its disk hangs, so it must also show that it keeps up.
+    let due = *due.get_or_insert(applied_index);
+    let left = urls.iter().filter(|url| voters.iter().any(|voter| voter == url.address()));
+    let statuses = join_all(left.map(|url| veil_replication::status_of(url, &admin))).await;
+    let ready = statuses.iter().flatten().filter(|it| it.could_vote() && it.applied_index >= due);
+    match (ready.count(), voters.len()) {
+        (ready, voters) if voters == 0 || ready > voters / 2 => Ok(()),
+        (ready, voters) => {
+            Err(refusal(format!("only {ready} of the {voters} voters that would be left keep up")))
+        }
     }
 }
 
@@ -183,7 +205,7 @@ pub(super) async fn vacate(
             match answer {
                 Ok(true) => return Ok(()),
                 Err(refusal)
-                    if refusal.code() == tonic::Code::FailedPrecondition
+                    if refusal.code() == Code::FailedPrecondition
                         && started.elapsed() > REFUSAL_PATIENCE =>
                 {
                     bail!(

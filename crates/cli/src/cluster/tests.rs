@@ -138,8 +138,8 @@ async fn a_moved_replica_gets_a_new_certificate_and_the_revocations_of_all_its_e
     let mut had = vec![cluster.fingerprint(cluster.node("sequencer-1").unwrap()).unwrap()];
     for host in ["127.0.0.4", "127.0.0.5", "127.0.0.5"] {
         let moving =
-            replace::replace(&mut cluster, Path::new("veil"), "sequencer-1", host, &[], keys);
-        let node = moving.await.unwrap();
+            replace::replace(&mut cluster, Path::new("veil"), &["sequencer-1"], host, &[], keys);
+        let node = moving.await.unwrap().remove(0);
         let (identity, new) =
             (cluster.identity(&node).unwrap(), cluster.fingerprint(&node).unwrap());
         assert!(!had.contains(&new), "the old machine has the same certificate");

@@ -7,6 +7,7 @@ mod disks;
 mod hanging;
 mod harness;
 mod leadership;
+mod lost_majority;
 mod machine;
 mod moving;
 mod rejoining;

@@ -22,7 +22,7 @@ fn rejoins_under_a_live_leader(fault: Fault) {
 }
 
 /// A group of three, and its member that is cut off and has missed 50 acknowledged commands.
-fn with_a_stale_member() -> (Group, Cables, Client, usize) {
+pub fn with_a_stale_member() -> (Group, Cables, Client, usize) {
     let mut group = Group::plan(3, Tuning::default());
     let cables = Cables::lay(&mut group);
     let (group, mut client) = backed_up(group);

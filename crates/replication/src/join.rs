@@ -110,11 +110,10 @@ impl<'a> Join<'a> {
         Ok(self.node.raft.get_or_init(|| raft))
     }
 
-    /// A lone member whose memo does not vouch for its disk may have had its whole folder restored from
-    /// before the group grew. The others then call it.
+    /// A lone member whose memo does not vouch for its disk may have had its whole folder restored or set up
+    /// afresh, as it was before the group grew. The others then call it.
     async fn listen_if_alone(&self) {
-        let condition = self.node.standing.lock().condition;
-        let is_in_doubt = matches!(condition, Condition::Restarted | Condition::Amended);
+        let is_in_doubt = self.node.standing.lock().condition != Condition::Resuming;
         if is_in_doubt && self.node.others().is_empty() && self.node.config.roster_copy.is_some() {
             sleep(port::INTERVAL).await;
         }

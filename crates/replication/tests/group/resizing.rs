@@ -361,3 +361,27 @@ fn a_lone_voter_takes_the_entries_that_only_a_newcomer_has() {
     client.write(&group, 10);
     client.check(&group);
 }
+
+#[test]
+fn a_founder_that_is_set_up_afresh_from_its_first_settings_founds_no_second_group() {
+    for newcomers in [1, 2] {
+        let (mut group, mut client) = running(1, Tuning::default());
+        group.add_seats(2);
+        (1..=newcomers).for_each(|member| group.start(member).unwrap());
+        (1..=newcomers).for_each(|member| group.wait_ready(member));
+        await_voters(&group, &mut client, 2 * newcomers - 1);
+        client.check(&group);
+
+        group.kill(0);
+        group.wipe(0);
+        group.reboot(0);
+        group.configs[0].roster_copy = Some(group.disk(0).with_extension("known-members"));
+        group.start(0).unwrap();
+        if newcomers == 1 {
+            assert_waits(&group, 0, "an answer from members [2]");
+        } else {
+            group.wait_ready(0);
+            client.check(&group);
+        }
+    }
+}

@@ -133,6 +133,11 @@ fn a_resize_that_must_wait_for_the_storm_to_end_is_followed_by_a_whole_calm() {
     passes("run --seeds 99533074178,99533074950");
 }
 
+#[test]
+fn a_replica_moves_after_the_other_founders_have_been_removed() {
+    passes("run --seeds 99545404034");
+}
+
 /// A known limit, see journal/bugs/resize_seeds_fail.md. Which draws fail differs between builds.
 #[test]
 #[should_panic(expected = "the resize outlasted the burst")]

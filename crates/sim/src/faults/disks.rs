@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use rand::RngExt;
 use rand::seq::SliceRandom;
 use veil_rpc::Role;
@@ -107,8 +107,22 @@ impl<'a> Stage<'a> {
         self.flurry().await?;
         victim.stop(Stop::Kill).await;
         victim.machine.replace_disk(&Image::empty());
+        self.name_newcomers(victim)?;
         victim.move_to_next_port()?;
         victim.start().await;
+        Ok(())
+    }
+
+    /// Nobody calls a new address first, so a folder from `veil cluster replace` names the members that were added.
+    fn name_newcomers(&self, moving: &Node) -> Result<()> {
+        let members = self.cluster.with_role(moving.role()).into_iter();
+        let rosters = members.filter_map(|it| Some(it.config.lock().replica()?.1.roster()));
+        let longest = rosters.max_by_key(Vec::len).unwrap_or_default();
+        let mut config = moving.config.lock();
+        let (_, group) = config.replica().context("only a replica can move")?;
+        if let Some(added) = longest.get(group.members.len()..).filter(|it| !it.is_empty()) {
+            group.set_roster(&[&group.roster(), added].concat())?;
+        }
         Ok(())
     }
 

@@ -82,7 +82,9 @@ impl Scene<'_> {
         *self.traffic.overrun.lock() = late;
         let log = self.log.lock();
         let (resize, others) = log.split_last().context("the resize is on record")?;
-        let is_last = log.len() == self.schedule.episodes.len();
+        // An episode that closes the cluster records that time too.
+        let ended = log.iter().filter(|it| !matches!(it.kind, FaultKind::Closed)).count();
+        let is_last = ended == self.schedule.episodes.len();
         let after_others = others.iter().map(|it| resize.end_ms.saturating_sub(it.end_ms)).min();
         let took = after_others.map_or(late, |ms| late.min(Duration::from_millis(ms)));
         ensure!(!is_last || took <= RESIZE_AFTER_STORM, "a resize outlasted the storm by {took:?}");

@@ -24,3 +24,10 @@ In each seed the resize ended about 3 s after the last node was up and had its l
 **Fix.** The calm now begins when the resize ends. The old check also limited how late a resize could be, to about 6 s after the storm, depending on how many trades were drawn. That is now a check of its own, which counts from when the other faults really ended.
 
 **Test.** `a_resize_that_must_wait_for_the_storm_to_end_is_followed_by_a_whole_calm`.
+
+**That bound could be skipped.** It applied only if the resize's record was the last, which the simulator judged by counting records. A fault that closes the cluster leaves two, so beside one the count never matched. It now counts episodes.
+
+**99545404034: a moved replica knew nobody.** The ledger grew by two members and lost two founders. The simulator then moved the third founder, with an empty disk and the settings from before the resize.
+It called the two that had been removed, and the newcomers called its old address, so it waited for good. This was the simulator's mistake, as `veil cluster replace` writes the current members into the new folder. The simulator now names the newcomers too.
+
+**Test.** `a_replica_moves_after_the_other_founders_have_been_removed`.

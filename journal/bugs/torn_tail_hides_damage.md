@@ -6,9 +6,9 @@
 
 **Cause.** The mark of how far the log is synced was never synced itself, so after a power cut the damage lay beyond it.
 
-**Fix.** Every replica syncs the mark before it acknowledges an entry. It does not wait for the mark after a vote, on which no confirmed command rests. A vote that is cut by mistake makes an old copy, which the survey allows for.
+**Fix,** which [the ring](../one-sync.md) has replaced from format level 3. Every replica syncs the mark before it acknowledges an entry. It does not wait for the mark after a vote, on which no confirmed command rests. A vote that is cut by mistake makes an old copy, which the survey allows for.
 
-**Tests.** The script, and `an_entry_of_a_group_of_three_counts_only_once_the_mark_is_synced`.
+**Tests.** The script, and those in `crates/replication/src/log/power_cuts.rs`.
 
 **Cost.** Each commit takes two syncs on every replica, one after the other. On one virtual disk, the second took an 8 KB append from 0.36 to 0.51 ms.
 

@@ -56,7 +56,7 @@ pub async fn replace(
 
 /// The node `name` as it will be on `host`, beside the `earlier` ones, if it may move there.
 async fn plan(
-    cluster: &ClusterDir,
+    cluster: &mut ClusterDir,
     name: &str,
     host: &str,
     lost: &[String],

@@ -17,7 +17,9 @@ def scenario():
         name = "sequencer-0" if CONTROL else shared
         replacing = veil("cluster", "replace", "--dir", c.dir, name, c.host(), must=False)
         check("has no other member" in replacing.message, f"(setup) {replacing.message[-200:]}")
-        changed = [str(it.relative_to(c.dir)) for it, now in files().items() if before.get(it, now) != now]
+        changed = [
+            str(it.relative_to(c.dir)) for it, now in files().items() if before.get(it, now) != now
+        ]
         check(not changed, f"it was refused, and has changed {changed}")
         return "the refused command changed nothing"
 

@@ -7,6 +7,12 @@ use std::path::PathBuf;
 
 use veil_disk::durable::at;
 
+#[cfg(test)]
+thread_local! {
+    /// Shows a test each moment at which the power could fail.
+    pub(super) static BEFORE_SYNC: std::cell::Cell<fn(&std::path::Path)> = std::cell::Cell::new(|_| ());
+}
+
 /// Its errors name its path.
 pub(super) struct OpenFile {
     pub path: PathBuf,
@@ -34,7 +40,7 @@ impl OpenFile {
 
     pub fn sync(&self) -> io::Result<()> {
         #[cfg(test)]
-        super::power_cuts::before_sync(&self.path);
+        BEFORE_SYNC.get()(&self.path);
         self.file.sync_data().map_err(at(&self.path))
     }
 }

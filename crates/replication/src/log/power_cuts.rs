@@ -10,6 +10,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use self::Step::*;
+use super::file::BEFORE_SYNC;
 use super::format::{CHUNKS, RING, Record, SYNCED, file_path};
 use super::index::Index;
 use super::recovery::{files, recover};
@@ -53,7 +54,7 @@ struct Recording {
 
 thread_local!(static RECORDING: RefCell<Option<Recording>> = const { RefCell::new(None) });
 
-pub(super) fn before_sync(path: &Path) {
+fn before_sync(path: &Path) {
     RECORDING.with_borrow_mut(|recording| {
         let Some(recording) = recording else { return };
         recording.note_moment();
@@ -100,6 +101,7 @@ fn scratch() -> tempfile::TempDir {
 fn record(steps: &[Step]) -> (Vec<Moment>, Vec<usize>) {
     let dir = scratch();
     let (mut index, mut store) = recover(dir.path(), RING_BLOCKS).unwrap();
+    BEFORE_SYNC.set(before_sync);
     RECORDING.set(Some(Recording { dir: dir.path().into(), ..Recording::default() }));
     let mut syncs = Vec::new();
     for (&step, number) in steps.iter().zip(1..) {

@@ -25,8 +25,7 @@ const REASONS = {
   no_funds_for_posts: "The operator cannot pay for posts",
   winding_down: "The bond is used up, or the rollup is frozen",
   fencing: "The sequencers first settle a batch that rules out any that they lost",
-  needs_upgrade:
-    "The sequencers may have lost batches, and wait for the operator to upgrade the chain",
+  needs_upgrade: "The chain waits for its operator to start the latest rules",
   behind_ledger: "The sequencers' data is older than the ledger or a receipt",
   ledger_rolled_back: "The base ledger has lost final blocks",
   ledger_full: "The base ledger is short of disk",

@@ -546,8 +546,8 @@ export interface components {
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
-            /** @description What its fills have cost the owner. */
-            fill_fees: components["schemas"]["Funds"];
+            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
+            fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fills: components["schemas"]["FillRow"][];
             fok: boolean;
@@ -612,8 +612,8 @@ export interface components {
             expires_at_height: components["schemas"]["u32"];
             /** @description What its moves between the wallet's own notes cost. */
             fee: components["schemas"]["Funds"];
-            /** @description What its fills have cost the owner. */
-            fill_fees: components["schemas"]["Funds"];
+            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
+            fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fills: components["schemas"]["FillRow"][];
             fok: boolean;
@@ -748,8 +748,8 @@ export interface components {
             expires_at_height: components["schemas"]["u32"];
             /** @description What its moves between the wallet's own notes cost. */
             fee: components["schemas"]["Funds"];
-            /** @description What its fills have cost the owner. */
-            fill_fees: components["schemas"]["Funds"];
+            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
+            fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fills: components["schemas"]["FillRow"][];
             fok: boolean;
@@ -1073,8 +1073,8 @@ export interface components {
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
-            /** @description What its fills have cost the owner. */
-            fill_fees: components["schemas"]["Funds"];
+            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
+            fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fok: boolean;
             id: string;
@@ -1252,8 +1252,8 @@ export interface components {
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
-            /** @description What its fills have cost the owner. */
-            fill_fees: components["schemas"]["Funds"];
+            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
+            fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fills: components["schemas"]["FillRow"][];
             fok: boolean;
@@ -1288,8 +1288,8 @@ export interface components {
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
-            /** @description What its fills have cost the owner. */
-            fill_fees: components["schemas"]["Funds"];
+            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
+            fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fok: boolean;
             id: string;

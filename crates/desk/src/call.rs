@@ -227,10 +227,7 @@ pub enum Failure {
     BadLimit,
     #[error("an order or a quote can be limited to 1 to 2,048 fills")]
     BadFills,
-    #[error(
-        "this chain takes no orders until it has started the fifth rules; its operator must run \
-         `veil operator upgrade`"
-    )]
+    #[error("{}", veil_protocol::Unavailable::NeedsUpgrade)]
     OldRules,
     /// Another folder or an earlier release refused the request. These words say why, as far as is known.
     #[error("the first run with this request id was refused, and a new try needs a new id: {0}")]

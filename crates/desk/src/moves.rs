@@ -16,7 +16,6 @@ pub(crate) struct Mover<'a> {
     pub seed: &'a Seed,
     pub dating_seed: Seed,
     pub chain: &'a ChainId,
-    pub version: RulesVersion,
     pub rng: &'a mut StdRng,
     pub flat_fee: Fee,
     pub expiry: Height,
@@ -78,7 +77,7 @@ impl Mover<'_> {
         );
         let (order, keys) = self.seed.order(self.chain, KeyKind::Schnorr, head, terms, salt);
         let successor = Note { head: keys.head(held.nullifier()), balances: after };
-        let signed = held.keys.sign(self.chain, order.pinned(self.version, balances), None);
+        let signed = held.keys.sign(self.chain, order.pinned(RulesVersion::Sixth, balances), None);
         Ok((Leg { signed, balances }, HeldNote::plain(keys, successor)))
     }
 }

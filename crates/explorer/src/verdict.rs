@@ -13,16 +13,11 @@ use veil_rpc::release::NEWEST_LEVEL;
 use crate::health::Health;
 use crate::listing::Listed;
 
-const NO_FENCES: &str = "This chain's rules have no fences, so sequencers that go back to a backup \
-                         may not notice it. Run `veil operator upgrade`.";
-
-const NO_PINS: &str = "This chain lacks the sixth rules, so its operator could make a signature \
-                       give more than its owner meant. Run `veil operator upgrade`.";
+const NO_PINS: &str = "This chain lacks the sixth rules, so this release takes no trades on it. Run \
+                       `veil operator upgrade`.";
 
 const AT_OLD_LEVEL: &str = "This cluster is at an earlier release's format level, and some fixes need \
     the newest. Once every node runs this release, run `veil cluster raise-formats`.";
-
-const NO_ORDERS: &str = "this chain's rules have no standing orders; run `veil operator upgrade`";
 
 const LACKS_BOND: &str = "The next batch is so late that the bond cannot pay for it, so nothing \
                           settles. Run `veil operator bond AMOUNT`.";
@@ -100,11 +95,10 @@ impl Verdict {
         let firsts = nodes.iter().map(|(node, _)| node).filter(is_first_member);
         let lacks = |rules| ledger.is_some_and(|ledger| ledger.charter.version() < rules);
         let exchanges = Vec::from_iter(
-            firsts.map(|first| ExchangeStatus::of(first, nodes, lacks(RulesVersion::Fifth))),
+            firsts.map(|first| ExchangeStatus::of(first, nodes)),
         );
         let suspended_orders = table.map(|table| table.suspended);
-        let mut warnings = Vec::from_iter(lacks(RulesVersion::Fourth).then(|| NO_FENCES.into()));
-        warnings.extend(suspended_orders.filter(|count| *count > 0).map(suspension));
+        let mut warnings = Vec::from_iter(suspended_orders.filter(|count| *count > 0).map(suspension));
         warnings.extend(loss);
         warnings.extend(leader.filter(|it| it.lacks_bond).map(|_| LACKS_BOND.into()));
         warnings.extend(lacks(RulesVersion::Sixth).then(|| NO_PINS.into()));
@@ -120,10 +114,15 @@ impl Verdict {
             warnings,
         }
     }
+
+    /// Whether the sequencers refuse trades because the chain lacks the sixth rules.
+    pub fn awaits_rules(&self) -> bool {
+        self.refusing == Some(Unavailable::NeedsUpgrade.to_string())
+    }
 }
 
 impl ExchangeStatus {
-    fn of(first: &Listed, nodes: &[(Listed, Health)], lacks_rules: bool) -> Self {
+    fn of(first: &Listed, nodes: &[(Listed, Health)]) -> Self {
         let members = nodes
             .iter()
             .filter(|(node, _)| node.role == Role::Exchange && node.group == first.group);
@@ -132,7 +131,7 @@ impl ExchangeStatus {
         let down = Vec::from_iter(down.map(|(node, _)| node.name.clone()));
         let has_leader = members.iter().any(|(_, health)| health.leader);
         let trouble = if has_leader {
-            lacks_rules.then(|| NO_ORDERS.to_owned())
+            None
         } else {
             let remedy = match &down[..] {
                 [] => "`veil cluster status` lists what they wait for".into(),

@@ -113,8 +113,8 @@ pub enum Cause {
     /// An id that its wallet has refused ends in this way too.
     #[error("the order or its fill was refused")]
     Unfillable,
-    /// Only a wallet gives this, to an order of release 0.4.0 or earlier.
-    #[error("the upgrade ended it; `veil wallet orders --place-again` signs it anew")]
+    /// It was signed before the sixth rules.
+    #[error("the upgrade ended it; `veil wallet orders --place-again` signs it anew, or says why not")]
     Upgraded,
     #[error("the operator has removed its exchange")]
     ExchangeRemoved,

@@ -45,7 +45,7 @@ impl Open {
     /// [`Self::check`] for each, at a fraction of the cost.
     pub fn check_each(opens: &[&Self], rules: &Rules) -> Vec<Result<(), Decline>> {
         let mut orders = Self::check_orders(opens, &rules.chain);
-        // A pin must not reach the log before the sixth rules, as a replica of 0.5.0 cannot read one.
+        // No proof from before the sixth rules could cover a fill under a pin.
         for (open, verdict) in opens.iter().zip(&mut orders) {
             if open.signed.order.pin.is_some() && !rules.version.has_pins() {
                 *verdict = Err(BadTicket::from(Breach::LineTooNew).into());

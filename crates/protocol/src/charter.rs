@@ -113,11 +113,6 @@ impl Charter {
         self.rules_at(height.saturating_sub(SIGNING_NOTICE_BLOCKS)).key_kind()
     }
 
-    /// The rules that an owner signs for once this height is final.
-    pub fn version_to_sign_at(&self, height: Height) -> RulesVersion {
-        self.version_at(height.saturating_sub(SIGNING_NOTICE_BLOCKS))
-    }
-
     /// All the rules that batches have had or are announced to have, the newest first. New versions
     /// come with no notice, so they are always among them: a later charter may have them already.
     pub fn all_rules(&self) -> Vec<Rules> {

@@ -112,9 +112,7 @@ pub enum Unavailable {
     NoBuilder,
     #[error("the sequencers may have lost batches, and first settle one that rules those out")]
     Fencing,
-    #[error(
-        "the sequencers may have lost batches, and this chain's rules cannot rule those out; the operator must run `veil operator upgrade`"
-    )]
+    #[error("this chain lacks the sixth rules; its operator must run `veil operator upgrade`")]
     NeedsUpgrade,
 }
 

@@ -77,9 +77,9 @@ pub fn no_orders(genesis: &Genesis) -> Orders {
 }
 
 impl Bench {
-    /// A chain under the fifth rules. The seller has the first two notes, and the buyer the third.
+    /// The seller has the first two notes, and the buyer the third.
     pub fn with_dealers() -> (Self, Dealers, [HeldNote; 3]) {
-        let mut bench = Self::amended(|genesis| genesis.starts_under = RulesVersion::Fifth);
+        let mut bench = Self::new();
         let mut dealers = Dealers::new(bench.genesis.rules().chain);
         let Dealers { seller, buyer } = &mut dealers;
         let deposits =
@@ -117,6 +117,7 @@ impl Bench {
     pub fn amended(amend: impl FnOnce(&mut Genesis)) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut genesis = genesis(AGED, dir.path()).unwrap();
+        genesis.starts_under = RulesVersion::Sixth;
         amend(&mut genesis);
         let genesis = Arc::new(genesis);
         let trees = Trees::at_genesis(&Location::new(dir.path().join("set")), &genesis).unwrap();

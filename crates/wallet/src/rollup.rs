@@ -189,12 +189,6 @@ impl Rollup {
         self.terms.load().key_kind
     }
 
-    /// The rules that a new order is signed for.
-    pub(crate) fn version_to_sign(&self) -> RulesVersion {
-        let terms = self.terms.load();
-        terms.charter.version_to_sign_at(terms.height)
-    }
-
     /// Whether the chain has started the fifth rules, without which it has no orders and no lines.
     pub fn takes_orders(&self) -> bool {
         self.charter().version() >= RulesVersion::Fifth

@@ -500,7 +500,7 @@ class OrderMessage(TypedDict):
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
-    fill_fees: Funds
+    fill_fees: NotRequired[Funds | None]
     filled: str
     fok: bool
     id: str
@@ -606,7 +606,7 @@ class OrderDetails(TypedDict):
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
-    fill_fees: Funds
+    fill_fees: NotRequired[Funds | None]
     filled: str
     fills: list[FillRow]
     fok: bool
@@ -633,7 +633,7 @@ class OrderRow(TypedDict):
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
-    fill_fees: Funds
+    fill_fees: NotRequired[Funds | None]
     filled: str
     fok: bool
     id: str
@@ -719,7 +719,7 @@ class Cancelled1(TypedDict):
     exchange: str
     expires_at: NotRequired[str | None]
     expires_at_height: U32
-    fill_fees: Funds
+    fill_fees: NotRequired[Funds | None]
     filled: str
     fills: list[FillRow]
     fok: bool
@@ -757,7 +757,7 @@ class DoneCancelled1(TypedDict):
     expires_at: NotRequired[str | None]
     expires_at_height: U32
     fee: Funds
-    fill_fees: Funds
+    fill_fees: NotRequired[Funds | None]
     filled: str
     fills: list[FillRow]
     fok: bool
@@ -805,7 +805,7 @@ class DoneOrderDetails(TypedDict):
     expires_at: NotRequired[str | None]
     expires_at_height: U32
     fee: Funds
-    fill_fees: Funds
+    fill_fees: NotRequired[Funds | None]
     filled: str
     fills: list[FillRow]
     fok: bool

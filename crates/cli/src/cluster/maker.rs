@@ -8,7 +8,6 @@ use anyhow::ensure;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_market::Side;
-use veil_protocol::RulesVersion;
 use veil_rpc::{Role, keyfile};
 use veil_wallet::trader::{Failure, OrderRequest, ReplaceRequest, Status, TradeError};
 use veil_wallet::{Command, Connection, Error, Phrase, Request, Rollup, Vault, Wallet};
@@ -74,7 +73,7 @@ impl ClusterDir {
             ["cluster".as_ref(), "maker".as_ref(), "--dir".as_ref(), self.path().as_os_str()];
         self.launch(veil, &maker, &arguments, detach).await?;
         let ledger = LedgerClient::new(&self.urls(Role::Ledger), None)?;
-        if ledger.status().await?.charter.version() < RulesVersion::Fifth {
+        if !ledger.status().await?.charter.version().has_pins() {
             notice!("warning: the maker cannot quote until you run `veil operator upgrade`");
             return Ok(());
         }

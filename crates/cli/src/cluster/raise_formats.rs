@@ -43,6 +43,7 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
         ensure!(is_confirmed, "nothing was changed; to go ahead, add --yes");
         raise(cluster, &ledger).await?;
     }
+    renew_maker(cluster).await?;
     await_heard(cluster, NEWEST_LEVEL, |_| true).await?;
     Ok(is_lower)
 }
@@ -54,6 +55,7 @@ pub async fn reach_format_level(cluster: &ClusterDir, level: u32) -> anyhow::Res
     if ledger.exchange_format_levels(NEWEST_LEVEL).await? < level {
         raise_past_stopped_nodes(cluster, &ledger).await?;
     }
+    renew_maker(cluster).await?;
     // These refuse what the new rules add until they have heard, also if an earlier run raised the level.
     await_heard(cluster, level, |role| matches!(role, Role::Gateway | Role::Exchange)).await
 }
@@ -73,9 +75,14 @@ async fn raise_past_stopped_nodes(
     raise(cluster, ledger).await
 }
 
-/// There is no way back from here, so a local cluster's maker now gets this program too.
 async fn raise(cluster: &ClusterDir, ledger: &LedgerClient) -> anyhow::Result<()> {
-    order(ledger, &SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?)).await?;
+    let admin = SigningKey::from_bytes(&*keyfile::read(&cluster.admin_key_path())?);
+    Ok(order(ledger, &admin).await?)
+}
+
+/// There is no way back, so a local cluster's maker now gets this program too. An earlier run may have
+/// raised the level and stopped before this.
+async fn renew_maker(cluster: &ClusterDir) -> anyhow::Result<()> {
     cluster.restart_maker(&std::env::current_exe()?).await
 }
 

@@ -3,7 +3,8 @@
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
+use veil_api::ledger::LedgerClient;
 use veil_rpc::Role;
 
 use super::dir::{ClusterDir, Node};
@@ -25,6 +26,14 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
     };
     // With leaders last, each group changes its leader only once.
     let status = Status::of(cluster).await?;
+    if status.verdict.accepting {
+        let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
+        ensure!(
+            ledger.status().await?.charter.version().has_pins(),
+            "this release would take no trades, as the chain lacks the sixth rules; first run `veil \
+             operator upgrade` with release 0.6.0"
+        );
+    }
     nodes.sort_by_key(|node| (node.role, status.leads(node)));
     for node in nodes {
         ensure_spare(cluster, node).await?;

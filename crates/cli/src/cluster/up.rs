@@ -171,10 +171,11 @@ pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result
             is_published = true;
         }
         let all_joined = status.nodes.iter().all(|node| node.waiting_for.is_none());
-        if status.verdict.accepting
-            && is_published
+        // Such a cluster settles and serves exits, and must run for its operator to start the rules.
+        if is_published
             && all_joined
-            && gateways_answer(cluster).await?
+            && (status.verdict.awaits_rules()
+                || status.verdict.accepting && gateways_answer(cluster).await?)
             && status.verdict.exchanges.iter().all(|exchange| exchange.has_leader)
         {
             return Ok(status);

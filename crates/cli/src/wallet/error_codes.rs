@@ -107,7 +107,7 @@ impl ErrorCode {
             LedgerRefused(_) | Dropped(_) => Self::LedgerRefused,
             BadAnswer(_) | BrokenReceipt | Disowned => Self::OperatorDishonest,
             Frozen | Refunded => Self::Frozen,
-            InvoicesTooNew | OldOrdersOpen => Self::UpgradeNeeded,
+            OldRules | OldOrdersOpen => Self::UpgradeNeeded,
             Trees(_) => Self::Storage,
             _ => Self::Other,
         }
@@ -140,7 +140,7 @@ impl ErrorCode {
             NotPlaced(cause) => Self::of_cause(*cause),
             NoSuchOrder => Self::OrderNotFound,
             Forgotten(_) => Self::OrderEnded,
-            AmbiguousOrder | StrangeExchange | OldExchangeGone => Self::InvalidRequest,
+            AmbiguousOrder | StrangeExchange | OldExchangeUnknown | RestUnknown => Self::InvalidRequest,
             CannotLookUp | NoListing => Self::OperatorUnavailable,
             OrderUnknown(_) | Unconfirmed | ResumeUnconfirmed | HostSilent => Self::Timeout,
             PlacedElsewhere(_) => Self::RequestIdReused,

@@ -36,8 +36,8 @@ pub struct OrderRow {
     filled: String,
     /// What the filled part was traded for, in the quote asset.
     value: String,
-    /// What its fills have cost the owner.
-    fill_fees: Funds,
+    /// What its fills have cost the owner. An order from release 0.4.0 may not know.
+    fill_fees: Option<Funds>,
     #[serde(flatten)]
     standing: Standing,
     expires_at_height: Height,
@@ -148,7 +148,7 @@ impl OrderRow {
             average_price,
             filled: rollup.decimal(market.base, order.filled),
             value: rollup.decimal(market.quote, order.value),
-            fill_fees: Funds::new(rollup, Asset::FEE, order.fees.into()),
+            fill_fees: order.known_fees(rollup).map(|it| Funds::new(rollup, Asset::FEE, it.into())),
             standing: Standing::of(order.status),
             expires_at_height: terms.expiry,
             expires_at: super::times::ends_at(rollup, terms.expiry, order.expires_unix_ms),

@@ -125,17 +125,29 @@ fn the_second_releases_orders_receipts_and_waiting_exit_carry_on_where_they_stop
 }
 
 #[test]
-fn the_third_releases_swaps_replaced_keys_and_moved_archive_carry_on_where_they_stopped() {
+fn under_old_rules_receipts_settle_and_exits_are_paid_but_nothing_new_is_signed() {
     let cluster = unpack("0.3.0");
     cluster.json("cluster up --dir cluster --detach");
-    swap_on(&cluster, "0.988 FEE");
+    let [alice, bob] = ["alice", "bob"].map(|name| Trader { cluster: &cluster, name });
+    alice.await_final();
     await_carols_exit(&cluster);
-    assert!(!has_short_legs(&cluster));
 
-    // Only orders need the latest rules.
-    Trader { cluster: &cluster, name: "bob" }.fails("sell 1 ETH/USDC --price 300", "upgrade");
-    let trouble = cluster.json("cluster status")["exchanges"][0]["trouble"].take();
-    assert!(trouble.as_str().unwrap().ends_with("run `veil operator upgrade`"));
+    let status = cluster.json("cluster status");
+    assert!(status["refusing"].as_str().unwrap().ends_with("run `veil operator upgrade`"));
+    let before = bob.holds();
+    for command in [
+        "sell 1 ETH/USDC --price 300",
+        "accept offer.json",
+        "offer --give 1 ETH --get 300 USDC --out new.json",
+        "withdraw 1 USDC",
+        "invoice 1 USDC --out new.json",
+    ] {
+        bob.fails(command, "veil operator upgrade");
+    }
+    assert_eq!(bob.holds(), before);
+    assert_eq!(bob.json("exit --wait")["finished"], true);
+    assert!(tokens(&bob.json("balance")).ends_with("110 USDC, 3.75 ETH"));
+    assert!(!has_short_legs(&cluster));
     assert_eq!(cluster.json("audit")["valid"], true);
 }
 
@@ -154,12 +166,11 @@ fn the_third_releases_receipt_orders_offer_and_waiting_exit_outlive_its_rules() 
 }
 
 #[test]
-fn trades_go_on_while_the_third_rules_begin() {
+fn trades_begin_as_soon_as_a_running_cluster_has_the_latest_rules() {
     let cluster = unpack("0.3.0");
     cluster.json("cluster up --dir cluster --detach");
-    let load = cluster.spawn("load --out out --rate 30 --traders 100 --seconds 20 --json");
-    eventually("the load", || cluster.path("out/started").exists().then_some(()));
     cluster.json("operator upgrade");
+    let load = cluster.spawn("load --out out --rate 30 --traders 100 --seconds 20 --json");
     let load = load.wait_with_output().unwrap();
     let summary = success(&load).unwrap_or_else(|| panic!("{}", stderr(&load)));
     assert!(!fs::read_to_string(cluster.path("out/history.jsonl")).unwrap().contains("invalid"));

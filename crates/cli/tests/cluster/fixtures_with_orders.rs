@@ -100,6 +100,7 @@ fn the_backup_brings_back_a_cluster_that_has_lost_all_data() {
             fs::remove_dir_all(cluster.path(&format!("cluster/{node}/data"))).unwrap();
         }
         cluster.json("cluster restore --dir cluster --from backup --yes");
+        cluster.json("operator upgrade");
         let (bob, _) = cluster.restore("copy", &("zoo ".repeat(23) + "vote"));
         await_funds(&bob, "60 USDC, 4 ETH");
         bob.json("withdraw 10 USDC");

@@ -62,7 +62,6 @@ impl Desk {
                 .seed
                 .for_dating(charter.chain(), charter.version_at(self.chain.height)),
             chain: charter.chain(),
-            version: charter.version_to_sign_at(self.chain.height),
             rng: &mut self.rng,
         }
     }

@@ -6,7 +6,7 @@ use veil_market::{
     Ask, BadTicket, Cause, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
     TICKET_LIFETIME, Ticket,
 };
-use veil_protocol::{Asset, RulesVersion, Slot};
+use veil_protocol::{Asset, Slot};
 
 use super::calls::patience_of;
 use super::signing::FILLS_USUAL;
@@ -36,7 +36,7 @@ impl Desk {
     }
 
     pub(super) fn takes_orders(&self) -> bool {
-        self.chain.charter.version() >= RulesVersion::Fifth
+        self.chain.charter.version().has_pins()
     }
 
     /// Whether an order in `market` must wait. It would be as of before a sweep that its owner has

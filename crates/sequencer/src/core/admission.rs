@@ -143,6 +143,10 @@ impl Admission {
             Some(_) if !is_covered || self.is_frozen() => {
                 Err(Unavailable::WindingDown.retry_after(LONG_WAIT))
             }
+            // Without pins, this operator could make a signature give more than its owner meant.
+            Some(_) if !ordering.rules().version.has_pins() => {
+                Err(Unavailable::NeedsUpgrade.retry_after(LONG_WAIT))
+            }
             Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),
             Some(it) if it.short_of_room || !self.can_endorse(ordering) => {
                 Err(Unavailable::NoRoom.retry_after(LONG_WAIT))

@@ -86,12 +86,13 @@ impl Cluster {
     }
 
     pub fn with_standing_orders() -> Self {
-        Self::amended(1000, |genesis| genesis.starts_under = RulesVersion::Fifth)
+        Self::amended(1000, |_| ())
     }
 
     fn amended(count: u64, amend: impl FnOnce(&mut Genesis)) -> Self {
         let dir = tempfile::tempdir().unwrap();
         let mut genesis = sample::genesis(Aged { seed: [3; 32], count }, dir.path()).unwrap();
+        genesis.starts_under = RulesVersion::Sixth;
         amend(&mut genesis);
         std::fs::write(dir.path().join("genesis"), genesis.encode()).unwrap();
         keyfile::write(&dir.path().join("key"), &sample::SECRET).unwrap();

@@ -72,7 +72,7 @@ impl Exact {
         let (order, keys) = seed.order(rollup.chain(), rollup.key_kind(), head, terms, salt);
         let draft = Draft {
             keys: note.keys.clone(),
-            order: order.pinned(rollup.version_to_sign(), note.balances),
+            order: order.pinned(rollup.charter().version(), note.balances),
             balances: note.balances,
             withdrawal: self.withdrawal,
         };

@@ -8,7 +8,6 @@ mod pending;
 mod setting_aside;
 #[cfg(test)]
 mod tests;
-mod unpinned;
 
 use veil_protocol::{
     Action, Balances, Breach, Fee, Fill, Height, Lapse, NoteKeys, Nullifier, PostedAction,
@@ -31,14 +30,12 @@ use crate::{BadAnswer, GenuineReceipt, Mark, Offer, OwnedNote, Rollup, Swap, Tot
 pub struct Purse {
     seed: Seed,
     ahead: Ahead,
-    /// The notes whose balances the operator could still change, by settling a fill with other amounts.
-    unsettled: Vec<Nullifier>,
 }
 
 impl Purse {
     /// A purse that holds `notes`, whose keys come from `seed`.
     pub fn new(seed: Seed, notes: impl IntoIterator<Item = OwnedNote>) -> Self {
-        let mut purse = Self { seed, ahead: Ahead::default(), unsettled: Vec::new() };
+        let mut purse = Self { seed, ahead: Ahead::default() };
         notes.into_iter().for_each(|note| purse.add(note));
         purse
     }
@@ -104,8 +101,7 @@ impl Purse {
         let exact = Exact { lapse, ..swap_leg(swap, rollup.maker_fee(), expiry)? };
         Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, leg, _)| {
             let nullifier = leg.order.head.nullifier();
-            // Until the fifth rules, the taker may have a release that cannot read a timing.
-            let timing = rollup.takes_orders().then(|| leg.timing(&self.seed, rollup));
+            let timing = Some(leg.timing(&self.seed, rollup));
             (ticket, Offer { chain: *rollup.chain(), swap, expiry, nullifier, leg, timing })
         }))
     }
@@ -147,7 +143,7 @@ impl Purse {
         mark: Option<Mark>,
     ) -> Result<Prepared<Acceptance>, PurseError> {
         let exact = Exact { mark, ..swap_leg(swap.mirrored(), rollup.taker_fee(), expiry)? };
-        let prepared = self.spend_no_more(rollup, exact, expiry)?;
+        let prepared = self.spend_one(rollup, exact, expiry)?;
         Ok(prepared.map(|(ticket, draft, fill)| Acceptance { ticket, draft, fill }))
     }
 

@@ -81,7 +81,7 @@ impl Purse {
             mark: Some(invoice.payment_mark()),
             ..Exact::paying(fee.ok_or(Breach::FeeTooHigh)?, expiry.min(invoice.expiry))
         };
-        Ok(self.spend_no_more(rollup, exact, expiry)?.map(|(ticket, draft, fill)| {
+        Ok(self.spend_one(rollup, exact, expiry)?.map(|(ticket, draft, fill)| {
             Acceptance { ticket, draft, fill }.join(rollup, invoice.nullifier, invoice.leg.clone())
         }))
     }

@@ -44,7 +44,7 @@ impl Purse {
     }
 
     /// Signs a split whose new note holds just what `need` takes, and returns it with that note's key.
-    pub(super) fn split_off(
+    fn split_off(
         &mut self,
         rollup: &Rollup,
         need: Need,

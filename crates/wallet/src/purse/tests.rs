@@ -77,43 +77,6 @@ fn every_leg_is_pinned_to_its_note_under_the_sixth_rules() {
 }
 
 #[test]
-fn without_pins_funds_that_are_not_final_go_to_others_only_through_an_exact_split() {
-    use RulesVersion::{Fifth, Sixth};
-    for (version, is_final, amount, splits) in
-        [(Fifth, false, 20, 1), (Fifth, false, 60, 1), (Fifth, true, 60, 0), (Sixth, false, 20, 0)]
-    {
-        for is_invoice in [true, false] {
-            let mut operator = Operator::new();
-            operator.upgrade_to(version);
-            let rollup = operator.rollup.clone();
-            let mut purse = operator.purse(2, 1000, &[(2, 50)]);
-            purse.add(operator.deposit(&seed(2), 1000, &[(2, 50)]));
-            let mut purse = purse.knowing_finality(|_| is_final);
-            let prepared = if is_invoice {
-                let funds = Slot { asset: Asset(2), amount };
-                let invoice = crate::Invoice::sign(&seed(1), &rollup, 0, funds, EXPIRY, None);
-                purse.pay(&rollup, &invoice.unwrap(), EXPIRY)
-            } else {
-                let mut maker = operator.purse(1, 100, &[(1, 50)]);
-                let offered = maker.offer(&rollup, swap((1, 1), (2, amount)), EXPIRY).unwrap();
-                purse.accept(&rollup, &offered.then.1, EXPIRY)
-            };
-            let actions = prepared.unwrap().into_actions();
-            let legs = actions.iter().flat_map(|action| action.submission.legs());
-            let terms = Vec::from_iter(legs.filter_map(|envelope| match envelope {
-                Envelope::Open(leg) => Some(*leg.terms()),
-                Envelope::Sealed(_) => None,
-            }));
-            let new_notes = terms.iter().filter(|terms| terms.from_empty);
-            assert_eq!(Vec::from_iter(new_notes.map(|terms| terms.ceiling)), vec![amount; splits]);
-            assert!(splits == 0 || terms.last().unwrap().floor == 0);
-            operator.settle(&mut purse, actions);
-            assert_eq!((purse.totals()[&Asset(2)], purse.unanswered()), ((100 - amount).into(), 0));
-        }
-    }
-}
-
-#[test]
 fn the_operator_cannot_change_any_amount_or_fee() {
     let mut operator = Operator::new();
     let mut maker = operator.purse(1, 100, &[(1, 50)]);

@@ -51,8 +51,13 @@ pub enum TradeError {
     Forgotten(OrderId),
     #[error("the call's cancels have been sent, but the wallet cannot save its settings: {0}")]
     OnlyCancelled(String),
-    #[error("its exchange is no longer at the same address; name one with --exchange")]
-    OldExchangeGone,
+    #[error("this folder cannot tell which exchange it was meant for; name one with --exchange")]
+    OldExchangeUnknown,
+    #[error(
+        "this folder may not know all of its terms and fills; check `history`, place it by hand, and \
+         `cancel` the old order to take it off this list"
+    )]
+    RestUnknown,
     #[error(
         "the sequencers have not confirmed it; see `veil wallet orders`. They resume no order until \
          the operator has run `veil operator upgrade` for this release"

@@ -119,7 +119,8 @@ impl Trader {
 
     /// Signs anew what was left of each order that the upgrade ended, for the time that it had left.
     /// Returns each old order with the outcome of its new one. None is placed twice, by any folder.
-    /// Each keeps its limit on fills, and its exchange unless another is `named`.
+    /// Each keeps its limit on fills, and its exchange unless another is `named`. One whose terms or
+    /// remainder this folder cannot know is not placed.
     pub async fn place_again(
         &self,
         named: Option<ExchangeId>,
@@ -131,7 +132,8 @@ impl Trader {
             let blocks = old.terms.expiry.saturating_sub(self.rollup().final_height());
             let lifetime = self.rollup().genesis().block_time() * blocks;
             let left = old.terms.size.saturating_sub(old.filled);
-            let Rest { fills, urls } = rests.remove(&old.id).unwrap_or_default();
+            let rest = rests.remove(&old.id);
+            let fills = rest.as_ref().and_then(|rest| rest.fills);
             if left == 0 || lifetime.is_zero() || fills == Some(0) {
                 continue;
             }
@@ -142,7 +144,7 @@ impl Trader {
                 exchange: named,
                 ..OrderRequest::limit(old.terms.market, old.terms.side, left, old.terms.price)
             };
-            let outcome = self.place_once(&old, request, &urls).await?;
+            let outcome = self.place_once(&old, request, rest.as_ref()).await?;
             let barred = [Decline::Cancelled.into(), Failure::unrecorded()].map(TradeError::Desk);
             if matches!(&outcome.result, Err(Error::Trade(error)) if barred.contains(error)) {
                 // Another folder knows that the old order was cancelled.
@@ -155,13 +157,13 @@ impl Trader {
     }
 
     /// Where an order goes that was at these `urls`. Those releases had no homes, and sent every order
-    /// that named no exchange to the first. So one that was there goes to its market's home.
+    /// that named no exchange to the first. So one that was there may have been meant for it, or for any.
     async fn exchange_again(
         &self,
-        named: Option<ExchangeId>,
+        request: &OrderRequest,
         urls: &[String],
     ) -> Result<Option<ExchangeId>, Error> {
-        let chosen = self.chosen_exchange(named).await?;
+        let chosen = self.chosen_exchange(request.exchange).await?;
         if chosen.is_some() || urls.is_empty() {
             return Ok(chosen);
         }
@@ -171,8 +173,12 @@ impl Trader {
         }
         let urls = Vec::from_iter(urls.iter().filter_map(|url| url.parse().ok()));
         let old =
-            listing::exchange_at(&urls, directory).await.ok_or(TradeError::OldExchangeGone)?;
-        Ok(Some(old).filter(|old| directory.exchanges.keys().next() != Some(old)))
+            listing::exchange_at(&urls, directory).await.ok_or(TradeError::OldExchangeUnknown)?;
+        if directory.exchanges.keys().next() != Some(&old) {
+            return Ok(Some(old));
+        }
+        let is_home = directory.home(request.market.pair()) == Some(old);
+        is_home.then_some(None).ok_or(TradeError::OldExchangeUnknown.into())
     }
 
     /// A refusal uses its request id up, so each try takes the next of a series.
@@ -180,14 +186,18 @@ impl Trader {
         &self,
         old: &Order,
         request: OrderRequest,
-        urls: &[String],
+        rest: Option<&Rest>,
     ) -> Result<Outcome<Order>, Error> {
         let mut refusals = 0;
         loop {
             let id = place_again_id(old.id, refusals);
             match self.summary(self.order_id(&id)?).await? {
                 None => {
-                    let request = match self.exchange_again(request.exchange, urls).await {
+                    let exchange = match rest {
+                        Some(rest) => self.exchange_again(&request, &rest.urls).await,
+                        None => Err(TradeError::RestUnknown.into()),
+                    };
+                    let request = match exchange {
                         Ok(exchange) => OrderRequest { exchange, ..request },
                         Err(error) => return Ok(Outcome::undone(error, crate::Verdict::Failed)),
                     };

@@ -128,6 +128,13 @@ impl Order {
         !matches!(self.status, Status::Ended(_))
     }
 
+    /// Its `fees`, unless it is from release 0.4.0 or earlier and was taken over without them.
+    pub fn known_fees(&self, rollup: &crate::Rollup) -> Option<u64> {
+        let may_be_old =
+            self.unix_ms.is_none() && !rollup.genesis().starts_under.has_standing_orders();
+        Some(self.fees).filter(|fees| *fees > 0 || self.filled == 0 || !may_be_old)
+    }
+
     /// Whether it is a daemon's quote. Lists and news of orders leave those out.
     pub fn is_named_quote(&self) -> bool {
         self.quote_limit.is_some() && !self.is_mandate

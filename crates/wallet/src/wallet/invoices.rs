@@ -38,10 +38,7 @@ impl Wallet {
     pub(super) async fn invoice(&mut self, request: &InvoiceRequest) -> Result<Invoice, Error> {
         let mut view = self.sync_to_act().await?;
         self.require_operator(&mut view)?;
-        // Until then, a folder of an earlier release could scan past the payment and never find it.
-        if !self.rollup().takes_orders() {
-            return Err(Error::InvoicesTooNew);
-        }
+        self.require_pins()?;
         if request.funds.amount == 0 {
             return Err(PurseError::ZeroAmount.into());
         }

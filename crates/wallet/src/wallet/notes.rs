@@ -26,8 +26,6 @@ pub(super) struct Notes {
     pub exiting: Vec<OwnedNote>,
     /// Kept for another command's withdrawal, which is waiting for a later batch.
     pub withdrawing: Vec<OwnedNote>,
-    /// Those among all of these that are deposits in the inbox. The ledger has fixed their balances.
-    deposits: Vec<Nullifier>,
 }
 
 impl Notes {
@@ -57,18 +55,20 @@ impl Wallet {
         Ok(notes)
     }
 
+    /// Without pins, the operator could make a signature give more than its owner meant.
+    pub(super) fn require_pins(&self) -> Result<(), Error> {
+        self.rollup().charter().version().has_pins().then_some(()).ok_or(Error::OldRules)
+    }
+
     /// Runs `plan` on the free notes. If they fall short, says which others would have been enough.
     pub(super) fn plan<T>(
         &self,
         notes: &Notes,
         plan: impl Fn(&mut Purse) -> Result<T, PurseError>,
     ) -> Result<T, Error> {
+        self.require_pins()?;
         let mut pool = notes.free.clone();
-        let attempt = |pool: &[OwnedNote]| {
-            let purse = Purse::new(self.seed.clone(), pool.to_vec());
-            let is_final = |note: &_| self.settled.holds(note) || notes.deposits.contains(note);
-            plan(&mut purse.knowing_finality(is_final))
-        };
+        let attempt = |pool: &[OwnedNote]| plan(&mut Purse::new(self.seed.clone(), pool.to_vec()));
         let mut shortfall = match attempt(&pool) {
             Err(PurseError::Short(shortfall)) => shortfall,
             other => return Ok(other?),
@@ -137,7 +137,6 @@ impl Wallet {
                 _ => &mut notes.free,
             };
             kind.push((*note).clone());
-            notes.deposits.extend(view.is_queued(note).then_some(*nullifier));
         }
         // In a fixed order, so that a retry picks the note on which the refused order was signed.
         notes.free.sort_by_key(OwnedNote::key);

@@ -327,9 +327,7 @@ impl<'a> Collator<'a> {
             let from = self.time_of(entry.height);
             let (own, until) = match self.moment_of(entry) {
                 Some(signed) => (from.map(|it| signed.first_from(it)), entry.block.or(deadline)),
-                None => {
-                    (entry.unix_ms.map(|ms| UNIX_EPOCH + Duration::from_millis(ms)), entry.block)
-                }
+                None => (self.saved_time(entry), entry.block),
             };
             let own = own.filter(|&it| is_in_life(it, from, self.time_of(until)));
             let time = own.or(earlier)?;
@@ -337,6 +335,13 @@ impl<'a> Collator<'a> {
             Some(if own.is_some() { Seen::At(time) } else { Seen::NotBefore(time) })
         };
         entries.iter().map(seen_time).collect()
+    }
+
+    /// Release 0.5.0 guessed the time of some actions that it found by their receipts, and did not say which.
+    fn saved_time(&self, entry: &Entry) -> Option<SystemTime> {
+        let rules = entry.height.map(|height| self.wallet.rollup().charter().version_at(height));
+        let may_be_guess = rules == Some(RulesVersion::Fifth) && entry.receipt.is_some();
+        entry.unix_ms.filter(|_| !may_be_guess).map(|ms| UNIX_EPOCH + Duration::from_millis(ms))
     }
 
     /// When the entry was signed, as everyone who can read that shows it.

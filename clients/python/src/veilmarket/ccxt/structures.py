@@ -119,10 +119,8 @@ def order(exchange: Base, row: schemas.OrderRow) -> Structure:
     if len(exchange.order_markets) > ORDERS_REMEMBERED:
         exchange.order_markets.popitem(last=False)
     forces = {"FOK": row["fok"], "IOC": row["ioc"], "PO": row["post_only"], "GTC": True}
-    fee = {
-        "currency": row["fill_fees"]["asset"],
-        "cost": exchange.parse_number(row["fill_fees"]["amount"]),
-    }
+    paid = row.get("fill_fees")
+    fee = paid and {"currency": paid["asset"], "cost": exchange.parse_number(paid["amount"])}
     fields = {
         "id": row["id"],
         "clientOrderId": row.get("request_id"),

@@ -397,6 +397,6 @@ impl Step<'_> {
 
 /// An order that only rests promises no trade. But it takes room, and must be able to trade some day.
 fn bars_resting_orders(refusal: &Refusal) -> bool {
-    use Unavailable::{NoRoom, WindingDown};
-    matches!(refusal, Refusal::Unavailable { cause: NoRoom | WindingDown, .. })
+    use Unavailable::{NeedsUpgrade, NoRoom, WindingDown};
+    matches!(refusal, Refusal::Unavailable { cause: NoRoom | WindingDown | NeedsUpgrade, .. })
 }

@@ -9,7 +9,7 @@ use super::orders::Tracked;
 use crate::wallet::state::chain_tag;
 use crate::{Rollup, Vault, VaultError};
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Rest {
     /// How often it could still fill. Those releases did not record whether its owner had chosen that.
     pub fills: Option<u16>,
@@ -36,7 +36,7 @@ impl Rest {
         if rests.is_empty() { Ok(()) } else { vault.save(&file_name(rollup), rests) }
     }
 
-    /// A folder that release 0.5.0 has converted has none.
+    /// There is none for an order of release 0.5.0, or for one that it converted.
     pub fn read_all(vault: &Vault, rollup: &Rollup) -> Result<BTreeMap<OrderId, Self>, VaultError> {
         Ok(vault.load(&file_name(rollup))?.unwrap_or_default())
     }

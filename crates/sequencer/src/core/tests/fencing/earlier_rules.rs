@@ -63,16 +63,17 @@ fn a_piece_of_a_lost_batch_at_a_start_stops_trading_until_an_upgrade() {
 }
 
 #[test]
-fn trading_goes_on_after_a_long_stop_with_a_builder_gone_and_through_the_upgrade() {
+fn nothing_is_admitted_until_the_sixth_rules_and_a_long_stop_then_needs_no_fence() {
     let (mut world, chain) = World::under_the_third_rules();
     world.restart();
     world.status().finalized.height = LONG_AFTER;
     world.hear(&[1]);
     world.send(0, 0, &chain);
     world.commit();
-    assert_eq!(world.placed(), 1);
-    world.reach(LONG_AFTER + 1, |charter| charter.begin(RulesVersion::Fourth, LONG_AFTER + 1));
-    assert_eq!(world.core.summary(world.now).doubt, None);
+    let refusing = |world: &mut World| world.core.summary(world.now).refusing.map(|it| it.kind());
+    assert_eq!((world.placed(), refusing(&mut world)), (0, Some("needs_upgrade")));
+    world.reach(LONG_AFTER + 1, |charter| charter.begin(RulesVersion::Sixth, LONG_AFTER + 1));
+    assert_eq!((world.core.summary(world.now).doubt, refusing(&mut world)), (None, None));
 }
 
 #[test]

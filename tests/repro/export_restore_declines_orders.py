@@ -1,4 +1,4 @@
-"""A 0.5.0 cluster is backed up (upgrading.md, step 1), upgraded to the sixth rules, exported, lost, and restored with --export. It must take orders again. In the control the backup is also repeated after the upgrade."""
+"""A 0.6.0 cluster is backed up (upgrading.md, step 1), upgraded to the latest rules, exported, lost, and restored with --export. It must take orders again. In the control the backup is also repeated after the upgrade."""
 
 from ops_site import *
 

@@ -70,9 +70,20 @@ class Fleet(Cluster):
     def upgrade_folders(self):
         """The changelog's step for a stopped cluster of 0.4.0 or earlier."""
         veil("cluster", "upgrade", "--dir", self.dir)
-        for role, file in ("sequencer", "exchanges.bin"), ("exchange", "node.toml"):
+        for role, file in ("sequencer", "exchanges.bin"), ("exchange", "node.toml"), ("prover", "node.toml"):
             for name in self.named(role):
                 shutil.copy(self.dir / name / file, self.home(name))
+
+    def start_rules(self):
+        """Starts the latest rules, once the sequencers are up. Under old rules they take no trades."""
+
+        def is_up():
+            status = self.status()
+            return status.get("accepting") or "operator upgrade" in (status.get("refusing") or "")
+
+        until(is_up, "leading sequencer", 90, 0.3)
+        self.operator("upgrade")
+        self.accepting()
 
     def home(self, name):
         return self.scratch / "hosts" / name

@@ -1,4 +1,4 @@
-"""A cluster of VEIL_OLD (0.5.0) is upgraded, while the disk of its exchange is full. `operator upgrade` is run, and run again if it says so. Once it
+"""A cluster of VEIL_OLD (0.6.0) is upgraded, while the disk of its exchange is full. `operator upgrade` is run, and run again if it says so. Once it
 has succeeded and the status says that orders work, they must. The control leaves the disk free. Needs root."""
 
 import lib
@@ -40,7 +40,7 @@ def scenario():
                 f"but a new order is {sale.json.get('outcome')}: {sale.message}",
             )
             c.kill("exchange-0")
-        return "orders work under the sixth rules"
+        return "orders work under the latest rules"
 
 
 private_mounts()

@@ -1,4 +1,4 @@
-"""A cluster of VEIL_OLD (0.5.0) is upgraded while its exchange is down. The exchange then starts on a full disk, and must take new orders. The control leaves the disk free. Needs root."""
+"""A cluster of VEIL_OLD (0.6.0) is upgraded while its exchange is down. The exchange then starts on a full disk, and must take new orders. The control leaves the disk free. Needs root."""
 
 import lib
 from faulty import Disk, private_mounts
@@ -29,7 +29,7 @@ def scenario():
             is_placed = lambda: not alice.attempt("sell", 1, "ETH/USDC", "--price", 201).code
             check(within(60, is_placed), "the exchange refuses every new order")
             c.kill("exchange-0")
-        return "the exchange takes orders under the sixth rules"
+        return "the exchange takes orders under the latest rules"
 
 
 private_mounts()

@@ -13,12 +13,12 @@ def scenario():
         request = ("withdraw", 100, "USDC", "--to", shop.account, "--request-id", "bill")
         late = killed_at(laptop, request, 0)
         lib.VEIL = VEIL
+        c.down(), c.up(), c.operator("upgrade")
         # The planner prefers this note to the one that the first folder chose.
         standby("fund", 50000, "USDC", 5, "FEE")
         standby(*request)
         late.deliver()
         c.settle(standby)
-        lib.VEIL = os.environ["VEIL_OLD"]
         check((paid := on_ledger(shop, "USDC")) == 100, f"a request for 100 USDC paid {paid}")
         return "the request was paid once"
 

@@ -23,8 +23,7 @@ def scenario():
         use(new)
         c.upgrade_folders()
         c.start(*c.running)
-        c.accepting()
-        c.operator("upgrade")
+        c.start_rules()
         c.trading()
         place() if CONTROL else bob("orders", "--place-again")
 

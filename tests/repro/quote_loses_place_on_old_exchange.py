@@ -1,4 +1,4 @@
-"""The cluster runs VEIL_OLD (0.5.0). A new daemon's quote must still be ahead of a later order 11 s after its setting. The control trades at once."""
+"""The cluster runs VEIL_OLD (0.6.0). A new daemon's quote must still be ahead of a later order 11 s after its setting. The control trades at once."""
 
 import lib
 from orders_market import *

@@ -1,4 +1,4 @@
-"""A local cluster of VEIL_OLD (0.5.0) with a maker is upgraded by docs/upgrading.md, with `cluster restart`. The maker must go on replacing an order
+"""A local cluster of VEIL_OLD (0.6.0) with a maker is upgraded by docs/upgrading.md, with `cluster restart`. The maker must go on replacing an order
 that has filled. In the control the cluster is stopped and started with the new program instead."""
 
 import lib

@@ -23,6 +23,7 @@ def scenario():
         use(new)
         if (restored := restore(c, env=wrong_clock())).code:
             raise Broken(f"the restore failed: {restored.message}")
+        c.start_rules()
         alice, bob = c.funded(alice="5 ETH 1 FEE", bob="500 USDC 1 FEE")
 
         c.operator("market", "ETH/USDC", "--halt")

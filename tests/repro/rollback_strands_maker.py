@@ -1,4 +1,4 @@
-"""A local cluster of VEIL_OLD (0.5.0) with a maker is upgraded with `cluster restart`, and rolled back in the same way before its format level is
+"""A local cluster of VEIL_OLD (0.6.0) with a maker is upgraded with `cluster restart`, and rolled back in the same way before its format level is
 raised. After a stop and a start, its maker must quote again. In the control the upgrade names the nodes, which leaves the maker alone."""
 
 import lib

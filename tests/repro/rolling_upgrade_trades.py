@@ -1,4 +1,4 @@
-"""A replicated cluster of VEIL_OLD (0.5.0) rolls to this release, back, and forward again, and then goes through the changelog's steps, while
+"""A replicated cluster of VEIL_OLD (0.6.0) rolls to this release, back, and forward again, and then goes through the changelog's steps, while
 daemons swap, pay, order, quote and withdraw, `veil load` swaps, and a backup follows. No call may stay unknown, trading may not pause for long,
 and every wallet must hold what the answers add up to: in its folder, from its phrase, and after a restore of the first and of the last backup.
 With `kill`, nodes are killed in place of stopped. In the control every node and wallet runs this release throughout."""
@@ -322,7 +322,7 @@ def scenario():
         check(all(node.poll() is None for node in c.running.values()), "a node has stopped")
         status = veil("cluster", "status", "--dir", c.dir, "--check", must=False)
         check(not status.code, f"the status fails: {status.message}")
-        check({it["format_level"] for it in status["nodes"]} == {2}, "a node is not at level 2")
+        check({it["format_level"] for it in status["nodes"]} == {3}, "a node is not at level 3")
         order = maker.daemon.get(f"/orders/{far['id']}").json
         check(order["status"] == "open", f"the order from before the upgrade is {order}")
         maker.daemon.call("DELETE", "/quotes")

@@ -1,20 +1,10 @@
-"""At format level 1, a market is halted from one copy of the cluster's directory and resumed from another. The first then sets another market's lot, which must leave that market open. The control raises the level first.
-
-Needs release 0.5.0 as VEIL_OLD."""
+"""A market is halted from one copy of the cluster's directory and resumed from another. The first then sets another market's lot, which must leave that market open."""
 
 from fleet import *
 
 
 def scenario():
-    new = lib.VEIL
-    use(OLD)
     with fleet(sequencer=1, exchange=1) as c:
-        use(new)
-        c.stop(*c.running)
-        c.start(*c.running)
-        c.trading()
-        if CONTROL:
-            veil("cluster", "raise-formats", "--dir", c.dir, "--yes")
         c.operator("market", "ETH/USDC", "--halt")
         other = shutil.copytree(c.dir, c.scratch / "other")
         veil("operator", "market", "ETH/USDC", "--resume", "--cluster", other)

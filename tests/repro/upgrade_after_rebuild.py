@@ -40,6 +40,7 @@ def scenario():
         use(new)
         c.upgrade_folders()
         c.start(*names)
+        until(lambda: not c.operator("upgrade", must=False).code, "new rules", 60, 1)
 
         def gave_up():
             return next(

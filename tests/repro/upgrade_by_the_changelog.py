@@ -34,9 +34,9 @@ def scenario():
         use(new)
         c.upgrade_folders()
         c.start(*names)
-        c.accepting()
+        c.leader("sequencer")
         daemon = Daemon(dave)
-        c.operator("upgrade")
+        c.start_rules()
         c.operator("set-fee", "0.0008")
 
         c.trading()

@@ -29,6 +29,7 @@ def scenario():
         use(new)
         c.upgrade_folders()
         c.start(*names)
+        until(lambda: not c.operator("upgrade", must=False).code, "new rules", 60, 1)
         if not within(25, lambda: c.status().get("accepting")):
             for name in ("ledger-0", "sequencer-0"):
                 said = [line for line in c.log(name).splitlines() if '"INFO"' not in line][-1:]

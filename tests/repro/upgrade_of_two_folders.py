@@ -27,8 +27,7 @@ def scenario():
         use(new)
         c.upgrade_folders()
         c.start(*names)
-        c.accepting()
-        c.operator("upgrade")
+        c.start_rules()
         c.trading()
         for folder in laptop, bob.restored("restored"), bob:
             again = folder(*sell)

@@ -1,5 +1,5 @@
-"""`operator upgrade` must fail while a node runs VEIL_OLD (0.5.0). The only gateway still does, and the ledger's leader restarts while the command
-runs. The level must stay at 1, and the gateway must go on. In the control no replica restarts."""
+"""`operator upgrade` must fail while a node runs VEIL_OLD (0.6.0). The only gateway still does, and the ledger's leader restarts while the command
+runs. The level must stay at 2, and the gateway must go on. In the control no replica restarts."""
 
 import lib
 from fleet import *
@@ -39,8 +39,8 @@ def scenario():
         level = json.loads(c.http("ledger-0", "/release")[1])["format_level"]
         is_up = c.running["gateway-0"].poll() is None
         check(
-            result.code and level == 1 and is_up,
-            f"with a gateway running 0.5.0, `operator upgrade` exited {result.code}, the level is {level}, "
+            result.code and level == 2 and is_up,
+            f"with a gateway running 0.6.0, `operator upgrade` exited {result.code}, the level is {level}, "
             f"and the gateway has {'gone on' if is_up else 'stopped'}",
         )
         return "the command refused, and the old node went on"

@@ -15,7 +15,7 @@ def scenario():
         use(new)
         c.upgrade_folders()
         c.start(*names)
-        until(lambda: c.status().get("accepting"), "swaps", 90, 0.3)
+        c.start_rules()
 
         def listed(wallet, *flags):
             result = wallet("history", *flags)

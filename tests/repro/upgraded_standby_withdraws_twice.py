@@ -36,6 +36,7 @@ def scenario():
         if first.code != (0 if CONTROL else 3):
             raise Broken(f"the first run gave {first.code}: {first.message}")
 
+        c.down(), c.up(), c.operator("upgrade")
         second = standby(*request)
         laptop("balance")
         c.settle(laptop, standby)
@@ -45,7 +46,6 @@ def scenario():
             f"one request id for 100 USDC paid the supplier {paid} USDC: the first folder exited "
             f"{first.code}, the second was {second['outcome']}, and the first then ran only `balance`",
         )
-        lib.VEIL = os.environ["VEIL_OLD"]
         return "the request was paid once"
 
 

@@ -76,9 +76,9 @@ pub enum Warning {
     #[error("the bucket withholds {0} pieces, so they are copied again; let no rule archive them")]
     Withheld(usize),
     #[error(
-        "the sequencers have stopped since backup {0}, and no longer have the entries that would show \
-         that they lost nothing, so that backup stays too; if none of them went back to an older \
-         disk, delete kept-{0} there"
+        "backup {0} stays too, as nothing shows that the sequencers still have all its receipts: they \
+         have deleted its last entries, and are not known to have run without a break since; if none \
+         of them went back to an older disk, delete kept-{0} there"
     )]
     Kept(u64),
 }

@@ -24,7 +24,7 @@ enum Log {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) enum Succession {
     Sure,
-    /// Nothing speaks against it, but the sequencers have stopped, and may have gone back unnoticed.
+    /// Nothing speaks against it, but the sequencers may have stopped, and gone back unnoticed.
     Unproven,
 }
 
@@ -54,7 +54,7 @@ pub(crate) async fn ensure_follows(
         _ if era > old_era => Ok(Succession::Sure),
         Log::Continues if era == old_era => Ok(Succession::Sure),
         Log::Unknown if era == old_era => {
-            // If that piece is lost, the sequencers count as having stopped.
+            // If that piece is lost, the sequencers may have stopped.
             let files = store.piece(&earlier.files).await.ok();
             let files = files.and_then(|bytes| borsh::from_slice::<Files>(&bytes).ok());
             let before = files.and_then(|mut files| files.remove(ORDERS_ERA));

@@ -44,8 +44,7 @@ pub struct Config {
     pub identity: Identity,
     /// They tell which builders there are.
     pub sequencers: Vec<NodeUrl>,
-    /// They tell which certificates are revoked.
-    #[serde(default)]
+    /// They tell which certificates are revoked, and the cluster's format level.
     pub ledgers: Vec<NodeUrl>,
     /// CPU time that 2,000 actions are topped up to, with their share of their group's proof.
     #[serde(with = "humantime_serde")]

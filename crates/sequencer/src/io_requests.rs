@@ -10,7 +10,7 @@ use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
-use veil_market::{Directory, Era, Time};
+use veil_market::{Era, Time};
 use veil_node::LedgerTip;
 use veil_replication::{Leadership, ProposeError, Replica};
 
@@ -36,7 +36,7 @@ pub struct Senses {
     pub testimony: watch::Receiver<Testimony>,
     pub short_of_room: watch::Receiver<bool>,
     pub holds_receipt_key: KeyCheck,
-    pub directory: Arc<Directory>,
+    pub directory: Arc<veil_api::orders::DirectoryCopy>,
     pub saved_rules: Arc<SavedRules>,
 }
 

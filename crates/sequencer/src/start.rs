@@ -91,7 +91,7 @@ pub async fn start(
     // Up to release 0.3.0, this folder had copies of a snapshot's witnesses.
     let _ = std::fs::remove_dir_all(config.data_dir.join("witnesses"));
 
-    let directory = Arc::new(veil_api::orders::read_directory(&config.genesis)?);
+    let directory = Arc::new(veil_api::orders::DirectoryCopy::read(&config.genesis)?);
     let (posts, posted) = Posts::new();
     let (driver, core, to_run) = Driver::new(posts);
     let driver = veil_host::thread("core", driver.run())?;

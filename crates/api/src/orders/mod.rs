@@ -12,7 +12,7 @@ mod leading;
 pub use client::{
     LeadStream, MESSAGE_BYTES_MAX, OPERATOR_PATIENCE, OrdersClient, Stub, TableStatus,
 };
-pub use directory_file::{DIRECTORY_FILE, read_directory};
+pub use directory_file::{DIRECTORY_FILE, DirectoryCopy, UNHEARD_FILE};
 pub use following::{FollowStream, Followed};
 pub use leading::{AnswerPath, FromLog, SignedEntry, ToLog};
 

@@ -4,17 +4,13 @@ use std::collections::BTreeMap;
 use std::time::SystemTime;
 
 use anyhow::{Context, anyhow, ensure};
-use veil_api::orders::{DIRECTORY_FILE, read_directory};
+use veil_api::orders::{DIRECTORY_FILE, DirectoryCopy, UNHEARD_FILE};
 use veil_disk::durable;
 use veil_market::{Directory, ExchangeId, Member, Pair};
 use veil_protocol::Encoded;
 use veil_rpc::Role;
 
 use super::dir::{ClusterDir, GENESIS, Node};
-
-/// The directories that this copy has gone through while no sequencer answered, after the one that it
-/// began with. Another copy's changes may have got the same revisions.
-const UNHEARD_FILE: &str = "exchanges-unheard.bin";
 
 impl Node {
     /// The exchange of which it is a member.
@@ -28,7 +24,11 @@ impl Node {
 impl ClusterDir {
     /// As it was last saved.
     pub(super) fn directory(&self) -> anyhow::Result<Directory> {
-        Ok(read_directory(&self.path.join(GENESIS))?)
+        Ok(self.directory_copy()?.directory)
+    }
+
+    fn directory_copy(&self) -> anyhow::Result<DirectoryCopy> {
+        Ok(DirectoryCopy::read(&self.path.join(GENESIS))?)
     }
 
     /// Those in the list of nodes, with their members.
@@ -44,11 +44,9 @@ impl ClusterDir {
 
     /// Takes the log's directory, if that is later. With no file of its own, it takes any exchanges.
     pub fn adopt_directory(&self, logged: Directory) -> anyhow::Result<()> {
-        let (own, path) = (self.directory()?, self.path.join(DIRECTORY_FILE));
-        let unheard = self.unheard(&own)?;
-        let is_rival = unheard.first().is_some_and(|base| base.revision < logged.revision)
-            && !unheard.contains(&logged);
-        if (logged.revision < own.revision && !is_rival) || logged == own {
+        let (copy, path) = (self.directory_copy()?, self.path.join(DIRECTORY_FILE));
+        let own = &copy.directory;
+        if copy.supersedes(&logged) || logged == *own {
             return Ok(());
         }
         ensure!(
@@ -58,19 +56,6 @@ impl ClusterDir {
             path.display()
         );
         Ok(durable::write(&path, &logged.encode())?)
-    }
-
-    /// Empty unless they end in `own`.
-    fn unheard(&self, own: &Directory) -> anyhow::Result<Vec<Directory>> {
-        let path = self.path.join(UNHEARD_FILE);
-        if !path.try_exists().map_err(durable::at(&path))? {
-            return Ok(Vec::new());
-        }
-        let read = std::fs::read(&path).and_then(|it| borsh::from_slice::<Vec<Directory>>(&it));
-        let mut unheard = read.map_err(durable::at(&path))?;
-        // The last may be that of a command which was interrupted.
-        unheard.truncate(unheard.iter().position(|it| it == own).map_or(0, |at| at + 1));
-        Ok(unheard)
     }
 
     /// Gives each exchange's markets to the one in the same place among `successors`.
@@ -113,12 +98,11 @@ impl ClusterDir {
     }
 
     fn save_directory(&self, mut directory: Directory) -> anyhow::Result<()> {
-        let own = self.directory()?;
+        let DirectoryCopy { directory: own, mut unheard } = self.directory_copy()?;
         if directory != own || directory.revision == 0 {
             // A count passes the revision that this copy has, and not the date of one that it has missed.
             directory.revision += 1;
             if self.may_be_outdated {
-                let mut unheard = self.unheard(&own)?;
                 unheard.pop();
                 unheard.extend([own, directory.clone()]);
                 durable::write(&self.path.join(UNHEARD_FILE), &borsh::to_vec(&unheard)?)?;
@@ -128,6 +112,10 @@ impl ClusterDir {
                 directory.revision = directory.revision.max(now);
             }
             durable::write(&self.path.join(DIRECTORY_FILE), &directory.encode())?;
+        }
+        // This comes first, so that no sequencer has an unheard change without knowing that.
+        if !unheard.is_empty() {
+            self.copy_to_folders(Role::Sequencer, UNHEARD_FILE, &borsh::to_vec(&unheard)?)?;
         }
         self.copy_to_folders(Role::Sequencer, DIRECTORY_FILE, &directory.encode())
     }

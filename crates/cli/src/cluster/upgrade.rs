@@ -40,7 +40,24 @@ impl ClusterDir {
         }
         self.copy_listing()?;
         self.update_directory()?;
-        Ok(is_needed)
+        let mut is_changed = is_needed;
+        for node in self.with_role(Role::Prover) {
+            is_changed |= self.upgrade_prover(node).with_context(|| format!("in {}", node.name))?;
+        }
+        Ok(is_changed)
+    }
+
+    /// Before release 0.4.0 a prover knew no ledger, so it heard of no revocation and no format level.
+    /// Releases up to 0.6.0 left it so.
+    fn upgrade_prover(&self, node: &Node) -> anyhow::Result<bool> {
+        let path = self.node_dir(node).join(CONFIG);
+        // Its folder may have been moved to its host, and the prover itself reports a faulty file.
+        let Ok(mut file) = settings::read::<Table>(&path) else { return Ok(false) };
+        let config = table_of(&mut file, node).ok().filter(|it| !it.contains_key("ledgers"));
+        let Some(config) = config else { return Ok(false) };
+        config.insert("ledgers".into(), toml::Value::try_from(self.urls(Role::Ledger))?);
+        settings::write(&path, &file)?;
+        Ok(true)
     }
 
     fn upgrade_folders(&self) -> anyhow::Result<()> {
@@ -118,7 +135,7 @@ impl ClusterDir {
                     durable::remove(&path)?;
                 }
             }
-            Role::Exchange | Role::Prover => drop(config.insert("ledgers".into(), ledgers)),
+            Role::Exchange => drop(config.insert("ledgers".into(), ledgers)),
             _ => return Ok(()),
         }
         settings::write(&folder.join(CONFIG), &file)

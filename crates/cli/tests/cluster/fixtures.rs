@@ -169,6 +169,8 @@ fn the_third_releases_receipt_orders_offer_and_waiting_exit_outlive_its_rules() 
 fn trades_begin_as_soon_as_a_running_cluster_has_the_latest_rules() {
     let cluster = unpack("0.3.0");
     cluster.json("cluster up --dir cluster --detach");
+    // That release gave its provers no ledger, from which they could hear of this.
+    cluster.json("cluster raise-formats --yes");
     cluster.json("operator upgrade");
     let load = cluster.spawn("load --out out --rate 30 --traders 100 --seconds 20 --json");
     let load = load.wait_with_output().unwrap();

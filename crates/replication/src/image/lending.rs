@@ -1,5 +1,6 @@
 //! A running member's side of copying an image.
 
+use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
@@ -23,10 +24,12 @@ use crate::wire::Excerpt;
 
 /// A replaced snapshot takes up room, so it is not kept for a reader that has been silent for this long.
 const LOAN_TIME: Duration = Duration::from_secs(60);
+/// The most snapshots that are kept for readers. The one that was read longest ago goes first.
+const LOANS_MAX: usize = 4;
 
-/// Keeps the snapshot of the latest image while that is read, though a newer one may replace it.
+/// Keeps the snapshots of images while those are read, though newer ones may replace them.
 #[derive(Default)]
-pub(crate) struct Lender(Mutex<Option<Loan>>);
+pub(crate) struct Lender(Mutex<VecDeque<Loan>>);
 
 struct Loan {
     snapshot: std::sync::Weak<Snapshot>,
@@ -58,7 +61,7 @@ impl Lender {
 
     /// A chunk of one of the snapshot's own files.
     pub async fn fixed(&self, node: &Node, file: HashedFile, offset: u64) -> Result<Bytes, Status> {
-        let lent = self.0.lock().as_ref().and_then(|loan| loan.snapshot.upgrade());
+        let lent = Vec::from_iter(self.0.lock().iter().filter_map(|loan| loan.snapshot.upgrade()));
         let mut at_hand = lent.into_iter().chain(node.disk.snapshots.current());
         let snapshot =
             at_hand.find(|snapshot| snapshot.manifest.has(&file)).ok_or_else(moved_on)?;
@@ -72,10 +75,13 @@ impl Lender {
             tokio::time::sleep(LOAN_TIME).await;
             drop(snapshot);
         });
-        let loan = Loan { snapshot: weak, holder: holder.abort_handle() };
-        if let Some(ended) = self.0.lock().replace(loan) {
+        let mut loans = self.0.lock();
+        let renewed = loans.iter().position(|loan| loan.snapshot.ptr_eq(&weak));
+        let ended = renewed.or((loans.len() == LOANS_MAX).then_some(0));
+        if let Some(ended) = ended.and_then(|at| loans.remove(at)) {
             ended.holder.abort();
         }
+        loans.push_back(Loan { snapshot: weak, holder: holder.abort_handle() });
     }
 }
 

@@ -3,7 +3,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
-use veil_replication::{Need, Tuning};
+use veil_replication::{ImageSource, Need, Tuning};
+use veil_rpc::Role;
 
 use crate::client::{Client, assert_waits};
 use crate::disks::{flip_a_bit, flip_a_bit_in_the_log};
@@ -363,4 +364,19 @@ fn a_member_that_has_stopped_stages_no_snapshot_while_its_server_lingers() {
     let before = files_under(&group.disk(stopped));
     (0..5).for_each(|_| outrun_the_log(&group, &mut client));
     assert_eq!(files_under(&group.disk(stopped)), before);
+}
+
+#[test]
+fn a_slow_backup_keeps_its_snapshot_while_another_takes_later_ones() {
+    let (group, mut client) = (Group::running(1, forgetful()), Client::default());
+    let url = group.authority.url(Role::Sequencer, group.addresses[0]);
+    let source = || ImageSource::new(&url, &group.authority.identity(Role::Admin)).unwrap();
+    let take = || block_on(async { source().image(None).await.unwrap().0 });
+    outrun_the_log(&group, &mut client);
+    let slow = take();
+    for _ in 0..6 {
+        outrun_the_log(&group, &mut client);
+        assert_ne!(take().fixed, slow.fixed);
+        block_on(async { source().fixed(&slow.fixed[0], 0).await }).unwrap();
+    }
 }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use veil_api::orders::TableStatus;
 use veil_api::sequencer::LeaderTerms;
 use veil_chain::Hash;
-use veil_market::{Directory, Era, Time};
+use veil_market::{Era, Time};
 use veil_node::LedgerTip;
 use veil_protocol::{
     Charter, CheckedAction, Height, InboxEntry, PublicKey, Refusal, RollupState, Rules, Unavailable,
@@ -99,7 +99,7 @@ pub struct Surroundings {
     pub holds_receipt_key: KeyCheck,
     pub unix_time: Duration,
     /// These two were in this replica's folder when it started.
-    pub directory: Arc<Directory>,
+    pub directory: Arc<veil_api::orders::DirectoryCopy>,
     pub saved_rules: Arc<SavedRules>,
 }
 

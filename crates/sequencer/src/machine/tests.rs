@@ -234,7 +234,7 @@ async fn the_log_and_a_batch_are_encrypted_and_a_batch_is_deleted_three_blocks_a
     let commitment = borsh::to_vec(&action.legs()[0].successor).unwrap();
     let files: Vec<_> =
         fs::read_dir(snapshot.path()).unwrap().map(|file| file.unwrap().path()).collect();
-    assert_eq!((files.len(), hashed.len()), (5, 2));
+    assert_eq!((files.len(), hashed.len()), (6, 2));
     for file in files {
         assert!(!fs::read(file).unwrap().windows(32).any(|bytes| bytes == commitment));
     }

@@ -158,7 +158,9 @@ impl Order {
             is_bound_unknown: summary.pricing == Pricing::AtUnknownBound,
             is_fill_or_kill: summary.is_fill_or_kill,
             quote_limit: summary.quote_limit,
-            is_mandate: summary.pricing == Pricing::Delegated,
+            // Release 0.5.0 did not mark a mandate's summary, but no other quote has a request id.
+            is_mandate: summary.pricing == Pricing::Delegated
+                || summary.quote_limit.is_some() && summary.request_id.is_some(),
             stop: summary.stop,
             status: if is_sold_out { Status::Ended(Some(Cause::Filled)) } else { summary.status },
             filled,

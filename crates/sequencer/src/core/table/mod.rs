@@ -253,12 +253,12 @@ impl TableLeader {
 
     fn add_own_inputs(&mut self, step: &mut Step) {
         let own = Origin { call: None, weight: ENTRY_WEIGHT };
-        let logged = step.ordering.orders().table().directory().revision;
+        let logged = step.ordering.orders().table().directory();
         if let Some(surroundings) = step.admission.surroundings()
-            && surroundings.directory.revision > logged
+            && surroundings.directory.supersedes(logged)
             && !std::mem::replace(&mut self.has_proposed_directory, true)
         {
-            let command = OperatorCommand::Directory((*surroundings.directory).clone());
+            let command = OperatorCommand::Directory(surroundings.directory.directory.clone());
             self.waiting.push_front((Input::Operator(command), own));
         }
         if let Some(saved) = step.admission.surroundings().map(|known| &known.saved_rules)

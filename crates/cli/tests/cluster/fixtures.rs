@@ -146,7 +146,8 @@ fn under_old_rules_receipts_settle_and_exits_are_paid_but_nothing_new_is_signed(
     }
     assert_eq!(bob.holds(), before);
     assert_eq!(bob.json("exit --wait")["finished"], true);
-    assert!(tokens(&bob.json("balance")).ends_with("110 USDC, 3.75 ETH"));
+    // He had withdrawn 40 USDC before.
+    assert_eq!(tokens(&bob.json("balance")), "150 USDC, 3.75 ETH");
     assert!(!has_short_legs(&cluster));
     assert_eq!(cluster.json("audit")["valid"], true);
 }

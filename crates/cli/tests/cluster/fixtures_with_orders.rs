@@ -44,9 +44,21 @@ fn the_receipt_orders_offer_exit_view_key_and_audit_carry_on_where_they_stopped(
         await_funds(&alice, "850 USDC, 1.25 ETH");
         assert_eq!(sentence(&alice.json("balance")["in_offers"]), "0.0012 FEE, 50 USDC");
         await_funds(&bob, "110 USDC, 3.75 ETH");
-        assert_eq!(bob.json("orders")["orders"][0]["filled"], "0.25");
-        resume_order(&bob, &bob.json("orders")["orders"][0]);
+        let order = bob.json("orders --all")["orders"][0].take();
+        assert_eq!(order["filled"], "0.25");
         alice.await_final();
+        let is_unpinned = release == "0.5.0";
+        let trades = alice.history("trade");
+        assert_eq!(trades.last().unwrap()["approximate_time"], is_unpinned);
+        if is_unpinned {
+            assert_eq!(order["cause"], "upgraded");
+            bob.fails("orders --place-again", "place it by hand");
+            bob.json(&format!("cancel {}", order["id"].as_str().unwrap()));
+            assert_eq!(bob.json("orders --place-again")["orders"], json!([]));
+            bob.json("sell 0.75 ETH/USDC --price 200");
+        } else {
+            resume_order(&bob, &order);
+        }
         await_carols_exit(&cluster);
 
         await_ask(&alice, "ETH/USDC", json!("200"));
@@ -79,9 +91,13 @@ fn the_invoices_token_fills_and_mandate_carry_on_where_they_stopped() {
         assert_eq!((&fill["sequence"], &fill["name"]), (&json!(1), &json!("sold")));
         await_ask(&erin, "BTC/USDC", Value::Null);
 
-        let orders = dave.json("orders")["orders"].take();
+        let orders = dave.json("orders --all")["orders"].take();
         let mandate =
             orders.as_array().unwrap().iter().find(|order| order["price"] == "70").unwrap();
+        if release == "0.5.0" {
+            assert_eq!(mandate["cause"], "upgraded");
+            continue;
+        }
         resume_order(&dave, mandate);
         let mut bot = cluster.spawn("wallet quote mandate.json --wallet nowhere");
         let line = json!({ "order": mandate["id"], "price": "75", "amount": "1" });

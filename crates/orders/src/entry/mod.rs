@@ -112,9 +112,19 @@ impl<R: Rollup> Entry<'_, R> {
             PreparedInput::Break { era, has_lost } => self.begin_era(*era, *has_lost),
             PreparedInput::Freeze => self.void_below(self.table.serial, Cause::Frozen),
             PreparedInput::Exited(key) => self.end_if_spent(key)?,
-            PreparedInput::Level(number) => self.table.level.raise_to(*number),
+            PreparedInput::Level(number) => self.raise_level(*number),
         }
         Ok(())
+    }
+
+    /// Rule M36. Rows from before the sixth rules end, as the first level did not record all that later rules need.
+    fn raise_level(&mut self, number: u32) {
+        if number >= 3 && self.table.level() < 3 {
+            let pinned = self.table.rows.iter().filter(|row| row.signed.order.pin.is_some());
+            let first_pinned = pinned.map(|row| row.serial).min();
+            self.void_below(first_pinned.unwrap_or(self.table.serial), Cause::Upgraded);
+        }
+        self.table.level.raise_to(number);
     }
 
     /// Rule M4.

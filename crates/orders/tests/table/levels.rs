@@ -40,6 +40,19 @@ fn m36_a_level_comes_only_from_the_log_and_only_adds_to_the_end_of_a_snapshot() 
 }
 
 #[test]
+fn m36_the_third_level_ends_the_rows_from_before_the_sixth_rules_once() {
+    let mut scene = raised();
+    let old = scene.open_maker(|_| {});
+    scene.log.rollup.rules.version = veil_protocol::RulesVersion::Sixth;
+    let (mut pinned, chain) = (scene.maker(|_| {}), scene.log.chain());
+    pinned.open.signed.order.pin = Some(pinned.held.note.commitment());
+    pinned.open.signed = pinned.held.keys.sign_standing(&chain, pinned.open.signed.order);
+    scene.open(pinned);
+    assert_eq!(seen(&scene.log.commit([Input::Level(3)])), [old.ended(Cause::Upgraded)]);
+    assert_eq!(seen(&scene.log.commit([Input::Level(3)])), []);
+}
+
+#[test]
 fn m6_a_quotes_id_is_stored_unless_it_was_replaced() {
     let mut scene = raised();
     let first = scene.open_maker(|ticket| ticket.is_quote = true);

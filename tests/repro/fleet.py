@@ -70,7 +70,11 @@ class Fleet(Cluster):
     def upgrade_folders(self):
         """The changelog's step for a stopped cluster of 0.4.0 or earlier."""
         veil("cluster", "upgrade", "--dir", self.dir)
-        for role, file in ("sequencer", "exchanges.bin"), ("exchange", "node.toml"), ("prover", "node.toml"):
+        for role, file in (
+            ("sequencer", "exchanges.bin"),
+            ("exchange", "node.toml"),
+            ("prover", "node.toml"),
+        ):
             for name in self.named(role):
                 shutil.copy(self.dir / name / file, self.home(name))
 

@@ -94,11 +94,10 @@ impl Verdict {
             |node: &&Listed| node.role == Role::Exchange && node.group.as_ref() == Some(&node.name);
         let firsts = nodes.iter().map(|(node, _)| node).filter(is_first_member);
         let lacks = |rules| ledger.is_some_and(|ledger| ledger.charter.version() < rules);
-        let exchanges = Vec::from_iter(
-            firsts.map(|first| ExchangeStatus::of(first, nodes)),
-        );
+        let exchanges = Vec::from_iter(firsts.map(|first| ExchangeStatus::of(first, nodes)));
         let suspended_orders = table.map(|table| table.suspended);
-        let mut warnings = Vec::from_iter(suspended_orders.filter(|count| *count > 0).map(suspension));
+        let mut warnings =
+            Vec::from_iter(suspended_orders.filter(|count| *count > 0).map(suspension));
         warnings.extend(loss);
         warnings.extend(leader.filter(|it| it.lacks_bond).map(|_| LACKS_BOND.into()));
         warnings.extend(lacks(RulesVersion::Sixth).then(|| NO_PINS.into()));

@@ -114,7 +114,9 @@ pub enum Cause {
     #[error("the order or its fill was refused")]
     Unfillable,
     /// It was signed before the sixth rules.
-    #[error("the upgrade ended it; `veil wallet orders --place-again` signs it anew, or says why not")]
+    #[error(
+        "the upgrade ended it; `veil wallet orders --place-again` signs it anew, or says why not"
+    )]
     Upgraded,
     #[error("the operator has removed its exchange")]
     ExchangeRemoved,

@@ -27,7 +27,8 @@ pub struct DirectoryCopy {
 impl DirectoryCopy {
     /// Reads the files beside `genesis`. Without them, the directory is empty and has revision 0.
     pub fn read(genesis: &Path) -> io::Result<Self> {
-        let directory: Directory = read(&genesis.with_file_name(DIRECTORY_FILE), Directory::decode)?;
+        let directory: Directory =
+            read(&genesis.with_file_name(DIRECTORY_FILE), Directory::decode)?;
         let mut unheard: Vec<_> = read(&genesis.with_file_name(UNHEARD_FILE), borsh::from_slice)?;
         // The last may be that of a command which was interrupted.
         unheard.truncate(unheard.iter().position(|it| *it == directory).map_or(0, |at| at + 1));

@@ -140,7 +140,9 @@ impl ErrorCode {
             NotPlaced(cause) => Self::of_cause(*cause),
             NoSuchOrder => Self::OrderNotFound,
             Forgotten(_) => Self::OrderEnded,
-            AmbiguousOrder | StrangeExchange | OldExchangeUnknown | RestUnknown => Self::InvalidRequest,
+            AmbiguousOrder | StrangeExchange | OldExchangeUnknown | RestUnknown => {
+                Self::InvalidRequest
+            }
             CannotLookUp | NoListing => Self::OperatorUnavailable,
             OrderUnknown(_) | Unconfirmed | ResumeUnconfirmed | HostSilent => Self::Timeout,
             PlacedElsewhere(_) => Self::RequestIdReused,

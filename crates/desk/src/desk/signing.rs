@@ -134,7 +134,8 @@ impl Desk {
         let hash = ticket.hash(self.chain_id());
         let salt = Tag::of(order.id).salt(&self.seed, chain, &head, attempt as u16);
         let standing = self.seed.standing_order(chain, head, terms, salt, last_step, hash);
-        let standing = self.seed.pinned(chain, standing, veil_protocol::RulesVersion::Sixth, balances);
+        let standing =
+            self.seed.pinned(chain, standing, veil_protocol::RulesVersion::Sixth, balances);
         let signed = note.keys.sign_standing(chain, standing);
 
         order.signed_on.retain(|name| self.notes.following(name).is_some());

@@ -368,7 +368,7 @@ fn a_member_that_has_stopped_stages_no_snapshot_while_its_server_lingers() {
 
 #[test]
 fn a_slow_backup_keeps_its_snapshot_while_another_takes_later_ones() {
-    let (group, mut client) = (Group::running(1, forgetful()), Client::default());
+    let (group, mut client) = (Group::running(1, forgetful()), Client::new(1000));
     let url = group.authority.url(Role::Sequencer, group.addresses[0]);
     let source = || ImageSource::new(&url, &group.authority.identity(Role::Admin)).unwrap();
     let take = || block_on(async { source().image(None).await.unwrap().0 });

@@ -16,6 +16,7 @@ use crate::order::Order;
 use crate::queue::{Absence, Listing, Queue, Rank};
 use crate::term::{Leadership, Pending, Unanswered};
 use crate::trader::Trader;
+use crate::unjudged::Unjudged;
 
 /// What a leader may have in flight before the sequencers have said.
 const FIRST_CREDIT: Credit = Credit { opens: 1024, fills: 1024, refusal: None };
@@ -78,6 +79,7 @@ pub struct Book {
     pub(crate) absences: HashMap<RowId, Absence>,
     pub(crate) watch: Watch,
     pub(crate) heard: Heard,
+    pub(crate) unjudged: Unjudged,
     pub(crate) ended_quotes: EndedQuotes,
     /// The latest order to end, if its stop had been triggered. Any replacement opens next.
     pub(crate) ended_stop: Option<(RowId, Rate)>,
@@ -117,6 +119,7 @@ impl Book {
             absences: HashMap::default(),
             watch: Watch::default(),
             heard: Heard::default(),
+            unjudged: Unjudged::default(),
             ended_quotes: EndedQuotes::default(),
             ended_stop: None,
             parked: BTreeSet::new(),

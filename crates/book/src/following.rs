@@ -66,6 +66,7 @@ impl Book {
     pub fn reset(&mut self, image: &Image) {
         let old = std::mem::replace(self, Self::empty(self.exchange, self.member, image));
         self.heard = old.heard;
+        self.unjudged = old.unjudged;
         self.heard.renew(self.now);
         for order in old.orders.values().filter(|order| order.is_cancelled) {
             self.heard.cancel(order.id, self.now);
@@ -82,6 +83,7 @@ impl Book {
         }
         self.answer_judged_sets();
         self.heard.forget(entry.moment.time);
+        self.forget_sweeps(entry.moment.time);
         self.unmatched.append(&mut self.blocked);
         self.run();
     }
@@ -130,6 +132,9 @@ impl Book {
             }
             Event::Answer(Answer::Declined { trader, id, ticket, reason: Decline::Overtaken }) => {
                 self.hold_for_replacement(RowId::of(trader, *id), ticket)
+            }
+            Event::Answer(Answer::Replied { trader, nonce, reply }) => {
+                self.judge_sweep(*trader, *nonce, reply)
             }
             Event::Answer(_) | Event::Moved { .. } => {}
             Event::Traded(trade) => {
@@ -364,6 +369,7 @@ impl Book {
         }
         self.alarms.insert((leadership.matches_from, Alarm::Markets));
         self.leadership = Some(leadership);
+        self.ask_for_verdicts();
         let is_due = |order: &&Order| {
             order.ending.is_some() || order.ticket.guard.is_some() || order.inherits_trigger
         };

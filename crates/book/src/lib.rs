@@ -47,9 +47,11 @@ mod requests;
 mod sparing;
 mod staging;
 mod stops;
+mod sweeps;
 mod term;
 #[cfg(test)]
 mod tests;
 mod trader;
+mod unjudged;
 
 pub use book::{Book, Output};

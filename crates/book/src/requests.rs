@@ -93,7 +93,8 @@ impl Book {
             Ask::Cancel(ids) => ids.iter().any(|id| is_standing(&RowId::of(&request.trader, *id))),
             Ask::Sweep(scope) => {
                 let orders = self.orders_of(&request.trader, *scope).take(REQUEST_IDS_MAX);
-                orders.filter(|id| self.is_swept(id, request)).any(|id| is_standing(&id))
+                let mut swept = orders.filter(|id| self.is_swept(id, request));
+                swept.any(|id| is_standing(&id) && !self.unjudged.cover(&self.orders[&id].ticket))
             }
             Ask::Timer { .. }
             | Ask::Read(_)
@@ -132,6 +133,14 @@ impl Book {
 
     fn orders_of(&self, trader: &PublicKey, scope: Option<Pair>) -> impl Iterator<Item = RowId> {
         self.traders.get(trader).into_iter().flat_map(move |trader| trader.orders(scope))
+    }
+
+    pub(crate) fn swept_by(
+        &self,
+        sweep: &Request,
+        scope: Option<Pair>,
+    ) -> impl Iterator<Item = RowId> {
+        self.orders_of(&sweep.trader, scope).filter(|id| self.is_swept(id, sweep))
     }
 
     fn is_swept(&self, id: &RowId, sweep: &Request) -> bool {
@@ -224,7 +233,7 @@ impl Book {
     }
 
     /// Every member heeds a cancel at once. The leader also passes each request on.
-    fn hear(&mut self, signed: Arc<SignedRequest>) {
+    pub(crate) fn hear(&mut self, signed: Arc<SignedRequest>) {
         let request = &signed.request;
         let trader = request.trader;
         let pending = match &request.ask {
@@ -233,12 +242,10 @@ impl Book {
                 Pending::Closing(ids.filter(|id| self.hear_cancel(*id)).collect())
             }
             Ask::Sweep(scope) => {
-                if self.heard.has_room() {
-                    self.heard.sweep(trader, *scope, request.as_of, self.now);
-                }
-                let orders = self.orders_of(&trader, *scope);
-                for id in Vec::from_iter(orders.filter(|id| self.is_swept(id, request))) {
-                    self.hear_cancel(id);
+                if request.sweep_id().is_some() && self.unjudged.add(&signed, *scope) {
+                    self.mark_trader(&trader, *scope);
+                } else {
+                    self.cancel_swept(request, *scope);
                 }
                 Pending::Pause(trader, *scope)
             }
@@ -261,6 +268,15 @@ impl Book {
             _ => {}
         }
         self.send(Command::Request(signed), pending);
+    }
+
+    pub(crate) fn cancel_swept(&mut self, sweep: &Request, scope: Option<Pair>) {
+        if self.heard.has_room() {
+            self.heard.sweep(sweep.trader, scope, sweep.as_of, self.now);
+        }
+        for id in Vec::from_iter(self.swept_by(sweep, scope)) {
+            self.hear_cancel(id);
+        }
     }
 
     /// Returns whether the order is here.

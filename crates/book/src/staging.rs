@@ -200,7 +200,7 @@ impl Book {
             Off::Unguarded
         } else if order.held_until > self.now {
             Off::Held
-        } else if trader.is_paused_in(order.pair()) {
+        } else if trader.is_paused_in(order.pair()) || self.unjudged.cover(&order.ticket) {
             Off::Paused
         } else if order.is_parked {
             Off::Parked

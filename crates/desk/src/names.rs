@@ -42,6 +42,11 @@ pub(crate) fn memo_id(request: OrderId, topic: &str) -> OrderId {
     Tag::of(OrderId(number("veil/desk/memo", &(request, topic)))).id()
 }
 
+/// The id of the note that the log has taken a request's sweep.
+pub(crate) fn swept_memo(request: OrderId) -> OrderId {
+    memo_id(request, "swept")
+}
+
 /// The key under which the log and every exchange know the phrase's owner.
 pub fn trader_key(seed: &Seed, chain: &ChainId) -> SigningKey {
     SigningKey::from_bytes(&hash_of("veil/desk/trader", &(seed, chain)))

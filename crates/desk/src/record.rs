@@ -18,7 +18,7 @@ use crate::permit::{Charge, Meter};
 use crate::pool::Key;
 
 /// A checkpoint follows once the records have this many more changes than two checkpoints would.
-const CHECKPOINT_SLACK: usize = 1024;
+const CHECKPOINT_SLACK: usize = 512;
 
 /// It holds keys and amounts, so the host encrypts it.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -56,12 +56,16 @@ pub enum Subject {
     Note(PublicKey),
     /// The receipted leg that spent the note with this name.
     Spend(PublicKey),
-    /// The moves that a call has paid for, by the id that its request id gives.
+    /// The moves that a call of release 0.6.0 or earlier has paid for, by the id that its request id gives.
     Moves(OrderId),
     Volume(Meter),
     Charge(OrderId),
     /// The fills of the row with this salt, while its order counts those of another.
     Run(Tag, [u8; 8]),
+    /// The moves that have been signed for a request, whether or not they were made.
+    Signed(OrderId),
+    /// The receipt of a move that has been made.
+    Move(MoveName),
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -94,7 +98,11 @@ pub enum Fact {
         changes: Vec<BegunChange>,
         fills: Vec<u32>,
     },
+    Signed(Vec<MoveName>),
 }
+
+/// The key and the salt that a move's first leg posts.
+pub(crate) type MoveName = (PublicKey, [u8; 8]);
 
 /// The order that a change of a quote is about, and why it fails if that was clear at once.
 pub(crate) type BegunChange = (Option<OrderId>, Option<Failure>);
@@ -252,6 +260,10 @@ impl<R> Journal<R> {
 
     pub fn undo(&self, name: PublicKey) -> Option<Box<Undo>> {
         if let Fact::Spend(undo) = self.get(Subject::Spend(name))? { undo } else { None }
+    }
+
+    pub fn moves(&self, subject: Subject) -> Vec<Receipt> {
+        if let Some(Fact::Moves(moves)) = self.get(subject) { moves } else { Vec::new() }
     }
 
     /// The fills with this `tag` that no known order has taken.

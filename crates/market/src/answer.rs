@@ -47,6 +47,8 @@ pub enum Reply {
     Page { rows: Vec<OrderId>, next: Option<OrderId> },
     /// The request changed nothing.
     Rejected(RequestFault),
+    /// Another request has made the sweep with this id, at this time, so this one ends nothing.
+    SweptBefore { at: Time },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

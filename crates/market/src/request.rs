@@ -119,7 +119,7 @@ impl Request {
         id.0 & !SWEEP_TRIES | nonce & SWEEP_TRIES
     }
 
-    /// The id that the log bars as it takes this sweep, so that a read tells any folder that it has.
+    /// The id that the log bars as it takes this sweep, so that no repeat makes it again.
     pub fn sweep_id(&self) -> Option<OrderId> {
         let is_named = matches!(self.ask, Ask::Sweep(_)) && self.nonce & NAMED_SWEEP != 0;
         is_named.then_some(OrderId(self.nonce | SWEEP_TRIES))

@@ -16,6 +16,7 @@ pub(crate) struct Disk {
     barriers: BTreeMap<u64, usize>,
     pub facts: Facts,
     pub fills: Vec<Fill>,
+    pub spends: usize,
 }
 
 #[derive(Clone, Default)]
@@ -70,6 +71,7 @@ impl Disk {
             let record = Record::decode(&bytes).expect("a record decodes");
             self.facts.0.lock().expect("one thread has it").extend(record.facts);
             self.fills.extend(record.fills);
+            self.spends += record.spends.len();
             if is_checkpoint {
                 self.synced.clear();
             }

@@ -4,16 +4,15 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use veil_market::OrderId;
-use veil_protocol::{Asset, Receipt};
+use veil_protocol::{Action, Asset, Receipt};
 
 use super::state::{Desk, Pending, Shape, Waiter};
 use crate::call::{CALLS_MAX, Call, CallId, Effect, Failure, Outcome, Wish};
 use crate::io::Report;
 use crate::names::{order_id, request_tag};
-use crate::notes::Holder;
 use crate::permit::{Forbidden, Permit};
 use crate::planner::Need;
-use crate::record::{Fact, Subject};
+use crate::record::{Fact, MoveName, Subject};
 
 /// How long after its arrival `call` is answered.
 pub(super) fn patience_of(call: &Call) -> Duration {
@@ -130,7 +129,7 @@ impl Desk {
                 true
             }
             Wish::Sweep { market, is_hard } => {
-                self.take_sweep(call, *market, *is_hard);
+                self.sweep(call, *market, *is_hard);
                 true
             }
             Wish::CancelQuotes(market) => {
@@ -255,7 +254,10 @@ impl Desk {
                     .put(Subject::Call(id), Fact::Call { request_tag, outcome: outcome.clone() });
             }
         }
-        let moves = self.all_moves(&pending);
+        let moves = match outcome {
+            Outcome::Failed(Failure::OtherTerms) => Vec::new(),
+            _ => self.moves_of(pending.request, pending.is_repeat),
+        };
         for twin in pending.twins {
             self.finish(twin, outcome.clone());
         }
@@ -268,28 +270,29 @@ impl Desk {
         });
     }
 
-    /// Counts a move for the call that it was made for.
-    pub(super) fn charge_move(&mut self, holder: Option<Holder>, receipt: Option<&Receipt>) {
-        let payer = match holder {
-            Some(Holder::Order(id)) => self.orders.get(id).and_then(|order| order.work.payer),
-            Some(Holder::Chore(number)) => self.chores.get(&number).and_then(|chore| chore.payer),
-            _ => None,
+    /// Counts moves for the request that is being served. They are saved, as they may be made after its
+    /// call has timed out or been killed.
+    pub(super) fn charge_moves<'a>(&mut self, moves: impl IntoIterator<Item = &'a Action>) {
+        let Some(pending) = self.calls.served.and_then(|call| self.calls.pending.get(&call)) else {
+            return;
         };
-        if let Some(pending) = payer.and_then(|call| self.calls.pending.get_mut(&call)) {
-            pending.moves.extend(receipt.cloned());
-        }
+        let mut signed = self.signed_for(pending.request);
+        let orders = moves.into_iter().map(|action| &action.legs()[0].signed.order);
+        signed.extend(orders.map(|order| (order.head.posted_key(), order.salt.0)));
+        self.journal.put(Subject::Signed(pending.request), Fact::Signed(signed));
     }
 
-    /// The moves of a call and of its earlier runs, which are kept for its later ones.
-    fn all_moves(&mut self, pending: &Pending) -> Vec<Receipt> {
-        let subject = Subject::Moves(pending.request);
-        let earlier = pending.is_repeat.then(|| self.journal.get(subject)).flatten();
-        let mut moves = if let Some(Fact::Moves(moves)) = earlier { moves } else { Vec::new() };
-        if !pending.moves.is_empty() {
-            moves.extend_from_slice(&pending.moves);
-            self.journal.put(subject, Fact::Moves(moves.clone()));
-        }
-        moves
+    /// The moves that all runs of a request have made. Only a repeat can have some of an earlier release.
+    pub(super) fn moves_of(&self, request: OrderId, is_repeat: bool) -> Vec<Receipt> {
+        let older = is_repeat.then_some(Subject::Moves(request));
+        let subjects =
+            older.into_iter().chain(self.signed_for(request).into_iter().map(Subject::Move));
+        subjects.flat_map(|subject| self.journal.moves(subject)).collect()
+    }
+
+    fn signed_for(&self, request: OrderId) -> Vec<MoveName> {
+        let signed = self.journal.get(Subject::Signed(request));
+        if let Some(Fact::Signed(moves)) = signed { moves } else { Vec::new() }
     }
 
     pub(super) fn expire_calls(&mut self) {

@@ -1,22 +1,17 @@
-//! Decides cancels and sweeps, and which notes a hard one must spend.
+//! Decides cancels, and which notes a hard one must spend.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use veil_market::{Ask, Cause, Decline, Market, OrderId, Pair, Request, Time};
+use veil_market::{Cause, Decline, Market, OrderId, Pair};
 
-use super::calls::patience_of;
-use super::state::{Desk, HeldSweep, Pending, Shape, Stopped, Sweep};
+use super::state::{Desk, Shape, Stopped};
 use crate::call::{Call, CallId, Effect, Failure, Origin, Outcome, Status};
-use crate::names::{Exposure, memo_id};
+use crate::names::{Exposure, memo_id, swept_memo};
 use crate::notes::Kept;
 use crate::order::{Awaits, Caller, Order};
-use crate::pace::Chase;
 use crate::pool::Key;
 use crate::record::{Fact, Past, Subject};
-
-/// How long a sweep waits to hear whether it is a repeat.
-const READ_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Desk {
     pub(super) fn cancel(&mut self, id: OrderId, call: CallId, part: usize) {
@@ -76,92 +71,6 @@ impl Desk {
         order
     }
 
-    /// Only the log knows whether another run has made this sweep, so that is asked first. But a program
-    /// that pulls its own orders does not wait, unless it has had this call before.
-    pub(super) fn take_sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
-        let request = self.pending(call.id).request;
-        let name = memo_id(request, &format!("sweep {}", self.tag_of(call)));
-        let id = Request::id_of_sweep(name);
-        let sweep = Sweep { id, market, is_hard, arrived: call.arrived };
-        let is_own = |id: &OrderId| self.orders.get(*id).is_some_and(|order| order.work.is_own);
-        let is_rerun = self.journal.get(Subject::Call(request)).is_some();
-        let is_urgent = !is_rerun && self.orders.in_market(market).iter().any(is_own);
-        if is_urgent || self.has_swept(request) {
-            return self.sweep(call.id, sweep);
-        }
-        let read = self.run_errand_as(None, Ask::Read(vec![id]), Vec::new());
-        let until = call.arrived + READ_PATIENCE.min(patience_of(call) / 4);
-        self.calls.held_sweeps.insert(call.id, HeldSweep { sweep, read, until });
-    }
-
-    /// The log has barred `id`, which it does to that of each sweep that it takes.
-    pub(super) fn see_swept(&mut self, id: OrderId) {
-        for (call, _) in self.calls.held_sweeps.iter().filter(|(_, held)| held.sweep.id == id) {
-            let Some(pending) = self.calls.pending.get_mut(call) else { continue };
-            pending.is_repeat = true;
-            self.journal.put(swept_memo(pending.request), Fact::Targets(Vec::new()));
-        }
-    }
-
-    /// A sweep goes ahead if the log is silent, as exchanges must hear of it even then.
-    pub(super) fn release_sweeps(&mut self) {
-        let is_due = |_: &CallId, held: &mut HeldSweep| {
-            !self.errands.contains_key(&held.read) || self.now >= held.until
-        };
-        for (call, held) in Vec::from_iter(self.calls.held_sweeps.extract_if(.., is_due)) {
-            self.errands.remove(&held.read);
-            if self.calls.pending.contains_key(&call) {
-                self.sweep(call, held.sweep);
-            }
-        }
-    }
-
-    /// Whether the log has taken an earlier run's sweep, so that later orders are none of its business.
-    /// A freeze has ended every order too, and the log may never answer again.
-    fn has_swept(&self, request: OrderId) -> bool {
-        self.is_frozen || self.journal.get(swept_memo(request)).is_some()
-    }
-
-    fn sweep(&mut self, call: CallId, Sweep { id, market, is_hard, arrived }: Sweep) {
-        let request = self.pending(call).request;
-        let has_swept = self.has_swept(request);
-        if !has_swept {
-            self.stop(Stopped::All, market, arrived);
-        }
-        let open = if has_swept { Vec::new() } else { self.orders.in_market(market) };
-        let ids = self.orders_to_sweep(call, open);
-        self.shape(
-            call,
-            Shape::Sweep { market, is_hard, swept: None, ends: Vec::new() },
-            1 + ids.len(),
-        );
-        for (id, part) in ids.into_iter().zip(1..) {
-            self.cancel(id, call, part);
-            // The sweep stands for the first try of each cancel. A rerun also lists ended orders.
-            if let Some(order) = self.orders.stir(id) {
-                order.work.chases.take(Chase::Cancel, self.now);
-            }
-        }
-        if has_swept {
-            return self.answer_part(call, 0, Outcome::Done(Effect::Nothing));
-        }
-        self.calls.sweeps.insert(call);
-        self.calls.unswept.insert(call, request);
-        self.run_errand_as(Some(id), Ask::Sweep(market), vec![call]);
-    }
-
-    /// They are saved, so that the rerun of a killed call lists those that have ended meanwhile.
-    fn orders_to_sweep(&mut self, call: CallId, mut ids: Vec<OrderId>) -> Vec<OrderId> {
-        if let Some((name, _)) = self.pending(call).name {
-            if let Some(Fact::Targets(earlier)) = self.journal.get(Subject::Call(name)) {
-                let open = BTreeSet::from_iter(ids.iter().copied());
-                ids.extend(earlier.into_iter().filter(|id| !open.contains(id)));
-            }
-            self.journal.put(Subject::Call(name), Fact::Targets(ids.clone()));
-        }
-        ids
-    }
-
     pub(super) fn cancel_quotes(&mut self, call: &Call, market: Option<Pair>) {
         self.stop(Stopped::Quotes, market, call.arrived);
         let mut ids = self.orders.in_market(market);
@@ -204,45 +113,9 @@ impl Desk {
         }
     }
 
-    /// Lets each sweep list an order that has just ended, even if it had not heard of it.
-    pub(super) fn list_in_sweeps(&mut self, id: OrderId, time: Time) {
-        let Some(order) = self.orders.stir(id) else { return };
-        // An order that has ended otherwise may have come after the sweep, and may go on.
-        let was_cancelled = order.end.is_some_and(|end| end.cause == Some(Cause::Cancelled));
-        for call in &self.calls.sweeps {
-            let Some(pending) = self.calls.pending.get_mut(call) else { continue };
-            let Shape::Sweep { market, swept, ends, .. } = &mut pending.shape else { continue };
-            let is_listed = order.work.callers.iter().any(|caller| caller.call == *call);
-            let is_covered = market.is_none_or(|market| market == order.wanted.order.market.pair());
-            if !is_listed && is_covered && was_cancelled && swept.is_none() && !order.work.is_own {
-                order.work.callers.push(Caller {
-                    call: *call,
-                    part: pending.parts.len(),
-                    awaits: Awaits::Ended,
-                });
-                pending.parts.push(None);
-                pending.missing += 1;
-            } else if !is_listed {
-                continue;
-            }
-            ends.extend(order.has_opened.then_some(time));
-        }
-    }
-
-    pub(super) fn note_swept(&mut self, call: CallId, at: Time, orders: u32) {
-        if let Some(request) = self.calls.unswept.remove(&call) {
-            self.journal.put(swept_memo(request), Fact::Targets(Vec::new()));
-        }
-        if let Some(Pending { shape: Shape::Sweep { swept, .. }, .. }) =
-            self.calls.pending.get_mut(&call)
-        {
-            *swept = Some((at, orders));
-        }
-    }
-
     /// Drops the outcome of a hard cancel if a note that it spent has come back, so that it runs again.
     pub(super) fn reopen_if_undone(&mut self, request: OrderId, tag: u32) {
-        let Some(Fact::Moves(moves)) = self.journal.get(Subject::Moves(request)) else { return };
+        let moves = self.moves_of(request, true);
         let legs = moves.iter().flat_map(|receipt| receipt.promise.legs.iter());
         let spent = BTreeSet::from_iter(legs.map(|leg| leg.nullifier));
         if let Some(Fact::Call { request_tag, outcome }) = self.journal.get(Subject::Call(request))
@@ -255,7 +128,7 @@ impl Desk {
             };
             let listed = listed.iter().map(|order| order.id).collect();
             self.journal.put(Subject::Call(request), Fact::Targets(listed));
-            self.journal.put(swept_memo(request), Fact::Targets(Vec::new()));
+            self.journal.put(Subject::Call(swept_memo(request)), Fact::Targets(Vec::new()));
         }
     }
 
@@ -287,8 +160,4 @@ impl Desk {
         };
         self.notes.iter().filter(is_concerned).map(Kept::key).collect()
     }
-}
-
-fn swept_memo(request: OrderId) -> Subject {
-    Subject::Call(memo_id(request, "swept"))
 }

@@ -46,8 +46,8 @@ impl Desk {
             self.notes.note_move(&step.from, action, self.chain.height);
         }
         let ends = self.now + if signed.is_empty() { COOLING } else { PATIENCE };
-        let payer = self.calls.served;
-        self.chores.insert(number, Chore { moves: signed, pace: Pace::default(), ends, payer });
+        self.charge_moves(signed.iter().map(|(_, action)| action));
+        self.chores.insert(number, Chore { moves: signed, pace: Pace::default(), ends });
         number
     }
 

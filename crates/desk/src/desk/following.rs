@@ -93,7 +93,14 @@ impl Desk {
             }
             let spent = Vec::from_iter(made.iter().map(|made| made.undo.spent.key()));
             self.pass_round_on(&spent, &keys);
-            if news != News::Sighted {
+            // The desk may come to a merge by one of its notes, and again when it has found the other.
+            let name = Subject::Move((legs[0].key, legs[0].salt.0));
+            let is_filed = keys.len() < legs.len()
+                && receipt.is_some_and(|receipt| self.journal.moves(name).contains(receipt));
+            if let Some(receipt) = receipt.filter(|_| !is_filed) {
+                self.journal.put(name, Fact::Moves(vec![receipt.clone()]));
+            }
+            if news != News::Sighted && !is_filed {
                 self.journal.add_spend(Spend {
                     sequence: 0,
                     legs: legs.to_vec(),
@@ -103,7 +110,6 @@ impl Desk {
                     time: None,
                 });
             }
-            self.charge_move(parent.holder, receipt);
             if let Some(Holder::Chore(number)) = parent.holder {
                 self.note_chore_step(number, legs);
             }
@@ -111,7 +117,7 @@ impl Desk {
         // A final action is never taken back.
         for Made { undo, .. } in made.into_iter().filter(|_| receipt.is_some()) {
             let name = undo.spent.name;
-            let partner = own.iter().map(|leg| leg.key).find(|other| *other != name);
+            let partner = legs.iter().map(|leg| leg.key).find(|other| *other != name);
             let undo = Box::new(Undo { partner, ..undo });
             self.journal.put(Subject::Spend(name), Fact::Spend(Some(undo)));
         }

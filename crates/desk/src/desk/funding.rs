@@ -47,6 +47,7 @@ impl Desk {
         let is_idle = order.work.attempt.is_none() && order.end.is_none() && !order.is_given_up();
         is_idle
             && self.now >= order.work.cools_until
+            && !self.is_sweeping(Some(order.wanted.order.market.pair()))
             && self.leader(order.wanted.exchange).is_some()
     }
 

@@ -3,7 +3,7 @@
 //!
 //! | Files | Do |
 //! |---|---|
-//! | `calls`, `placing`, `slippage`, `quoting`, `cancelling`, `permitting` | Turn calls into orders and wishes |
+//! | `calls`, `placing`, `slippage`, `quoting`, `cancelling`, `sweeping`, `permitting` | Turn calls into orders and wishes |
 //! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `stating`, `outcomes`, `accounting` | Take an order's next step, state it if it is a quote, answer its calls, and index it |
 //! | `waiting`, `funding`, `affording`, `replacing`, `signing`, `chores` | Queue for a note, choose one, check that its moves can be paid, sign on it, and make moves |
@@ -36,6 +36,7 @@ mod signing;
 mod slippage;
 mod state;
 mod stating;
+mod sweeping;
 mod taking_back;
 mod waiting;
 
@@ -141,7 +142,6 @@ impl Desk {
     pub fn poll(&mut self, now: Duration) -> Vec<Output> {
         self.now = self.now.max(now);
         self.close_round();
-        self.release_sweeps();
         self.expire_calls();
         self.decide_calls();
         self.keep_guard();

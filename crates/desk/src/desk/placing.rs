@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use veil_market::{
-    Ask, BadTicket, Cause, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
+    BadTicket, Cause, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
     TICKET_LIFETIME, Ticket,
 };
 use veil_protocol::{Asset, Slot};
@@ -42,12 +42,7 @@ impl Desk {
     /// Whether an order in `market` must wait. It would be as of before a sweep that its owner has
     /// already asked for, or the desk has yet to find what other folders have placed and traded.
     pub(super) fn must_wait(&self, market: Option<Pair>) -> bool {
-        let covers =
-            |swept: &Option<Pair>| swept.zip(market).is_none_or(|(one, other)| one == other);
-        let mut asks = self.errands.values().map(|errand| &errand.signed.request.ask);
-        self.search.finished == 0
-            || asks.any(|ask| matches!(ask, Ask::Sweep(swept) if covers(swept)))
-            || self.calls.held_sweeps.values().any(|held| covers(&held.sweep.market))
+        self.search.finished == 0 || self.is_sweeping(market)
     }
 
     /// Returns `false` if the call has to wait.

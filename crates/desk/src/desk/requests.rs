@@ -21,20 +21,20 @@ const PROMPT_REPLY: Duration = Duration::from_millis(500);
 impl Desk {
     /// Repeats `ask` until the log replies.
     pub(super) fn run_errand(&mut self, ask: Ask, callers: Vec<CallId>) {
-        self.run_errand_as(None, ask, callers);
+        self.run_errand_as(None, Time(0), ask, callers);
     }
 
-    /// The same for a request that may have a [`Request::sweep_id`]. Returns its nonce.
+    /// The same for a request that may have a [`Request::sweep_id`], and is as of `earliest` or later.
     pub(super) fn run_errand_as(
         &mut self,
         sweep_id: Option<OrderId>,
+        earliest: Time,
         ask: Ask,
         callers: Vec<CallId>,
-    ) -> u64 {
-        let signed = self.sign_request(ask, sweep_id);
+    ) {
+        let signed = self.sign_request(ask, sweep_id, earliest);
         let nonce = signed.request.nonce;
         self.errands.insert(nonce, Errand { signed, pace: Pace::default(), callers });
-        nonce
     }
 
     /// A timer that is set again must not be set back, so the new errand takes the old one's place.
@@ -74,14 +74,23 @@ impl Desk {
             }
             Reply::Rejected(RequestFault::Stale) => {
                 let request = &errand.signed.request;
-                self.run_errand_as(request.sweep_id(), request.ask.clone(), errand.callers);
+                self.run_errand_as(
+                    request.sweep_id(),
+                    Time(0),
+                    request.ask.clone(),
+                    errand.callers,
+                );
                 return;
             }
             Reply::Page { next, .. } => return self.turn_page(next),
             Reply::Swept { at, orders, .. } => {
-                self.calls.swept = self.calls.swept.max(at);
-                errand.callers.iter().for_each(|call| self.note_swept(*call, at, orders));
-                Outcome::Done(Effect::Nothing)
+                return errand
+                    .callers
+                    .iter()
+                    .for_each(|call| self.see_swept(*call, at, Some(orders)));
+            }
+            Reply::SweptBefore { at } => {
+                return errand.callers.iter().for_each(|call| self.see_swept(*call, at, None));
             }
             // Its caller would go on to place orders that no timer covers.
             Reply::Done if self.has_outwaited_timer(&errand) => {
@@ -126,7 +135,7 @@ impl Desk {
                     Question::Abandon => Ask::Abandon(ids),
                     Question::Read => Ask::Read(ids),
                 };
-                due.push((self.sign_request(ask, None), route));
+                due.push((self.sign_request(ask, None, Time(0)), route));
             }
         }
         due.into_iter().for_each(|(signed, route)| self.send_request(signed, route));
@@ -154,11 +163,17 @@ impl Desk {
         }
     }
 
-    fn sign_request(&mut self, ask: Ask, sweep_id: Option<OrderId>) -> Arc<SignedRequest> {
+    fn sign_request(
+        &mut self,
+        ask: Ask,
+        sweep_id: Option<OrderId>,
+        earliest: Time,
+    ) -> Arc<SignedRequest> {
         let (era, as_of) =
             self.clock.moment().map_or((Era(0), Time(0)), |moment| (moment.era, moment.time));
         let number = self.next_number();
         let nonce = sweep_id.map_or(number, |id| Request::nonce_of_sweep(id, number));
+        let as_of = as_of.max(earliest);
         let request = Request { trader: self.trader.public(), era, as_of, nonce, ask };
         Arc::new(request.sign(self.chain_id(), &self.trader))
     }

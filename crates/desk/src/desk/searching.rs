@@ -158,7 +158,10 @@ impl Desk {
         let Some(lookup) = self.search.lookups.remove(&number) else { return };
         let is_for_round = lookup.checks.iter().any(|(.., check)| check.is_for_round);
         let mut spent = BTreeSet::new();
-        for (action, receipt) in spends {
+        // A merge needs the notes that earlier ones have made.
+        let mut in_order = Vec::from_iter(spends);
+        in_order.sort_by_key(|(_, receipt)| (receipt.promise.batch, receipt.promise.index));
+        for (action, receipt) in in_order {
             spent.extend(action.legs().iter().map(PostedLeg::nullifier));
             let made = self.follow_receipted(action, receipt, News::Found);
             let is_plain = |key: &Key| self.notes.get(key).is_some_and(|kept| kept.step() == 0);

@@ -149,7 +149,6 @@ impl Desk {
             order.wanted.order.size = draft.terms.size;
         }
         order.work.signings += 1;
-        order.work.payer = self.calls.served;
         order.work.filled_at_signing = order.traded.filled(draft.terms.side);
         order.work.is_absent = false;
         order.work.failure = None;
@@ -189,6 +188,7 @@ impl Desk {
         let (action, [sent, got]) =
             self.mover().sign(step, &from, to.as_ref(), Shown { sender, receiver: true })?;
         self.notes.note_move(&step.from, &action, self.chain.height);
+        self.charge_moves([&action]);
         let sealed = self.chain.move_key.and_then(|key| key.seal_action(&action));
         let sealed = FundingMove::Sealed(sealed.ok_or(Breach::BadSeal)?);
         Ok((if is_sender { sent } else { got }, Some(sealed)))

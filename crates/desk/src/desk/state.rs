@@ -9,7 +9,7 @@ use veil_market::{
     ExchangeId, GuardId, OrderId, Pair, Set, SignedMoment, SignedRequest, Term, Time, ToExchange,
 };
 use veil_protocol::{
-    Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Receipt, Seed, SigningKey,
+    Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Seed, SigningKey,
 };
 
 use crate::call::{Call, CallId, Failure, LoanId, Outcome};
@@ -99,10 +99,9 @@ pub(super) struct Calls {
     pub deadlines: BTreeSet<(Duration, CallId)>,
     /// The pending calls whose outcomes will be remembered, by the ids of their requests.
     pub named: BTreeMap<OrderId, CallId>,
-    pub held_sweeps: BTreeMap<CallId, HeldSweep>,
     pub sweeps: BTreeSet<CallId>,
-    /// The request of each sweep that the log has yet to take, even if its call has timed out.
-    pub unswept: BTreeMap<CallId, OrderId>,
+    /// The sweeps that the log has yet to judge, even if their calls have timed out.
+    pub unswept: BTreeMap<CallId, Sweep>,
     /// The permits that their owner has revoked during this start.
     pub revoked: BTreeSet<u64>,
     /// They wait for the clock, a price or an earlier sweep, and have had no effect.
@@ -125,18 +124,11 @@ pub(super) struct Calls {
 }
 
 pub(super) struct Sweep {
-    /// The log bars it as it takes the sweep.
-    pub id: OrderId,
+    pub request: OrderId,
     pub market: Option<Pair>,
-    pub is_hard: bool,
     pub arrived: Duration,
-}
-
-/// It waits for the errand with the nonce `read` to tell whether another run has made it.
-pub(super) struct HeldSweep {
-    pub sweep: Sweep,
-    pub read: u64,
-    pub until: Duration,
+    /// The orders that it ends, unless it is a repeat and they came after the first run.
+    pub targets: BTreeSet<OrderId>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -149,7 +141,6 @@ pub(super) struct Pending {
     /// The id that its request id gives.
     pub request: OrderId,
     pub permit: Option<Arc<Permit>>,
-    pub moves: Vec<Receipt>,
     pub took_offered_note: bool,
     pub deadline: Duration,
     /// A hard cancel has until then, once its orders have ended and only its notes are left to spend.
@@ -208,7 +199,6 @@ pub(super) struct Chore {
     pub moves: VecDeque<(Nullifier, Action)>,
     pub pace: Pace,
     pub ends: Duration,
-    pub payer: Option<CallId>,
 }
 
 /// A request that is repeated until the log replies to it.
@@ -299,7 +289,6 @@ impl Pending {
         Self {
             request,
             permit: None,
-            moves: Vec::new(),
             took_offered_note: false,
             deadline,
             last_deadline: deadline,

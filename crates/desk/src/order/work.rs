@@ -38,8 +38,6 @@ pub(crate) struct Work {
     pub enters_by_stop: bool,
     /// Whether it is signed to take, and so to pay fees.
     pub pays: bool,
-    /// The call that its latest ticket's move was made for.
-    pub payer: Option<CallId>,
     /// From then on it counts as resting, even if its exchange has not said so.
     pub rests_at: Duration,
     /// The exchange's word that this row rests after so many fills.

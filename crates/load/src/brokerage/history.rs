@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 use veil_desk::{Fact, History, Subject};
 use veil_market::TICKET_LIFETIME;
 
-/// An ended order is kept for as long as the log can still show its row. No call is repeated once it
-/// has an outcome, so nothing else is kept.
+/// An ended order is kept for as long as the log can still show its row, and so is a move, which a
+/// search may find twice. No call is repeated once it has an outcome, so nothing else is kept.
 #[derive(Clone, Default)]
 pub(super) struct Recent(Arc<Mutex<Generations>>);
 
@@ -27,9 +27,10 @@ impl Recent {
             kept.old = std::mem::take(&mut kept.young);
             kept.young_since = now;
         }
-        let is_of_order =
-            |subject: &Subject| matches!(subject, Subject::Order(_) | Subject::Tag(_));
-        kept.young.extend(facts.into_iter().filter(|(subject, _)| is_of_order(subject)));
+        let is_kept = |subject: &Subject| {
+            matches!(subject, Subject::Order(_) | Subject::Tag(_) | Subject::Move(_))
+        };
+        kept.young.extend(facts.into_iter().filter(|(subject, _)| is_kept(subject)));
     }
 }
 

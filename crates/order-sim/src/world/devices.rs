@@ -104,6 +104,11 @@ impl World {
         &self.devices[device.0].disk.fills
     }
 
+    /// How many actions its disk has for the rest of the wallet.
+    pub fn filed_spends(&self, device: Device) -> usize {
+        self.devices[device.0].disk.spends
+    }
+
     pub fn bytes_to_start(&self, device: Device) -> usize {
         self.devices[device.0].disk.bytes_to_start()
     }
@@ -340,8 +345,8 @@ impl World {
                 );
                 host.last_told_fill = fill.sequence;
             }
-            Output::Report(Report::Outcome { call, outcome, is_repeat, .. }) => {
-                self.take_outcome(call, outcome, is_repeat)
+            Output::Report(Report::Outcome { call, outcome, is_repeat, moves, .. }) => {
+                self.take_outcome(call, outcome, is_repeat, moves.len())
             }
             Output::Report(Report::Order(..)) => {}
         }
@@ -352,13 +357,13 @@ impl World {
         self.traders[self.devices[device.0].trader].actions.extend(legs);
     }
 
-    fn take_outcome(&mut self, call: CallId, outcome: Outcome, is_repeat: bool) {
+    fn take_outcome(&mut self, call: CallId, outcome: Outcome, is_repeat: bool, moves: usize) {
         let made = self.calls.get_mut(&call).expect("the call was made");
         trace(self.now, || Some(format!("{:?} {call:?}: {}", made.device, show_outcome(&outcome))));
         let latest = made.deadline + self.devices[made.device.0].sync_time;
         assert!(self.now <= latest, "a call was answered after its deadline");
         self.testimony.see_outcome(&made.asked, &outcome, &self.referee);
-        let answered = Answered { outcome, is_repeat, after: self.now - made.arrived };
+        let answered = Answered { outcome, is_repeat, moves, after: self.now - made.arrived };
         assert!(made.answered.replace(answered).is_none(), "a call was answered twice");
     }
 }

@@ -55,6 +55,8 @@ pub struct Device(pub(super) usize);
 pub struct Answered {
     pub outcome: Outcome,
     pub is_repeat: bool,
+    /// How many moves it lists.
+    pub moves: usize,
     /// How long after the call's arrival.
     pub after: Duration,
 }

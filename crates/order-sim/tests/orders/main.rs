@@ -8,6 +8,7 @@ mod faults;
 mod first_level;
 mod funding;
 mod giving_up;
+mod moves;
 mod notes;
 mod other_devices;
 mod permits;
@@ -20,4 +21,4 @@ mod switches;
 mod taking_back;
 
 /// The format level of the scenarios.
-const LEVEL: u32 = 2;
+const LEVEL: u32 = 3;

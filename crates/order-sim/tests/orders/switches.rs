@@ -193,19 +193,24 @@ fn an_order_that_was_about_to_be_guarded_at_a_crash_is_left_in_peace() {
 
 #[test]
 fn the_rerun_of_a_killed_sweep_lists_the_order_that_has_ended_meanwhile() {
-    let (mut world, alice, _) = scene();
-    place(&mut world, alice, "ask", limit(Sell, 1, 2000));
-    let all = Wish::Sweep { market: None, is_hard: false };
-    world.set_online(alice, false);
-    world.call(alice, "all", all.clone());
-    world.run(ms(50));
-    world.crash(alice);
-    world.set_online(alice, true);
-    world.start(alice);
-    world.run(ms(1000));
-    assert!(world.open_orders(alice).is_empty());
-    assert_eq!(swept(world.ask(alice, "all", all)).len(), 1);
-    world.settle();
+    for was_sent in [false, true] {
+        let (mut world, alice, bob) = scene();
+        place(&mut world, alice, "ask", limit(Sell, 1, 2000));
+        world.set_online(alice, was_sent);
+        world.call(alice, "all", CANCEL_ALL);
+        world.run(ms(0));
+        world.set_online(alice, false);
+        world.run(ms(50));
+        world.crash(alice);
+        let taken = place(&mut world, bob, "take", immediate(Buy, 1, 2000));
+        assert_eq!(taken.status == FILLED, !was_sent);
+        world.set_online(alice, true);
+        world.start(alice);
+        world.run(ms(1000));
+        assert!(world.open_orders(alice).is_empty() && world.desk(alice).order_count() == 0);
+        assert_eq!(swept(world.ask(alice, "all", CANCEL_ALL)).len(), 1);
+        world.settle();
+    }
 }
 
 #[test]
@@ -274,7 +279,7 @@ fn a_stop_that_runs_out_of_fees_goes_on_unless_a_sweep_has_come_between_its_rows
 #[test]
 fn the_repeat_of_a_sweep_on_another_device_ends_no_later_order() {
     for (is_hard, pause) in [(false, 0), (false, 200_000), (true, 0)] {
-        let mut world = World::at_level(1, 1, 2);
+        let mut world = World::at_level(1, 1, super::LEVEL);
         let alice = world.trader(&FUNDS);
         let phone = world.restore_phrase(alice);
         let all = Wish::Sweep { market: None, is_hard };
@@ -295,7 +300,7 @@ fn the_repeat_of_a_sweep_on_another_device_ends_no_later_order() {
 fn the_repeat_of_a_sweep_after_a_crash_ends_later_orders_only_if_the_first_run_ended_none() {
     let mut spared = 0;
     for steps in 0..30 {
-        let mut world = World::at_level(1, 1, 2);
+        let mut world = World::at_level(1, 1, super::LEVEL);
         let alice = world.trader(&FUNDS);
         let phone = world.restore_phrase(alice);
         place(&mut world, alice, "earlier", limit(Sell, 1, 2000));
@@ -313,9 +318,7 @@ fn the_repeat_of_a_sweep_after_a_crash_ends_later_orders_only_if_the_first_run_e
     assert!(spared > 0);
 }
 
-/// This bug is open: see `journal/bugs/repeated_cancel_all_sweeps_again.md`.
 #[test]
-#[should_panic(expected = "the repeat has ended a later order")]
 fn the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them() {
     let (mut world, alice, _) = scene();
     let phone = world.restore_phrase(alice);
@@ -323,6 +326,70 @@ fn the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them() {
     place(&mut world, phone, "later", limit(Sell, 1, 2000));
     world.ask(phone, "all", CANCEL_ALL);
     assert_eq!(world.open_orders(alice).len(), 1, "the repeat has ended a later order");
+}
+
+/// The desk dies before the sequencers are back, so the exchange is left with the sweep.
+#[test]
+fn a_sweep_in_an_outage_takes_orders_off_the_book_and_ends_them_unless_it_is_a_repeat() {
+    for (is_repeat, is_new_start, outage) in
+        (0..8).map(|n| (n & 1 > 0, n & 2 > 0, [2000, 200_000][n / 4]))
+    {
+        let (mut world, alice, bob) = scene();
+        let phone = world.restore_phrase(alice);
+        if is_repeat {
+            swept(world.ask(alice, "all", CANCEL_ALL));
+        }
+        place(&mut world, phone, "later", limit(Sell, 1, 2000));
+        world.set_sequencers_up(false);
+        if is_new_start {
+            world.crash(phone);
+            world.start(phone);
+        }
+        world.call(phone, "all", CANCEL_ALL);
+        world.run(ms(500));
+        assert!(ask(&world, bob).is_none(), "the order is still on the book");
+        world.crash(phone);
+        world.run(ms(outage));
+        world.set_sequencers_up(true);
+        world.run(ms(3000));
+        let case = format!("repeat: {is_repeat}, new start: {is_new_start}, {outage} ms");
+        assert_eq!(world.open_orders(alice).len(), usize::from(is_repeat), "{case}");
+        let taken = place(&mut world, bob, "take", immediate(Buy, 1, 2000));
+        assert_eq!(taken.status == FILLED, is_repeat, "{case}");
+    }
+}
+
+#[test]
+fn the_repeat_of_a_sweep_stops_no_call_and_no_quote_of_its_program() {
+    let (mut world, alice, bob) = scene();
+    let phone = world.restore_phrase(alice);
+    swept(world.ask(alice, "all", CANCEL_ALL));
+    world.ask(phone, "quote", set([("ask", Some(quote(Sell, 1, 2000)))]));
+    let orders =
+        [1, 2, 3].map(|n| world.call(phone, &n.to_string(), Wish::Place(limit(Buy, 1, n))));
+    let again = world.ask(phone, "all", CANCEL_ALL);
+    assert!(again.is_repeat && swept(again).is_empty());
+    for call in orders {
+        assert_eq!(done(&world.wait(call).outcome).status, Status::Open);
+    }
+    assert_eq!(place(&mut world, bob, "take", immediate(Buy, 1, 2000)).status, FILLED);
+    world.settle();
+}
+
+/// The desk crashes at each step of its sweep in turn.
+#[test]
+fn the_rerun_of_a_sweep_lists_the_orders_that_the_first_run_ended() {
+    for steps in 0..30 {
+        let (mut world, alice, _) = scene();
+        let order = place(&mut world, alice, "earlier", limit(Sell, 1, 2000));
+        world.call(alice, "all", CANCEL_ALL);
+        (0..steps).for_each(|_| world.step());
+        world.crash(alice);
+        world.run(ms(1000));
+        world.start(alice);
+        let listed = swept(world.ask(alice, "all", CANCEL_ALL));
+        assert!(listed.iter().map(|it| it.id).eq([order.id]), "after {steps} steps");
+    }
 }
 
 /// Whether a stop that meets 140 bids sells to them all, once its program has stopped.

@@ -170,6 +170,12 @@ impl<R: Rollup> Entry<'_, R> {
         if let Some(reply) = self.table.sweeps.reply_to(&prepared.hash) {
             return Ok(reply.clone());
         }
+        let name = prepared.signed.request.sweep_id().map(|id| (RowId::of(&trader, id), id));
+        if let Some((row, id)) = name.filter(|_| self.table.level.third.is_some())
+            && let Some(first) = self.rollup.recall(&row)?
+        {
+            return Ok(Some(Reply::SweptBefore { at: first.ended(trader, id)?.ended }));
+        }
         if self.is_stale(&prepared.signed.request) {
             return Ok(Some(Reply::Rejected(RequestFault::Stale)));
         }
@@ -180,9 +186,8 @@ impl<R: Rollup> Entry<'_, R> {
         }
         let request = Some((prepared.hash, nonce));
         self.begin_sweep(Sweep { trader, market, at: self.now(), request, sender });
-        if let (Some(_), Some(id)) = (&self.table.level.second, prepared.signed.request.sweep_id())
-        {
-            self.remember_sweep(RowId::of(&trader, id))?;
+        if let Some((row, _)) = name.filter(|_| self.table.level.second.is_some()) {
+            self.remember_sweep(row)?;
         }
         Ok(None)
     }

@@ -46,6 +46,7 @@ pub enum Seen {
     Undecided,
     Done,
     Swept(u32),
+    SweptBefore,
     Page(usize, Option<OrderId>),
     Rejected(RequestFault),
     Moved,
@@ -74,6 +75,7 @@ pub fn seen_by(committed: &Committed, sender: Sender) -> Vec<Seen> {
             Event::Answer(Answer::Replied { reply, .. }) => match reply {
                 Reply::Done => Seen::Done,
                 Reply::Swept { orders, .. } => Seen::Swept(*orders),
+                Reply::SweptBefore { .. } => Seen::SweptBefore,
                 Reply::Page { rows, next } => Seen::Page(rows.len(), *next),
                 Reply::Rejected(fault) => Seen::Rejected(*fault),
             },

@@ -1,0 +1,124 @@
+//! Decides cancels of all.
+//!
+//! A first run and a repeat look the same to a folder that has not heard of the first. So the desk sends
+//! each at once, and cancels nothing itself before the log's verdict. Exchanges keep the orders off their
+//! books meanwhile.
+
+use std::collections::BTreeSet;
+
+use veil_market::{Ask, Cause, OrderId, Pair, Request, Time};
+
+use super::state::{Desk, Pending, Shape, Stopped, Sweep};
+use crate::call::{Call, CallId, Effect, Outcome};
+use crate::names::{memo_id, swept_memo};
+use crate::record::{Fact, Subject};
+
+impl Sweep {
+    /// `None` stands for any market.
+    fn covers(&self, market: Option<Pair>) -> bool {
+        self.market.zip(market).is_none_or(|(swept, market)| swept == market)
+    }
+}
+
+impl Desk {
+    pub(super) fn sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
+        let request = self.pending(call.id).request;
+        self.shape(call.id, Shape::Sweep { market, is_hard, swept: None, ends: Vec::new() }, 1);
+        // They are saved, so that the rerun of a killed call lists those that have ended meanwhile.
+        let mut targets = match self.journal.get(Subject::Call(request)) {
+            Some(Fact::Targets(earlier)) => BTreeSet::from_iter(earlier),
+            _ => BTreeSet::new(),
+        };
+        // A freeze has ended every order too, and the log may never answer again.
+        if self.is_frozen || self.journal.get(Subject::Call(swept_memo(request))).is_some() {
+            return self.end_sweep(call.id, targets);
+        }
+        targets.extend(self.orders.in_market(market));
+        self.save_targets(request, &targets);
+        // An exchange holds only the orders from before a sweep, and a new start may have no clock yet.
+        let orders = targets.iter().filter_map(|id| self.orders.get(*id));
+        let latest = orders.map(|order| order.seen.time).max().unwrap_or_default();
+        let id = Request::id_of_sweep(memo_id(request, &format!("sweep {}", self.tag_of(call))));
+        self.run_errand_as(Some(id), latest, Ask::Sweep(market), vec![call.id]);
+        self.calls.sweeps.insert(call.id);
+        self.calls
+            .unswept
+            .insert(call.id, Sweep { request, market, arrived: call.arrived, targets });
+    }
+
+    /// Whether a sweep that covers `market` waits for its verdict.
+    pub(super) fn is_sweeping(&self, market: Option<Pair>) -> bool {
+        self.calls.unswept.values().any(|sweep| sweep.covers(market))
+    }
+
+    /// The log made the call's sweep `at` that time. It says how many `orders` that ended, unless the call
+    /// is a repeat.
+    pub(super) fn see_swept(&mut self, call: CallId, at: Time, orders: Option<u32>) {
+        let Some(Sweep { request, market, arrived, mut targets }) =
+            self.calls.unswept.remove(&call)
+        else {
+            return;
+        };
+        if orders.is_some() {
+            self.calls.swept = self.calls.swept.max(at);
+            self.stop(Stopped::All, market, arrived);
+        }
+        targets.retain(|id| {
+            // A repeat's later orders have signed nothing while it waited.
+            let is_open = self.orders.stir(*id).is_some();
+            let Some(order) = self.order(*id) else { return false };
+            orders.is_some() || order.times.placed.map_or(!is_open, |placed| placed < at)
+        });
+        self.save_targets(request, &targets);
+        self.journal.put(Subject::Call(swept_memo(request)), Fact::Targets(Vec::new()));
+        if let Some(Pending { shape: Shape::Sweep { swept, .. }, is_repeat, .. }) =
+            self.calls.pending.get_mut(&call)
+        {
+            *swept = orders.map(|orders| (at, orders));
+            *is_repeat |= orders.is_none();
+        }
+        self.end_sweep(call, targets);
+    }
+
+    /// Lets each sweep list an order that has just ended, even if it had not heard of it.
+    pub(super) fn list_in_sweeps(&mut self, id: OrderId, time: Time) {
+        let Some(order) = self.orders.stir(id) else { return };
+        // An order that has ended otherwise may have come after the sweep, and may go on.
+        let was_cancelled = order.end.is_some_and(|end| end.cause == Some(Cause::Cancelled));
+        for call in &self.calls.sweeps {
+            let is_listed = match self.calls.unswept.get_mut(call) {
+                Some(sweep) => {
+                    let is_covered = sweep.covers(Some(order.wanted.order.market.pair()));
+                    sweep.targets.extend((was_cancelled && is_covered).then_some(id));
+                    sweep.targets.contains(&id)
+                }
+                None => order.work.callers.iter().any(|caller| caller.call == *call),
+            };
+            if let Some(Pending { shape: Shape::Sweep { ends, .. }, .. }) =
+                self.calls.pending.get_mut(call)
+            {
+                ends.extend((is_listed && order.has_opened).then_some(time));
+            }
+        }
+    }
+
+    /// Another run of the request may have saved its outcome in their place.
+    fn save_targets(&mut self, request: OrderId, targets: &BTreeSet<OrderId>) {
+        let subject = Subject::Call(request);
+        if !matches!(self.journal.get(subject), Some(Fact::Call { .. })) {
+            self.journal.put(subject, Fact::Targets(targets.iter().copied().collect()));
+        }
+    }
+
+    /// The call is answered once the desk has seen each of its `targets` end.
+    fn end_sweep(&mut self, call: CallId, targets: BTreeSet<OrderId>) {
+        if let Some(pending) = self.calls.pending.get_mut(&call) {
+            pending.parts.resize(1 + targets.len(), None);
+            pending.missing += targets.len();
+        }
+        for (id, part) in targets.into_iter().zip(1..) {
+            self.cancel(id, call, part);
+        }
+        self.answer_part(call, 0, Outcome::Done(Effect::Nothing));
+    }
+}

@@ -15,6 +15,7 @@
 mod audience;
 mod bulletin;
 mod config;
+mod counts;
 mod distance;
 mod fellows;
 mod log;

@@ -9,6 +9,8 @@ use veil_monitor::{Monitor, Samples};
 use crate::shared::Shared;
 
 pub fn report_to(monitor: &Monitor, shared: &Arc<Shared>) {
+    let help = "From an immediate order's arrival to the receipt of its first fill";
+    monitor.register("exchange_receipt_seconds", help, &shared.counts.receipt_seconds);
     let member = shared.clone();
     monitor.ready_when(move || {
         member.waiting_for().map_or(Ok(()), |need| Err(format!("waiting for {need}")))
@@ -32,9 +34,14 @@ fn report(shared: &Shared, samples: &mut Samples) {
     let lacks = [("new_callers", shared.reach.lock().is_shut_off(Instant::now()).into())];
     samples.gauges("replica_lacks", "What this member lacks to lead well", "need", lacks);
     let counts = &shared.counts;
-    samples.counter("exchange_fills", "Fills that the log took", counts.fills.load(Relaxed));
-    let rejections = counts.rejections.load(Relaxed);
-    samples.counter("exchange_rejections", "Orders declined, and messages rejected", rejections);
+    samples.counter(
+        "exchange_fills",
+        "Fills that the log took while it led",
+        counts.fills.load(Relaxed),
+    );
+    let (help, reasons) =
+        ("Orders declined, and messages rejected", counts.rejections.lock().clone());
+    samples.counters("exchange_rejections", help, "reason", reasons);
     if shared.waiting_for().is_none() {
         samples.gauge("exchange_open_orders", "Open orders", counts.open_orders.load(Relaxed));
     }

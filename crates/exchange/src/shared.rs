@@ -1,7 +1,6 @@
 //! What a member's threads share.
 
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,6 +11,7 @@ use veil_protocol::ChainId;
 
 use crate::audience::Audience;
 use crate::bulletin::Bulletin;
+use crate::counts::Counts;
 use crate::distance::Distance;
 use crate::patience::Patience;
 use crate::reach::Reach;
@@ -51,15 +51,6 @@ impl Fitness {
     }
 }
 
-#[derive(Default)]
-pub struct Counts {
-    pub fills: AtomicU64,
-    pub rejections: AtomicU64,
-    pub open_orders: AtomicU64,
-    pub fills_in_flight: AtomicU64,
-    pub is_paused: AtomicBool,
-}
-
 impl Shared {
     pub fn new(chain: ChainId, exchange: ExchangeId) -> Self {
         let starting = || Some("none has answered yet".into());
@@ -80,7 +71,7 @@ impl Shared {
             reach: Mutex::default(),
             distance: Mutex::default(),
             log_round_trip: Mutex::default(),
-            counts: Counts::default(),
+            counts: Counts::new(),
         }
     }
 

@@ -7,13 +7,10 @@ use std::time::Instant;
 use parking_lot::Mutex;
 use veil_api::gateway::proto::action_answer::Outcome;
 use veil_explorer::{Answers, Refused};
-use veil_monitor::{Counter, Histogram, Monitor};
+use veil_monitor::{Counter, Histogram, Monitor, RECEIPT_SECONDS};
 use veil_protocol::{Encoded, Refusal};
 
 use crate::reply::Reply;
-
-const RECEIPT_SECONDS: [f64; 12] =
-    [0.002, 0.005, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0];
 
 pub struct Tally {
     receipts: Counter,

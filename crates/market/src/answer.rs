@@ -125,7 +125,17 @@ pub enum Cause {
 }
 
 /// Why a ticket never opens.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Decline {
     #[error(transparent)]
     Bad(#[from] BadTicket),

@@ -33,6 +33,7 @@ pub use prometheus_client::metrics::histogram::Histogram;
 use prometheus_client::registry::{Metric, Registry};
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
+use veil_disk::Memory;
 use veil_rpc::release::{self, Release};
 
 pub use crate::client::{Reply, fetch, release_at};
@@ -41,6 +42,10 @@ use crate::disks::Disks;
 use crate::samples::Sampler;
 pub use crate::samples::Samples;
 pub use crate::stages::Stage;
+
+/// The buckets of a wait for a receipt.
+pub const RECEIPT_SECONDS: [f64; 12] =
+    [0.002, 0.005, 0.01, 0.015, 0.025, 0.05, 0.1, 0.25, 0.5, 1.0, 2.5, 5.0];
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -121,6 +126,9 @@ impl Monitor {
                 "The level of the formats that it writes",
                 release::format_level().into(),
             );
+            if let Some(bytes) = Memory::resident() {
+                samples.gauge("memory_bytes", "The memory that the process holds", bytes);
+            }
             if let Some(free) = *disks.free_bytes.lock() {
                 samples.gauge("disk_free_bytes", "On the fullest disk that the node uses", free);
             }

@@ -16,13 +16,15 @@ const BUCKETS: usize = 62;
 /// A stretch of the way to a receipt.
 #[derive(Clone, Copy)]
 pub enum Stage {
-    /// At a gateway: waiting for credit, a core, or enough actions for a parcel.
+    /// At a gateway or an exchange: waiting for credit, a core, or enough actions for a parcel.
     Line,
     /// At a gateway: unsealing and checking, with the wait for earlier parcels. At an exchange: the
     /// checks of an order's signature and note.
     FirstCheck,
     /// At a gateway or an exchange: from sending an action to its answer. It holds all the stages below.
     Leader,
+    /// At the sequencers' leader: an exchange's parcel waits for the next round of checks.
+    Round,
     /// Executing a parcel and checking its signatures, with the wait for earlier parcels.
     SecondCheck,
     /// In the inbox of a sequencer's core, or of an exchange's leader.
@@ -35,8 +37,8 @@ pub enum Stage {
     Signing,
 }
 
-const NAMES: [&str; 8] =
-    ["line", "first_check", "leader", "second_check", "inbox", "parked", "log", "signing"];
+const NAMES: [&str; 9] =
+    ["line", "first_check", "leader", "round", "second_check", "inbox", "parked", "log", "signing"];
 
 /// The library's own histogram takes a lock, and one value at a time.
 struct Counts {

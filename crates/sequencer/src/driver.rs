@@ -8,10 +8,11 @@ use std::time::Instant;
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot, watch};
 use veil_market::{ExchangeId, Moment};
-use veil_monitor::Stage;
+use veil_monitor::{Histogram, Stage};
 
 use crate::clerk::{self, Filed};
 use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
+use crate::finality::{Finality, Progress};
 use crate::keeper::{Job, Kept};
 use crate::ordering::{Command, OrderingState, State, TableEntry, TableRecord};
 use crate::subscription::{Post, Posts};
@@ -67,6 +68,7 @@ pub struct CoreHandle {
     /// The epoch in which the core takes gateways' streams.
     pub leading: watch::Receiver<Option<u64>>,
     pub posts: Posts,
+    pub final_seconds: Histogram,
 }
 
 pub struct Driver {
@@ -79,6 +81,7 @@ pub struct Driver {
     summary: watch::Sender<Option<Summary>>,
     leading: watch::Sender<Option<u64>>,
     posts: Posts,
+    finality: Finality,
 }
 
 impl CoreHandle {
@@ -174,15 +177,17 @@ impl Driver {
         let (to_inbox, inbox) = mpsc::channel(INBOX_MESSAGES);
         let (io_requests, to_run) = mpsc::unbounded_channel();
         let (summary, leading) = (watch::Sender::new(None), watch::Sender::new(None));
+        let finality = Finality::new();
         let handle = CoreHandle {
             inbox: to_inbox,
             summary: summary.subscribe(),
             leading: leading.subscribe(),
             posts: posts.clone(),
+            final_seconds: finality.seconds.clone(),
         };
         let streams = HashMap::new();
         (
-            Self { inbox, loaded: None, streams, io_requests, summary, leading, posts },
+            Self { inbox, loaded: None, streams, io_requests, summary, leading, posts, finality },
             handle,
             to_run,
         )
@@ -257,6 +262,12 @@ impl Driver {
     fn publish(&mut self, now: Instant) {
         let summary = self.loaded.as_mut().map(|loaded| loaded.core.summary(now));
         let leading = summary.as_ref().and_then(|summary| summary.leading);
+        let state = leading.and(self.loaded.as_ref()).map(|loaded| loaded.core.ordering().state());
+        let progress = state.map(|State { open, final_batches, .. }| Progress {
+            begun: open.number + u64::from(!open.actions.is_empty()),
+            finalized: *final_batches,
+        });
+        self.finality.note(progress, now);
         self.summary.send_replace(summary);
         self.leading.send_if_modified(|before| std::mem::replace(before, leading) != leading);
     }

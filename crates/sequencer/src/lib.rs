@@ -26,6 +26,7 @@ mod core;
 mod driver;
 mod error;
 mod final_blocks;
+mod finality;
 mod guide;
 mod history;
 mod holders;

@@ -12,6 +12,8 @@ use crate::node::Node;
 pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     let bad_parcels = "Parcels from gateways that failed the second check";
     monitor.register("bad_parcels", bad_parcels, &node.bad_parcels);
+    let finality = "From a batch's first receipt until it is final";
+    monitor.register("final_seconds", finality, &node.core.final_seconds);
     node.recovery_room.report_to(monitor);
     let checked = node.clone();
     monitor.ready_when(move || {

@@ -28,7 +28,18 @@ pub struct Challenge {
 }
 
 /// Why a member has dropped an item. It is only the member's word, and a copy may yet take effect.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    thiserror::Error,
+    BorshSerialize,
+    BorshDeserialize,
+    strum::IntoStaticStr,
+)]
+#[strum(serialize_all = "snake_case")]
 pub enum Rejection {
     #[error("the message cannot be decoded")]
     Malformed,

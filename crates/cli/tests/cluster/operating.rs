@@ -53,6 +53,27 @@ fn every_role_reports_the_metrics_that_the_manual_and_the_alerts_name() {
 }
 
 #[test]
+fn each_fill_is_counted_and_timed_once_however_many_members_its_exchange_has() {
+    let cluster = Cluster::up_with("--sequencers 1 --exchange-members 3", "--block-time 2s");
+    let summary =
+        cluster.json("load --out out --through exchange --rate 5 --traders 30 --seconds 2");
+    let (nodes, fills) = (cluster.nodes(), summary["receipted"].as_u64().unwrap());
+    assert!(
+        fills > 0 && summary["taker_ms"]["max"].as_f64() <= summary["receipt_ms"]["max"].as_f64()
+    );
+    let metrics = scrape(&nodes);
+    assert_eq!(sum(&metrics, "veil_exchange_fills_total"), fills);
+    assert_eq!(sum(&metrics, "veil_exchange_receipt_seconds_count"), fills);
+    for stage in ["line", "first_check", "leader", "round", "second_check", "log", "signing"] {
+        let passed = sum(&metrics, &format!("veil_stage_seconds_count{{stage=\"{stage}\"}}"));
+        assert!(passed >= fills, "{stage}");
+    }
+    let is_timed = || sum(&scrape(&nodes), "veil_final_seconds_count") > 0;
+    eventually("a batch's time to finality", || is_timed().then_some(()));
+    assert!(sum(&metrics, "veil_memory_bytes") > nodes.len() as u64 * 1_000_000);
+}
+
+#[test]
 fn a_node_that_is_cut_off_is_alive_but_not_ready_and_says_why() {
     let cluster = Cluster::up("--block-time 2s");
     let nodes = cluster.nodes();

@@ -17,6 +17,8 @@ pub struct Chunk {
     pub client: Arc<Client>,
     /// The credit for its `Open`s.
     pub credit: Option<OwnedSemaphorePermit>,
+    /// When its first item came.
+    pub came: Instant,
     pub checked_at: Instant,
 }
 

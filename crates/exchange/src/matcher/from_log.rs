@@ -115,14 +115,21 @@ impl Matcher {
         }
         self.applied = (entry.moment.time, Instant::now());
         self.book.follow(entry);
-        let counts = &self.shared.counts;
+        let (counts, Some(own_term)) = (&self.shared.counts, self.book.term()) else { return };
         for event in &entry.events {
             match event {
-                Event::Traded(_) => _ = counts.fills.fetch_add(1, Relaxed),
-                Event::Answer(Answer::Declined { .. }) => {
-                    _ = counts.rejections.fetch_add(1, Relaxed)
+                Event::Traded(trade) => {
+                    counts.fills.fetch_add(1, Relaxed);
+                    if let Some(wait) = self.arrivals.answer(trade.taker.id) {
+                        counts.receipt_seconds.observe(wait.as_secs_f64());
+                    }
                 }
-                Event::Judged { term, next } if Some(*term) == self.book.term() => {
+                Event::Answer(Answer::Ended(ended)) => _ = self.arrivals.answer(ended.id),
+                Event::Answer(Answer::Declined { id, reason, .. }) => {
+                    self.arrivals.answer(*id);
+                    counts.reject(reason);
+                }
+                Event::Judged { term, next } if *term == own_term => {
                     self.flight.land(*next, Instant::now())
                 }
                 _ => {}

@@ -1,9 +1,7 @@
 //! Gives the book what traders send, and bounds the commands that need no credit.
 
-use std::sync::atomic::Ordering::Relaxed;
-
 use veil_api::trading::Rejection;
-use veil_market::{Time, ToExchange};
+use veil_market::{Kind, Time, ToExchange};
 use veil_monitor::Stage;
 use veil_protocol::PublicKey;
 
@@ -13,7 +11,8 @@ use crate::audience::Outgoing;
 
 impl Matcher {
     /// Returns how many items the chunk had.
-    pub fn take(&mut self, Chunk { items, outbox, client, credit, checked_at }: Chunk) -> usize {
+    pub fn take(&mut self, chunk: Chunk) -> usize {
+        let Chunk { items, outbox, client, credit, came, checked_at } = chunk;
         let count = items.len();
         Stage::Inbox.record_since(checked_at, count);
         credit.into_iter().for_each(|permit| self.permits.spend(permit));
@@ -24,9 +23,20 @@ impl Matcher {
                 // Only the book knows what this one costs.
                 *is_over_limit |= client.charge(visits, checked_at).is_err();
             }
-            if let Err(rejection) = self.take_item(trader, verdict) {
-                self.shared.counts.rejections.fetch_add(1, Relaxed);
-                outbox.push(Outgoing::Rejected(number, rejection));
+            let immediate = match &verdict {
+                Verdict::Sound { message: ToExchange::Open(open), .. } => {
+                    let is_stop = open.ticket.stop.is_some();
+                    (open.ticket.order.kind == Kind::ImmediateOrCancel && !is_stop)
+                        .then_some(open.ticket.id)
+                }
+                _ => None,
+            };
+            match self.take_item(trader, verdict) {
+                Ok(()) => immediate.into_iter().for_each(|order| self.arrivals.note(order, came)),
+                Err(rejection) => {
+                    self.shared.counts.reject(rejection);
+                    outbox.push(Outgoing::Rejected(number, rejection));
+                }
             }
         }
         count

@@ -4,6 +4,7 @@
 //! claim, it takes them from the sequencers' leader, which signs them. The followed ones then only
 //! wait, in case that stream ends first.
 
+mod arrivals;
 mod chunk;
 mod flight;
 mod from_log;

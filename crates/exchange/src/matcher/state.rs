@@ -10,6 +10,7 @@ use veil_book::Book;
 use veil_market::{Command, FromExchange, Pair, Prices, SignedMoment, Time};
 use veil_protocol::PublicKey;
 
+use super::arrivals::Arrivals;
 use super::flight::{Flight, Permits};
 use crate::bulletin::Bulletin;
 use crate::log::{Candidacy, Followed};
@@ -34,6 +35,7 @@ pub struct Matcher {
     /// What the latest entries have for traders, until it is sent.
     pub answers: Vec<(PublicKey, FromExchange)>,
     pub flight: Flight,
+    pub arrivals: Arrivals,
     pub permits: Permits,
     started: Instant,
 }
@@ -49,6 +51,7 @@ impl Matcher {
             stamp: None,
             answers: Vec::new(),
             flight: Flight::default(),
+            arrivals: Arrivals::default(),
             permits: Permits::new(shared.credit.clone()),
             started: Instant::now(),
             shared,

@@ -25,8 +25,8 @@ pub async fn check(stream: &Stream, matcher: &mpsc::Sender<Chunk>) -> Result<(),
     while poll_fn(|context| stream.line.lock().poll_any(context)).await {
         let turn = poll_fn(|context| stream.line.lock().poll_turn(context, Instant::now()));
         let Ok(Turn { items, signatures, credit }) = timeout(RECHECK, turn).await else { continue };
-        let began = Instant::now();
-        Stage::Line.record(began - items[0].since, items.len());
+        let (came, began) = (items[0].since, Instant::now());
+        Stage::Line.record(began - came, items.len());
         let judged = judge(stream, items).await;
         Stage::FirstCheck.record_since(began, signatures);
 
@@ -48,6 +48,7 @@ pub async fn check(stream: &Stream, matcher: &mpsc::Sender<Chunk>) -> Result<(),
             outbox: stream.outbox.clone(),
             client: stream.client.clone(),
             credit,
+            came,
             checked_at,
         });
         sent.await.map_err(|_| Status::unavailable("this member is stopping"))?;

@@ -176,6 +176,7 @@ impl Service {
                 outbox,
                 client: stream.client.clone(),
                 credit: None,
+                came: Instant::now(),
                 checked_at: Instant::now(),
             };
             let _ = self.matcher.send(chunk).await;

@@ -1,7 +1,6 @@
 //! What the parts of one stream share.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use veil_api::trading::Rejection;
@@ -51,7 +50,7 @@ impl Stream {
     }
 
     pub fn reject(&self, item: u64, rejection: Rejection) {
-        self.shared.counts.rejections.fetch_add(1, Relaxed);
+        self.shared.counts.reject(rejection);
         self.outbox.push(Outgoing::Rejected(item, rejection));
     }
 }

@@ -10,6 +10,7 @@ use futures::StreamExt;
 use futures::stream::FuturesOrdered;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
+use veil_monitor::Stage;
 use veil_orders::{BoundedParcel, VerifiedParcel};
 
 use crate::core::{Call, CallId, Input};
@@ -35,6 +36,7 @@ pub enum Content {
         parcel: BoundedParcel,
         weight: usize,
         permits: Box<dyn Send + Sync>,
+        came: Instant,
     },
     Checked(Call),
 }
@@ -92,6 +94,7 @@ async fn check(node: &Node, job: Vec<Arrival>) -> Vec<Input> {
         Content::Unchecked { parcel, .. } => Some(parcel.clone()),
         Content::Checked(_) => None,
     }));
+    let began = Instant::now();
     let mut verified = Vec::new().into_iter();
     if !parcels.is_empty() {
         let move_key = node.receipt_signer.move_key();
@@ -100,8 +103,10 @@ async fn check(node: &Node, job: Vec<Arrival>) -> Vec<Input> {
     }
     let input = |Arrival { call, epoch, content }| {
         let message = match content {
-            Content::Unchecked { weight, permits, .. } => {
+            Content::Unchecked { weight, permits, came, .. } => {
                 drop(permits);
+                Stage::Round.record(began - came, weight);
+                Stage::SecondCheck.record(began.elapsed(), weight);
                 let parcel = verified.next().expect("each parcel was verified");
                 Call::Parcel { parcel: Box::new(parcel), weight }
             }

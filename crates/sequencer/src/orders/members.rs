@@ -173,7 +173,8 @@ impl MemberStream {
                 .acquire_many_owned(weight.min(UNCHECKED_WEIGHT_PER_CORE) as u32)
                 .await;
             let permits = (turn.expect("nothing closes the turns"), self.counted.clone());
-            let content = Content::Unchecked { parcel, weight, permits: Box::new(permits) };
+            let (permits, came) = (Box::new(permits), tokio::time::Instant::now());
+            let content = Content::Unchecked { parcel, weight, permits, came };
             let _ = self.intake.send(Arrival { call, epoch, content });
         }
         Err(left())

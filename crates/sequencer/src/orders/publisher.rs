@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Instant;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::sync::mpsc;
 use veil_api::orders::{FromLog, Packed};
 use veil_market::{Answer, Ask, ExchangeId, Reply, Request, SignedAnswer, Time};
+use veil_monitor::Stage;
 
 use super::edition::{Edition, Leaf, Readers, Signed};
 use crate::core::{AppliedEntry, Bulletin, CallId, CallVerdict};
@@ -110,14 +112,14 @@ impl Publisher {
         entry: AppliedEntry,
         readers: Arc<Readers>,
     ) -> BoxFuture<'static, Edition> {
-        let node = self.node.clone();
-        self.node.workers.run(move || Edition::write(entry, &readers, &node.receipt_signer)).boxed()
+        let (node, since) = (self.node.clone(), Instant::now());
+        self.node.workers.run(move || write(&node, entry, &readers, since)).boxed()
     }
 
     fn take(&mut self, post: Post, readers: &Readers) {
         match post {
             Post::Bulletin(Bulletin::Applied(entry)) => {
-                self.deliver(Edition::write(*entry, readers, &self.node.receipt_signer));
+                self.deliver(write(&self.node, *entry, readers, Instant::now()));
             }
             Post::Bulletin(Bulletin::Tell(call, news)) => {
                 self.send(call, Packed::new(&news), Time(0))
@@ -226,6 +228,13 @@ impl Publisher {
             self.sweepers.remove(&(signed.request.trader.0, call));
         }
     }
+}
+
+fn write(node: &Node, entry: AppliedEntry, readers: &Readers, since: Instant) -> Edition {
+    let signed = entry.callers.as_ref().map_or(0, |_| entry.applied.event_count());
+    let edition = Edition::write(entry, readers, &node.receipt_signer);
+    Stage::Signing.record_since(since, signed);
+    edition
 }
 
 /// How many more posts can be begun, even if all are entries.

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use veil_api::limits::worth_sending;
 use veil_api::orders::FromLog;
 use veil_market::{Ask, Credit, Era, MATCH_FILLS_MAX, OperatorCommand, Time};
+use veil_monitor::Stage;
 use veil_orders::{Applied, Input, VerifiedParcel, VerifiedRequest};
 use veil_protocol::{Refusal, Unavailable};
 use veil_rpc::release::format_level;
@@ -46,7 +47,7 @@ pub struct TableLeader {
     /// The calls that want a listing with a fresh time.
     listing_calls: Vec<CallId>,
     /// The entries that are proposed and not yet applied, in order.
-    in_log: VecDeque<Proposed>,
+    in_log: VecDeque<(Instant, Proposed)>,
     weight_in_log: usize,
     /// The fills and moves in those entries.
     pub actions_in_log: usize,
@@ -158,7 +159,8 @@ impl TableLeader {
         applied: &Applied,
         ordering: &OrderingState,
     ) -> Option<Callers> {
-        let proposed = self.in_log.pop_front_if(|_| entry.epoch == self.epoch)?;
+        let (proposed_at, proposed) = self.in_log.pop_front_if(|_| entry.epoch == self.epoch)?;
+        Stage::Log.record_since(proposed_at, proposed.weight);
         self.weight_in_log -= proposed.weight;
         self.actions_in_log -= proposed.actions;
         if entry.break_has_lost.is_some() {
@@ -382,7 +384,7 @@ impl TableLeader {
         }
         self.weight_in_log += proposed.weight;
         self.actions_in_log += proposed.actions;
-        self.in_log.push_back(proposed);
+        self.in_log.push_back((step.now, proposed));
         let entry = TableEntry { epoch: self.epoch, time, is_beat, inputs };
         step.outputs.push(Output::ProposeForTable(entry));
     }

@@ -1,39 +1,93 @@
 //! A JSON document that has travelled in a message.
 
-use std::borrow::Cow;
-
-use mail_parser::{MessageParser, MimeHeaders};
+use mail_parser::decoders::html::html_to_text;
+use mail_parser::{MessageParser, MimeHeaders, PartType};
 use serde::de::DeserializeOwned;
 
-/// More than any offer or invoice takes, with the mail around it.
-pub const PASTED_BYTES_MAX: u64 = 64 << 10;
+/// More than a mail server takes, attachments included.
+pub const PASTED_BYTES_MAX: u64 = 64 << 20;
+/// How often a mail can have been forwarded as an attachment.
+const NESTING_MAX: usize = 8;
+/// The fields that show the terms of an invoice, an offer or a mandate, or that hold its code.
+const FIELDS: [&str; 6] = ["pay", "invoice", "maker_gives", "maker_gets", "offer", "mandate"];
 
 /// Takes the document out of a message, which may have wrapped or quoted its lines, and curled its quotes.
 /// A line can break anywhere, so its strings come back with no spaces.
 pub(crate) fn read<T: DeserializeOwned>(bytes: &[u8]) -> Option<T> {
-    let text = text_of(bytes);
-    let is_margin = |c: char| matches!(c, '>' | '|') || c.is_whitespace();
-    let lines = text.split(['\r', '\n']).map(|line| line.trim_start_matches(is_margin));
-    let text = String::from_iter(lines.flat_map(str::split_whitespace));
-    let text = text.replace(['“', '”', '„', '«', '»'], "\"");
-    let mut starts = text.match_indices("{\"").map(|(start, _)| &text[start..]);
-    let first = starts.next()?;
+    let mut text = text_of(bytes, NESTING_MAX)?.replace(['“', '”', '„', '«', '»'], "\"");
+    text.retain(|c| !matches!(c, '>' | '|') && !c.is_whitespace());
+    let first = &text[text[..first_field(&text)?].rfind('{')?..];
     let mut documents = serde_json::Deserializer::from_str(first).into_iter();
     let document = documents.next()?.ok()?;
-    // Of two that differ, a person may have read the other, even if that is broken.
-    starts.all(|other| other.starts_with(&first[..documents.byte_offset()])).then_some(document)
+    // Of two that differ, a person may have read the other, even if that is broken or has unseen characters.
+    let mut rest = text.replace(&first[..documents.byte_offset()], "");
+    rest.retain(|c| c.is_ascii_graphic());
+    first_field(&rest).is_none().then_some(document)
 }
 
-/// For a saved mail, that is its body and its attachments.
-fn text_of(bytes: &[u8]) -> Cow<'_, str> {
-    match MessageParser::default().parse(bytes).filter(|mail| mail.content_type().is_some()) {
-        Some(mail) => {
-            let parts = mail.text_bodies().chain(mail.attachments());
-            parts
-                .map(|part| encoding_rs::UTF_8.decode(part.contents()).0 + "\n")
-                .collect::<String>()
-                .into()
+fn first_field(text: &str) -> Option<usize> {
+    FIELDS.iter().filter_map(|field| text.find(&format!("\"{field}\":"))).min()
+}
+
+/// For a saved mail, that is every part, as a mail program may show any of them.
+fn text_of(bytes: &[u8], nesting: usize) -> Option<String> {
+    let mail = MessageParser::default().parse(bytes).filter(|mail| mail.content_type().is_some());
+    mail.map_or_else(|| Some(decoded(bytes)), |mail| text_of_parts(&mail, nesting))
+}
+
+fn text_of_parts(mail: &mail_parser::Message, nesting: usize) -> Option<String> {
+    let nesting = nesting.checked_sub(1)?;
+    let texts = mail.parts.iter().map(|part| match &part.body {
+        PartType::Html(html) => Some(html_to_text(html)),
+        PartType::Text(text) => Some(decoded(text.as_bytes())),
+        PartType::Binary(file) | PartType::InlineBinary(file) => text_of(file, nesting),
+        PartType::Message(forwarded) => text_of_parts(forwarded, nesting),
+        PartType::Multipart(_) => Some(String::new()),
+    });
+    texts.collect()
+}
+
+fn decoded(bytes: &[u8]) -> String {
+    encoding_rs::UTF_8.decode(bytes).0.into_owned()
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    const PLAIN: &str = "Content-Type: text/plain\n\n{\n \"pay\": \"25 USDC\"\n}";
+
+    fn mail(kind: &str, parts: &[&str]) -> String {
+        let parts = String::from_iter(parts.iter().map(|part| format!("--{kind}\n{part}\n")));
+        format!("Content-Type: multipart/{kind}; boundary={kind}\n\n{parts}--{kind}--\n")
+    }
+
+    #[test]
+    fn a_mail_is_read_only_if_all_of_its_parts_show_one_document() {
+        let photo = format!("Content-Type: image/png\n\n{}", "{\"x".repeat(100_000));
+        for (amount, expected) in [(25, Some(json!({ "pay": "25USDC" }))), (250, None)] {
+            let plain = PLAIN.replace("25", &amount.to_string());
+            let html = format!(
+                "Content-Type: text/html\n\n<pre>&gt; {{<br>&gt;&nbsp;<b>&quot;pay&quot;</b>: \"{amount} USDC\"}}</pre>"
+            );
+            let forwarded = mail("related", &[&html]);
+            for other in [
+                html.clone(),
+                plain.replace("text/plain", "application/json"),
+                format!("Content-Type: message/rfc822\n\n{forwarded}"),
+                format!("Content-Type: application/octet-stream\n\n{forwarded}"),
+            ] {
+                for text in
+                    [mail("alternative", &[PLAIN, &other]), mail("mixed", &[&other, &photo, PLAIN])]
+                {
+                    assert_eq!(read::<Value>(text.as_bytes()), expected, "{other}");
+                }
+            }
         }
-        None => encoding_rs::UTF_8.decode(bytes).0,
+        for piece in ["\"pay\": \"2 USDC\"", "{\"p\u{200b}ay\": \"2 USDC\"}"] {
+            assert_eq!(read::<Value>(format!("{PLAIN}\n{piece}").as_bytes()), None);
+        }
     }
 }

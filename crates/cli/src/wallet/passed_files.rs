@@ -4,7 +4,7 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use veil_wallet::PASTED_BYTES_MAX;
 
 /// The file that `--out` names. It is checked first, because what goes into it may cost a fee.
@@ -24,7 +24,13 @@ pub fn is_blank(path: &Path) -> io::Result<bool> {
 pub fn read(path: &Path, noun: &str) -> anyhow::Result<Vec<u8>> {
     let mut text = Vec::new();
     File::open(path)
-        .and_then(|file| file.take(PASTED_BYTES_MAX).read_to_end(&mut text))
+        .and_then(|file| file.take(PASTED_BYTES_MAX + 1).read_to_end(&mut text))
         .with_context(|| format!("cannot read the {noun} {}", path.display()))?;
+    // What is left unread could show other terms.
+    ensure!(
+        text.len() as u64 <= PASTED_BYTES_MAX,
+        "{} is too large to be read whole; copy the {noun} into a file of its own",
+        path.display()
+    );
     Ok(text)
 }

@@ -21,6 +21,8 @@ def scenario():
         check(
             not gone, f"no USDC left the trader's own accounts, but own_account is false for {gone}"
         )
+        faucets = [row["own_account"] for row in rows_of(trader) if row["kind"] == "faucet"]
+        check(faucets and all(faucets), f"the faucet paid the trader, but own_account is {faucets}")
         return "each row says that the funds stayed"
 
 

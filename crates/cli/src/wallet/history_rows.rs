@@ -142,7 +142,7 @@ fn of_trade(rollup: &Rollup, entry: &Entry, Swap { give, get }: Swap) -> Row {
     }
 }
 
-fn of_movement(rollup: &Rollup, movement: &Movement, own_account: bool) -> (Row, Vec<Flow>) {
+fn of_movement(rollup: &Rollup, movement: &Movement, is_internal: bool) -> (Row, Vec<Flow>) {
     let own = Some(movement.account);
     let (kind, payee, is_outgoing) = match movement.cause {
         Cause::Faucet => ("faucet", own, false),
@@ -159,7 +159,7 @@ fn of_movement(rollup: &Rollup, movement: &Movement, own_account: bool) -> (Row,
         block: Some(movement.height),
         payee: payee.map(|account| Address(account).to_string()),
         place: "ledger",
-        own_account,
+        own_account: is_internal || payee == own,
         ..Row::default()
     };
     (row, movement.funds.iter().map(flow).collect())

@@ -29,7 +29,7 @@ pub fn assert_explains_the_balance(trader: &Trader) {
             let Some(asset) = row[format!("{side}_asset")].as_str() else { continue };
             let amount = sign * billionths(&row[format!("{side}_amount")]);
             *told.entry((place, asset.into())).or_default() += amount;
-            if row["own_account"] == true {
+            if row["own_account"] == true && (place == "rollup" || side == "gave") {
                 *told.entry(("ledger", asset.into())).or_default() -= amount;
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! An unpaid invoice leaves no trace on the ledger. But the order table bars any id for any trader, and says
 //! ever after when it did. So a folder *claims* a key by barring an id that follows from it. A second id says
-//! roughly how long the invoice lasts, so that any folder can tell when it has expired.
+//! roughly how long the invoice lasts, so that any folder can tell when it has expired. A third follows from the invoice
+//! itself. The log can lose a claim, after which another folder may make it, so that id shows whose a claim is.
 
 use std::collections::HashMap;
 use std::time::Duration;
@@ -14,7 +15,7 @@ use veil_protocol::{Nullifier, SigningKey, hash_of};
 use super::connection::ask_within;
 use super::sync::PATIENCE_TO_ACT;
 use super::{Error, Wallet};
-use crate::BadAnswer;
+use crate::{BadAnswer, Invoice};
 
 /// A claim names the first of these that its invoice does not outlast, if there is one.
 const SPANS: [Duration; 4] = [
@@ -35,17 +36,24 @@ impl Wallet {
         Ok(keys.iter().copied().filter(|key| !barred.contains_key(&id(key))).collect())
     }
 
-    /// Claims each key for an invoice with this lifetime. Returns false if any had been claimed before.
-    pub(super) async fn claim_keys(&self, keys: &[(Nullifier, Duration)]) -> Result<bool, Error> {
-        // A request may be logged twice, so only an id of its own can show when it first was.
-        let own = OrderId(rand::random());
-        let ids_of = |(key, lifetime): &(Nullifier, Duration)| {
-            let span = SPANS.into_iter().find(|span| span >= lifetime);
-            [claim_id(key, None), claim_id(key, span.or(Some(Duration::MAX)))]
+    /// Claims the key of each invoice, which has this lifetime. Returns false if any had been claimed before.
+    pub(super) async fn claim_keys(
+        &self,
+        invoices: &[(&Invoice, Duration)],
+    ) -> Result<bool, Error> {
+        let ids_of = |(invoice, lifetime): &(&Invoice, Duration)| {
+            let (key, span) = (&invoice.nullifier, SPANS.into_iter().find(|span| span >= lifetime));
+            [claim_id(key, None), claim_id(key, span.or(Some(Duration::MAX))), witness_id(invoice)]
         };
-        let ids = keys.iter().flat_map(ids_of).chain([own]);
-        let barred = self.ask_table(Ask::Bar, ids.collect()).await?;
-        Ok(keys.iter().all(|(key, _)| barred.get(&claim_id(key, None)) == barred.get(&own)))
+        let barred = self.ask_table(Ask::Bar, invoices.iter().flat_map(ids_of).collect()).await?;
+        Ok(invoices.iter().all(|(invoice, _)| has_claim(invoice, &barred)))
+    }
+
+    /// The keys of those `invoices` for which the log's present claims were made.
+    pub(super) async fn claimed_for(&self, invoices: &[&Invoice]) -> Result<Vec<Nullifier>, Error> {
+        let ids = invoices.iter().flat_map(|it| [claim_id(&it.nullifier, None), witness_id(it)]);
+        let barred = self.ask_table(Ask::Read, ids.collect()).await?;
+        Ok(invoices.iter().filter(|it| has_claim(it, &barred)).map(|it| it.nullifier).collect())
     }
 
     /// Those of `keys` whose claimed invoices have all expired by the Unix second `now`.
@@ -111,8 +119,22 @@ impl Wallet {
     }
 }
 
+/// A request may be logged twice, so only an id of its own can show when it first was.
+fn has_claim(invoice: &Invoice, barred: &Barred) -> bool {
+    let claimed = barred.get(&claim_id(&invoice.nullifier, None));
+    claimed.is_some() && claimed == barred.get(&witness_id(invoice))
+}
+
 /// With no `span`, it is the claim itself.
 fn claim_id(key: &Nullifier, span: Option<Duration>) -> OrderId {
-    let hash = hash_of("veil/invoice-claim", &(key, span.map(|span| span.as_secs())));
+    id_of(hash_of("veil/invoice-claim", &(key, span.map(|span| span.as_secs()))))
+}
+
+/// A leg is sealed with fresh randomness, so no two invoices have one id.
+fn witness_id(invoice: &Invoice) -> OrderId {
+    id_of(hash_of("veil/invoice-witness", &invoice.leg))
+}
+
+fn id_of(hash: [u8; 32]) -> OrderId {
     OrderId(u64::from_le_bytes(hash.as_chunks().0[0]))
 }

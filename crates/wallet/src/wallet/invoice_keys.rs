@@ -4,7 +4,6 @@
 //! watches only so many keys, and gains new ones as those are spent. So when unused keys run low, moves spend
 //! the expired ones.
 
-use std::collections::HashMap;
 use std::time::Duration;
 
 use rand::seq::SliceRandom;
@@ -14,7 +13,7 @@ use super::receipts::unix_ms;
 use super::taking::OtherHalf;
 use super::view::View;
 use super::{Error, Wallet};
-use crate::{Invoice, totals};
+use crate::{Invoice, PurseError, totals};
 
 /// Expired keys are spent once fewer than one key in so many is unused, or about to be replaced.
 const SPARE_SHARE: usize = 4;
@@ -22,12 +21,13 @@ const SPARE_SHARE: usize = 4;
 const RETIRED_MAX: usize = 16;
 
 impl Wallet {
-    /// Claims a key for an invoice with this `lifetime`, and returns its number.
-    pub(super) async fn new_invoice_key(
+    /// Claims a key for the invoice with this `lifetime` that `sign` makes under the key's number.
+    pub(super) async fn claim_invoice(
         &mut self,
         view: &mut View,
         lifetime: Duration,
-    ) -> Result<u64, Error> {
+        sign: impl Fn(&Self, &View, u64) -> Result<Invoice, PurseError>,
+    ) -> Result<Invoice, Error> {
         // Only the keys that the final ledger leads to will do, as a receipt can be broken.
         let mut keys = Vec::from_iter(self.settled.unpaid().nullifiers());
         let watched = keys.len();
@@ -47,11 +47,10 @@ impl Wallet {
         }
         // Two folders that issue at the same moment must not go for the same key.
         unused.shuffle(&mut rand::rng());
-        for key in unused {
-            if let Some(number) = self.settled.unpaid().number_of(&key)
-                && self.claim_keys(&[(key, lifetime)]).await?
-            {
-                return Ok(number);
+        for number in unused.iter().filter_map(|key| self.settled.unpaid().number_of(key)) {
+            let invoice = sign(self, view, number)?;
+            if self.claim_keys(&[(&invoice, lifetime)]).await? {
+                return Ok(invoice);
             }
         }
         Err(Error::TooManyInvoices(watched))
@@ -70,8 +69,8 @@ impl Wallet {
             seconds.map_or(Duration::MAX, Duration::from_secs)
         };
         let own = self.state.invoices.iter().filter(|it| unclaimed.contains(&it.nullifier));
-        let own = Vec::from_iter(own.map(|invoice| (invoice.nullifier, left(invoice))));
-        unclaimed.retain(|key| own.iter().all(|(used, _)| used != key));
+        let own = Vec::from_iter(own.map(|invoice| (invoice, left(invoice))));
+        unclaimed.retain(|key| own.iter().all(|(used, _)| used.nullifier != *key));
         if own.is_empty() { Ok(()) } else { self.claim_keys(&own).await.map(drop) }
     }
 
@@ -94,11 +93,12 @@ impl Wallet {
         // A move cannot be undone, so one clock that has jumped ahead must not decide.
         let now = view.now().ok_or(Error::NoGateway)?.min(unix_ms() / 1000);
         let is_over = |it: &Invoice| it.terms().has_expired_by(view.height(), Some(now));
-        let own = self.state.invoices.iter().map(|it| (it.nullifier, is_over(it)));
-        let has_expired = HashMap::<_, _>::from_iter(own);
-        let (mut expired, others): (Vec<_>, Vec<_>) =
-            used.iter().copied().partition(|key| has_expired.contains_key(key));
-        expired.retain(|key| has_expired[key]);
+        let own = self.state.invoices.iter().filter(|it| used.contains(&it.nullifier));
+        let (over, open): (Vec<_>, Vec<_>) = own.partition(|it| is_over(it));
+        // Another folder may have issued under a key since the log lost this one's claim.
+        let mut expired = self.claimed_for(&over).await?;
+        let mut others = used.to_vec();
+        others.retain(|key| !expired.contains(key) && open.iter().all(|it| it.nullifier != *key));
         if expired.len() < most {
             expired.extend(self.outlived(&others, now).await?);
         }

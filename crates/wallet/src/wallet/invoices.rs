@@ -43,22 +43,21 @@ impl Wallet {
             return Err(PurseError::ZeroAmount.into());
         }
         let lifetime = Duration::from_millis(request.lifetime_ms);
-        let number = self.new_invoice_key(&mut view, lifetime).await?;
-        let expiry = self.rollup().expiry(view.height(), lifetime);
-        let lapse = view.now().and_then(|now| {
-            let until = now.saturating_add(request.lifetime_ms.div_ceil(1000));
-            Some((until, Lapse::new(until, now)?))
-        });
-        let invoice =
-            Invoice::sign(&self.seed, self.rollup(), number, request.funds, expiry, lapse)?;
+        let sign = |wallet: &Self, view: &View, number| {
+            let expiry = wallet.rollup().expiry(view.height(), lifetime);
+            let lapse = view.now().and_then(|now| {
+                let until = now.saturating_add(request.lifetime_ms.div_ceil(1000));
+                Some((until, Lapse::new(until, now)?))
+            });
+            Invoice::sign(&wallet.seed, wallet.rollup(), number, request.funds, expiry, lapse)
+        };
+        let invoice = self.claim_invoice(&mut view, lifetime, sign).await?;
         self.begin_afresh();
         let unpaid = self.settled.unpaid();
         self.state
             .invoices
             .retain(|old| old.nullifier != invoice.nullifier && unpaid.has(&old.nullifier));
         self.state.invoices.push(invoice.clone());
-        self.conference.awaits_payments = Some(true);
-        self.keep_desk_posted().await;
         Ok(invoice)
     }
 

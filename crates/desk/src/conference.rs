@@ -18,9 +18,6 @@ pub struct Briefing {
     pub sightings: Vec<Sighting>,
     /// The rollup has frozen, and the desk has had every sighting, so no order can have another fill.
     pub is_frozen: bool,
-    /// Whether an invoice can be paid, if the wallet has looked. A call that lacks funds then waits
-    /// for [`crate::Input::PaymentsRead`].
-    pub awaits_payments: Option<bool>,
     /// The notes to lend as [`LoanId::BRIEF`].
     pub borrowed: Vec<Nullifier>,
     /// The notes to lend as [`LoanId::LASTING`].

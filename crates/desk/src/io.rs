@@ -116,8 +116,9 @@ pub enum Input {
         except: Vec<PublicKey>,
     },
     Brief(Box<Briefing>),
-    /// The desk has been briefed on every payment that was made before this time.
-    PaymentsRead(Duration),
+    /// The desk has been briefed on all funds that had arrived before this time. From then on, a call
+    /// that lacks funds waits for the next such input, until one with `None` says that nobody can look.
+    PaymentsRead(Option<Duration>),
     /// Takes over what a folder of release 0.4.0 knew. Repeats do nothing.
     Import(Box<Legacy>),
     Chain(Box<Chain>),

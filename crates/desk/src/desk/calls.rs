@@ -41,9 +41,10 @@ impl Desk {
         self.calls.deadlines.insert((deadline, call.id));
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
         let is_forbidden = permit.is_some() && call.wish.needs_owner();
-        self.calls
-            .pending
-            .insert(call.id, Pending { last_deadline, permit, ..Pending::new(id, deadline) });
+        self.calls.pending.insert(
+            call.id,
+            Pending { arrived: call.arrived, last_deadline, permit, ..Pending::new(id, deadline) },
+        );
         if is_forbidden {
             return self.finish(call.id, Outcome::Failed(Forbidden::Call.into()));
         }
@@ -219,7 +220,9 @@ impl Desk {
             _ if !pending.is_decided && pending.places && !self.search.has_searched_this_era() => {
                 Outcome::Unknown
             }
-            _ if !pending.is_decided && pending.has_cancelled_ahead => Outcome::Unknown,
+            _ if !pending.is_decided && pending.has_changed_ahead && pending.missing > 0 => {
+                Outcome::Unknown
+            }
             _ if !pending.is_decided && pending.missing > 0 => Outcome::Failed(Failure::Deadline),
             Shape::Quotes => Outcome::Done(Effect::Quotes(parts.collect())),
             _ if pending.missing > 0 || !pending.doomed.is_empty() => Outcome::Unknown,

@@ -6,8 +6,8 @@ use veil_market::Cause;
 use veil_protocol::{Balances, Nullifier, PostedLeg};
 
 use super::following::News;
-use super::state::Desk;
-use crate::call::{Call, LoanId};
+use super::state::{Desk, Pending};
+use crate::call::{CallId, LoanId};
 use crate::conference::{Briefing, Holding, Holdings, Sighting};
 use crate::names::Exposure;
 use crate::notes::{Holder, Kept};
@@ -21,18 +21,20 @@ impl Desk {
 
     /// Whether a call waits for the wallet to look for payments.
     pub fn wants_payments(&self) -> bool {
-        self.payments.read < self.payments.wanted
+        self.payments.read.is_some_and(|read| read < self.payments.wanted)
     }
 
     /// Whether a payment that the desk lacks may have come before `call`. If so, it asks for those.
     /// Orders need no ledger, so a call waits for only half of its time.
-    pub(super) fn may_have_been_paid(&mut self, call: &Call) -> bool {
+    pub(super) fn may_have_been_paid(&mut self, call: CallId) -> bool {
+        let Some(&Pending { arrived, last_deadline, .. }) = self.calls.pending.get(&call) else {
+            return false;
+        };
         let payments = &mut self.payments;
-        let is_unread = payments.are_awaited
-            && payments.read < call.arrived
-            && self.now < call.arrived + call.wish.patience(call.patience) / 2;
+        let is_unread = payments.read.is_some_and(|read| read < arrived)
+            && self.now < (arrived + last_deadline) / 2;
         if is_unread {
-            payments.wanted = payments.wanted.max(call.arrived);
+            payments.wanted = payments.wanted.max(arrived);
         }
         is_unread
     }
@@ -54,9 +56,8 @@ impl Desk {
 
     pub(super) fn take_briefing(
         &mut self,
-        Briefing { sightings, is_frozen, awaits_payments, borrowed, kept, spared }: Briefing,
+        Briefing { sightings, is_frozen, borrowed, kept, spared }: Briefing,
     ) {
-        self.payments.are_awaited = awaits_payments.unwrap_or(self.payments.are_awaited);
         let mut exited = Vec::new();
         for sighting in sightings {
             match sighting {

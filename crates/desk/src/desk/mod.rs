@@ -124,7 +124,7 @@ impl Desk {
             Input::Found { note, exposure } => self.take_note(Kept::new(*note, exposure)),
             Input::Exited(name) => self.forget_note(&name),
             Input::Brief(briefing) => self.take_briefing(*briefing),
-            Input::PaymentsRead(time) => self.payments.read = self.payments.read.max(time),
+            Input::PaymentsRead(time) => self.payments.read = time,
             Input::GiveBack { loan, except } => {
                 for key in self.notes.reserved_by(Holder::Loan(loan)) {
                     if self.notes.get(&key).is_some_and(|kept| !except.contains(&kept.name)) {

@@ -154,7 +154,7 @@ impl Desk {
             if order.work.pays && get.asset != Asset::FEE { self.fee_of_fill(&order) } else { 0 };
         let freed = order.work.replacing.map_or(0, |old| self.committed_by(old.order, give.asset));
         order.work.failure = self.shortfall(&Need { funds: give, fees, room: None }, freed);
-        if order.work.failure.is_some() && self.may_have_been_paid(call) {
+        if order.work.failure.is_some() && self.may_have_been_paid(call.id) {
             return None;
         }
         if let Err(forbidden) = self.permit_order(call.id, &mut order) {
@@ -225,7 +225,7 @@ impl Desk {
         if place.fills.is_some_and(|fills| !(1..=FILLS_MAX).contains(&fills)) {
             return Some(Err(Failure::BadFills));
         }
-        if place.sells_all && self.may_have_been_paid(call) {
+        if place.sells_all && self.may_have_been_paid(call.id) {
             return None;
         }
         let all = place.sells_all.then(|| self.all_to_sell(place));

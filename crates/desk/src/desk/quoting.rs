@@ -40,34 +40,43 @@ impl Desk {
         let only_cancels =
             changes.iter().all(|(_, quote)| quote.is_none()) && self.calls.undecided.is_empty();
         let moment = self.moment_to_decide().filter(|_| !self.must_wait(None));
-        if (moment.is_none() && !only_cancels) || self.awaits_payment_for(call, changes) {
+        let waiting = self.settings_awaiting_payment(call, changes);
+        // A quote that stands may have to move before the others can.
+        let holds_all = waiting.iter().any(|part| self.named_quote(&changes[*part].0).is_some());
+        if (moment.is_none() && !only_cancels) || holds_all {
             self.cancel_ahead(call, changes);
             return false;
         }
-        self.shape(call.id, Shape::Quotes, changes.len());
+        let mut begun = std::mem::take(&mut self.pending(call.id).begun);
+        if begun.is_empty() {
+            self.shape(call.id, Shape::Quotes, changes.len());
+            begun = vec![None; changes.len()];
+        }
+        // A side that has run out of funds must not hold up the prices of the others.
+        let is_due = |part: &usize| begun[*part].is_none() && !waiting.contains(part);
+        let mut due = Vec::from_iter(changes.iter().enumerate().filter(|(part, _)| is_due(part)));
         if changes.is_empty() {
             self.conclude(call.id);
         }
         // Those that leave or back away go first, so that a bid and an ask can move past each other.
-        let mut changes = Vec::from_iter(changes.iter().enumerate());
-        changes.sort_by_key(|(_, (name, quote))| {
+        due.sort_by_key(|(_, (name, quote))| {
             quote.is_some_and(|quote| !self.backs_away(name, &quote))
         });
-        let mut begun = vec![(None, None); changes.len()];
-        for (part, (name, quote)) in changes.iter().copied() {
+        for (part, (name, quote)) in due.iter().copied() {
             if !self.is_latest_change(name, call.arrived) {
-                begun[part] = (self.quotes.get(name).copied(), quote.map(|_| Failure::Cancelled));
-                self.await_successor(call.id, part, begun[part].clone());
+                let change = (self.quotes.get(name).copied(), quote.map(|_| Failure::Cancelled));
+                self.await_successor(call.id, part, begun[part].insert(change).clone());
                 continue;
             }
-            let is_repeated = changes.iter().filter(|(_, (other, _))| other == name).count() > 1;
+            let is_repeated = changes.iter().filter(|(other, _)| other == name).count() > 1;
             let is_named_well = !is_repeated && (1..=QUOTE_NAME_BYTES_MAX).contains(&name.len());
             let caller = Caller { call: call.id, part, awaits: Awaits::Stated };
             let set = quote.zip(moment).map(|(quote, moment)| match is_named_well {
                 true => self.set_quote(call, moment, name, &quote, caller),
                 false => Err(Failure::BadQuoteName),
             });
-            begun[part] = (self.quotes.get(name).copied(), set.clone().and_then(Result::err));
+            let change = (self.quotes.get(name).copied(), set.clone().and_then(Result::err));
+            begun[part] = Some(change.clone());
             match (set, self.quotes.get(name).copied()) {
                 (Some(Ok(())), _) => {}
                 (Some(Err(_)), old) => {
@@ -75,20 +84,25 @@ impl Desk {
                     if let Some(old) = old.filter(|old| !old.is_cancelled) {
                         old.withdraw(Failure::Cancelled);
                     }
-                    self.await_successor(call.id, part, begun[part].clone());
+                    self.await_successor(call.id, part, change);
                 }
                 (None, None) => self.answer_part(call.id, part, Outcome::Done(Effect::Nothing)),
                 (None, Some(old)) => self.cancel(old, call.id, part),
             }
         }
-        if let Some((id, request_tag)) =
-            self.calls.pending.get(&call.id).and_then(|pending| pending.name)
-        {
+        let Some(pending) = self.calls.pending.get_mut(&call.id) else { return true };
+        pending.has_changed_ahead |= !due.is_empty();
+        let is_decided = begun.iter().all(Option::is_some);
+        if let Some((id, request_tag)) = pending.name.filter(|_| is_decided || !due.is_empty()) {
+            let as_it_stands =
+                |it: &Option<_>| it.clone().unwrap_or((None, Some(Failure::NoFunds)));
+            let begun = Vec::from_iter(begun.iter().map(as_it_stands));
             let orders = begun.iter().map(|(id, _)| id.and_then(|id| self.orders.get(id)));
             let fills = orders.map(|order| order.map_or(0, |order| order.traded.fills)).collect();
             self.journal.put(Subject::Call(id), Fact::quoting(request_tag, begun, fills));
         }
-        true
+        pending.begun = begun;
+        is_decided
     }
 
     /// Ends the quotes that a call cancels, while its settings have to wait.
@@ -99,7 +113,7 @@ impl Desk {
             if let Some(order) = standing.map(|order| order.id).and_then(|id| self.orders.stir(id))
             {
                 order.is_cancelled = true;
-                self.pending(call.id).has_cancelled_ahead = true;
+                self.pending(call.id).has_changed_ahead = true;
             }
         }
     }
@@ -188,16 +202,24 @@ impl Desk {
         self.shortfall(&Need { funds, fees: 0, room: None }, freed)
     }
 
-    fn awaits_payment_for(&mut self, call: &Call, changes: &[(String, Option<Quote>)]) -> bool {
-        let is_short = |(name, quote): &(String, Option<Quote>)| {
-            quote.is_some_and(|quote| {
-                self.shortfall_of_quote(name, &self.terms_to_sign(&quote)).is_some()
-            })
+    /// The numbers of those `changes` that lack funds, which may have arrived unseen.
+    fn settings_awaiting_payment(
+        &mut self,
+        call: &Call,
+        changes: &[(String, Option<Quote>)],
+    ) -> Vec<usize> {
+        if self.payments.read.is_none() || self.now >= call.arrived + PAYMENT_PATIENCE {
+            return Vec::new();
+        }
+        let is_short = |part: &usize| {
+            let (name, quote) = &changes[*part];
+            quote
+                .is_some_and(|it| self.shortfall_of_quote(name, &self.terms_to_sign(&it)).is_some())
         };
-        self.payments.are_awaited
-            && self.now < call.arrived + PAYMENT_PATIENCE
-            && changes.iter().any(is_short)
-            && self.may_have_been_paid(call)
+        let begun = &self.calls.pending[&call.id].begun;
+        let open = (0..changes.len()).filter(|part| begun.get(*part).is_none_or(Option::is_none));
+        let short = Vec::from_iter(open.filter(is_short));
+        if !short.is_empty() && self.may_have_been_paid(call.id) { short } else { Vec::new() }
     }
 
     fn set_quote(

@@ -22,6 +22,7 @@ use crate::permit::Permit;
 use crate::planner::{Need, Planner};
 use crate::pool::{Key, Use};
 use crate::prices::ShownPrices;
+use crate::record::BegunChange;
 use crate::record::Journal;
 
 /// One owner's orders and notes. The crate's own page says how to drive it.
@@ -78,12 +79,11 @@ pub(super) struct Link {
     pub inquiries: BTreeMap<Pair, Inquiry>,
 }
 
-/// Only the rest of the wallet can find out that an invoice has been paid.
+/// Only the rest of the wallet can find out about a paid invoice, a taken offer or a deposit.
 #[derive(Default)]
 pub(super) struct Payments {
-    pub are_awaited: bool,
     /// The desk has all from before `read`, and a call needs those from before `wanted`.
-    pub read: Duration,
+    pub read: Option<Duration>,
     pub wanted: Duration,
 }
 
@@ -142,13 +142,16 @@ pub(super) struct Pending {
     pub request: OrderId,
     pub permit: Option<Arc<Permit>>,
     pub took_offered_note: bool,
+    pub arrived: Duration,
     pub deadline: Duration,
     /// A hard cancel has until then, once its orders have ended and only its notes are left to spend.
     pub last_deadline: Duration,
     pub places: bool,
     pub is_decided: bool,
-    /// It has cancelled quotes while its settings waited.
-    pub has_cancelled_ahead: bool,
+    /// It has cancelled or set some quotes while its other settings waited.
+    pub has_changed_ahead: bool,
+    /// For each change of a quote, how it has begun, unless it waits for funds.
+    pub begun: Vec<Option<BegunChange>>,
     pub is_repeat: bool,
     pub name: Option<(OrderId, u32)>,
     /// Later calls with the same request id.
@@ -293,8 +296,10 @@ impl Pending {
             deadline,
             last_deadline: deadline,
             places: false,
+            arrived: Duration::ZERO,
             is_decided: false,
-            has_cancelled_ahead: false,
+            has_changed_ahead: false,
+            begun: Vec::new(),
             is_repeat: false,
             name: None,
             twins: Vec::new(),

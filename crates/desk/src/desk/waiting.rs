@@ -1,5 +1,5 @@
 //! The queues for notes. Each is served in order, so small orders cannot starve a large one.
-//! Only those who wait for an exchange that is out of reach are passed.
+//! Only those who wait for an exchange that is out of reach, or for news of payments, are passed.
 
 use std::time::Duration;
 
@@ -71,6 +71,11 @@ impl Desk {
             }
             Err(obstacle) => Some(obstacle),
         };
+        // The wallet cannot look for payments while it waits for a loan.
+        let call = self.calls.served.filter(|_| !matches!(waiter, Waiter::Loan(..)));
+        let is_short = matches!(obstacle, Some(Obstacle::Short(_) | Obstacle::Beyond(_)));
+        let may_be_paid = is_short && call.is_some_and(|call| self.may_have_been_paid(call));
+        let obstacle = if may_be_paid { Some(Obstacle::Away) } else { obstacle };
         let is_for_order = matches!(waiter, Waiter::Order(_));
         match obstacle {
             None => {}

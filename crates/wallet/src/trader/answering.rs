@@ -146,8 +146,13 @@ impl Clerk {
             Event::LedgerAnswers(ledger) => {
                 let reach = Reach { ledger, ..engine.reach.borrow().clone() };
                 engine.note_reach(reach);
+                if !ledger {
+                    engine.handle(Input::PaymentsRead(None));
+                }
             }
-            Event::PaymentsRead(time) => engine.handle(Input::PaymentsRead(engine.time_at(time))),
+            Event::PaymentsRead(time) => {
+                engine.handle(Input::PaymentsRead(Some(engine.time_at(time))))
+            }
             Event::Stop => {}
         }
     }
@@ -199,9 +204,7 @@ impl Clerk {
                     None => Input::Call(call),
                 });
             }
-            Question::Confer { mut briefing, patience_ms } => {
-                // Only a daemon looks for payments when its desk asks.
-                briefing.awaits_payments.take_if(|_| !self.is_daemon);
+            Question::Confer { briefing, patience_ms } => {
                 if patience_ms > 0 {
                     self.engine.desk.search_again();
                 }

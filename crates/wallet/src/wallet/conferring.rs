@@ -32,8 +32,6 @@ impl Wallet {
         let exiting = view.notes().filter(|note| self.is_exiting(view, note));
         self.conference.exiting = exiting.map(OwnedNote::nullifier).collect();
         self.conference.operators_clock = view.now();
-        let has_open_invoice = self.open_invoices(view).next().is_some();
-        self.conference.awaits_payments = Some(has_open_invoice);
         self.conference.is_frozen = view.ledger.finalized.frozen && !view.is_behind;
         // An earlier release's fills must have their numbers before the desk finds any.
         if self.state.remains.is_some() {
@@ -163,13 +161,9 @@ impl Wallet {
         loop {
             let is_last = told == self.state.sightings.len();
             let is_frozen = self.conference.is_frozen && is_last;
-            let awaits_payments = self.conference.awaits_payments.filter(|_| is_last);
             let holdings = self
                 .trader
-                .confer(
-                    Briefing { sightings, is_frozen, awaits_payments, ..self.briefing() },
-                    patience,
-                )
+                .confer(Briefing { sightings, is_frozen, ..self.briefing() }, patience)
                 .await?;
             has_searched |= holdings.has_searched;
             self.state.sightings.drain(..told);
@@ -209,7 +203,6 @@ impl Wallet {
         Briefing {
             sightings: Vec::new(),
             is_frozen: false,
-            awaits_payments: None,
             borrowed: self.loans.notes().to_vec(),
             kept: offered.chain(self.reserved_notes()).chain(exiting).collect(),
             spared: self.state.exposures.offered_elsewhere().collect(),

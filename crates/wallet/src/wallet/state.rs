@@ -198,8 +198,6 @@ pub(super) struct Conference {
     /// These three are as in the latest view.
     pub exiting: Vec<Nullifier>,
     pub operators_clock: Option<u64>,
-    /// Whether an invoice can be paid. `None` until that has been looked at.
-    pub awaits_payments: Option<bool>,
     pub is_frozen: bool,
     /// Whether the desk has finished a search since the wallet was opened.
     pub has_searched: bool,

@@ -16,4 +16,4 @@ An upgraded folder now enters each saved refusal in [its register](rebuild_frees
 **What no fix can reach.** A refusal by 0.5.0 sent nothing. Until its folder runs this release, the ledger, the operator and every other folder are just as they would be if the id had never been tried, and then it must be paid.
 A folder that still runs 0.5.0 reads no bar.
 
-**Tests.** `tests/repro/old_refusal_binds_one_folder.py` and `old_refusals_wait_for_rerun.py`.
+**Tests.** `tests/repro/old_refusal_binds_one_folder.py`. Bars are [no longer made](../failed-payments.md), so it now checks those of 0.6.0.

@@ -7,7 +7,7 @@ from collections.abc import Callable, Iterator
 from datetime import datetime
 from decimal import Decimal
 
-from record import RECOVERY_SECONDS, Event, first_seen, of_type
+from record import RECOVERY_SECONDS, Event, first_seen, is_settled, of_type
 
 DEADLINE_BLOCKS = 50
 SWITCH_SECONDS = 5
@@ -179,7 +179,7 @@ def deposits_count_once_and_exits_pay_all(events: list[Event]) -> Iterator[str]:
 
 def every_refusal_has_a_kind(events: list[Event]) -> Iterator[str]:
     for it in of_type(events, "command"):
-        if it["outcome"] == "refused" and not it["answer"].get("error", {}).get("kind"):
+        if it["outcome"] in ("refused", "failed") and not it["answer"].get("error", {}).get("kind"):
             yield f"{it['request']}: {it['answer']}"
     for trade in load_trades(events):
         if trade["outcome"] == "refused" and not trade["reason"]:
@@ -188,7 +188,7 @@ def every_refusal_has_a_kind(events: list[Event]) -> Iterator[str]:
 
 def every_unknown_is_resolved(events: list[Event]) -> Iterator[str]:
     for name, runs in attempts(events).items():
-        if all(it["outcome"] not in ("done", "refused") for it in runs):
+        if not any(map(is_settled, runs)):
             yield f"{name}: {runs[-1]['answer']}"
     for trade in load_trades(events):
         if trade["outcome"] == "unknown":

@@ -22,7 +22,7 @@ import aiohttp
 from cluster import Cluster
 from faults import frozen
 from record import Event
-from traders import PATIENCE_SECONDS, SETTLED, open_wallet
+from traders import PATIENCE_SECONDS, open_wallet
 
 MARKETS = {"maker-0": "ETH/USDC", "maker-1": "BTC/USDC"}
 SWITCHES = (
@@ -219,7 +219,7 @@ class Taker:
         }
         order = {"market": market, "side": "buy", "amount": amount, "price": "3000", "ioc": True}
         deadline, outcome = time.time() + PATIENCE_SECONDS, "unknown"
-        while outcome not in SETTLED and time.time() < deadline:
+        while outcome not in ("done", "refused") and time.time() < deadline:
             if self.daemon:
                 sent = time.time()
                 self.sending.set()

@@ -10,6 +10,23 @@ Event = dict[str, Any]
 # After a fault has ended, every node must be ready within this time.
 RECOVERY_SECONDS = 180
 
+# The causes of a failed payment that a rerun does not cure.
+LASTING = """insufficient_funds insufficient_fee insufficient_ledger_funds funds_locked fee_locked
+deposit_pending note_spent expired already_taken self_trade too_many_invoices invalid_file
+ledger_refused frozen""".split()
+
+
+def is_turned_down(run: Event) -> bool:
+    """Whether the wallet or a node said no to a run, as opposed to a fault on the way."""
+    is_lasting = (
+        run["outcome"] == "failed" and run["answer"].get("error", {}).get("code") in LASTING
+    )
+    return run["outcome"] == "refused" or is_lasting
+
+
+def is_settled(run: Event) -> bool:
+    return run["outcome"] == "done" or is_turned_down(run)
+
 
 class Recorder:
     def __init__(self, path: Path) -> None:

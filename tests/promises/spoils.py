@@ -75,8 +75,8 @@ def add_a_token(events: list[Event]) -> None:
 SPOILS: list[tuple[Callable[[list[Event]], Iterator[str]], Spoil]] = [
     (checks.every_receipt_is_final_in_time, change("receipt", status="late")),
     (checks.every_receipt_is_final_in_time, shift("ledger", 600)),
-    (checks.what_is_done_settles, report_as("accept", "refused", "done")),
-    (checks.nothing_refused_or_repeated_settles, report_as("withdraw", "done", "refused")),
+    (checks.what_is_done_settles, report_as("accept", "failed", "done")),
+    (checks.nothing_refused_or_repeated_settles, report_as("withdraw", "done", "failed")),
     (checks.a_revoked_offer_is_never_taken, take_a_revoked_offer),
     (checks.an_offer_is_taken_once, take_an_offer_twice),
     (checks.the_book_keeps_its_orders_and_cancels, change("book", orders=[])),

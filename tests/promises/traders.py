@@ -8,9 +8,8 @@ from collections.abc import Iterator
 
 import planted
 from cluster import Cluster
-from record import Event
+from record import Event, is_settled
 
-SETTLED = ("done", "refused")
 PATIENCE_SECONDS = 240
 KILLED_SHARE = 0.3
 
@@ -66,13 +65,14 @@ class Traders:
         if self.random.random() < KILLED_SHARE:
             await attempt(self.cluster, request, kill_after=self.random.uniform(0.05, 0.6))
         deadline = time.time() + PATIENCE_SECONDS
-        while (run := await attempt(self.cluster, request))["outcome"] not in SETTLED:
+        while not is_settled(run := await attempt(self.cluster, request)):
             if time.time() > deadline:
                 return None
             await asyncio.sleep(1)
-        await attempt(self.cluster, request)
+        # After a failure, this is a new try.
+        runs = run, await attempt(self.cluster, request)
         await asyncio.sleep(0.5)
-        return run["answer"] if run["outcome"] == "done" else None
+        return next((it["answer"] for it in runs if it["outcome"] == "done"), None)
 
 
 class Pair(Traders):

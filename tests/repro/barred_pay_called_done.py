@@ -1,9 +1,7 @@
-"""A `pay` and an `accept` are `refused` for too few funds, and are then made under new ids, as the manual asks.
-Another folder that repeats the refused ids must say `refused`, or one payment is booked under two ids."""
+"""A `pay` and an `accept` fail for too few funds, and are then made under new ids. Every folder that repeats
+the first ids must report those payments as repeats, and pay nothing more."""
 
 from patient import *
-
-CONTROL = sys.argv[1:] == ["control"]  # Nothing is paid under a new id.
 
 
 def scenario():
@@ -17,19 +15,18 @@ def scenario():
         def named(wallet, request, number):
             return outcome(wallet, *request, "--request-id", f"{request[0]}-{number}")["outcome"]
 
-        if any(named(payer, request, 1) != "refused" for request in requests):
-            raise Broken("a first try was not refused")
+        if any(named(payer, request, 1) != "failed" for request in requests):
+            raise Broken("a first try did not fail")
         payer("fund", 100, "USDC")
-        if not CONTROL and any(named(payer, request, 2) != "done" for request in requests):
+        if any(named(payer, request, 2) != "done" for request in requests):
             raise Broken("a second try was not done")
         standby = payer.restored("standby")
         for request in requests:
-            here, there = (named(wallet, request, 1) for wallet in (payer, standby))
-            check(
-                here == there == "refused",
-                f"a barred `{request[0]}` is {here} in its own folder, and {there} in another",
-            )
-        return "each barred id is refused in both folders"
+            for wallet in payer, standby:
+                again = outcome(wallet, *request, "--request-id", f"{request[0]}-1")
+                check(not again.code and again["repeated"], f"`{request[0]}` says {again.out}")
+        check(payer.held() == {"USDC": 46, "ETH": 1}, f"the payer has {show(payer.held())}")
+        return "each was paid once"
 
 
 main(scenario)

@@ -1,8 +1,6 @@
-"""A withdrawal is `refused`, and a rebuild gives up the move that bars its id. While a rerun says `refused`, no folder may pay it."""
+"""A withdrawal fails, and the sequencers are rebuilt. Once there are funds, the reruns in two folders must pay it once."""
 
 from books import *
-
-CONTROL = sys.argv[1:] == ["control"]  # The bar settles first.
 
 
 def scenario():
@@ -10,9 +8,8 @@ def scenario():
         (payer,) = c.funded(payer="10 USDC 1 FEE")
         request = ("withdraw", 100, "USDC", "--to", c.wallet("shop").account, "--request-id", "a")
         (sequencer,) = c.nodes("sequencer")
-        payer.attempt(*request)
-        if CONTROL:
-            until(lambda: all(row["status"] == "final" for row in rows_of(payer)), "finality")
+        if payer.attempt(*request).kind != "failed":
+            raise Broken("the first run did not fail")
         c.kill(sequencer)
         shutil.rmtree(c.dir / sequencer["name"] / "data")
         c.start(sequencer)
@@ -20,13 +17,10 @@ def scenario():
         veil("cluster", "rebuild", "--dir", c.dir, "--yes", timeout=200)
         c.accepting()
         payer("fund", 1000, "USDC")
-        was = payer.attempt(*request).json["outcome"]
-        again = payer.restored("standby").attempt(*request).json["outcome"]
-        check(
-            (was, again) != ("refused", "done"),
-            f"after the rebuild the id is {was} in its folder, and then {again} in another",
-        )
-        return "the refusal binds"
+        repeats = [it(*request)["repeated"] for it in (payer, payer.restored("standby"))]
+        check(repeats == [False, True], f"the reruns' `repeated` is {repeats}")
+        check(payer.held() == {"USDC": 910}, f"the payer has {show(payer.held())}")
+        return "it was paid once"
 
 
 main(scenario)

@@ -1,5 +1,5 @@
-"""A rebuild gives up two payments. One is called `refused`, and no folder may then pay its request id. Another folder pays the other
-first, and a rerun must then say `done`."""
+"""A rebuild gives up two payments. A rerun of one must fail and pay nothing, and later reruns in any folder must pay it once.
+Another folder pays the other first, and a rerun must then say `done`."""
 
 from patient import *
 
@@ -31,13 +31,14 @@ def scenario():
 
         first, second = requests
         standby = payer.restored("standby")
-        if outcome(payer, *first).kind != "refused":
-            raise Broken("a payment with a broken receipt was not refused")
-        check(outcome(standby, *first).code, "a refused payment was done in another folder")
+        check(outcome(payer, *first).kind == "failed", "a broken payment did not fail")
+        check(not shop.held(), "the run that failed has paid")
+        for wallet in payer, standby, payer:
+            check(not outcome(wallet, *first).code, "a rerun after the failure was not done")
         if outcome(standby, *second).code:
             raise Broken("the standby did not pay")
-        check(not outcome(payer, *second).code, "a payment that another folder made was refused")
-        check(shop.held() == {"USDC": 25}, f"the shop has {show(shop.held())}")
+        check(not outcome(payer, *second).code, "a payment that another folder made has failed")
+        check(shop.held() == {"USDC": 35}, f"the shop has {show(shop.held())}")
         return "both folders agree on each payment"
 
 

@@ -1,5 +1,5 @@
-"""The leading sequencer's clock is two hours ahead for a moment, so a `pay` and an `accept` are refused as expired.
-Once the clock is right again, no folder may carry out those request ids."""
+"""The leading sequencer's clock is two hours ahead for a moment, so a `pay` and an `accept` fail as expired.
+Once the clock is right again, reruns in two folders must carry each out once."""
 
 from faulty import *
 from patient import outcome
@@ -30,11 +30,11 @@ def scenario():
         for request, was in zip(requests, first, strict=True):
             there, here = (outcome(it, *request)["outcome"] for it in (standby, payer))
             check(
-                there == here and (was != "refused" or there == "refused"),
+                there == here == "done" and was == ("done" if CONTROL else "failed"),
                 f"`{request[0]}` was {was}, is then {there} in another folder, and {here} in the first",
             )
-        print("the shop holds", show(shop.held()))
-        return "no refused request was carried out"
+        check(shop.held() == {"USDC": 55}, f"the shop holds {show(shop.held())}")
+        return "each request was carried out once"
 
 
 main(scenario)

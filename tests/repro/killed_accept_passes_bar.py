@@ -1,5 +1,5 @@
 """An `accept` is killed before its swap arrives. A second folder repeats the request id while its own offer or order
-holds the funds. The first folder then runs `balance`. If the repeat was `refused`, the swap must never settle."""
+holds the funds. The first folder then runs `balance`. The swap must settle once, and both folders must then say so."""
 
 from patient import *
 from withholding import killed_at
@@ -37,7 +37,7 @@ def play(c, holder):
     got = maker.held().get("USDC", 0)
     again = [outcome(it, *request)["outcome"] for it in (phone, laptop)]
     check(
-        (got, again) == ((0, ["refused"] * 2) if said.kind == "refused" else (80, ["done"] * 2)),
+        (got, again) == (80, ["done"] * 2) and said.kind != "refused",
         f"beside an {holder}, `accept` was {said.kind}, and the maker then got {got} USDC; reruns say {again}",
     )
 
@@ -46,7 +46,7 @@ def scenario():
     with cluster("1s", "--sequencers", 1) as c:
         for holder in ("offer", "order"):
             play(c, holder)
-        return "no refused swap settled"
+        return "each swap settled once"
 
 
 main(scenario)

@@ -1,5 +1,5 @@
-"""A folder is killed as it bars a `pay`, and a second one's payment under that request id is on its way. A third
-finds the bar. If it says `refused`, that payment must not settle when it arrives."""
+"""A `pay` fails in one folder, and a second one's payment under that request id is then on its way. The first
+tries again before that arrives. The invoice must be paid once, and both folders must say so."""
 
 from patient import *
 from withholding import *
@@ -12,17 +12,20 @@ def scenario():
         request = ("pay", bill, "--request-id", "bill")
         phone = laptop.restored("phone")
         c.settle(laptop)
-        bar = killed_at(laptop, request, 0)
+        if outcome(laptop, *request).kind != "failed":
+            raise Broken("the first run did not fail")
         phone("fund", 100, "USDC")
         c.settle(phone)
         payment = killed_at(phone, request, 0)
-        bar.deliver()
-        said = outcome(laptop.restored("tablet"), *request)
-        if said.kind != "refused":
-            raise Broken("the third folder did not find the bar")
+        said = outcome(laptop, *request)
         payment.deliver()
-        check(not shop.held().get("USDC"), "a `pay` was refused, and then settled")
-        return "the refusal made the payment void"
+        again = outcome(phone, *request)
+        check(
+            said.code == again.code == 0 and said["receipt"] == again["receipt"],
+            f"the folders say {said.out} and {again.out}",
+        )
+        check(phone.held() == {"USDC": 75}, f"the payer has {show(phone.held())}")
+        return "the invoice was paid once"
 
 
 main(scenario)

@@ -1,28 +1,33 @@
-"""VEIL_OLD (0.5.0) refuses a withdrawal. The folder is upgraded, and a rerun says `refused` again. No upgraded folder may then pay it."""
+"""VEIL_OLD (0.6.0) refuses a withdrawal, a `pay`, an offer and a transfer, and tells their owner to take new ids.
+After the upgrade there are funds, and no folder may carry out any of the old ids."""
 
 import lib
 from books import *
-
-CONTROL = sys.argv[1:] == ["control"]  # This release gives the first refusal.
 
 
 def scenario():
     lib.VEIL = os.environ["VEIL_OLD"]
     with cluster("500ms", "--exchanges", 0, "--sequencers", 1) as c:
-        lib.VEIL = VEIL if CONTROL else os.environ["VEIL_OLD"]
-        (payer,) = c.funded(payer="10 USDC 1 FEE")
-        request = ("withdraw", 100, "USDC", "--to", c.wallet("shop").account, "--request-id", "a")
-        payer.attempt(*request)
+        payer, shop = c.funded(payer="10 USDC 1 FEE", shop="1 FEE")
+        shop("invoice", 100, "USDC", "--out", bill := c.scratch / "bill")
+        requests = [
+            ("withdraw", 100, "USDC", "--to", shop.account),
+            ("pay", bill),
+            ("offer", "--give", 100, "USDC", "--get", 1, "ETH", "--out", c.scratch / "offer"),
+            ("transfer", 100, "USDC", "--to", shop.account),
+        ]
+        run = lambda wallet: [wallet.attempt(*it, "--request-id", it[0]).kind for it in requests]
+        if run(payer) != ["refused"] * 4:
+            raise Broken("a request was not refused")
         lib.VEIL = VEIL
-        payer("fund", 1000, "USDC")
-        was = payer.attempt(*request).json["outcome"]
-        again = payer.restored("standby").attempt(*request).json["outcome"]
-        check(
-            was == again,
-            f"after the upgrade the id is {was} in its folder, and then {again} in another",
-        )
+        standby = payer.restored("standby")
+        standby("fund", 1000, "USDC")
+        standby("faucet", 1000, "USDC", "--wait")
+        again = run(standby)
+        check(again == ["refused"] * 4, f"another folder says {again}")
+        check(run(payer) == again, "the first folder changed its answer")
         lib.VEIL = os.environ["VEIL_OLD"]
-        return "the refusal binds"
+        return "each refusal binds"
 
 
 main(scenario)

@@ -1,5 +1,5 @@
 """A rebuild gives up a `pay` and an `accept`, and a second folder makes both again under the same request ids.
-A rerun in the first folder must not say `refused`. In the control the second folder does nothing."""
+A rerun in the first folder must say `done`. In the control the second folder does nothing."""
 
 from fleet import *
 
@@ -29,7 +29,7 @@ def scenario():
             is_paid = any(row["gave_amount"] == str(amount) for row in rows)
             outcome = laptop.attempt(*request)["outcome"]
             check(
-                outcome == ("done" if is_paid else "refused"),
+                outcome == ("done" if is_paid else "failed"),
                 f"a rerun of `{request[0]}` is {outcome}, and the phrase's payment is "
                 + ("final" if is_paid else "void"),
             )

@@ -3,9 +3,20 @@
 from lib import *
 
 
+# The causes of a failed payment that a rerun does not cure.
+LASTING = """insufficient_funds insufficient_fee insufficient_ledger_funds funds_locked fee_locked
+deposit_pending note_spent expired already_taken self_trade too_many_invoices invalid_file
+ledger_refused operator_dishonest frozen""".split()
+
+
+def is_turned_down(result):
+    is_lasting = result.kind == "failed" and result["error"]["code"] in LASTING
+    return result.kind == "refused" or is_lasting
+
+
 def outcome(wallet, *args):
     """Runs a command again for as long as it is unknown, or could not start."""
-    is_over = lambda it: it.code == 0 or it.kind == "refused"
+    is_over = lambda it: it.code == 0 or is_turned_down(it)
     return until(lambda: is_over(it := wallet.attempt(*args)) and it, f"outcome of {args[0]}", 120)
 
 

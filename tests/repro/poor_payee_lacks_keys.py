@@ -1,7 +1,7 @@
 """A payee with no funds has used every invoice key. Its next invoice must be refused by name, and share no key.
 Once it has FEE, it must get new keys for its expired invoices."""
 
-from lib import *
+from patient import *
 
 KEYS = 64
 
@@ -13,7 +13,8 @@ def scenario():
         issue = lambda: till.post("/invoice", must=False, amount="1", asset="USDC", expires="1s")
         for _ in range(KEYS):
             until(lambda: not issue().code, "an invoice")
-        last = until(lambda: (it := issue()).kind != "failed" and it, "an outcome")
+        is_over = lambda it: not it.code or is_turned_down(it)
+        last = until(lambda: is_over(it := issue()) and it, "an outcome")
         check(
             last.code and last["error"]["code"] == "too_many_invoices",
             f"a payee with no key left was told {last.json}",

@@ -1,5 +1,5 @@
-"""A `pay` is refused as its invoice is gone, and a withdrawal for too few funds. A rebuild gives up the other payer's
-payment and the withdrawal's bar. A second folder then repeats both request ids before the first does."""
+"""A `pay` fails as its invoice is gone, and a withdrawal for too few funds. A rebuild gives up the other payer's
+payment. A second folder then repeats both request ids before the first does. Each must be paid once."""
 
 from fleet import *
 
@@ -13,14 +13,15 @@ def scenario():
         pay = ("pay", bill, "--request-id", "bill")
         withdraw = ("withdraw", 100, "USDC", "--request-id", "rent")
         receipt = other("pay", bill)["receipt"]
-        if [laptop.attempt(*it)["outcome"] for it in (pay, withdraw)] != ["refused"] * 2:
-            raise Broken("a request was not refused")
+        if [laptop.attempt(*it)["outcome"] for it in (pay, withdraw)] != ["failed"] * 2:
+            raise Broken("a request did not fail")
         c.lose_sequencer()
         c.require_broken(receipt)
         phone("fund", 100, "USDC")
-        again = [phone.attempt(*it)["outcome"] for it in (pay, withdraw)]
-        check(again == ["refused"] * 2, f"after the rebuild another folder says {again}")
-        return "both refusals outlasted the rebuild"
+        again = [wallet(*it)["repeated"] for wallet in (phone, laptop) for it in (pay, withdraw)]
+        check(again == [False, False, True, True], f"the reruns' `repeated` is {again}")
+        check(laptop.held() == {"USDC": 38}, f"the payer has {show(laptop.held())}")
+        return "both were paid once"
 
 
 main(scenario)

@@ -1,4 +1,4 @@
-"""A `pay` or `accept` is `refused` for too few funds, which then arrive. No folder may take that invoice or offer under the same request id."""
+"""A `pay` and an `accept` fail for too few funds, which must cost nothing. The funds then arrive, and the reruns in two folders must pay once."""
 
 from patient import *
 
@@ -12,17 +12,18 @@ def scenario():
         requests = [("pay", invoice), ("accept", offer)]
         named = lambda wallet, request: outcome(wallet, *request, "--request-id", request[0])
         for request in requests:
-            if named(payer, request).kind != "refused":
-                raise Broken(f"`{request[0]}` was not refused")
+            check(named(payer, request).kind == "failed", f"`{request[0]}` did not fail")
+        check(payer.held(fee=True) == {"USDC": 1, "FEE": 1}, "the failures cost a fee")
         payer("fund", 100, "USDC")
         standby = payer.restored("standby")
         for request in requests:
-            again = named(standby, request)
-            check(again.kind == "refused", f"a refused `{request[0]}` was done in another folder")
-            steadily(standby, *request)
-            check(named(payer, request).kind == "refused", "the refusal did not last")
+            there, here = named(standby, request), named(payer, request)
+            check(
+                there.code == here.code == 0 and there["receipt"] == here["receipt"],
+                f"the folders say {there.out} and {here.out}",
+            )
         check(payer.held() == {"USDC": 46, "ETH": 1}, f"the payer has {show(payer.held())}")
-        return "each refusal binds its id, and no other"
+        return "each was paid once"
 
 
 main(scenario)

@@ -1,5 +1,5 @@
-"""A transfer, a deposit and an offer are `refused` for lack of funds. Once there are funds, no other folder may carry them out.
-A withdrawal that lacks even the fee must either stay impossible, or not be called `refused`."""
+"""A transfer, a deposit, an offer and a withdrawal fail for lack of funds, which must cost nothing. Once there are funds,
+a rerun in another folder must carry each out, and one in the first must only report that."""
 
 from books import *
 
@@ -18,20 +18,22 @@ def scenario():
             (poor, ("withdraw", 100, "USDC", "--to", supplier.account, "--request-id", "d")),
         ]
         first = [wallet.attempt(*request).kind for wallet, request in requests]
-        if first[:3] != ["refused"] * 3:
-            raise Broken(f"the first runs were {first}")
+        check(first == ["failed"] * 4, f"the first runs were {first}")
+        check(payer.held(fee=True) == {"USDC": 10, "FEE": 1}, "the failures cost a fee")
         standbys = {}
         for wallet in (payer, poor):
             wallet("fund", 1000, "USDC")
             wallet("faucet", 1000, "USDC", "--wait")
             standbys[wallet] = wallet if CONTROL else wallet.restored(f"{wallet.dir.name}-standby")
-        for (wallet, request), was in zip(requests, first, strict=True):
-            again = standbys[wallet].attempt(*request).json["outcome"]
-            check(
-                (was, again) in (("refused", "refused"), ("failed", "done")),
-                f"`{request[0]}` was {was}, and its repeat was {again}",
-            )
-        return "no refused request took effect"
+        for wallet, request in requests:
+            again = [it.attempt(*request).json.get("repeated") for it in (standbys[wallet], wallet)]
+            check(again == [False, True], f"the reruns of `{request[0]}` have `repeated` {again}")
+        payer("balance", "--wait")
+        c.settle(payer, poor)
+        check(payer.held() == {"USDC": 1110}, f"the payer has {show(payer.held())}")
+        paid = on_ledger(supplier, "USDC")
+        check(paid == 200, f"a transfer and a withdrawal of 100 USDC paid {paid}")
+        return "each request took effect once"
 
 
 main(scenario)

@@ -45,12 +45,12 @@ def scenario():
         taken = taker.attempt("accept", file)
         if revoked.code == 0:
             check(
-                taken.kind == "refused" and "or revoked" in taken.message,
+                taken.kind == "failed" and "or revoked" in taken.message,
                 f"`revoke --all` was done, and `accept` then gave {taken.code}: {taken.message}",
             )
         else:
             # The second is for a machine so slow that the deposit's batch was final by then.
-            causes = [("failed", "has not taken it in"), ("refused", "spent the note first")]
+            causes = [("failed", "has not taken it in"), ("failed", "spent the note first")]
             check(
                 not CONTROL
                 and any(

@@ -20,7 +20,7 @@ def scenario():
         taken = taker.attempt("accept", file)
         check(revoked.code == 0, f"`revoke` gave {revoked.code}: {revoked.message}")
         check(
-            taken.kind == "refused" and "or revoked" in taken.message,
+            taken.kind == "failed" and "or revoked" in taken.message,
             f"after `revoke`, `accept` gave {taken.code}: {taken.message}",
         )
         return "the offer was revoked"

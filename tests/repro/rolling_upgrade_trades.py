@@ -6,6 +6,7 @@ With `kill`, nodes are killed in place of stopped. In the control every node and
 import collections
 
 from fleet import *
+from patient import is_turned_down
 
 NEW = lib.VEIL
 BEFORE = NEW if CONTROL else OLD
@@ -87,7 +88,8 @@ class Traffic:
         outcome = "refused" if answer.code or errors else "done"
         now, why = time.time(), str(errors or answer.message)
         self.answers.append(Answer(step, path, outcome, tries, now - began, now, why))
-        check(answer.code in (0, 409), f"{path} gave {answer.code} in step {step}: {why}")
+        is_expected = answer.code in (0, 409) or is_turned_down(answer)
+        check(is_expected, f"{path} gave {answer.code} in step {step}: {why}")
         if outcome == "done" and path in ("/accept", "/pay", "/withdraw"):
             self.firsts.setdefault((step, path), (trader, body))
         return answer if outcome == "done" else None

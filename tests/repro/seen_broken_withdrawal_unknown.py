@@ -16,7 +16,7 @@ def scenario():
         c.lose_sequencer()
         c.require_broken(receipt)
 
-        is_resolved = lambda: phone.attempt(*request)["outcome"] in ("done", "refused")
+        is_resolved = lambda: phone.attempt(*request)["outcome"] == "done"
         if not within(30, is_resolved, 2):
             first, again = laptop.attempt(*request), phone.attempt(*request)
             c.trading()

@@ -11,12 +11,10 @@ from collections.abc import Sequence
 from time import time as now
 from typing import Any
 
-from record import Event
+from record import Event, is_settled
 from traffic.harness import ENV, VEIL, Broken, Feed, Result
 from traffic.requests import call_of, words_of
 from traffic.world import Phrase, World
-
-SETTLED = ("done", "refused")
 
 
 class Socket(Feed):  # type: ignore[misc]
@@ -153,7 +151,7 @@ class Device:
         if "rid" in op and not op.get("altered") and op["kind"] != "quote":
             if outcome == "unknown":
                 self.doubts[op["rid"]] = op, via
-            elif outcome in SETTLED:
+            elif is_settled(event):
                 self.doubts.pop(op["rid"], None)
             if outcome == "done":
                 self.learn(op, answer)

@@ -8,8 +8,8 @@ from decimal import Decimal
 from typing import Any
 
 import planted
-from record import Event
-from traffic.devices import SETTLED, Device
+from record import Event, is_settled
+from traffic.devices import Device
 from traffic.world import MARKETS, PAID, Phrase
 
 # Any folder of the phrase recognizes these.
@@ -71,11 +71,11 @@ class Trader:
             if via == "command" and not cut_short and self.chance(0.05)
             else None
         )
-        outcome: str = d.attempt(op, via, cut_short, pause)["outcome"]
+        run = d.attempt(op, via, cut_short, pause)
         for _ in range(6):
             if (
-                outcome in SETTLED
-                or self.chance(0.6 if outcome == "failed" else 0.1)
+                is_settled(run)
+                or self.chance(0.6 if run["outcome"] == "failed" else 0.1)
                 or self.w.stopping.is_set()
             ):
                 break
@@ -83,8 +83,9 @@ class Trader:
                 d = r.choice(twins)
                 via = self.via(d, op)
             time.sleep(r.choice((0, 0.2, 1.5)))
-            outcome = d.attempt(op, via)["outcome"]
-        if outcome in SETTLED:
+            run = d.attempt(op, via)
+        outcome: str = run["outcome"]
+        if is_settled(run):
             self.p.ops.append((op, d, via, outcome))
         return outcome
 
@@ -267,7 +268,7 @@ class Trader:
     def take(self, kind: str, board: list[tuple[str, Phrase]], own: bool = False) -> None:
         if found := [it for it in board if (it[1] is self.p) == own][-3:]:
             it = self.r.choice(found)
-            if self.send(self.op(kind, of=it[0])) in SETTLED and self.chance(0.6) and it in board:
+            if self.send(self.op(kind, of=it[0])) != "unknown" and self.chance(0.6) and it in board:
                 board.remove(it)
 
     def accept(self) -> None:

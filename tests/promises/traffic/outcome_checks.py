@@ -3,7 +3,7 @@
 from collections import Counter
 from decimal import Decimal
 
-from record import Event
+from record import Event, is_settled, is_turned_down
 from traffic.facts import (
     Record,
     Verdicts,
@@ -149,7 +149,7 @@ def a_folder_repeats_its_outcome(r: Record) -> Verdicts:
 @check
 def another_folder_agrees(r: Record) -> Verdicts:
     for it in r.requests:
-        settled = [call for call in it.calls if call["outcome"] in ("done", "refused")]
+        settled = [call for call in it.calls if is_settled(call)]
         first = settled[0] if settled and it.kind in ("order", "replace") else it.done
         for later in settled if first else []:
             if later["dev"] != first["dev"] and (
@@ -164,7 +164,7 @@ def a_refusal_is_not_given_for_what_has_happened(r: Record) -> Verdicts:
     for it in r.requests:
         for call in it.calls if it.done and it.kind not in ("order", "replace") else []:
             yield unless(
-                call["outcome"] != "refused" or not call["sent"] < it.at < call["at"],
+                not is_turned_down(call) or not call["sent"] < it.at < call["at"],
                 it.terms,
                 r.call(it.done),
                 r.call(call),
@@ -277,7 +277,7 @@ def offers_and_invoices_are_taken_once(r: Record) -> Verdicts:
                     call
                     for use in own
                     for call in use.calls
-                    if call["outcome"] == "refused" and use.sent > first
+                    if is_turned_down(call) and use.sent > first
                 ]
                 yield unless(
                     not denied, "refused after the phrase had taken it:", *map(r.call, denied), *own
@@ -308,7 +308,7 @@ def refusals_are_true(r: Record) -> Verdicts:
     rich = {it.phrase for it in r.asked["deposit"] if len(it.terms["funds"]) > 10}
     settled = {phrase: trades(it["history"]) for phrase, it in r.truth.items()}
     for it in r.requests:
-        call = next((call for call in it.calls if call["outcome"] == "refused"), None)
+        call = next(filter(is_turned_down, it.calls), None)
         if (
             not call
             or call is not it.calls[0]

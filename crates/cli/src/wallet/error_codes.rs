@@ -104,7 +104,7 @@ impl ErrorCode {
             Unknown => Self::Timeout,
             OperatorDown(_) => Self::OperatorUnavailable,
             Ledger(_) | LedgerStalled => Self::LedgerUnavailable,
-            LedgerRefused(_) | Dropped(_) => Self::LedgerRefused,
+            LedgerRefused(_) | Dropped(_) | GivenUp => Self::LedgerRefused,
             BadAnswer(_) | BrokenReceipt | Disowned => Self::OperatorDishonest,
             Frozen | Refunded => Self::Frozen,
             OldRules | OldOrdersOpen => Self::UpgradeNeeded,

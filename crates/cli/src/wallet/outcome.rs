@@ -24,7 +24,7 @@ const OUTCOME_UNKNOWN: u8 = 3;
 /// The flag of every command that moves money.
 #[derive(clap::Args)]
 pub struct Naming {
-    /// Names this request. A rerun with the same id, at any later time, only reports the first outcome.
+    /// Names this request. Once it is done, a rerun with the same id only reports that, at any later time.
     #[arg(long, value_name = "ID", allow_hyphen_values = true)]
     pub request_id: Option<RequestId>,
 }

@@ -106,7 +106,7 @@ fn an_offer_that_a_higher_fee_ends_stays_ended_and_only_the_refused_payment_lose
     };
     // The maker's leg does not allow its share of this fee.
     set_fee(40);
-    let error = alice.ends("accept offer", "refused");
+    let error = alice.ends("accept offer", "failed");
     assert_eq!(error["moves"].as_array().unwrap().len(), 1);
     assert_eq!(alice.holds(), "0.996 FEE, 100 USDC");
     assert!(
@@ -119,8 +119,8 @@ fn an_offer_that_a_higher_fee_ends_stays_ended_and_only_the_refused_payment_lose
     assert!(set_aside().ends_with("1 ETH"));
 
     set_fee(24);
-    alice.ends("accept revoked", "refused");
-    alice.ends("accept offer", "refused");
+    alice.ends("accept revoked", "failed");
+    alice.ends("accept offer", "failed");
     assert!(set_aside().ends_with("1 ETH") && alice.holds().ends_with("FEE, 100 USDC"));
     bob.json("revoke offer");
     bob.json("offer --give 1 ETH --get 10 USDC --out later");

@@ -166,6 +166,9 @@ impl<'a> Owner<'a> {
             let outcome = block_on(async { self.laptop.open().await.run(command.clone()).await });
             match (outcome.verdict, outcome.into_result()) {
                 (_, Ok(effect)) => return Some(effect),
+                (Verdict::Failed, Err(error)) if error.is_refusal() => {
+                    assert!(error.retry_after_ms().is_some(), "{error}");
+                }
                 (Verdict::Unknown | Verdict::Failed, _) => {}
                 (_, Err(error)) => {
                     assert!(error.retry_after_ms().is_some(), "{error}");

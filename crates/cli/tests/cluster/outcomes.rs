@@ -1,8 +1,11 @@
 //! What a command reports is what settles, whatever the ledger, the operator or an exchange does.
 
+use std::collections::HashMap;
 use std::io::{BufRead, BufReader};
 
 use serde_json::json;
+use veil_protocol::hash_of;
+use veil_wallet::Phrase;
 
 use crate::harness::{
     Cluster, Trader, await_deposits, eventually, sentence, stderr, success, tokens,
@@ -53,15 +56,19 @@ fn a_request_id_gives_its_first_outcome_for_ever_and_binds_its_terms() {
     };
     let (mut first, named): (Vec<_>, Vec<_>) = lines.into_iter().map(run).unzip();
     assert!(first.iter().all(|report| report["repeated"] == false && report["outcome"] == "done"));
-    assert_eq!(alice.ends("withdraw 500 USDC --request-id big", "refused")["repeated"], false);
+    let big = "withdraw 500 USDC --request-id big";
+    assert_eq!(alice.ends(big, "failed")["moves"], json!([]));
     alice.json("faucet 500 USDC");
     alice.json("deposit 500 USDC --wait");
+    let mut paid = eventually("a new try", || success(&alice.run(&format!("{big} --json"))));
+    assert_eq!(paid["repeated"], false);
+    paid["repeated"] = true.into();
     alice.await_final();
 
     let before = (alice.json("balance"), alice.json("history"));
     first.iter_mut().for_each(|report| report["repeated"] = true.into());
     assert_eq!(Vec::from_iter(named.iter().map(|line| alice.json(line))), first);
-    assert_eq!(alice.ends("withdraw 500 USDC --request-id big", "refused")["repeated"], true);
+    assert_eq!(alice.json(big), paid);
     for other_terms in ["withdraw 8 USDC", "faucet 7 USDC"] {
         let error = alice.ends(&named[2].replace("withdraw 7 USDC", other_terms), "failed");
         assert!(error["message"].as_str().unwrap().contains("other terms"));
@@ -92,7 +99,25 @@ fn a_deposit_with_no_answer_is_unknown_is_shown_once_and_is_made_once() {
     cluster.json("cluster up --dir cluster --detach");
     assert_eq!(alice.json("deposit 30 USDC --wait")["repeated"], true);
     assert_eq!(alice.holds(), "1 FEE, 30 USDC");
-    assert_eq!(sentence(&alice.json("deposit all USDC --wait")["funds"]), "70 USDC");
+    assert_eq!(sentence(&alice.json("deposit all USDC --wait")["funds"]), "570 USDC");
+}
+
+#[test]
+fn two_request_ids_with_one_tag_are_both_paid() {
+    let cluster = Cluster::up("--block-time 500ms");
+    let (laptop, phrase) = cluster.trader("laptop", "100 USDC 1 FEE");
+    await_deposits(&[&laptop]);
+    let (seed, mut seen) = (phrase.parse::<Phrase>().unwrap().seed(), HashMap::new());
+    let twins = (0u64..).map(|number| number.to_string()).find_map(|id| {
+        let tag = *hash_of("veil/request-variant", &(&seed, &id, 1u8)).first_chunk::<5>()?;
+        seen.insert(tag, id.clone()).map(|earlier| [earlier, id])
+    });
+    let (phone, _) = cluster.restore("phone", &phrase);
+    for (device, id) in [&laptop, &phone].into_iter().zip(twins.unwrap()) {
+        let line = format!("withdraw 7 USDC --request-id {id} --json");
+        assert_eq!(eventually("a receipt", || success(&device.run(&line)))["repeated"], false);
+    }
+    assert!(laptop.holds().ends_with("FEE, 86 USDC"));
 }
 
 #[test]
@@ -105,13 +130,13 @@ fn a_deposit_that_the_ledger_refuses_never_runs_later_and_holds_no_other_up() {
     cluster.json("ledger set --stalled true");
     laptop.kill_waiting("deposit 100 USDC");
     // The laptop can count, but the phone does not know what is on its way.
-    laptop.ends("deposit 90 USDC", "refused");
+    laptop.ends("deposit 90 USDC", "failed");
     phone.kill_waiting("deposit 90 USDC");
     phone.kill_waiting("deposit 1 ETH");
     cluster.json("ledger set --stalled false");
 
     assert_eq!(sentence(&phone.json("balance --wait")["arriving"]), "");
-    phone.ends("deposit 90 USDC", "refused");
+    phone.ends("deposit 90 USDC", "failed");
     assert_eq!(phone.json("deposit 1 ETH")["repeated"], true);
     phone.json("deposit 10 USDC --wait");
     phone.json("withdraw 100 USDC --wait");
@@ -143,7 +168,13 @@ fn a_deposit_whose_nonce_another_device_takes_after_a_reorg_is_sent_again_or_rep
     assert!(notices.contains("will never take effect"), "{notices}");
     assert_eq!(laptop.holds(), "2 FEE, 85 USDC");
     assert!(laptop.history("deposit").iter().any(|row| row["status"] == "dropped"));
-    laptop.ends("deposit 60 USDC --request-id late", "refused");
+    laptop.ends("deposit 60 USDC --request-id late", "failed");
+
+    phone.json("faucet 200 USDC --wait");
+    for (device, is_repeat) in [(&phone, false), (&laptop, true), (&phone, true)] {
+        assert_eq!(device.json("deposit 60 USDC --request-id late --wait")["repeated"], is_repeat);
+    }
+    assert_eq!(laptop.holds(), "2 FEE, 145 USDC");
 }
 
 #[test]
@@ -198,7 +229,7 @@ fn of_two_equal_offers_on_one_note_only_one_is_reported_as_taken() {
         device.json(&format!("offer --give 10 USDC --get 1 ETH --out {}.json", device.name));
     }
     let receipt = bob.json("accept laptop.json")["receipt"].clone();
-    bob.ends("accept phone.json", "refused");
+    bob.ends("accept phone.json", "failed");
     assert_eq!(bob.json("accept laptop.json")["receipt"], receipt);
 }
 

@@ -29,12 +29,12 @@ fn a_payee_with_no_funds_is_paid_once_and_finds_that_from_its_phrase() {
     shop.json("invoice 1 USDC --out brief --expires 1s");
     let open = || shop.json("balance")["invoices"].as_array().unwrap().len();
     eventually("one to expire", || (open() == 1).then_some(()));
-    assert_eq!(bob.ends("pay brief", "refused")["code"], "expired");
+    assert_eq!(bob.ends("pay brief", "failed")["code"], "expired");
 
     let receipt = alice.json("pay first")["receipt"].clone();
     let again = cluster.restore("phone", &alices_phrase).0.json("pay first");
     assert_eq!((&again["receipt"], &again["repeated"]), (&receipt, &true.into()));
-    assert_eq!(bob.ends("pay first", "refused")["code"], "already_taken");
+    assert_eq!(bob.ends("pay first", "failed")["code"], "already_taken");
     assert_eq!([alice.holds(), bob.holds()], ["0.988 FEE, 75 USDC, 1 ETH", "1 FEE, 100 USDC"]);
     assert_eq!(cluster.restore("early", &phrase).0.holds(), "0.0096 FEE, 25 USDC");
 
@@ -146,7 +146,14 @@ fn a_view_key_shows_the_same_balances_and_history_and_spends_nothing() {
         "challenge",
         "phrase",
     ] {
-        assert_eq!(late.ends(line, "refused")["code"], "watch_only", "{line}");
+        let is_payment = !["sell", "cancel", "orders", "challenge", "phrase"]
+            .iter()
+            .any(|it| line.starts_with(it));
+        assert_eq!(
+            late.ends(line, if is_payment { "failed" } else { "refused" })["code"],
+            "watch_only",
+            "{line}"
+        );
     }
     assert!(
         stderr(&cluster.run("wallet restore --wallet wrong", &view_key)).contains("is a view key")

@@ -68,7 +68,7 @@ fn offers_end_cleanly_and_two_devices_share_one_phrase() {
     assert!(laptop.history("move").iter().any(|row| row["receipt"] == revoked["receipts"][0]));
     let refused = carol.run("accept revoked --json");
     let report: serde_json::Value = serde_json::from_slice(&refused.stdout).unwrap();
-    assert_eq!((refused.status.code(), &report["error"]["kind"]), (Some(1), &"refused".into()));
+    assert_eq!((refused.status.code(), &report["error"]["kind"]), (Some(1), &"failed".into()));
     carol.fails("accept revoked", "or revoked");
     eventually("expiry", || {
         (laptop.json("balance")["offers"] == serde_json::json!([])).then_some(())
@@ -116,6 +116,6 @@ fn an_offer_that_the_clock_has_ended_costs_its_taker_nothing() {
     cluster.json("ledger set --stalled true");
     alice.json("offer --give 10 USDC --get 1 ETH --out offer --expires 3s");
     eventually("its end", || alice.json("balance")["offers"][0].is_null().then_some(()));
-    assert_eq!(bob.ends("accept offer", "refused")["code"], "expired");
+    assert_eq!(bob.ends("accept offer", "failed")["code"], "expired");
     assert_eq!(bob.holds(), "1 FEE, 5 ETH");
 }

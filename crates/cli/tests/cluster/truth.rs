@@ -235,7 +235,10 @@ fn a_rerun_does_not_report_a_withdrawal_whose_receipt_the_operator_has_forgotten
     eventually("the deadline", || {
         stderr(&alice.run(&withdraw)).contains("broke its receipt").then_some(())
     });
-    alice.ends(&withdraw, "refused");
+    assert_eq!(alice.history("withdrawal").len(), 1);
+    eventually("a new try", || alice.run(&withdraw).status.success().then_some(()));
+    assert_eq!(alice.json(&withdraw)["repeated"], true);
+    assert_eq!(alice.history("withdrawal").len(), 2);
 }
 
 #[test]

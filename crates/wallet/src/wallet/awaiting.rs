@@ -24,6 +24,8 @@ const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 /// A working operator seals even a quiet batch within twelve.
 pub(super) const SEALING_BLOCKS: u32 = 24;
 const QUIET_BATCH_BLOCKS: u32 = SEALING_BLOCKS / 2;
+/// The longest that a withdrawal should wait for a later batch.
+pub(super) const DISTANCE_BLOCKS: u32 = QUIET_BATCH_BLOCKS + 1;
 /// A sealed batch takes about this long to be proven, posted and final.
 const SETTLING_BLOCKS: u32 = 3 + FINALITY_DEPTH;
 const RANDOM_PAUSE_MAX: Duration = Duration::from_secs(4);
@@ -82,7 +84,7 @@ impl Goal {
             Self::Finality(_) => Some(FINALITY_DEPTH),
             Self::Settled(receipt, _) => Some(to_settle(receipt.promise.height())),
             Self::Confirmation { .. } => Some(to_settle(final_height)),
-            Self::Distance(_) => Some(QUIET_BATCH_BLOCKS + 1),
+            Self::Distance(_) => Some(DISTANCE_BLOCKS),
             Self::InboxDrained | Self::LedgerBack | Self::AnotherTry => None,
         }
     }

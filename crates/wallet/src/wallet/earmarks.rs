@@ -11,16 +11,17 @@ use veil_protocol::{
 };
 
 use super::blanks::{Blank, PromisedLeg, Split, notes_of};
+use super::connection::ask;
 use super::view::View;
 use super::withdrawing::most;
-use super::{Amount, Error, Request, RequestId, Verdict, Wallet, WithdrawRequest};
+use super::{Amount, Error, Request, RequestId, Wallet, WithdrawRequest};
 use crate::planner::{Need, Shortfall};
 use crate::{Activity, BadAnswer, Mark, Outgoing, OwnedNote, Purse, PurseError, Rollup};
 
 /// So many of an id's blanks are recognized without the operator. Missing a later one only costs a move.
 const EARLY_BLANKS: usize = 8;
 
-/// Where a request stands that no folder has paid or barred.
+/// Where a request stands that no folder has paid.
 pub(super) struct Earmark {
     /// The note, if it has been made and is unspent.
     note: Option<OwnedNote>,
@@ -48,31 +49,13 @@ impl Wallet {
         Ok(Some(Earmark { note: None, is_shown: false, next_blank, tag }))
     }
 
-    /// Makes the running withdrawal impossible for every folder, and returns what can be said of its
-    /// `refusal`. With `None`, another folder has paid it.
-    pub(super) async fn bar_withdrawal(
-        &mut self,
-        id: &RequestId,
-        request: &WithdrawRequest,
-        refusal: &Error,
-    ) -> Result<Option<Verdict>, Error> {
-        let mut view = self.sync_to_bar(&self.early_blanks(id)).await?;
-        // "All" may have taken several payments, of which only the last are broken.
-        self.forget_broken_payments()?;
-        if !self.intent().payments.is_empty() {
-            return Ok(None);
-        }
-        let mut earmark = self.earmark(&view).await;
-        if !matches!(earmark, Err(Error::RefusedElsewhere)) && self.is_withdrawn_elsewhere() {
-            self.adopt_withdrawals(&mut view, request).await?;
-            if !self.intent().payments.is_empty() {
-                return Ok(None);
-            }
-            earmark = self.earmark(&view).await;
-        }
-        let Earmark { note, next_blank, .. } = earmark?.ok_or(Error::Unknown)?;
-        let note = note.map(|note| note.nullifier());
-        Ok(Some(self.bar_blank(&mut view, next_blank, note, refusal).await))
+    /// Whether the gateway shows the running request's first blank unspent. If that is false, the
+    /// operator refuses a second move into it.
+    pub(super) async fn has_made_no_earmark(&self) -> Result<bool, Error> {
+        let Some(id) = &self.intent().id else { return Ok(true) };
+        let spends =
+            ask(self.connection.gateway()?.lookup(&notes_of(self.first_blank(id)))).await?;
+        Ok(spends.iter().all(Option::is_none))
     }
 
     /// Whether `action` would be the first payment for the request id of `intent`, and spends no earmark.

@@ -164,12 +164,6 @@ impl Wallet {
         self.variant_of(self.intent().id.as_ref()?, 1).first_chunk().copied()
     }
 
-    /// Whether another folder has sent a withdrawal for the running request, which has not been broken.
-    pub(super) fn is_withdrawn_elsewhere(&self) -> bool {
-        let (tag, mut all) = (self.request_tag(), self.state.elsewhere.withdrawals.values());
-        all.any(|it| Some(it.tag) == tag && self.is_standing(it))
-    }
-
     fn is_standing(&self, found: &WithdrawnElsewhere) -> bool {
         let mut receipted = self.state.receipted.iter();
         found.is_final || receipted.any(|held| !held.disowned && held.legs.contains(&found.leg))
@@ -198,7 +192,12 @@ impl Wallet {
         let tag = self.request_tag().filter(|_| has_none);
         let (mut doubts, mut landed) = (Vec::new(), Vec::new());
         let tagged = self.state.elsewhere.withdrawals.values().filter(|it| Some(it.tag) == tag);
-        for found in tagged.filter(|it| !self.is_unmade(view, it)) {
+        let mut tagged = Vec::from_iter(tagged.filter(|it| !self.is_unmade(view, it)));
+        // Two ids can have one tag, but not one earmark.
+        if !tagged.is_empty() && view.operator.is_ok() && self.has_made_no_earmark().await? {
+            tagged.retain(|it| self.may_be_of_earlier_release(it.height));
+        }
+        for found in tagged {
             let WithdrawnElsewhere { leg, withdrawal, height, is_final, .. } = *found;
             let payee = request.payee_of(&self.seed, &Nullifier::of_key(&leg.key));
             if (withdrawal.asset, withdrawal.payee) != (request.asset, payee)

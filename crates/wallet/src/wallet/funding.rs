@@ -92,7 +92,7 @@ impl Wallet {
         self.await_inclusion().await?;
         match self.intent().refusal() {
             None => Ok(self.intent().moved()),
-            Some(GIVEN_UP) => Err(Error::RefusedElsewhere),
+            Some(GIVEN_UP) => Err(Error::GivenUp),
             Some(refusal) => Err(refusal.into()),
         }
     }

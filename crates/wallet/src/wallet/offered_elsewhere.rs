@@ -10,7 +10,7 @@ use veil_protocol::hash_of;
 use super::blanks::{Blank, Split};
 use super::receipts::in_ms;
 use super::view::View;
-use super::{Command, Effect, Error, OfferRequest, Request, RequestId, Verdict, Wallet};
+use super::{Command, Effect, Error, OfferRequest, Request, RequestId, Wallet};
 use crate::Offer;
 
 impl Wallet {
@@ -44,61 +44,6 @@ impl Wallet {
         self.split_into(self.blank_for(id, request)).await
     }
 
-    /// Makes the running offer impossible for every folder, and returns what can be said of its `refusal`.
-    /// With `None`, another folder has made it.
-    pub(super) async fn bar_offer(
-        &mut self,
-        id: &RequestId,
-        request: &OfferRequest,
-        refusal: &Error,
-    ) -> Result<Option<Verdict>, Error> {
-        let blank = self.blank_for(id, request);
-        let is_saved = matches!(refusal, Error::RefusedEarlier { .. });
-        let mut view = self.sync_to_bar(&[blank]).await?;
-        let is_barred = self.register_of(id).await?.is_barred();
-        if let Some(split) = self.split_into(blank).await? {
-            if is_barred {
-                return self.void_barred_offer(&split, request).await;
-            }
-            let was_unusable = is_saved && !self.may_back_offer(&split, request)?;
-            return Ok(was_unusable.then_some(Verdict::Refused));
-        }
-        if is_barred {
-            return Ok(Some(Verdict::Refused));
-        }
-        let verdict = self.bar_blank(&mut view, blank, None, refusal).await;
-        if verdict != Verdict::Failed || (refusal.retry_after_ms().is_some() && !is_saved) {
-            return Ok(Some(verdict));
-        }
-        // A bar in the register needs no fee tokens.
-        let is_barred = self.bar_in_register(id).await? && self.split_into(blank).await?.is_none();
-        Ok(is_barred.then_some(Verdict::Refused))
-    }
-
-    /// A folder may have signed on the note of `split` before the register had its bar.
-    async fn void_barred_offer(
-        &mut self,
-        split: &Split,
-        request: &OfferRequest,
-    ) -> Result<Option<Verdict>, Error> {
-        let mut view = self.sync_to_act().await?;
-        self.require_operator(&mut view)?;
-        let note = split.note.nullifier();
-        // A device puts an order on an offer's note only once the offer has ended.
-        if !view.is_in_use(&note) {
-            self.void(&mut view, &[note]).await?;
-        }
-        Ok((!self.was_taken(split, request)?).then_some(Verdict::Refused))
-    }
-
-    /// Fails with [`Error::RefusedElsewhere`] if the running request's register has a bar.
-    pub(super) async fn require_unbarred_offer(&self) -> Result<(), Error> {
-        match &self.intent().id {
-            Some(id) if self.register_of(id).await?.is_barred() => Err(Error::RefusedElsewhere),
-            _ => Ok(()),
-        }
-    }
-
     fn was_taken(&self, split: &Split, request: &OfferRequest) -> Result<bool, Error> {
         let note = split.note.nullifier();
         Ok(self.own_trades_since(split.batch, [note])?.get(&note) == Some(&request.swap))
@@ -120,9 +65,6 @@ impl Wallet {
         request: &OfferRequest,
         split: &Split,
     ) -> Result<Offer, Error> {
-        if !self.was_taken(split, request)? {
-            self.require_unbarred_offer().await?;
-        }
         let (clock, block_time) =
             (self.connection.ledger.clock().await?, self.rollup().genesis().block_time());
         let opened = clock.time_of(split.height, block_time).unwrap_or(UNIX_EPOCH);

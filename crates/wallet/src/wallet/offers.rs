@@ -81,13 +81,11 @@ impl Wallet {
         {
             return self.offer_again(&view, request, split).await;
         }
-        self.require_unbarred_offer().await?;
+        self.require_new_try()?;
         let (id, earlier_moves) = (id.as_ref(), self.intent().cost.moves.len());
         let note = match split {
             // Taking the offer would end an order that has been signed on its note since.
-            Some(split) if view.is_in_use(&split.note.nullifier()) => {
-                return Err(Error::OfferNoteSpent);
-            }
+            Some(split) if view.is_in_use(&split.note.nullifier()) => return Err(Error::SetAside),
             // Another folder's offer may stand on it, and of two on one note only one can be taken.
             Some(split) if view.holds(&split.note.nullifier()) => Ok(split.note),
             // No other folder could find an offer on a second note.
@@ -102,8 +100,6 @@ impl Wallet {
             }
             note => note?,
         };
-        // A bar that comes after this finds the note.
-        self.require_unbarred_offer().await?;
         let lifetime = Duration::from_millis(request.lifetime_ms);
         let expiry = self.rollup().expiry(view.height(), lifetime);
         let until = view.now().map(|now| now.saturating_add(request.lifetime_ms.div_ceil(1000)));

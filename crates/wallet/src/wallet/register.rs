@@ -2,8 +2,9 @@
 //!
 //! Transactions conflict only if they have one sender and one nonce. So before a request is paid, the first
 //! entry of its *register* fixes both for each part. Once something else has taken such a nonce for good, a
-//! later entry gives the part another, or gives it up. Each entry is a faucet call, which needs no funds and so
-//! is tied to no other account. Its amounts are the encrypted decision.
+//! later entry gives the part another, or gives it up. When every part has been given up, nothing was paid, and
+//! the next entry can begin a new try. Each entry is a faucet call, which needs no funds and so is tied to no
+//! other account. Its amounts are the encrypted decision.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::{LedgerClient, Progress, SentPage};
@@ -22,8 +23,9 @@ pub(super) const GIVEN_UP: Refusal = Refusal::NonceUsed { expected: 0 };
 /// What an entry says.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(super) enum Decision {
-    /// This and [`Self::Bar`] count only as the first entry.
+    /// It begins a try.
     Pay(Vec<Part>),
+    /// Release 0.6.0 refused the request, and told its owner to take a new id.
     Bar,
     /// The next nonce for this account's part, or `None` if that is never to be paid.
     Renew(AccountId, Option<u64>),
@@ -51,46 +53,48 @@ pub(super) struct Register {
     key: SigningKey,
     seal: DataKey,
     next_nonce: u64,
+    /// Those of the present try.
     decisions: Vec<Decision>,
+    /// The senders and nonces of the tries that paid nothing.
+    given_up: Vec<(AccountId, u64)>,
 }
 
 impl Wallet {
     pub(super) async fn register_of(&self, id: &RequestId) -> Result<Register, Error> {
         let (ledger, chain) = (self.connection.ledger.clone(), *self.rollup().chain());
-        let key = self.register_key(id);
+        let key =
+            SigningKey::from_bytes(&hash_of("veil/request-account", &(&self.seed, chain, id)));
         let seal = DataKey::new(hash_of("veil/request-decision", &(&self.seed, chain, id)));
+        let (decisions, given_up) = Default::default();
         let mut register =
-            Register { ledger, chain, key, seal, next_nonce: 0, decisions: Vec::new() };
+            Register { ledger, chain, key, seal, next_nonce: 0, decisions, given_up };
         register.read().await?;
         Ok(register)
-    }
-
-    /// With no `id` it asks about a random account, so that a replica cannot date a payment by this call.
-    pub(super) async fn is_register_used(&self, id: Option<&RequestId>) -> Result<bool, Error> {
-        let random = || SigningKey::from_bytes(&rand::random());
-        let key = id.map_or_else(random, |id| self.register_key(id));
-        let accounts = self.connection.ledger.accounts(&[key.public()]).await?;
-        Ok(accounts.iter().any(|account| account.next_nonce > 0))
-    }
-
-    fn register_key(&self, id: &RequestId) -> SigningKey {
-        let secret = (&self.seed, self.rollup().chain(), id);
-        SigningKey::from_bytes(&hash_of("veil/request-account", &secret))
     }
 }
 
 impl Register {
+    /// Whether a try can begin.
     pub fn is_empty(&self) -> bool {
         self.decisions.is_empty()
+    }
+
+    /// Whether it has never had an entry.
+    pub fn is_unused(&self) -> bool {
+        self.is_empty() && self.given_up.is_empty()
+    }
+
+    /// Whether `sent` is of an earlier try, so that something else has its nonce for good.
+    pub fn has_given_up(&self, sent: &Transaction) -> bool {
+        self.given_up.contains(&(sent.sender(), sent.nonce()))
     }
 
     pub fn parts(&self) -> &[Part] {
         if let Some(Decision::Pay(parts)) = self.decisions.first() { parts } else { &[] }
     }
 
-    /// Whether no folder can pay any of the request.
     pub fn is_barred(&self) -> bool {
-        !self.is_empty() && self.parts().iter().all(|part| self.nonce_of(part).is_none())
+        matches!(self.decisions.first(), Some(Decision::Bar))
     }
 
     /// The only nonce with which `part` can still be paid.
@@ -121,7 +125,7 @@ impl Register {
     }
 
     pub async fn read(&mut self) -> Result<(), Error> {
-        let SentPage { dropped: mut entries, settled, open, .. } =
+        let SentPage { dropped: mut entries, settled, open, final_nonce, .. } =
             self.ledger.sent_by(self.key.public(), 0).await?;
         // A folder may have acted on an entry that a reorg has undone, so that stands.
         entries.sort_by_key(Transaction::nonce);
@@ -131,10 +135,25 @@ impl Register {
         entries.extend(settled.into_iter().map(|(_, entry)| entry).chain(open));
         entries.sort_by_key(Transaction::nonce);
         entries.dedup_by_key(|entry| entry.nonce());
-        self.next_nonce = entries.last().map_or(0, |last| last.nonce() + 1);
-        let decision = |entry: &Transaction| Decision::of(entry.call(), &self.seal);
-        self.decisions = entries.iter().filter_map(decision).collect();
+        // A restore of the ledger makes every nonce jump.
+        self.next_nonce = entries.last().map_or(0, |last| last.nonce() + 1).max(final_nonce);
+        (self.decisions, self.given_up) = Default::default();
+        for entry in &entries {
+            self.decisions.extend(Decision::of(entry.call(), &self.seal));
+            self.close_void_try();
+        }
         Ok(())
+    }
+
+    fn close_void_try(&mut self) {
+        let parts = self.parts();
+        if !parts.is_empty() && parts.iter().all(|part| self.nonce_of(part).is_none()) {
+            let places = parts
+                .iter()
+                .flat_map(|part| self.nonces_of(part).flatten().map(|nonce| (part.account, nonce)));
+            self.given_up.extend(Vec::from_iter(places));
+            self.decisions.clear();
+        }
     }
 }
 

@@ -22,14 +22,12 @@ impl Wallet {
         let mut register = self.register_of(id).await?;
         if register.is_empty() {
             let senders = Vec::from_iter(planned.iter().flatten().map(|(sender, _)| *sender));
-            let search = self.find_request(id, &senders).await?;
-            if search.found.is_empty() {
+            let search = self.find_try(id, &senders, &mut register).await?;
+            if register.is_empty() && search.found.is_empty() {
+                self.require_new_try()?;
                 register.propose(&Decision::Pay(self.parts_for(planned?, &search))).await?;
-            } else {
-                register.read().await?;
-            }
-            // Release 0.5.0 paid without a register.
-            if register.is_empty() {
+            } else if register.is_empty() {
+                // Release 0.5.0 paid without a register.
                 return self.adopt_transactions(search.found);
             }
         }
@@ -37,29 +35,37 @@ impl Wallet {
         if !senders.iter().all(|sender| self.has_key_of(*sender)) {
             return Err(Error::BegunElsewhere);
         }
-        let search = self.find_request(id, &senders).await?;
-        // What was found may have been renewed since the last reading.
-        if !search.found.is_empty() {
-            register.read().await?;
-        }
+        let search = self.find_try(id, &senders, &mut register).await?;
         if search.found.iter().any(|((sent, _), _)| part_for(&register, sent).is_none()) {
             return self.adopt_transactions(search.found);
         }
         if register.is_barred() {
             return Err(Error::RefusedElsewhere);
         }
+        // Another folder has given the try up meanwhile, and may have begun one from other accounts.
+        let is_searched = |part: &Part| search.accounts.contains_key(&part.account);
+        if register.is_empty() || !register.parts().iter().all(is_searched) {
+            return Err(Error::BegunElsewhere);
+        }
         self.take_up_parts(view, &register, search)?;
         self.save()?;
         self.send_transactions().await
     }
 
-    /// Bars the running request. Returns false if another folder has paid it, or still can.
-    pub(super) async fn bar_in_register(&mut self, id: &RequestId) -> Result<bool, Error> {
-        let mut register = self.register_of(id).await?;
-        if register.is_empty() && self.find_request(id, &[]).await?.found.is_empty() {
-            register.propose(&Decision::Bar).await?;
+    /// [`Self::find_request`], without what a reorg dropped of the tries that `register` has given up.
+    async fn find_try(
+        &mut self,
+        id: &RequestId,
+        senders: &[AccountId],
+        register: &mut Register,
+    ) -> Result<Search, Error> {
+        let mut search = self.find_request(id, senders).await?;
+        // What was found may have been entered or renewed since the last reading.
+        if !search.found.is_empty() {
+            register.read().await?;
         }
-        Ok(register.is_barred())
+        search.found.retain(|((sent, _), _)| !register.has_given_up(sent));
+        Ok(search)
     }
 
     /// Gives up each `lost` transaction that its register does not provide for, so that it is not sent again.
@@ -81,11 +87,13 @@ impl Wallet {
         wanted: Option<u64>,
     ) -> Result<Option<u64>, Error> {
         let Some(mut register) = self.register_for(displaced).await? else { return Ok(wanted) };
-        let Some(part) = part_for(&register, displaced).cloned() else { return Ok(None) };
-        while register.nonce_of(&part) == Some(displaced.nonce()) {
+        while let Some(part) = part_for(&register, displaced).cloned() {
+            if register.nonce_of(&part) != Some(displaced.nonce()) {
+                return Ok(register.nonce_of(&part));
+            }
             register.propose(&Decision::Renew(part.account, wanted)).await?;
         }
-        Ok(register.nonce_of(&part))
+        Ok(None)
     }
 
     /// The register that governs an `own` transaction, if one does. What release 0.5.0 signed is entered now.
@@ -100,7 +108,7 @@ impl Wallet {
             return Ok(None);
         };
         let mut register = self.register_of(id).await?;
-        if register.is_empty() {
+        if register.is_unused() {
             let its = sent.iter().filter(|it| it.intent.as_ref() == name);
             let parts = its.filter_map(|it| Part::of(&it.transaction)).collect();
             // A ledger that takes no entry must not stop other commands, so the request is then given up.

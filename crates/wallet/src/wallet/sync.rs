@@ -70,8 +70,6 @@ impl Wallet {
     pub(super) async fn sync_to_read(&mut self) -> Result<View, Error> {
         self.running = None;
         let view = self.sync().await?;
-        // A payment makes this call, and must not stand out by it.
-        let _ = self.is_register_used(None).await;
         let mut notices = Vec::from_iter(match &view.operator {
             Ok(_) if view.knows_orders => None,
             Ok(_) if view.desk_fault.is_some() => view.desk_fault.clone().map(Notice::Behind),
@@ -142,10 +140,6 @@ impl Wallet {
                 }
                 other => other?,
             }
-        }
-        // A ledger that takes no entry must not stop other commands. The next look tries again.
-        if view.operator.is_ok() {
-            let _ = Box::pin(self.record_saved_refusals()).await;
         }
         // Only orders need this, and `catch_up` says why it fails.
         let _ = self.hand_over_remains(&view).await;

@@ -3,7 +3,7 @@
 use std::mem::discriminant;
 
 use veil_api::gateway::Spend;
-use veil_protocol::{Breach, Height, Nullifier, PostedLeg, Receipt, Refusal};
+use veil_protocol::{Breach, Height, Nullifier, PostedLeg, Receipt, Refusal, hash_of};
 
 use super::borrowing::{Wanted, spent_by};
 use super::connection::ask;
@@ -22,15 +22,6 @@ pub(super) trait OtherHalf: Sync {
 
     fn is_gone(error: &Error) -> bool {
         discriminant(error) == discriminant(&Self::GONE)
-    }
-
-    /// Whether `refusal`, which may be a saved one, holds for every folder whatever it has.
-    fn refuses_all(refusal: &Error) -> bool {
-        let cause = match refusal {
-            Error::RefusedEarlier { cause, .. } => cause.clone(),
-            fresh => fresh.to_string(),
-        };
-        [Self::GONE, Self::EXPIRED, Self::OWN].iter().any(|it| it.to_string() == cause)
     }
 
     fn terms(&self) -> HalfTerms;
@@ -115,19 +106,12 @@ impl Wallet {
             if view.ahead.input(&terms.nullifier).is_some() {
                 return Err(H::OWN);
             }
-            // Once a bar is finished, only another id can have taken the half.
-            let is_recorded = self.is_refusal_recorded().await?;
-            if is_recorded {
-                self.require_unbarred().await?;
-            }
             if let Some(receipt) = self.taken_before::<H>(&terms).await? {
                 return Ok(receipt);
             }
+            self.require_new_try()?;
             if terms.has_expired(&view) {
                 return Err(H::EXPIRED);
-            }
-            if is_recorded {
-                return Err(Error::RefusedElsewhere);
             }
             self.require_unbarred().await?;
             let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(&view));
@@ -139,16 +123,21 @@ impl Wallet {
             let actions = self.plan_on_loan(&mut view, Some(terms.price), plan).await?;
             // Apart, so that a refusal of the swap is known to be about the other half.
             self.send(&mut view, actions.moves).await.map_err(explain_own)?;
-            // A bar that comes after this finds the note that is to pay, and spends it.
-            self.require_unbarred().await?;
             self.pay(&mut view, actions.then, explain_swap::<H>).await?;
         }
         Ok(self.intent().payments[0].0.clone())
     }
 
+    /// Fails with [`Error::RefusedElsewhere`] if release 0.6.0 has [barred](super::blanks) the running request.
+    async fn require_unbarred(&self) -> Result<(), Error> {
+        let Some(id) = &self.intent().id else { return Ok(()) };
+        let blank = hash_of("veil/request-taking", &(&self.seed, self.rollup().chain(), id));
+        self.split_into(blank).await.map(drop)
+    }
+
     /// The receipt, if this wallet has taken the half, which makes the running command a repeat. An
     /// error if anything else has spent its note.
-    pub(super) async fn taken_before<H: OtherHalf>(
+    async fn taken_before<H: OtherHalf>(
         &mut self,
         terms: &HalfTerms,
     ) -> Result<Option<Receipt>, Error> {

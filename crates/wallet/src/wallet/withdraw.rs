@@ -4,14 +4,14 @@ use std::time::{Duration, SystemTime};
 
 use veil_protocol::{AccountId, Asset, Nullifier, Slot};
 
-use super::awaiting::{Goal, SEALING_BLOCKS};
+use super::awaiting::{DISTANCE_BLOCKS, Goal, SEALING_BLOCKS};
 use super::borrowing::spent_by;
 use super::earmarks::Earmark;
 use super::flight::{explain_own, withdrawal_in};
 use super::notes::Notes;
 use super::state::Reservation;
 use super::view::View;
-use super::{Amount, Error, Notice, Wallet, WithdrawRequest, Withdrawn};
+use super::{Amount, Error, Notice, RequestId, Wallet, WithdrawRequest, Withdrawn};
 use crate::planner::Need;
 use crate::{Outgoing, OwnedNote, Purse, Rollup, totals};
 
@@ -50,9 +50,7 @@ impl Wallet {
         self.adopt_withdrawals(&mut view, &request).await?;
         if self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
-            if self.is_refusal_recorded().await? {
-                return Err(Error::RefusedElsewhere);
-            }
+            self.require_new_try()?;
             Box::pin(self.outrun_earlier_releases(&mut view, &request)).await?;
         }
         let (mut chosen, mut has_waited) = (Vec::new(), false);
@@ -150,6 +148,18 @@ impl Wallet {
         reservations.flat_map(|kept| &kept.notes).copied()
     }
 
+    /// As in [`Balance`](super::Balance).
+    pub(super) fn waiting_withdrawals(&self) -> Vec<(Option<RequestId>, SystemTime)> {
+        let wait = self.rollup().genesis().block_time() * DISTANCE_BLOCKS;
+        let waiting = |kept: &Reservation| {
+            let intent = self.state.intents.iter().find(|it| it.name == kept.intent)?;
+            let end = SystemTime::UNIX_EPOCH + Duration::from_secs(kept.made_at) + wait;
+            self.is_being_run(intent).then(|| (intent.id.clone(), end))
+        };
+        let reservations = self.state.reservations.iter().filter(|kept| kept.holds(self.rollup()));
+        reservations.filter_map(waiting).collect()
+    }
+
     /// The one in which a note that a counterparty knows was spent, if that is recent.
     pub(super) fn batch_to_keep_clear_of(&self, view: &View) -> Option<u64> {
         self.state
@@ -167,6 +177,7 @@ impl Wallet {
         let intent = self.intent().name.clone();
         let reservation =
             Reservation { intent: intent.clone(), notes: notes.into(), made_at: now() };
+        self.state.reservations.retain(|earlier| earlier.intent != intent);
         self.state.reservations.push(reservation);
         self.give_back().await;
         let waited = self.wait_for(Goal::Distance(batch)).await;

@@ -29,7 +29,7 @@ pub struct Query<T>(pub T);
 #[derive(utoipa::IntoResponses)]
 #[expect(dead_code, reason = "it only describes")]
 pub enum Problems {
-    /// `failed`: the call is malformed, or its request id has other terms.
+    /// `failed`: the call is malformed, its request id has other terms, or a payment cannot be made.
     #[response(status = 400)]
     Malformed(FailureReport),
     /// `refused`: it has not taken effect, and never will.
@@ -82,7 +82,7 @@ impl From<Failure> for Problem {
     }
 }
 
-/// Whether the call has to be mended, as a repeat would fail in the same way.
+/// Whether the call or its cause has to be mended, as a repeat would fail in the same way.
 fn is_mistake(error: &Error) -> bool {
     use trader::Failure::*;
     match error {
@@ -97,7 +97,8 @@ fn is_mistake(error: &Error) -> bool {
                 | BadQuoteLifetime
                 | Rejected(RequestFault::TimerTooLong)
         ),
-        _ => false,
+        Error::Trade(_) => false,
+        error => error.is_refusal() && error.retry_after_ms().is_none(),
     }
 }
 

@@ -118,7 +118,7 @@ fn a_quotes_proceeds_can_be_withdrawn_while_it_stands() {
         daemon.decided("POST /withdraw", &mut call).0
     };
     let before = standing();
-    assert_eq!(withdraw("9991", "T0"), 409);
+    assert_eq!(withdraw("9991", "T0"), 400);
     assert_eq!((withdraw("1000500", "T1"), standing()), (200, before));
     assert_eq!(taker.json("buy 6 T0/T1 --price 100 --ioc")["filled"], "5");
 }

@@ -147,5 +147,5 @@ fn each_command_runs_once_for_its_id_and_the_feed_follows_an_order_to_finality()
     assert!(sentence(&daemon.get("/balance")["balances"]).ends_with("FEE, 105 USDC, 3 ETH"));
     let too_much = json!({ "request_id": "more", "amount": "4", "asset": "ETH" });
     let (status, answer) = daemon.call("POST /withdraw", &too_much);
-    assert_eq!((status, &answer["outcome"]), (409, &"refused".into()));
+    assert_eq!((status, &answer["outcome"]), (400, &"failed".into()));
 }

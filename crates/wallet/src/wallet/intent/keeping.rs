@@ -73,7 +73,7 @@ impl Wallet {
         if is_named {
             used::list(self.vault.dir(), &name).map_err(VaultError::from)?;
         }
-        self.running = Some(Running { name, repeated, is_usable: wait });
+        self.running = Some(Running { name, repeated, is_usable: wait, undone: None });
         self.recall_running()?;
         if !request.repeats(&self.intent().request, self.account()) {
             self.running = None;
@@ -165,17 +165,20 @@ impl Wallet {
     pub(in crate::wallet) fn unfinished(&self) -> Vec<Unfinished> {
         let untold = |intent: &&Intent| intent.id.is_none() || intent.conclusion.is_none();
         let acted = |intent: &&Intent| self.is_awaited(intent) || self.has_acted(intent);
-        let has_stopped = |intent: &&Intent| {
-            !claim::is_held(&match intent.id {
-                Some(_) => presence::path(self.vault.dir(), &intent.name),
-                None => self.vault.dir().join(&intent.name),
-            })
-        };
+        let has_stopped = |intent: &&Intent| !self.is_being_run(intent);
         let intents = self.state.intents.iter().filter(untold).filter(acted).filter(has_stopped);
         let commands = intents.map(|intent| (intent.request.verb(), intent.id.clone()));
         let orders =
             crate::trader::interrupted(&self.vault, self.rollup().chain()).unwrap_or_default();
         commands.chain(orders).map(|(verb, id)| Unfinished { verb, id }).collect()
+    }
+
+    /// Whether a live command is carrying `intent` out.
+    pub(in crate::wallet) fn is_being_run(&self, intent: &Intent) -> bool {
+        claim::is_held(&match intent.id {
+            Some(_) => presence::path(self.vault.dir(), &intent.name),
+            None => self.vault.dir().join(&intent.name),
+        })
     }
 
     /// Whether something that was sent for `intent` has no lasting answer yet.
@@ -205,7 +208,10 @@ impl Wallet {
         if intent.id.is_some() {
             let is_queued =
                 self.state.queued.iter().any(|it| it.intent.as_ref() == Some(&intent.name));
-            let is_still = !self.is_awaited(intent) && !is_queued;
+            // `balance` names the request of a withdrawal that waits.
+            let waits = self.state.reservations.iter().any(|kept| kept.intent == intent.name)
+                && self.is_being_run(intent);
+            let is_still = !self.is_awaited(intent) && !is_queued && !waits;
             return is_still
                 .then(|| self.vault.save(&intent.name, intent))
                 .transpose()

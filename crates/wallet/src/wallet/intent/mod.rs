@@ -3,14 +3,14 @@
 //! An intent is a request and a record of all that has been done for it. It is saved with whatever is
 //! sent for it, before that is sent. Any command gets the answers and adds them to the record, but only
 //! a run of the same request takes the next step, and it chooses that step from the record alone. So a
-//! first run and a rerun are the same code.
+//! first run and a rerun are the same code. Only an effect concludes an intent, so a rerun of one that
+//! failed tries again.
 
-mod binding;
 pub(crate) mod claim;
 mod keeping;
 mod outcome;
 mod presence;
-mod recording;
+mod reopening;
 mod request;
 mod run;
 mod used;
@@ -50,7 +50,7 @@ pub(super) struct Intent {
     pub conclusion: Option<Result<Effect, SavedRefusal>>,
 }
 
-/// A refusal, as it is kept for a request id.
+/// A refusal that release 0.6.0 or earlier kept for a request id. Its owner was told to take a new id, so it stands.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(super) struct SavedRefusal {
     pub cause: String,
@@ -107,10 +107,6 @@ pub(in crate::wallet) struct Running {
     pub repeated: bool,
     /// As in [`Outcome`].
     pub is_usable: bool,
-}
-
-impl SavedRefusal {
-    pub fn of(error: &crate::wallet::Error) -> Self {
-        Self { cause: error.to_string(), retry_after_ms: error.retry_after_ms() }
-    }
+    /// Why an earlier try came to nothing. This run reports that, unless another folder has made a new one.
+    pub undone: Option<super::Error>,
 }

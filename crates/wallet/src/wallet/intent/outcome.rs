@@ -41,9 +41,9 @@ pub struct Untold(pub(crate) Option<Claim>);
 pub enum Verdict {
     /// It did.
     Done,
-    /// The wallet or a node said no. It has not taken effect, and never will.
+    /// It has not taken effect, and its request id never will. A new try needs a new id.
     Refused,
-    /// It could not start. It has not taken effect, and never will.
+    /// It has not taken effect. Its request id is not used up, so a rerun tries again.
     Failed,
     /// It may have, or may yet. Run it again.
     Unknown,

@@ -14,7 +14,7 @@ use crate::{Invoice, Offer, Swap};
 pub struct Command {
     /// The terms. A rerun is recognized by them.
     pub request: Request,
-    /// With an id, the first outcome is kept for ever. Without, it is kept until it is reported.
+    /// With an id, the effect is kept for ever. Without, it is kept until it is reported.
     pub id: Option<RequestId>,
     /// Return from a faucet call, deposit or withdrawal only when the funds can be used, and go on with
     /// an exit until nothing is left.
@@ -160,6 +160,19 @@ impl Request {
     /// Whether `call` mints what it is to deposit.
     pub(in crate::wallet) fn mints_with(&self, call: &Call) -> bool {
         matches!((self, call), (Self::Fund(_), Call::Faucet(_)))
+    }
+
+    /// Whether it can pay someone, so that the folders of a phrase agree on its id.
+    pub(super) fn is_payment(&self) -> bool {
+        matches!(
+            self,
+            Self::Withdraw(_)
+                | Self::Offer(_)
+                | Self::Accept(_)
+                | Self::Pay(_)
+                | Self::Transfer(_)
+                | Self::Deposit(_)
+        )
     }
 
     /// Whether it ends one offer or invoice, so that doing it again can harm nothing else.

@@ -3,7 +3,7 @@
 use super::claim::Claim;
 use super::presence::Presence;
 use super::{
-    Command, Effect, Exited, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn,
+    Command, Effect, Exited, Intent, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn,
     may_have_run,
 };
 use crate::wallet::awaiting::Goal;
@@ -19,7 +19,7 @@ impl Wallet {
         self.running = None;
         self.warnings.lock().clear();
         if let Err(refusal) = self.require_phrase() {
-            return Outcome::undone(refusal, Verdict::Refused);
+            return Outcome::undone(refusal, Verdict::Failed);
         }
         let claim = match self.begin(command).await {
             Ok(claim) => claim,
@@ -33,10 +33,10 @@ impl Wallet {
             }
         };
         let presence = id.and_then(|_| Presence::announce(self.vault.dir(), self.running_name()?));
-        let (result, verdict) = self.carry_out_and_judge(wait).await;
+        let result = self.see_through(wait).await;
         self.give_back().await;
-        let outcome = self.conclude(result, verdict);
         drop(presence);
+        let outcome = self.conclude(result);
         if !self.vault.is_released() {
             Presence::sweep(self.vault.dir());
         }
@@ -55,19 +55,20 @@ impl Wallet {
         self.take_up(command)
     }
 
-    async fn carry_out_and_judge(&mut self, wait: bool) -> (Result<Effect, Error>, Verdict) {
-        let mut was_overruled = false;
+    async fn see_through(&mut self, wait: bool) -> Result<Effect, Error> {
+        let mut has_reopened = false;
         loop {
-            let result = self.carry_out(wait).await;
-            let verdict = match (&result, self.verdict_on(&result)) {
-                (Err(Error::ConcludedMeanwhile), _) => continue,
-                (Err(refusal), Verdict::Refused) => Box::pin(self.bind_refusal(refusal)).await,
-                (_, verdict) => Some(verdict),
-            };
-            match verdict {
-                Some(verdict) => return (result, verdict),
-                None if was_overruled => return (result, Verdict::Unknown),
-                None => was_overruled = true,
+            match self.carry_out(wait).await {
+                Err(Error::ConcludedMeanwhile) => {}
+                Err(error) if self.reopen(&error)? => {
+                    let intent = self.intent();
+                    let is_shared = intent.id.is_some() && intent.request.is_payment();
+                    if std::mem::replace(&mut has_reopened, true) || !is_shared {
+                        return Err(error);
+                    }
+                    self.running.as_mut().expect("a command is running").undone = Some(error);
+                }
+                result => return result,
             }
         }
     }
@@ -128,7 +129,7 @@ impl Wallet {
         let intent = self.intent();
         match intent.refusal() {
             Some(veil_chain::Refusal::Frozen) => return Err(Error::Refunded),
-            Some(GIVEN_UP) => return Err(Error::RefusedElsewhere),
+            Some(GIVEN_UP) => return Err(Error::GivenUp),
             Some(refusal) => return Err(Error::Dropped(refusal)),
             None => {}
         }
@@ -208,48 +209,35 @@ impl Wallet {
     }
 
     /// What this folder's own record says of `result`.
-    fn verdict_on(&self, result: &Result<Effect, Error>) -> Verdict {
-        // Without the directory, the state is as it was before the wait.
-        let Some(index) = self.running_index() else { return Verdict::Unknown };
-        let intent = &self.state.intents[index];
+    fn verdict_on(&self, intent: &Intent, result: &Result<Effect, Error>) -> Verdict {
+        // It is in a long wait, after which it may pay.
+        let has_other_run = || intent.id.is_some() && self.is_being_run(intent);
         match result {
             Ok(_) => Verdict::Done,
-            Err(
-                Error::RefusedEarlier { .. }
-                | Error::Dropped(_)
-                | Error::Refunded
-                | Error::BrokenReceipt,
-            ) => Verdict::Refused,
+            Err(Error::RefusedEarlier { .. }) => Verdict::Refused,
+            Err(Error::Refunded) => Verdict::Failed,
             Err(Error::Unknown | Error::Undecided(_) | Error::BegunElsewhere) => Verdict::Unknown,
             Err(_) if self.is_awaited(intent) || self.is_committed(intent) => Verdict::Unknown,
-            Err(error) if error.is_refusal() => Verdict::Refused,
-            Err(_) if self.has_acted(intent) => Verdict::Unknown,
+            Err(Error::RefusedElsewhere | Error::OfferNoteSpent) => Verdict::Refused,
+            Err(_) if has_other_run() => Verdict::Unknown,
+            Err(error) if !error.is_refusal() && self.has_acted(intent) => Verdict::Unknown,
             Err(_) => Verdict::Failed,
         }
     }
 
-    fn conclude(&mut self, result: Result<Effect, Error>, mut verdict: Verdict) -> Outcome {
+    fn conclude(&mut self, result: Result<Effect, Error>) -> Outcome {
+        // Without the directory, the state is as it was before the wait.
         let Some(index) = self.running_index() else {
             return Outcome { result, ..Outcome::undone(Error::Unknown, Verdict::Unknown) };
         };
         let intent = &self.state.intents[index];
+        let verdict = self.verdict_on(intent, &result);
         let cost = intent.cost.clone();
         let ended_orders = intent.ended_orders.clone();
         let repeated = match &result {
             Ok(_) => self.running.as_ref().is_some_and(|running| running.repeated),
             Err(error) => matches!(error, Error::RefusedEarlier { .. } | Error::RefusedElsewhere),
         };
-        if let Err(error) = &result
-            && verdict == Verdict::Refused
-            && intent.id.is_some()
-            && !matches!(error, Error::RefusedEarlier { .. })
-        {
-            self.state.intents[index].conclusion = Some(Err(SavedRefusal::of(error)));
-            // A refusal that is not saved does not bind a rerun.
-            if self.save().is_err() {
-                verdict = Verdict::Unknown;
-            }
-        }
         let warnings = std::mem::take(&mut *self.warnings.lock());
         let usable = self.running.as_ref().is_some_and(|running| running.is_usable);
         Outcome {

@@ -3,7 +3,7 @@
 //! It spends no earmark, so only a spend of its note stops it, and that can be any note that could pay. No earlier
 //! release can use a chain that has the sixth rules, so this ends once all that was signed before those has expired.
 
-use veil_protocol::{DEADLINE_BLOCKS, RulesVersion};
+use veil_protocol::{DEADLINE_BLOCKS, Height, RulesVersion};
 
 use crate::OwnedNote;
 use crate::wallet::borrowing::{Wanted, spent_by};
@@ -13,6 +13,12 @@ use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Wallet, WithdrawRequest};
 
 impl Wallet {
+    /// Whether a batch of this `height` can hold an action that an earlier release signed.
+    pub(in crate::wallet) fn may_be_of_earlier_release(&self, height: Height) -> bool {
+        let lifetime = self.rollup().expiry(0, ACTION_LIFETIME) + DEADLINE_BLOCKS;
+        self.rollup().charter().version_at(height.saturating_sub(lifetime)) < RulesVersion::Sixth
+    }
+
     /// Spends each free note that could pay the running `request`, and then looks for its payment again.
     pub(in crate::wallet) async fn outrun_earlier_releases(
         &mut self,
@@ -21,9 +27,7 @@ impl Wallet {
     ) -> Result<(), Error> {
         // "All" spends every such note itself.
         let Amount::Units(units @ 1..) = request.amount else { return Ok(()) };
-        let lifetime = self.rollup().expiry(0, ACTION_LIFETIME) + DEADLINE_BLOCKS;
-        let signed_at = view.height().saturating_sub(lifetime);
-        if self.rollup().charter().version_at(signed_at) >= RulesVersion::Sixth {
+        if !self.may_be_of_earlier_release(view.height()) {
             return Ok(());
         }
         let Some(earmark) = self.earmark(view).await?.filter(|it| !it.is_made()) else {

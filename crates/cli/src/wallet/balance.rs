@@ -25,6 +25,12 @@ pub struct BalanceReport {
     in_offers: Vec<Funds>,
     in_orders: Vec<Funds>,
     exiting: Vec<Funds>,
+    /// The part of `balances` that is kept for `waiting_withdrawals`.
+    withdrawing: Vec<Funds>,
+    /// This folder's running withdrawals that wait for a later batch, so that no trade points to them.
+    waiting_withdrawals: Vec<WaitingWithdrawal>,
+    /// Withdrawals that have receipts, and that the ledger pays once they are final.
+    paying_out: Vec<Funds>,
     arriving: Vec<Funds>,
     offers: Vec<OpenOffer>,
     /// Those that this folder has issued, and that can still be paid.
@@ -49,6 +55,13 @@ struct LedgerAccount {
 struct Unfinished {
     command: &'static str,
     request_id: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct WaitingWithdrawal {
+    request_id: Option<String>,
+    /// When it should have its receipt at the latest, in RFC 3339. A busy chain is faster.
+    expected_at: String,
 }
 
 /// An offer, seen from the maker's side.
@@ -104,6 +117,14 @@ impl BalanceReport {
             in_offers: list(&balance.in_offers),
             in_orders: list(&balance.in_orders),
             exiting: list(&balance.exiting),
+            withdrawing: list(&balance.withdrawing),
+            waiting_withdrawals: (balance.waiting_withdrawals.iter())
+                .map(|(id, end)| WaitingWithdrawal {
+                    request_id: id.as_ref().map(|id| id.as_str().into()),
+                    expected_at: times::shown(*end),
+                })
+                .collect(),
+            paying_out: list(&balance.paying_out),
             arriving: list(&balance.arriving),
             offers: balance.offers.iter().map(|offer| OpenOffer::of(rollup, offer)).collect(),
             invoices: (balance.invoices.iter())
@@ -130,18 +151,26 @@ impl BalanceReport {
         if lines.is_empty() {
             lines.push("Nothing in the rollup.".into());
         }
-        let is_all_free =
-            [&self.in_offers, &self.in_orders, &self.exiting].iter().all(|part| part.is_empty());
+        let is_all_free = [&self.in_offers, &self.in_orders, &self.exiting, &self.withdrawing]
+            .iter()
+            .all(|part| part.is_empty());
         for (label, list) in [
             ("Of that, in open offers", &self.in_offers[..]),
             ("Of that, in open orders", &self.in_orders),
             ("Of that, leaving by forced exit", &self.exiting),
+            ("Of that, being withdrawn", &self.withdrawing),
             ("Available", if is_all_free { &[] } else { &self.available[..] }),
             ("Deposited, and not final yet", &self.arriving),
+            ("Withdrawn, and not final yet", &self.paying_out),
             ("On the ledger", &self.ledger_balances),
         ] {
             lines.extend((!list.is_empty()).then(|| format!("{label}: {}", Funds::sentence(list))));
         }
+        lines.extend(
+            self.waiting_withdrawals.iter().map(|it| {
+                format!("A withdrawal waits for privacy, until about {}.", it.expected_at)
+            }),
+        );
         lines.extend(self.offers.iter().map(|offer| format!("Open offer: {offer}")));
         lines.extend(self.invoices.iter().map(|invoice| format!("Open invoice: {invoice}")));
         lines.push(format!("Ledger account: {}", self.account));

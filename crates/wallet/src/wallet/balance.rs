@@ -1,9 +1,12 @@
 //! What a wallet holds.
 
+use std::time::SystemTime;
+
 use veil_protocol::AccountId;
 
 use super::view::View;
-use super::{Error, Unfinished, Wallet};
+use super::{Error, RequestId, Unfinished, Wallet};
+use crate::note::add;
 use crate::{Invoice, Offer, Totals, totals};
 
 /// An owner's funds.
@@ -21,6 +24,12 @@ pub struct Balance {
     pub in_orders: Totals,
     /// The part of the total that a forced exit is about to pay out.
     pub exiting: Totals,
+    /// The part that this directory keeps for withdrawals which wait for a later batch.
+    pub withdrawing: Totals,
+    /// Each running withdrawal that waits so, with its request id and when the wait should be over.
+    pub waiting_withdrawals: Vec<(Option<RequestId>, SystemTime)>,
+    /// What withdrawals with receipts will pay once they are final. It is not in the total.
+    pub paying_out: Totals,
     /// The rest of the total, which an order, an offer or a withdrawal can use. It is empty while
     /// the operator or the desk is down, as any note may then be in another device's order.
     pub available: Totals,
@@ -63,7 +72,12 @@ impl Wallet {
             totals(notes.set_aside.iter().filter(|note| !view.is_in_use(&note.nullifier())));
         let exiting = totals(&notes.exiting);
         let total = totals(view.notes());
-        let unlent = less(&less(&total, &in_offers), &exiting);
+        let withdrawing = totals(&notes.withdrawing);
+        let unlent = less(&less(&less(&total, &in_offers), &exiting), &withdrawing);
+        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let paid = standing.filter_map(|held| held.withdrawal);
+        let mut paying_out = Totals::new();
+        add(&mut paying_out, paid.map(|paid| (paid.asset, paid.amount.into())));
         let ordered = view.desk_balances.iter().map(|balance| (balance.asset, balance.in_orders));
         // A freeze ends every order.
         let available = less(&unlent, &ordered.filter(|_| !view.ledger.finalized.frozen).collect());
@@ -80,6 +94,9 @@ impl Wallet {
             in_offers,
             in_orders: less(&unlent, &available),
             exiting,
+            withdrawing,
+            waiting_withdrawals: self.waiting_withdrawals(),
+            paying_out,
             available: if is_cut_off { Totals::new() } else { less(&available, &not_taken_in) },
             arriving: accounts.arriving.clone(),
             account: accounts.staying(),

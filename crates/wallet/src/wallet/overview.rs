@@ -61,6 +61,7 @@ impl Overview {
         }
         let ordered = pulse.balances.iter().map(|held| (held.asset, held.in_orders));
         let unlent = less(&less(&total, &self.balance.in_offers), &self.balance.exiting);
+        let unlent = less(&unlent, &self.balance.withdrawing);
         let available = less(&unlent, &ordered.collect());
         Balance {
             total,

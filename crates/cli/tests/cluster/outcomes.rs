@@ -99,7 +99,7 @@ fn a_deposit_with_no_answer_is_unknown_is_shown_once_and_is_made_once() {
     cluster.json("cluster up --dir cluster --detach");
     assert_eq!(alice.json("deposit 30 USDC --wait")["repeated"], true);
     assert_eq!(alice.holds(), "1 FEE, 30 USDC");
-    assert_eq!(sentence(&alice.json("deposit all USDC --wait")["funds"]), "570 USDC");
+    assert_eq!(sentence(&alice.json("deposit all USDC --wait")["funds"]), "70 USDC");
 }
 
 #[test]

@@ -2,11 +2,24 @@
 
 from lib import *
 
-
 # The causes of a failed payment that a rerun does not cure.
-LASTING = """insufficient_funds insufficient_fee insufficient_ledger_funds funds_locked fee_locked
-deposit_pending note_spent expired already_taken self_trade too_many_invoices invalid_file
-ledger_refused operator_dishonest frozen""".split()
+LASTING = [
+    "insufficient_funds",
+    "insufficient_fee",
+    "insufficient_ledger_funds",
+    "funds_locked",
+    "fee_locked",
+    "deposit_pending",
+    "note_spent",
+    "expired",
+    "already_taken",
+    "self_trade",
+    "too_many_invoices",
+    "invalid_file",
+    "ledger_refused",
+    "operator_dishonest",
+    "frozen",
+]
 
 
 def is_turned_down(result):

@@ -95,7 +95,8 @@ impl Wallet {
         let note = match note {
             // Another folder may have run the same request at the same time.
             Err(Error::SpentElsewhere) if id.is_some() => {
-                let split = self.split_for(id, request).await?.ok_or(Error::SpentElsewhere)?;
+                let unexplained = Error::Undecided(Error::SpentElsewhere.into());
+                let split = self.split_for(id, request).await?.ok_or(unexplained)?;
                 return self.offer_again(&view, request, &split).await;
             }
             note => note?,

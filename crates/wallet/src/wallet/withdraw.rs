@@ -40,7 +40,11 @@ impl Wallet {
                 withdrawn => return withdrawn,
             }
         }
-        self.try_to_withdraw(request).await
+        match self.try_to_withdraw(request).await {
+            // The spent note may be the id's blank, whose move the gateway does not show.
+            Err(spent @ Error::SpentElsewhere) => Err(Error::Undecided(spent.into())),
+            withdrawn => withdrawn,
+        }
     }
 
     async fn try_to_withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {

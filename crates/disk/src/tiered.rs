@@ -159,9 +159,10 @@ impl Part {
         dir.join(self.link.file_name().expect("a link has a name"))
     }
 
-    /// Links it to its copy in `dir`, an absolute path, if there is one.
+    /// Links it to its copy in `dir`, an absolute path, if that has one of the name that it is linked to.
     pub fn find_in(&self, dir: &Path) -> io::Result<bool> {
-        let copy = self.name_in(dir);
+        let linked = self.copy()?.unwrap_or_default();
+        let copy = linked.file_name().map_or_else(|| self.name_in(dir), |name| dir.join(name));
         if self.fits(&copy) { self.link_to(&copy).map(|()| true) } else { Ok(false) }
     }
 
@@ -186,25 +187,27 @@ impl Part {
         self.store(dir, &bytes)?;
         self.free(file)?;
         // Two paths may lead to one file.
-        let copy = fs::canonicalize(self.name_in(dir))?;
+        let copy = fs::canonicalize(&self.link)?;
         let is_other = |earlier: &PathBuf| fs::canonicalize(earlier).is_ok_and(|it| it != copy);
         earlier.filter(is_other).map_or(Ok(()), |earlier| durable::remove(&earlier))
     }
 
-    /// Makes `bytes` its copy in `dir`, an absolute path. Never replaces a whole copy that differs.
+    /// Makes `bytes` its copy in `dir`, an absolute path. A whole copy that differs is of another
+    /// history, which someone may still want. So that stays, and this one gets a suffix.
     pub fn store(&self, dir: &Path, bytes: &[u8]) -> io::Result<()> {
-        let (draft, copy) = (dir.join("part.tmp"), self.name_in(dir));
+        let (draft, mut copy) = (dir.join("part.tmp"), self.name_in(dir));
         let holds = |path: &Path| uncached::read(path).map(|it| it == bytes).map_err(at(path));
-        if !self.fits(&copy) {
+        let mut is_stored = self.fits(&copy);
+        if is_stored && !holds(&copy)? {
+            copy.add_extension(&blake3::hash(bytes).to_hex()[..16]);
+            is_stored = self.fits(&copy) && holds(&copy)?;
+        }
+        if !is_stored {
             uncached::write(&draft, bytes)?;
             if !holds(&draft)? {
                 return Err(at(&draft)(io::Error::other("it does not hold what was written")));
             }
             durable::rename(&draft, &copy)?;
-        } else if !holds(&copy)? {
-            let why = "it differs from this part, so it is damaged or another node's; delete it if \
-                       nothing else uses it";
-            return Err(at(&copy)(io::Error::new(io::ErrorKind::AlreadyExists, why)));
         }
         self.link_to(&copy)
     }
@@ -378,8 +381,16 @@ mod tests {
         second.others[0] = first.others[0].clone();
         second.bytes[9] = 0;
         second.file.write_all_at(&[0], 9).unwrap();
-        assert_eq!(second.move_all(0).unwrap_err().kind(), io::ErrorKind::AlreadyExists);
+        second.move_all(0).unwrap();
         assert!(first.is_whole() && second.is_whole());
+
+        let new_path = first.others[0].with_extension("new");
+        fs::rename(&first.others[0], &new_path).unwrap();
+        for fixture in [&first, &second] {
+            let parts = moved_parts(fixture.path.parent().unwrap()).unwrap();
+            assert!(parts.iter().all(|(_, part)| part.find_in(&new_path).unwrap()));
+            assert!(fixture.is_whole());
+        }
     }
 
     #[test]

@@ -36,6 +36,7 @@ use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use futures::TryFutureExt;
 use serde::{Deserialize, Serialize};
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
@@ -99,6 +100,11 @@ pub enum Error {
     UpgradeRefused(veil_chain::Refusal),
     #[error("cannot use `archive_dir` or a directory in `cold.dirs`: {0}")]
     ColdStorage(std::io::Error),
+    #[error(
+        "its moved parts are of a history that was given up; empty this replica's data and its folders in \
+         `cold.dirs`, and start it, so that it copies the archive from the others"
+    )]
+    MixedArchive,
     #[error("cannot start the verifier's threads: {0}")]
     Threads(#[from] rayon::ThreadPoolBuildError),
     #[error(transparent)]
@@ -123,6 +129,9 @@ pub async fn run_with(
     if genesis.governor.is_none() && upgrade.is_none() {
         return Err(Error::NotUpgraded);
     }
+    if archive::is_mixed(&config.archive_dir) {
+        return Err(Error::MixedArchive);
+    }
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let monitor = Monitor::start(config.monitor.clone(), &shutdown);
@@ -134,7 +143,7 @@ pub async fn run_with(
     let mover = mover.map_err(Error::ColdStorage)?;
     let index_dir = config.archive_dir.join("index");
     let remembered = config.remembered_outcomes.unwrap_or(outcomes::REMEMBERED_BY_DEFAULT);
-    let machine = Machine::new(genesis.clone(), verifier, config.archive_dir, remembered);
+    let machine = Machine::new(genesis.clone(), verifier, config.archive_dir.clone(), remembered);
     let shared = machine.shared();
     let custody = Custody::new(&config.identity, &config.replication.members)?;
     let replica = Replica::start(config.replication, &config.identity, &group, machine).await?;
@@ -163,6 +172,9 @@ pub async fn run_with(
 
     let archive_files = || shared.view().iter().flat_map(|view| view.archive.files()).collect();
     let set_lacking = |need, is_lacking| replica.set_lacking(need, is_lacking);
+    let latest = || shared.view().map(|view| (view.archive.clone(), view.status.finalized.clone()));
+    let checking =
+        archive::check_history(&config.archive_dir, &genesis, &replica, latest, report_flaw.clone());
     let replicating = async {
         tokio::select! {
             () = shutdown.cancelled() => Ok(()),
@@ -170,6 +182,9 @@ pub async fn run_with(
                 Err(Error::UpgradeRefused(refusal))
             }
             () = archive::mend_flaws(&replica, flaws) => Ok(()),
+            Ok(false) = checking.inspect_err(|error| tracing::error!(%error, "cannot check the archive")) => {
+                Err(Error::MixedArchive)
+            }
             never = mover.run(&replica, archive_files) => match never {},
             never = indexing::keep_up(index_dir, &genesis.state, &shared, replica.leadership(), report_flaw) => match never {},
             never = saving::after_blocks(&replica, &shared) => match never {},
@@ -180,7 +195,11 @@ pub async fn run_with(
         }
     };
     let stop = CancellationToken::new();
-    serve_beside(port, &config.identity, routes, &stop, replicating, replica.shutdown()).await
+    let leaving = async {
+        mover.stop().await;
+        replica.shutdown().await;
+    };
+    serve_beside(port, &config.identity, routes, &stop, replicating, leaving).await
 }
 
 /// The ledger has no answer of its own to having gone back, as the nodes that saw its lost blocks object.

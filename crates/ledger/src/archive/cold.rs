@@ -6,10 +6,11 @@ use std::convert::Infallible;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::sync::watch;
+use tokio::sync::{RwLock, watch};
 use tokio::time::{Instant, sleep, timeout};
 use veil_disk::durable::at;
 use veil_disk::tiered::{self, Part};
@@ -22,7 +23,9 @@ const PAUSE_PER_LOOK: u32 = 20;
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(30);
 /// A disk that takes longer to list its parts is taken to hang.
 const LOOK_TIME_MAX: Duration = Duration::from_secs(20);
-/// A round moves this much of a file at most, so that a replica stops promptly.
+/// How long a replica that stops waits for the part that it is moving.
+const STOP_TIME_MAX: Duration = Duration::from_secs(5);
+/// A round moves this much of a file at most, so that the other files get their turns.
 const ROUND_BYTES: u64 = 256 << 20;
 
 /// Other disks for the archive.
@@ -51,6 +54,8 @@ pub struct Mover {
     keep_bytes: u64,
     /// Why part of the archive cannot be read, if so.
     health: watch::Sender<Result<(), String>>,
+    /// Whether parts may still be written. Each is written under a read lock.
+    is_running: Arc<RwLock<bool>>,
 }
 
 impl Mover {
@@ -71,6 +76,7 @@ impl Mover {
             owner: format!("ledger {member} of {group}"),
             keep_bytes: cold.keep_mib.saturating_mul(1 << 20),
             health: watch::Sender::new(Err("looking for the archive's moved parts".into())),
+            is_running: Arc::new(RwLock::new(true)),
         };
         owner::check(archive_dir, &mover.owner)?;
         mover.dirs.iter().try_for_each(|dir| owner::check(dir, &mover.owner).map(drop))?;
@@ -129,7 +135,7 @@ impl Mover {
 
     /// `files` gives the name and length of each of the archive's files.
     pub async fn run<O: Send + Sync + 'static>(
-        self,
+        &self,
         replica: &Replica<O>,
         files: impl Fn() -> Vec<(String, u64)>,
     ) -> Infallible {
@@ -157,6 +163,18 @@ impl Mover {
                 }
             }
         }
+    }
+
+    /// The thread of a move outlives [`Self::run`]. This ends it, unless its disk hangs, so that nothing is
+    /// written once the replica has released its directories.
+    pub async fn stop(&self) {
+        let _ = timeout(STOP_TIME_MAX, async { *self.is_running.write().await = false }).await;
+    }
+
+    /// Holds up [`Self::stop`], and fails once that has begun.
+    fn permit(&self) -> io::Result<impl Drop> {
+        let permit = self.is_running.try_read().ok().filter(|is_running| **is_running);
+        permit.ok_or_else(|| io::Error::other("the replica is stopping"))
     }
 
     async fn blocking<T: Send + 'static>(
@@ -211,6 +229,7 @@ impl Mover {
             let bytes = bytes.ok_or_else(|| missing("no replica that answers has it"))?;
             bytes_left -= bytes.len() as u64;
             self.blocking(move |mover| {
+                let _permit = mover.permit()?;
                 owner::claim(&dir, &mover.owner).and_then(|()| part.store(&dir, &bytes))
             })
             .await?;
@@ -260,6 +279,7 @@ impl Mover {
     }
 
     fn place(&self, part: &Part, file: &File) -> io::Result<u64> {
+        let _permit = self.permit()?;
         let is_listed = |copy: PathBuf| self.dirs.iter().any(|dir| copy.parent() == Some(dir));
         if part.copy()?.is_some_and(is_listed) {
             return if part.is_in(file)? && part.has_copy() {

@@ -6,6 +6,7 @@
 //! Batches and scans are put together from their pieces when they are asked for.
 
 mod cold;
+mod history;
 mod records;
 mod volumes;
 
@@ -23,6 +24,7 @@ use veil_disk::durable;
 use veil_protocol::{Batch, Digest, Encoded, Height, PostedBatch};
 
 pub use self::cold::{ColdStorage, Mover};
+pub use self::history::{check_history, is_mixed};
 pub use self::records::{Checksums, Flaw, Records, mend_flaws};
 use self::volumes::Volumes;
 

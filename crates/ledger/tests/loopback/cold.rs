@@ -67,6 +67,29 @@ async fn history_stays_whole_while_it_moves_from_disk_to_disk_and_to_an_empty_re
     cluster.audit().await;
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replica_that_has_stopped_moves_no_more_parts() {
+    let mut cluster = Cluster::start();
+    let large = |nonce| {
+        let call = Call::Faucet(vec![(USDC, 1); 100_000]);
+        Transaction::sign(&key("ann"), &cluster.chain, nonce, call)
+    };
+    cluster.commit(&Vec::from_iter((0..30).map(large))).await;
+    let disk = cluster.dir.path().join("cold");
+    fs::create_dir(&disk).unwrap();
+    cluster.ledger.stop_replica(0).await;
+    cluster.ledger.configs[0].cold = ColdStorage { dirs: vec![disk.clone()], keep_mib: 0 };
+    cluster.ledger.start_replica(0);
+    let files = || fs::read_dir(disk.join("ledger-0")).map_or(0, Iterator::count);
+    while files() < 3 {
+        tokio::task::yield_now().await;
+    }
+    cluster.ledger.stop_replica(0).await;
+    let at_stop = files();
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    assert_eq!(files(), at_stop);
+}
+
 /// A cluster whose history has left every replica's own disk, the disk that it is on, and its blocks.
 async fn cooled() -> (Cluster, PathBuf, Vec<Block>) {
     let mut cluster = Cluster::start();
@@ -160,4 +183,49 @@ async fn an_archive_of_0_3_0_opens_with_its_disk_at_a_new_path_and_no_other_chai
         assert_reads(&cluster, replica, &blocks).await;
     }
     assert!(refusal().await.contains(&format!("ledger 0 of chain {}", cluster.chain)));
+}
+
+/// A stopped cluster in which `who` has paid so often that an index is moved too, and its cold disk.
+async fn cooled_with_index(who: &str) -> (Cluster, PathBuf) {
+    let mut cluster = Cluster::start();
+    let disk = cluster.add_disk("cold").await;
+    cluster.commit(&cluster.payments(who, 4200)).await;
+    let has_index = |replica| disk.join(format!("ledger-{replica}/transactions-v1.index.0")).exists();
+    until(|| (0..3).all(|replica| cluster.has_moved(replica) && has_index(replica))).await;
+    cluster.stop_all().await;
+    (cluster, disk)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parts_of_a_given_up_history_hold_up_no_move_and_stop_a_replica_that_links_to_them() {
+    let (_given_up, old_disk) = cooled_with_index("ann").await;
+    let (mut cluster, disk) = cooled_with_index("bob").await;
+    let put_old_parts = |replica: usize| {
+        for part in fs::read_dir(old_disk.join("ledger-0")).unwrap().map(Result::unwrap) {
+            if part.file_name().to_string_lossy().starts_with("transactions") {
+                let own = disk.join(format!("ledger-{replica}")).join(part.file_name());
+                fs::copy(part.path(), own).unwrap();
+            }
+        }
+    };
+    (1..3).for_each(|replica| cluster.replace(&format!("ledger-{replica}"), None));
+    put_old_parts(2);
+    (0..3).for_each(|replica| cluster.ledger.start_replica(replica));
+    cluster.trust_until(|answer| answer.is_ok()).await;
+    let index_of = |replica: usize| {
+        cluster.ledger.configs[replica].archive_dir.join("moved/transactions-v1.index.0")
+    };
+    until(|| (1..3).all(|replica| cluster.has_moved(replica) && index_of(replica).exists())).await;
+    let sound = cluster.ledger.configs[0].archive_dir.join("history-checked");
+    until(|| sound.exists()).await;
+    cluster.audit().await;
+
+    cluster.ledger.stop_replica(1).await;
+    put_old_parts(1);
+    let _ = fs::remove_file(cluster.ledger.configs[1].archive_dir.join("history-checked"));
+    for _start in 0..2 {
+        let run = veil_ledger::run(cluster.ledger.configs[1].clone(), Default::default());
+        let ended = tokio::time::timeout(Duration::from_secs(120), run).await;
+        assert!(matches!(ended, Ok(Err(veil_ledger::Error::MixedArchive))), "{ended:?}");
+    }
 }

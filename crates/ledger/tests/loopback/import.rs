@@ -9,14 +9,14 @@ use veil_rpc::Role;
 use super::*;
 
 impl Cluster {
-    async fn stop_all(&mut self) {
+    pub async fn stop_all(&mut self) {
         for replica in 0..3 {
             self.ledger.stop_replica(replica).await;
         }
     }
 
     /// Makes the folder `to` a copy of the folder `from`, or empties it.
-    fn replace(&self, to: &str, from: Option<&str>) {
+    pub fn replace(&self, to: &str, from: Option<&str>) {
         let to = self.dir.path().join(to);
         let _ = std::fs::remove_dir_all(&to);
         if let Some(from) = from.map(|from| self.dir.path().join(from)) {
@@ -31,7 +31,7 @@ impl Cluster {
     }
 
     /// Orders replica 0 to trust its disk, until the answer is `wanted`.
-    async fn trust_until(&self, wanted: impl Fn(Result<(), tonic::Status>) -> bool) {
+    pub async fn trust_until(&self, wanted: impl Fn(Result<(), tonic::Status>) -> bool) {
         let (url, admin) = (&self.ledger.urls()[0], self.authority.identity(Role::Admin));
         while !wanted(veil_replication::trust_disk(url, &admin).await) {
             tokio::time::sleep(Duration::from_millis(20)).await;

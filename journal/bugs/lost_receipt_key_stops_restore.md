@@ -10,7 +10,6 @@ A model found it on real processes, in changes after 0.5.0.
 
 **Cost.** None while the key is at hand. A leader that lacks one already gave way to a replica that has it.
 
-**What remains.** Nothing can settle a batch that the backup had yet to settle under the lost key, and every later batch waits behind it. Emptying the sequencers and builders and rebuilding them ends that.
-`cluster rebuild` does not do so by itself, as a leader cannot tell a lost key from one that an absent replica has, and a rebuild gives up receipts.
+**What remained.** Nothing could settle a batch that the backup had yet to settle under the lost key. Under [the seventh rules](../nonce-floor.md#a-later-receipt-key-endorses), a later key endorses it.
 
 **Tests.** `tests/repro/lost_receipt_key_stops_restore.py`, and `a_fence_is_sealed_only_at_a_height_whose_receipt_key_is_at_hand`.

@@ -11,6 +11,7 @@
 | Forget the oldest | A flood would let a refused payment be made |
 | Answer `Busy` when it is full | After one flood, no call would ever be refused again, and its sender would wait for ever |
 | Keep a filter of fixed size | A flood would fill it, and then every call would be refused |
+| Raise the [floor under nonces](../nonce-floor.md) when it is full | A flood, which is free, would end everyone's waiting transactions in every block |
 | Limit each account | Accounts are free |
 | Give transactions an expiry | Every client must change, and a refusal is untrue until that has passed |
 

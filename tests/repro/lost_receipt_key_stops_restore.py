@@ -1,4 +1,4 @@
-"""The receipt key was replaced, and only `keys` from before that survive the loss of every machine. After `restore --without-keys` and `rotate-key receipt`, the cluster must trade again. In the control the latest keys survive."""
+"""The receipt key was replaced, and only `keys` from before that survive the loss of every machine. After `restore --without-keys` and `rotate-key receipt`, the cluster must trade again, and settle a withdrawal that had only its receipt at the backup. In the control the latest keys survive."""
 
 from ops_site import *
 from patient import steadily
@@ -10,6 +10,8 @@ def scenario():
         shutil.copytree(c.dir / "keys", c.scratch / "safe")
         c.operator("rotate-key", "receipt")
         c.quiet(alice)
+        c.stop(*c.named("prover"))
+        receipt = steadily(alice, "withdraw", 7, "USDC")["receipts"][0]
         back_up(c)
         lose_machines(c)
         if not CONTROL:
@@ -19,11 +21,9 @@ def scenario():
         c.operator("rotate-key", "receipt", timeout=200)
         if not within(60, lambda: c.status().get("accepting")):
             check(False, f"trades stay refused: {c.status()['refusing']}")
-            # This is the way out that the known issues give.
-            c.stop(*(names := c.named("sequencer") + c.named("builder")))
-            c.wipe(*names)
-            c.start(*names)
-            check(not (rebuilt := c.rebuild("--yes")).code, f"no rebuild: {rebuilt.message}")
+            return None
+        status = lambda: veil("receipt", "--cluster", c.dir, receipt)["status"]
+        check(within(60, lambda: status() in SETTLED), f"the backup's receipt is {status()}")
         steadily(alice, "withdraw", 1, "USDC")
         return "it trades under the new key"
 

@@ -16,6 +16,9 @@ use crate::listing::Listed;
 const NO_PINS: &str = "This chain lacks the sixth rules, so this release takes no trades on it. Run \
                        `veil operator upgrade`.";
 
+const NO_FLOORS: &str = "This chain lacks the seventh rules, so a restore could pay a ledger transaction \
+    that was refused. Once every wallet and auditor has this release, run `veil operator upgrade`.";
+
 const AT_OLD_LEVEL: &str = "This cluster is at an earlier release's format level, and some fixes need \
     the newest. Once every node runs this release, run `veil cluster raise-formats`.";
 
@@ -100,7 +103,8 @@ impl Verdict {
             Vec::from_iter(suspended_orders.filter(|count| *count > 0).map(suspension));
         warnings.extend(loss);
         warnings.extend(leader.filter(|it| it.lacks_bond).map(|_| LACKS_BOND.into()));
-        warnings.extend(lacks(RulesVersion::Sixth).then(|| NO_PINS.into()));
+        let old_rules = if lacks(RulesVersion::Sixth) { NO_PINS } else { NO_FLOORS };
+        warnings.extend(lacks(RulesVersion::Seventh).then(|| old_rules.into()));
         warnings.extend(format_level.filter(|it| *it < NEWEST_LEVEL).map(|_| AT_OLD_LEVEL.into()));
         warnings.extend(ledger.filter(|it| it.is_freeze_near).map(|_| FREEZE_NEAR.into()));
         Self {

@@ -173,8 +173,13 @@ pub async fn run_with(
     let archive_files = || shared.view().iter().flat_map(|view| view.archive.files()).collect();
     let set_lacking = |need, is_lacking| replica.set_lacking(need, is_lacking);
     let latest = || shared.view().map(|view| (view.archive.clone(), view.status.finalized.clone()));
-    let checking =
-        archive::check_history(&config.archive_dir, &genesis, &replica, latest, report_flaw.clone());
+    let checking = archive::check_history(
+        &config.archive_dir,
+        &genesis,
+        &replica,
+        latest,
+        report_flaw.clone(),
+    );
     let replicating = async {
         tokio::select! {
             () = shutdown.cancelled() => Ok(()),

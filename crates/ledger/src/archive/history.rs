@@ -104,7 +104,8 @@ impl Replay {
         let stored: StoredBlock = decode(&archive.blocks.get(before.height.into())?)?;
         // The last header binds every proof, and each was verified when its block was made.
         let checked_before = Verifier::without_threads(|_, _| Ok(()));
-        let effects = self.state.replay(&archive.block(&stored)?, &checked_before).map_err(damaged)?;
+        let effects =
+            self.state.replay(&archive.block(&stored)?, &checked_before).map_err(damaged)?;
 
         let ids = effects.transactions.iter().map(|transaction| transaction.id());
         ensure(ids.eq(archive.ids(stored.header.height)?))?;
@@ -119,7 +120,8 @@ impl Replay {
         let is_left = self.movements < archive.movements.count();
         let next: Vec<Movement> = read(&archive.movements, self.movements, is_left.into())?;
         if next.first().is_some_and(|next| next.height <= stored.header.height) {
-            let movements = read(&archive.movements, self.movements, effects.movements.len().max(1))?;
+            let movements =
+                read(&archive.movements, self.movements, effects.movements.len().max(1))?;
             ensure(effects.movements == movements)?;
             self.movements += movements.len() as u64;
         }
@@ -127,7 +129,11 @@ impl Replay {
     }
 }
 
-fn read<T: borsh::BorshDeserialize>(records: &Records, first: u64, count: usize) -> io::Result<Vec<T>> {
+fn read<T: borsh::BorshDeserialize>(
+    records: &Records,
+    first: u64,
+    count: usize,
+) -> io::Result<Vec<T>> {
     records.read_all(first..first + count as u64)?.iter().map(decode).collect()
 }
 

@@ -190,7 +190,8 @@ async fn cooled_with_index(who: &str) -> (Cluster, PathBuf) {
     let mut cluster = Cluster::start();
     let disk = cluster.add_disk("cold").await;
     cluster.commit(&cluster.payments(who, 4200)).await;
-    let has_index = |replica| disk.join(format!("ledger-{replica}/transactions-v1.index.0")).exists();
+    let has_index =
+        |replica| disk.join(format!("ledger-{replica}/transactions-v1.index.0")).exists();
     until(|| (0..3).all(|replica| cluster.has_moved(replica) && has_index(replica))).await;
     cluster.stop_all().await;
     (cluster, disk)

@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::future::{join_all, try_join_all};
+use veil_api::ledger::LedgerClient;
 use veil_replication::{ALL_EMPTY, AMENDED, status_of, trust_disk};
 use veil_rpc::Role;
 
@@ -14,6 +15,7 @@ use crate::cluster::order_table::OrderTable;
 use crate::cluster::rebuild::rebuild;
 use crate::cluster::status::Status;
 use crate::cluster::up::{POLL, wait_until_accepting};
+use crate::ledger::warn_without_floors;
 
 /// How long a group's replicas get to find each other.
 const GROUP_PATIENCE: Duration = Duration::from_secs(300);
@@ -34,6 +36,11 @@ pub async fn open_for_trading(cluster: &ClusterDir, veil: &Path) -> anyhow::Resu
     }
     let rules = SavedRules::read(&cluster.market_rules_path())?;
     await_group(cluster, Role::Ledger).await?;
+    warn_without_floors(&LedgerClient::new(
+        &cluster.urls(Role::Ledger),
+        Some(&cluster.admin_identity()),
+    )?)
+    .await?;
     // A rebuild would have empty sequencers start a new log, and give up the backup's receipts.
     await_group(cluster, Role::Sequencer).await?;
     // An export, or a ledger that was backed up alone, may have batches that the sequencers lack.

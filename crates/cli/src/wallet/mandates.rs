@@ -14,13 +14,13 @@ use veil_wallet::Rollup;
 use veil_wallet::mandate::{Delegate, DelegateNews, Grant, MandateError};
 use veil_wallet::trader::{Limit, OrderRequest};
 
+use super::line_printer::LinePrinter;
 use super::outcome::{self, Ended, Naming, judge};
 use super::session::lifetime_ms;
 use super::{Session, order_rows, passed_files};
-use crate::{Output, describe};
+use crate::describe;
 
 const LINE_BYTES_MAX: u64 = 4096;
-const LINES: Output = Output { json: true };
 
 #[derive(clap::Args)]
 pub struct Mandate {
@@ -131,19 +131,23 @@ impl Quote {
         let grants = grants.collect::<anyhow::Result<Vec<_>>>()?;
         let mut delegate = Delegate::open(&connection, grants.clone()).await?;
         let mut lines = input_lines();
+        let mut printer = LinePrinter::start();
         loop {
             tokio::select! {
-                news = delegate.next() => LINES.print(&QuoteRow::new(rollup, &grants, news)?, "")?,
+                news = delegate.next() => {
+                    printer.print(Some(news.quote), json!(QuoteRow::new(rollup, &grants, news)?));
+                }
                 line = lines.recv() => {
                     let Some(line) = line else { break };
                     if let Err(error) = set(&mut delegate, rollup, &grants, &line) {
-                        LINES.print(&json!({ "error": describe(&error), "line": line.trim() }), "")?;
+                        printer.print(None, json!({ "error": describe(&error), "line": line.trim() }));
                     }
                 }
+                () = printer.failed() => break,
             }
         }
         delegate.close().await;
-        Ok(())
+        printer.finish().await
     }
 }
 

@@ -9,6 +9,7 @@ mod funding;
 mod history;
 mod history_rows;
 mod keys;
+mod line_printer;
 mod mandates;
 mod markets;
 mod order_rows;

@@ -46,8 +46,9 @@ impl Desk {
                 self.take_stated(id, term, revision, filled, result);
             }
             FromExchange::Rationed(is_rationed) => {
+                let until = if is_rationed { Duration::MAX } else { self.now };
                 if let Some(link) = self.link_led_by(stream) {
-                    link.is_rationed = is_rationed;
+                    link.rationed_until = until;
                 }
             }
             FromExchange::Priced(pair) => self.take_priced(stream, pair),
@@ -158,7 +159,7 @@ impl Desk {
             link.prices.lose_leader();
         }
         if link.term.replace(term) != Some(term) {
-            link.is_rationed = false;
+            link.rationed_until = link.rationed_until.min(self.now);
             link.inquiries.clear();
         }
         link.leader = Some(stream.member);

@@ -15,7 +15,7 @@ const INQUIRY_GAP: Duration = Duration::from_millis(250);
 impl Desk {
     /// Whether `exchange` is so crowded that the prices which it sends unasked may be old.
     pub fn are_prices_delayed(&self, exchange: ExchangeId) -> bool {
-        self.links.get(&exchange).is_some_and(|link| link.is_rationed)
+        self.links.get(&exchange).is_some_and(|link| link.rationed_until > self.now)
     }
 
     /// Whether the prices of `pair` are no older than a call that `arrived` then. If not, it asks.

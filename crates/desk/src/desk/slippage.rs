@@ -5,7 +5,7 @@ use std::time::Duration;
 use veil_market::{ExchangeId, Flaw, Market, Prices, Rate, Side};
 
 use super::calls::patience_of;
-use super::state::Desk;
+use super::state::{Desk, Link};
 use crate::call::{Call, Failure};
 
 /// An exchange sends its prices this soon after it says that it leads, or is asked for them.
@@ -18,7 +18,8 @@ impl Desk {
     /// The price that an order on `side` could take when its `call` arrived. `None` if it has to wait.
     ///
     /// Prices carry no time, so any that the desk has had since then may be the one. It takes the
-    /// best for the owner, which can keep an order from trading but never lets it slip further.
+    /// best for the owner, which can keep an order from trading but never lets it slip further. If
+    /// the exchange has left prices out, only a prompt answer can stand for that one.
     pub(super) fn price_at_arrival(
         &mut self,
         call: &Call,
@@ -28,6 +29,13 @@ impl Desk {
     ) -> Option<Result<Rate, Failure>> {
         let pair = market.pair();
         let waited = self.now.saturating_sub(call.arrived);
+        let missed = |link: &Link| {
+            link.rationed_until > call.arrived
+                && call.arrived.max(link.since) + PRICES_TIME < self.now
+        };
+        if self.links.get(&exchange).is_some_and(missed) {
+            return Some(Err(Failure::Deadline));
+        }
         let is_delayed = self.are_prices_delayed(exchange);
         let may_be_behind = is_delayed || (waited > PROMPT && self.leader(exchange).is_some());
         if may_be_behind && !self.has_fresh_prices(exchange, pair, call.arrived) {
@@ -40,7 +48,7 @@ impl Desk {
             return None;
         }
         // A prompt answer is nearer to the arrival than a price that a crowded exchange has pushed.
-        let from = if is_delayed && waited <= PRICES_TIME { self.now } else { call.arrived };
+        let from = if is_delayed { self.now } else { call.arrived };
         let shown = link.and_then(|link| link.prices.since(pair, from)).into_iter().flatten();
         let shown = shown.filter_map(|prices| {
             best(if market == pair.market() { prices } else { prices.inverse() }, side)

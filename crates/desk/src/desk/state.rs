@@ -73,8 +73,8 @@ pub(super) struct Link {
     /// When its leader was last told that the guard is present.
     pub guarded: Option<Duration>,
     pub prices: ShownPrices,
-    /// Its leader has said that those may be old.
-    pub is_rationed: bool,
+    /// Its leader has left some of those out until then. This is the greatest time while it does.
+    pub rationed_until: Duration,
     /// The markets whose prices it has been asked for in this term.
     pub inquiries: BTreeMap<Pair, Inquiry>,
 }

@@ -16,7 +16,7 @@ const PAUSE_MIN: Duration = Duration::from_millis(5);
 /// A wallet gives a leader up after 2 s of silence.
 const PAUSE_MAX: Duration = Duration::from_secs(1);
 /// A stream is told if its prices can be older than this.
-const FRESH: Duration = Duration::from_millis(25);
+pub const FRESH: Duration = Duration::from_millis(25);
 
 pub struct Ration {
     /// When the stream will have earned all of the prices that it has had.

@@ -11,7 +11,7 @@ use veil_api::trading::proto::{Item, MemberMessage, Rejected};
 use veil_market::{Answer, FromExchange, Pair};
 use veil_protocol::Encoded;
 
-use super::ration::Ration;
+use super::ration::{FRESH, Ration};
 use super::stream::Stream;
 use crate::audience::Outgoing;
 use crate::bulletin::Reader;
@@ -22,7 +22,9 @@ pub type Messages = mpsc::Sender<Result<MemberMessage, Status>>;
 pub async fn write(stream: &Stream, mut challenge: Bytes, mut reader: Reader, messages: &Messages) {
     let mut bulletin = stream.shared.bulletin.subscribe();
     let mut ration = Ration::new(Instant::now());
-    while let Ok(room) = messages.reserve().await {
+    loop {
+        let ready = Instant::now();
+        let Ok(room) = messages.reserve().await else { return };
         let now = Instant::now();
         let answers = Vec::from(stream.outbox.take(MESSAGE_BYTES_FULL));
         let mut message = gather(&answers);
@@ -39,7 +41,8 @@ pub async fn write(stream: &Stream, mut challenge: Bytes, mut reader: Reader, me
             }
         };
         let is_rationed = ration.makes_prices_old(stream.shared.bulletin.receiver_count(), now);
-        news.extend(reader.note_ration(is_rationed));
+        // A client that was not reading has missed the prices that changed again meanwhile.
+        news.extend(reader.note_ration(is_rationed || now > ready + FRESH));
         message.news = encode_all(&news).collect();
         if reader.lacks_prices(&bulletin.borrow()) {
             bulletin.mark_changed();

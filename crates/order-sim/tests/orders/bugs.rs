@@ -263,3 +263,21 @@ fn a_market_order_asks_for_the_price_if_its_exchange_rations_those() {
     assert!(done(&world.wait(sale).outcome).terms.unwrap().1.price == price(1990));
     world.settle();
 }
+
+#[test]
+fn a_market_order_fails_if_the_price_of_its_arrival_may_have_been_left_out() {
+    for is_still_rationed in [true, false] {
+        let (mut world, alice, bob) = scene();
+        place(&mut world, bob, "bid", limit(Buy, 1, 1700));
+        world.run(ms(50));
+        let leader = world.leader(ExchangeId(0));
+        let arrived = world.now();
+        world.run(ms(400));
+        // The daemon wakes, and reads what the exchange has said meanwhile.
+        world.input(alice, Input::Exchange(leader, FromExchange::Rationed(true)));
+        world.input(alice, Input::Exchange(leader, FromExchange::Rationed(is_still_rationed)));
+        let sale = world.call_as_of(arrived, alice, "sale", market_sale());
+        assert_eq!(failure(&world.wait(sale).outcome), Failure::Deadline);
+        assert_eq!(world.trades(), 0);
+    }
+}

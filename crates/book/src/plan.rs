@@ -52,14 +52,17 @@ impl Plan {
     fn whole_or_none(mut self, taker: &Order) -> Self {
         if self.taker_usage.size < taker.ticket.order.size {
             self.dropped.retain(|(id, _)| self.fills.iter().all(|(fill, _)| fill.maker != *id));
-            self.fills.clear();
-            self.taker_usage = Usage::default();
             self.end = match self.end {
+                End::Awaits(_) => self.end,
+                // A killed order costs nothing, so its cause must not show how far it got.
+                _ if !self.fills.is_empty() => End::Unmatched,
                 End::UsedUp | End::Cut => End::Unmatched,
                 // All of it is left, and `Dust` would say that it is filled.
                 End::Stopped(Cause::Dust, maker) => End::Stopped(Cause::Indivisible, maker),
                 end => end,
             };
+            self.fills.clear();
+            self.taker_usage = Usage::default();
         }
         self
     }

@@ -306,3 +306,18 @@ fn a_post_only_replacement_that_crosses_an_order_in_line_leaves_the_old_order() 
     scene.place(Ticket { trader: trader(1), replaces: Some(OrderId(1)), ..new });
     assert_eq!((scene.cause(1), scene.prices()), (None, [Some(20), Some(30)]));
 }
+
+#[test]
+fn a_killed_order_shows_nothing_of_the_orders_behind_the_best() {
+    for has_second_ask in [false, true] {
+        let mut scene = Scene::new();
+        scene.place(scene.maker(1, Sell, 5, 10));
+        if has_second_ask {
+            scene.place(scene.maker(2, Sell, 5, 11));
+        }
+        // It is too large ever to fill, and has the fee of only one fill.
+        let probe = scene.taker(3, Buy, 1_000_000, 11);
+        scene.place(Ticket { is_fill_or_kill: true, fee_budget: FEE, ..probe });
+        assert_eq!((scene.log.trades.len(), scene.cause(3)), (0, Some(Cause::Unmatched)));
+    }
+}

@@ -20,8 +20,7 @@ fn before_an_odd_purchase() -> (Scene, Ticket) {
 
 #[test]
 fn a_killed_order_does_not_end_as_dust() {
-    for (is_fill_or_kill, fills, cause) in [(false, 2, Cause::Dust), (true, 0, Cause::Indivisible)]
-    {
+    for (is_fill_or_kill, fills, cause) in [(false, 2, Cause::Dust), (true, 0, Cause::Unmatched)] {
         let (mut scene, taker) = before_an_odd_purchase();
         scene.place(Ticket { is_fill_or_kill, ..taker });
         assert_eq!((scene.log.trades.len(), scene.cause(3)), (fills, Some(cause)));

@@ -167,6 +167,8 @@ impl Desk {
     }
 
     fn tend_row(&mut self, order: &mut Order) {
+        let link = self.links.get(&order.wanted.exchange).filter(|link| link.leader.is_some());
+        order.await_leader(link.map(|link| link.since));
         let is_late = self.now >= order.work.gives_up;
         // A replacement that its owner did not ask for may fail, and the row then stays as it is.
         // One that has only lapsed is signed again, for as long as its call waits.

@@ -12,6 +12,8 @@ use crate::call::Failure;
 
 /// An order counts as resting this long after it opened, even if its exchange stays silent.
 const ENTRY_TIME: Duration = Duration::from_secs(1);
+/// In this time a desk notices that a leader hangs, and a new leader matches the rows that it finds.
+const TAKEOVER_TIME: Duration = Duration::from_millis(2500);
 /// After a decline, an order waits this long for news of its notes before it tries others.
 const COOLING: Duration = Duration::from_millis(50);
 /// How long the rest of a triggered stop has to open, after each row that runs out of fees.
@@ -67,6 +69,7 @@ impl Order {
         // A repeat's own call is later than the one that placed it.
         self.placed = self.placed.into_iter().chain([row.ticket.as_of]).min();
         self.request_tag = Some(row.ticket.request_tag);
+        self.work.row_heard = now;
         self.work.rests_at = now + ENTRY_TIME;
         self.work.rumoured_fills = 0;
         self.work.sight.setting = None;
@@ -74,6 +77,18 @@ impl Order {
         self.work.earlier_cause = None;
         if !self.is_cancelled {
             self.work.failure = None;
+        }
+    }
+
+    /// An order that is being placed may yet end for lack of fees, and is signed again only while its
+    /// call waits. So it counts as resting once a leader, there `since` then, has had time to match it.
+    pub fn await_leader(&mut self, since: Option<Duration>) {
+        let work = &mut self.work;
+        let is_entering = work.was_opened_here && !self.has_stood;
+        if is_entering && self.wanted.order.kind == Kind::GoodTillTime {
+            let matched = since.map_or(Duration::MAX, |it| it.max(work.row_heard) + TAKEOVER_TIME);
+            let last = work.gives_up.saturating_sub(ENTRY_TIME);
+            work.rests_at = matched.min(last).max(work.row_heard + ENTRY_TIME);
         }
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Work {
     pub enters_by_stop: bool,
     /// Whether it is signed to take, and so to pay fees.
     pub pays: bool,
+    /// When the desk first heard of its row.
+    pub row_heard: Duration,
     /// From then on it counts as resting, even if its exchange has not said so.
     pub rests_at: Duration,
     /// The exchange's word that this row rests after so many fills.

@@ -268,3 +268,22 @@ fn a_stranger_s_row_at_one_exchange_does_not_keep_its_id_from_opening_at_another
     world.run(ms(500));
     assert_eq!(place(&mut world, alice, "ask", limit(Sell, 3, 2000)).status, Status::Open);
 }
+
+/// Its desk has not yet seen the ask, so it signs the bid without fees.
+#[test]
+fn an_order_that_crosses_as_its_exchange_is_lost_is_not_called_open_and_then_ended() {
+    for (outage, steps) in [0, 1500, 4000].into_iter().flat_map(|it| [it; 40].into_iter().zip(0..))
+    {
+        let (mut world, alice, bob) = scene();
+        world.call(alice, "ask", Wish::Place(limit(Sell, 1, 2000)));
+        let bid = world.call(bob, "bid", Wish::Place(limit(Buy, 1, 2000)));
+        (0..steps).for_each(|_| world.step());
+        let exchange = world.home(ETH_USDC);
+        world.set_exchange_up(exchange, false);
+        world.run(ms(outage));
+        world.set_exchange_up(exchange, true);
+        let bid = done(&world.wait(bid).outcome);
+        world.run(ms(3000));
+        assert_eq!(status(&world, bob, &bid), FILLED, "for {outage} ms, after {steps} steps");
+    }
+}

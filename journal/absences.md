@@ -23,6 +23,8 @@ The accounts of stops are sampled every 20 ms. Exact accounts would visit every 
 
 ## What is left
 
-- A taker that has waited all that it may passes a quote that is still being signed anew, or an order that is between two rows for lack of fees. For the replacement of a quote that its owner has withdrawn, it waits no longer than that price stood, and 100 ms at most. `veil load` shows each price for an instant, and would otherwise hold up its own takers.
+A quote that is signed anew [no longer leaves the book](quote-stays-on-book.md).
+
+- A taker that has waited all that it may passes a quote that is being signed anew for fewer fills, or an order that is between two rows for lack of fees. For the replacement of a quote that its owner has withdrawn, it waits no longer than that price stood, and 100 ms at most. `veil load` shows each price for an instant, and would otherwise hold up its own takers.
 - A maker can add 200 ms to each of a market's takers, and a second more once in 5 s.
 - The cost in throughput has not been measured. A taker now waits whenever the best order is being signed anew, which is common under load.

@@ -1,15 +1,15 @@
 //! Prices that have left the book, and are likely to come back.
 //!
-//! An order is off the book while it is replaced, signed anew or stated to a new leader. That is no
+//! An order is off the book while it is signed again for more fees, or stated to a new leader. That is no
 //! move of the market, so stops go by its price meanwhile, and takers wait for it. `patience.rs`
 //! bounds what that can cost them.
 
 use std::time::Duration;
 
-use veil_market::{Cause, GUARD_LIFETIME, Kind, Misfit, OffBook, OrderId, Pair, RowId};
+use veil_market::{Cause, GUARD_LIFETIME, Kind, Misfit, OffBook, Pair, RowId};
 
 use crate::book::Book;
-use crate::order::Order;
+use crate::order::{Order, next_row};
 use crate::queue::{Absence, Listing, Off, Outlook, Weight};
 
 /// An owner that is silent for this long has left, as the owner of a guard has.
@@ -42,7 +42,7 @@ impl Book {
     pub(crate) fn outlook(&self, order: &Order, reason: Off) -> Outlook {
         match reason {
             Off::Parked => Outlook::Due,
-            Off::Held | Off::Paused | Off::Unguarded | Off::Unstated => Outlook::Awaited,
+            Off::Paused | Off::Unguarded | Off::Unstated => Outlook::Awaited,
             Off::Ending(Cause::Replaced) | Off::Unset(Some(OffBook::Misfit(Misfit::Halted))) => {
                 Outlook::Awaited
             }
@@ -89,8 +89,7 @@ impl Book {
     /// Comes before an order that the log has ended is dropped.
     pub(crate) fn note_end(&mut self, id: RowId, cause: Cause) {
         let Some(order) = self.orders.get(&id).filter(|order| order.is_confirmed()) else { return };
-        // A desk gives each row of an order the next id.
-        let next = || RowId::of(&order.ticket.trader, OrderId(order.ticket.id.0.wrapping_add(1)));
+        let next = || next_row(&order.ticket.trader, order.ticket.id);
         let next = self.is_to_go_on(order, cause).then(next);
         let next = next.filter(|next| self.orders.get(next).is_none_or(|it| !it.is_confirmed()));
         self.note_absence(id, self.outlook(order, Off::Ending(cause)));

@@ -15,8 +15,9 @@ use crate::order::Order;
 use crate::queue::Rank;
 use crate::term::{Leadership, Pending};
 
-/// How long an order stays off the book after a fill has overtaken its replacement.
-const REPLACEMENT_HOLD: Duration = Duration::from_secs(1);
+/// How long takers wait for an order's next replacement, once a fill has overtaken one. A taker that
+/// runs out of patience ends this sooner.
+const REPLACEMENT_HOLD: Duration = Duration::from_secs(2);
 /// How long makers get to state their quotes to a new leader, before others' orders can rest across them.
 const RESTATING: Duration = Duration::from_millis(100);
 /// How long desks take to repeat whatever a new leader may lack.
@@ -126,6 +127,9 @@ impl Book {
             Event::Answer(Answer::Open(row)) => self.learn(row),
             Event::Answer(Answer::Ended(ended)) => {
                 let id = RowId::of(&ended.trader, ended.id);
+                if ended.cause == Cause::Replaced {
+                    self.hand_down(id);
+                }
                 self.note_end(id, ended.cause);
                 self.remember_end(id);
                 self.forget(id);

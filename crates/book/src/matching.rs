@@ -132,7 +132,7 @@ impl Book {
             Some(Stage::Waiting(_)) => return self.serve(pair, first, absent),
             _ if !self.is_out_of_patience(pair, first) => return false,
             // The verdict on its replacement is on its way, and no other is let in.
-            Some(Stage::Listed(_)) => return false,
+            Some(Stage::Listed(_)) if !self.orders[&absent].is_firm() => return false,
             _ if is_held => self.change(absent, |order| order.held_until = now),
             _ => self.pass_absence(absent),
         }

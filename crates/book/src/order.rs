@@ -5,10 +5,10 @@ use std::time::Duration;
 
 use num_integer::Integer;
 use veil_market::{
-    Cause, Flaw, Kind, LimitOrder, OffBook, Pair, Progress, Rate, Row, RowId, Rules, Setting, Side,
-    Ticket, Time,
+    Cause, Flaw, Kind, LimitOrder, OffBook, OrderId, Pair, Progress, Rate, Row, RowId, Rules,
+    Setting, Side, Ticket, Time,
 };
-use veil_protocol::{Fee, Price, TicketHash};
+use veil_protocol::{Fee, Price, PublicKey, TicketHash};
 
 use crate::queue::{Listing, Rank, Stage};
 
@@ -30,6 +30,17 @@ pub struct Statement {
     pub price: Rate,
     pub total: u64,
     pub until: Time,
+}
+
+/// What a quote's row needs in order to stand by the settings of the row before it.
+#[derive(Clone, Copy)]
+pub struct Legacy {
+    /// That of the latest such setting.
+    pub revision: u64,
+    /// The base units that the earlier row traded, which its totals count.
+    pub filled: u64,
+    /// How often the earlier row could still fill.
+    pub fills_left: u32,
 }
 
 /// What an order knows while the log has not judged its `Open`.
@@ -86,7 +97,7 @@ pub struct Order {
     pub trigger_rank: Option<Rank>,
     /// Its replacements in flight.
     pub replacements: u32,
-    /// It stays off the book until then, so that its owner can sign its replacement again.
+    /// Takers wait for it until then, so that its owner can sign its replacement again.
     pub held_until: Time,
     /// Why the book has decided that it must end.
     pub ending: Option<Cause>,
@@ -109,6 +120,8 @@ pub struct Order {
     pub off_book: Option<OffBook>,
     /// A quote that replaces another may keep that one's rank, within this price and total.
     pub inherited: Option<(Statement, Rank)>,
+    /// It has that until its owner states it.
+    pub legacy: Option<Legacy>,
     /// When its stage must be worked out again.
     pub alarm: Time,
 }
@@ -157,6 +170,7 @@ impl Order {
             accepted: None,
             off_book: None,
             inherited: None,
+            legacy: None,
             alarm: Time::NEVER,
         })
     }
@@ -186,6 +200,12 @@ impl Order {
         self.ticket.order.market.pair()
     }
 
+    /// Whether it gives and gets what `other` does.
+    pub fn is_alike(&self, other: &Self) -> bool {
+        let [one, other] = [self, other].map(|order| order.ticket.order);
+        (one.market, one.side) == (other.market, other.side)
+    }
+
     pub fn is_confirmed(&self) -> bool {
         self.unconfirmed.is_none()
     }
@@ -204,7 +224,7 @@ impl Order {
     }
 
     pub fn is_unstated_quote(&self) -> bool {
-        self.ticket.is_quote && self.revision == 0
+        self.ticket.is_quote && self.revision == 0 && self.statement.is_none()
     }
 
     pub fn cancel(&mut self) {
@@ -224,6 +244,7 @@ impl Order {
         self.accepted = None;
         self.off_book = None;
         self.inherited = None;
+        self.legacy = None;
     }
 
     /// Where it counts the fills of a taker.
@@ -277,7 +298,12 @@ impl Order {
     /// The base units that it can trade after `used`.
     pub fn room(&self, used: Usage) -> u64 {
         let total = self.statement.map_or(self.ticket.order.size, |statement| statement.total);
-        if used.fills < self.fills_max { total.saturating_sub(used.size) } else { 0 }
+        if self.fills_left(used) > 0 { total.saturating_sub(used.size) } else { 0 }
+    }
+
+    pub fn fills_left(&self, used: Usage) -> u32 {
+        let inherited = self.legacy.map_or(u32::MAX, |legacy| legacy.fills_left);
+        self.fills_max.min(inherited).saturating_sub(used.fills)
     }
 
     /// How it ends if what is left after `used` cannot be traded.
@@ -300,6 +326,11 @@ impl Order {
             (used.fills > self.spared_fills && rules.is_dust(&rest)).then_some(Cause::BelowLeast)
         }
     }
+}
+
+/// A desk gives each row of an order the next id.
+pub fn next_row(trader: &PublicKey, id: OrderId) -> RowId {
+    RowId::of(trader, OrderId(id.0.wrapping_add(1)))
 }
 
 impl Usage {

@@ -44,7 +44,7 @@ pub enum End {
     Stopped(Cause, RowId),
     /// One command holds no more fills.
     Cut,
-    /// It has reached the price of this order, which is briefly away.
+    /// It has reached the price of this order, which is briefly away or is being replaced.
     Awaits(RowId),
 }
 
@@ -173,7 +173,9 @@ impl Book {
             {
                 break;
             }
-            if waits && view == View::Confirmed && maker.is_confirmed() && !maker.is_firm() {
+            let is_being_replaced =
+                view == View::Confirmed && maker.is_confirmed() && !maker.is_firm();
+            if waits && (is_being_replaced || maker.held_until > self.now) {
                 plan.end = End::Awaits(maker.id);
                 break;
             }

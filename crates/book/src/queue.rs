@@ -54,8 +54,6 @@ pub enum Off {
     Unguarded,
     /// A sweep or a timer is in flight, which may end it.
     Paused,
-    /// A fill has overtaken its replacement.
-    Held,
     /// It would trade, and no trades are taken.
     Parked,
     /// A stop that has no row yet.

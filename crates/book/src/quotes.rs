@@ -4,7 +4,7 @@ use veil_market::{FromExchange, LimitOrder, Misfit, OffBook, OrderId, RowId, Set
 use veil_protocol::PublicKey;
 
 use crate::book::Book;
-use crate::order::{Order, Statement};
+use crate::order::{Legacy, Order, Statement, next_row};
 use crate::queue::Listing;
 use crate::term::Unanswered;
 
@@ -38,9 +38,52 @@ impl Book {
                 }
                 result
             }
-            None => Err(OffBook::NoSuchQuote),
+            None => {
+                let heir = next_row(&trader, set.id);
+                let legacy = self.orders.get(&heir).and_then(|heir| heir.legacy);
+                if let Some(legacy) = legacy.filter(|legacy| legacy.revision < set.revision) {
+                    self.state_heir(heir, Legacy { revision: set.revision, ..legacy }, set);
+                }
+                Err(OffBook::NoSuchQuote)
+            }
         };
         self.answer_set(trader, set, result);
+    }
+
+    /// Comes before a replaced row is dropped. A quote's next row stands by the old one's settings
+    /// for the round trip that its owner needs to hear of it and state it.
+    pub(crate) fn hand_down(&mut self, id: RowId) {
+        let is_live = |old: &&Order| old.ticket.is_quote && old.ending.is_none();
+        let old = self.orders.get(&id).map(Box::as_ref).filter(is_live);
+        let Some((old, term)) = old.zip(self.term()) else { return };
+        let heir = next_row(&old.ticket.trader, old.ticket.id);
+        let is_heir = |heir: &Order| {
+            heir.is_unstated_quote()
+                && heir.ticket.replaces == Some(old.ticket.id)
+                && heir.is_alike(old)
+        };
+        if !self.orders.get(&heir).is_some_and(|heir| is_heir(heir)) {
+            return;
+        }
+        let revision = old.legacy.map_or(old.revision, |legacy| legacy.revision);
+        let legacy =
+            Legacy { revision, filled: old.logged.size, fills_left: old.fills_left(old.logged) };
+        match old.statement {
+            Some(Statement { price, total, until }) => {
+                let set = Set { id: old.ticket.id, term, revision, price, total, until };
+                self.state_heir(heir, legacy, set);
+            }
+            None => self.change(heir, |heir| heir.legacy = Some(legacy)),
+        }
+    }
+
+    /// Applies a `set` of the row before `heir`. It uses up none of the heir's own revisions.
+    fn state_heir(&mut self, heir: RowId, legacy: Legacy, set: Set) {
+        let order = &self.orders[&heir];
+        let total = set.total.saturating_sub(legacy.filled).min(order.ticket.order.size);
+        let set = Set { revision: 0, total, ..set };
+        self.state(heir, &set, self.check_statement(order, &set));
+        self.change(heir, |heir| heir.legacy = Some(legacy));
     }
 
     /// Counts a logged `trade` for its maker's latest `Set`, if it was matched before that came.
@@ -159,6 +202,7 @@ impl Book {
             let statement = Statement { price: set.price, total: set.total, until: set.until };
             order.rank = kept.map_or(last_rank, |(_, rank)| rank);
             order.revision = set.revision;
+            order.legacy = None;
             order.filled_at_revision = order.logged.size;
             order.off_book = result.err();
             order.setting = Some(Setting { price: set.price, total: set.total });

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, LimitOrder, OffBook,
-    Open, Pair, REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
+    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, OffBook, Open, Pair,
+    REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
 };
 use veil_protocol::{PublicKey, TicketHash};
 
@@ -214,9 +214,7 @@ impl Book {
         self.change(old, |order| order.replacements += 1);
         let old = &self.orders[&old];
         let total = old.room(old.logged);
-        let is_alike =
-            |old: &LimitOrder, new: &LimitOrder| old.market == new.market && old.side == new.side;
-        let statement = old.statement.filter(|_| is_alike(&old.ticket.order, &new.ticket.order))?;
+        let statement = old.statement.filter(|_| old.is_alike(new))?;
         Some((Statement { total, ..statement }, old.rank))
     }
 

@@ -198,8 +198,6 @@ impl Book {
             Off::TimingOut
         } else if !self.is_guard_present(order) {
             Off::Unguarded
-        } else if order.held_until > self.now {
-            Off::Held
         } else if trader.is_paused_in(order.pair()) || self.unjudged.cover(&order.ticket) {
             Off::Paused
         } else if order.is_parked {

@@ -214,6 +214,40 @@ fn late_copy(scene: &mut Scene, ask: Ask) {
     scene.send(trader(1), ToExchange::Request(signed.into()));
 }
 
+#[test]
+fn a_quotes_next_row_stands_by_the_old_rows_latest_setting_until_it_is_stated() {
+    let mut scene = market(quote);
+    scene.place(scene.taker(80, Buy, 2, 10));
+    scene.place(replacing(1, scene.quote(2, Sell, 20, 4)));
+    assert_eq!(scene.prices()[1], Some(10));
+    // Its owner has not heard of the new row, and the second setting has been held up.
+    scene.set(1, 3, 12, 6);
+    scene.set(1, 2, 11, 9);
+    scene.place(scene.taker(TAKER, Buy, 9, 12));
+    assert_eq!(paid_by(&scene, TAKER), Some(4 * 12));
+}
+
+#[test]
+fn a_quotes_next_row_has_no_price_that_its_owner_would_not_expect() {
+    let cases: [(&str, Step); 4] = [
+        ("beyond its limit", |scene| scene.place(replacing(1, scene.quote(2, Sell, 20, 11)))),
+        ("another order", |scene| scene.place(replacing(1, scene.quote(7, Sell, 20, 4)))),
+        ("withdrawn since", |scene| {
+            scene.place(replacing(1, scene.quote(2, Sell, 20, 4)));
+            scene.set(1, 2, 5, 0);
+        }),
+        ("cancelled meanwhile", |scene| {
+            scene.open(replacing(1, scene.quote(2, Sell, 20, 4)));
+            cancel(scene);
+        }),
+    ];
+    for (name, replace) in cases {
+        let mut scene = market(quote);
+        replace(&mut scene);
+        assert_eq!(scene.prices()[1], Some(50), "{name}");
+    }
+}
+
 fn refuse_trades(scene: &mut Scene, refuses: bool) {
     let refusal = refuses.then(|| Unavailable::NoProvers.retry_after(Duration::ZERO));
     scene.books[0].set_credit(Credit { opens: 9, fills: 9, refusal });

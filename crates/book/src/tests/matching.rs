@@ -168,13 +168,14 @@ fn a_replacement_keeps_its_place_only_at_the_same_price_and_no_larger() {
 }
 
 #[test]
-fn an_order_whose_replacement_was_overtaken_is_held_for_a_second() {
+fn an_order_whose_replacement_was_overtaken_stays_shown_while_takers_wait_for_two_seconds() {
     let mut scene = Scene::new();
     scene.place(scene.maker(1, Sell, 5, 10));
     scene.log.false_orders.insert(OrderId(2), Decline::Overtaken);
     let new = scene.maker(2, Sell, 5, 11);
     scene.place(Ticket { trader: trader(1), replaces: Some(OrderId(1)), ..new });
-    scene.wait(990);
+    scene.wait(1990);
+    assert_eq!(scene.prices()[1], Some(10));
     scene.place(scene.limit(3, Buy, 1, 10));
     assert_eq!(scene.log.trades, []);
     scene.wait(20);

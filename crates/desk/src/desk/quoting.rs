@@ -305,6 +305,8 @@ impl Desk {
             } else {
                 size.saturating_mul(QUOTE_ROOM)
             },
+            signings_before: order.work.signings,
+            has_own_row: false,
             offered_in: None,
             filled_at_set: None,
             old_price: last_price,
@@ -313,6 +315,7 @@ impl Desk {
             fills: quote.fills.map(u32::from),
             lifetime,
             last_price,
+            last_offer: before.as_ref().and_then(|before| before.last_offer),
             is_off_book: before.as_ref().is_none_or(|before| before.is_off_book),
             lasts_until: start + lifetime / 2,
             revision: before.map_or(0, |before| before.revision),

@@ -5,7 +5,7 @@ use std::time::Duration;
 use veil_market::{Misfit, OffBook, OrderId, Rate, Set, Side, Term, ToExchange};
 
 use super::state::Desk;
-use crate::order::{Order, Statement};
+use crate::order::{Offer, Order, Statement};
 use crate::pace::Chase;
 
 /// A setting waits this long for the fills that its exchange says have overtaken it.
@@ -23,8 +23,9 @@ impl Desk {
         order.wanted.order.expiry = self.expiry(quote.lifetime);
     }
 
-    /// Tells the leader where the quote is to stand. A row that does not allow the price, allows
-    /// too many fills, or is being cancelled, is taken off the book meanwhile.
+    /// Tells the leader where the quote is to stand. If its row does not allow the price, the old
+    /// price is better for its owner, and stands until the next row opens. A row that allows too many
+    /// fills, or is being cancelled, is taken off the book.
     pub(super) fn state_quote(&mut self, order: &mut Order) {
         let (Some(row), Some((_, term))) = (order.open_row(), self.leader(order.wanted.exchange))
         else {
@@ -33,15 +34,21 @@ impl Desk {
         let Some(quote) = order.work.quote.as_ref().filter(|_| !row.is_suspended) else { return };
         let signed = row.ticket.order;
         // One that has traded its total keeps that, so that other devices can tell.
-        let stands = signed.improved_to(quote.price).is_some()
-            && !order.is_cancelled
-            && !(order.has_outgrown_row() && order.has_steps_to_spare());
-        let total =
-            order.wanted.order.size.saturating_sub(order.work.filled_before).min(signed.size);
-        let (price, total) = if stands { (quote.price, total) } else { (signed.price, 0) };
-        let statement = Statement { row: order.log_id(), term, price, total };
         let until = row.ticket.deadline.min(order.wanted.deadline);
+        let wanted = Offer { price: quote.price, size: order.wanted.order.size, until };
+        let old = quote.last_offer.map(|old| Offer {
+            size: old.size.min(wanted.size),
+            until: old.until.min(until),
+            ..old
+        });
         let has_outgrown = order.has_outgrown_row();
+        let must_leave = order.is_cancelled || (has_outgrown && order.has_steps_to_spare());
+        let mut offers = [wanted].into_iter().chain(old);
+        let offer = offers.find(|offer| !must_leave && signed.improved_to(offer.price).is_some());
+        let Offer { price, size, until } =
+            offer.unwrap_or(Offer { price: signed.price, size: 0, until });
+        let total = size.saturating_sub(order.work.filled_before).min(signed.size);
+        let statement = Statement { row: order.log_id(), term, price, total };
         let lacks_fills = quote.filled_at_set > Some(order.traded.filled(signed.side));
         let must_wait = self.predecessor_of(order).is_some()
             || (lacks_fills && self.now < order.work.arrived + FILLS_PATIENCE);
@@ -50,9 +57,9 @@ impl Desk {
         if quote.sent.replace(statement) != Some(statement) {
             quote.revision += 1;
             quote.is_acknowledged = false;
-            if total > 0 {
+            quote.is_off_book &= total == 0;
+            if quote.is_offered_by(statement) {
                 quote.offered_in.get_or_insert(quote.revision);
-                quote.is_off_book = false;
             }
             order.work.chases.restart(Chase::Set);
         }
@@ -70,6 +77,7 @@ impl Desk {
             let set = Set { id: statement.row, term, revision, price, total, until };
             quote.short_set = is_short.then_some(set);
             quote.is_extended = false;
+            quote.last_offer = offer;
             let before = quote.last_price.replace(price);
             if total == 0 || before.is_some_and(|before| backs_away(signed.side, before, price)) {
                 self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
@@ -140,7 +148,7 @@ impl Desk {
                 quote.revision += 1;
                 quote.is_acknowledged = false;
             }
-            Err(reason) if sent.total > 0 && !order.is_cancelled => {
+            Err(reason) if quote.is_offered_by(sent) && !order.is_cancelled => {
                 order.withdraw(reason.into());
             }
             _ => quote.is_acknowledged = true,

@@ -387,7 +387,8 @@ impl Order {
     pub fn summary(&self) -> Summary {
         let quote = self.work.quote.as_ref();
         let is_standing = |quote: &Stating| {
-            let is_this_row = |sent: Statement| sent.row == self.log_id() && sent.total > 0;
+            let is_this_row =
+                |sent: Statement| sent.row == self.log_id() && quote.is_offered_by(sent);
             quote.is_acknowledged && quote.sent.is_some_and(is_this_row)
         };
         let mut status = match self.open_row() {

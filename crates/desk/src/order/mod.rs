@@ -8,7 +8,7 @@ mod work;
 
 pub use facts::Run;
 pub(crate) use facts::{Order, QUOTE_ROOM, count_fill, uncount_fill};
-pub(crate) use stating::{Statement, Stating};
+pub(crate) use stating::{Offer, Statement, Stating};
 pub(crate) use tickets::{generation_of, give_and_get, plain_ticket, root_of};
 pub(crate) use transitions::Remedy;
 pub(crate) use work::{Attempt, Awaits, Caller, Position, Replacing, Sight};

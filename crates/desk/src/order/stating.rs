@@ -17,6 +17,9 @@ pub(crate) struct Stating {
     pub deadline: Duration,
     /// The most that its row may be left able to trade.
     pub signed_max: u64,
+    /// How often the quote had been signed before that call, and whether a later row has opened.
+    pub signings_before: u16,
+    pub has_own_row: bool,
     /// The revision of the first `Set` that could trade for that call.
     pub offered_in: Option<u64>,
     /// What it had traded when that `Set` came, by the exchange's word.
@@ -39,6 +42,8 @@ pub(crate) struct Stating {
     pub is_extended: bool,
     /// The price of its latest `Set`, even if that was for an earlier call.
     pub last_price: Option<Rate>,
+    /// What that `Set` offered, if anything.
+    pub last_offer: Option<Offer>,
     pub is_acknowledged: bool,
     /// No `Set` has offered it since it opened, or since a leader showed that it cannot trade.
     pub is_off_book: bool,
@@ -54,7 +59,20 @@ pub(crate) struct Statement {
     pub total: u64,
 }
 
+#[derive(Clone, Copy)]
+pub(crate) struct Offer {
+    pub price: Rate,
+    /// The base units that the quote may trade at most, over all of its rows.
+    pub size: u64,
+    pub until: Time,
+}
+
 impl Stating {
+    /// Whether `sent` offers its latest call's price, and not the one that stands until that is signed.
+    pub fn is_offered_by(&self, sent: Statement) -> bool {
+        sent.total > 0 && sent.price == self.price
+    }
+
     /// Takes a checked fill of a quote on this `side`.
     pub fn count(&mut self, fill: &Fill, side: Side) {
         let (size, value) = side.give_and_get(fill.gave.amount, fill.got.amount);

@@ -53,6 +53,9 @@ impl Order {
         if attempt.is_some_and(|attempt| attempt.hash == row.ticket_hash) {
             self.work.was_opened_here |= generation_of(&row.ticket) == 0;
             self.work.filled_before = self.work.filled_at_signing;
+            if let Some(quote) = &mut self.work.quote {
+                quote.has_own_row = self.work.signings > quote.signings_before;
+            }
         } else if self.work.quote.is_none() {
             // Another folder, or an earlier start, has signed the ticket that opened.
             self.wanted = row.ticket;
@@ -323,16 +326,22 @@ impl Order {
     }
 
     /// Makes up for the checked fills that overtook a quote's `Set`, so that its amount and its fills are left.
+    ///
+    /// A row that was signed for the setting stands at the old price until its `Set` comes. Its fills
+    /// are not made up for, or steady takers would have it signed again and again.
     pub fn make_up_for_fills(&mut self) {
         let Some(quote) = self.work.quote.as_ref().filter(|quote| !quote.is_settled) else {
             return;
         };
-        let terms = &mut self.wanted.order;
-        let filled = self.traded.filled(terms.side);
-        let earlier = filled - quote.share_of(filled);
-        terms.size = terms.size.max(earlier.saturating_add(quote.amount));
+        let filled = self.traded.filled(self.wanted.order.side);
+        let mut earlier = filled - quote.share_of(filled);
         let own_fills = if earlier == filled { 0 } else { quote.fills_seen };
-        let earlier_fills = self.traded.fills.saturating_sub(own_fills);
+        let mut earlier_fills = self.traded.fills.saturating_sub(own_fills);
+        if let Some(row) = self.row.as_ref().filter(|_| quote.has_own_row) {
+            earlier = earlier.min(self.work.filled_before);
+            earlier_fills = earlier_fills.min(self.fills_before(row));
+        }
+        self.wanted.order.size = self.wanted.order.size.max(earlier.saturating_add(quote.amount));
         self.fills_max = self.fills_max.max(quote.fills.map(|fills| earlier_fills + fills));
     }
 

@@ -91,6 +91,10 @@ impl World {
         self.devices[device.0].sync_time = time;
     }
 
+    pub fn set_distance(&mut self, device: Device, one_way: Duration) {
+        self.devices[device.0].distance = one_way;
+    }
+
     pub fn is_running(&self, device: Device) -> bool {
         self.devices[device.0].desk.is_some()
     }
@@ -276,6 +280,7 @@ impl World {
             is_online: true,
             last_told_fill: 0,
             sync_time: 2 * HOP,
+            distance: HOP,
             busy: Duration::ZERO,
         });
         let device = Device(self.devices.len() - 1);

@@ -120,6 +120,8 @@ pub(super) struct Host {
     pub is_online: bool,
     pub last_told_fill: u64,
     pub sync_time: Duration,
+    /// How long its messages take, in either direction.
+    pub distance: Duration,
     /// The processor time that its desk has taken.
     pub busy: Duration,
 }
@@ -176,7 +178,7 @@ impl World {
         {
             let held =
                 if self.rng.random_bool(delay) { self.rng.random_range(0..300_000) } else { 0 };
-            self.after(HOP + Duration::from_micros(held), happening);
+            self.after(self.devices[device.0].distance + Duration::from_micros(held), happening);
         }
     }
 
@@ -186,7 +188,8 @@ impl World {
 
     /// A stream's own state is never lost or passed, since the stream would break instead.
     pub(super) fn tell_desk(&mut self, device: Device, input: Input) {
-        self.after(HOP, Happening::AtDesk(device, self.devices[device.0].start, Box::new(input)));
+        let Host { distance, start, .. } = self.devices[device.0];
+        self.after(distance, Happening::AtDesk(device, start, Box::new(input)));
     }
 
     pub(super) fn devices_of(&self, trader: Option<&PublicKey>) -> Vec<Device> {

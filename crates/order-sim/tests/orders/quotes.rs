@@ -183,3 +183,58 @@ fn a_mandate_that_is_repeated_after_a_crash_is_open_if_it_is_done() {
         world.check();
     }
 }
+
+/// Each setting has its price as its limit, so each needs a new signature.
+fn bidding(at: u64) -> Wish {
+    set([("bid", Some(Quote { limit: price(at), ..quote(Buy, 20, at) }))])
+}
+
+#[test]
+fn a_quote_stays_on_the_book_while_it_is_signed_anew_however_far_its_maker_is() {
+    for (distance, is_taken) in [1, 250, 500].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut world, alice, bob) = scene();
+        let carol = world.trader(&FUNDS);
+        place(&mut world, carol, "low", limit(Buy, 20, 1800));
+        done(&parts(world.ask(alice, "first", bidding(2000)))[0]);
+        let stop = Placement { stop: Some(price(1900)), ..limit(Sell, 1, 1700) };
+        let stop = place(&mut world, carol, "stop", stop);
+        world.set_distance(alice, ms(distance));
+        let sale = Wish::Place(Placement { size: UNIT / 100, ..immediate(Sell, 1, 1700) });
+        let (mut taking, mut sales) = (None, 0..);
+        for at in [2004, 2008, 1995, 2002, 1990] {
+            let setting = world.call(alice, &at.to_string(), bidding(at));
+            while world.answer(setting).is_none() {
+                if is_taken && taking.is_none_or(|call| world.answer(call).is_some()) {
+                    let request_id = sales.next().unwrap().to_string();
+                    taking = Some(world.call(bob, &request_id, sale.clone()));
+                }
+                for _ in 0..50 {
+                    world.run(ms(1));
+                    let bid = world.desk(bob).prices(ETH_USDC, None).unwrap().bid;
+                    assert!(bid >= Some(price(1990)), "{distance} ms away, on the way to {at}");
+                }
+            }
+            assert_eq!(done(&parts(world.wait(setting))[0]).status, Status::Open);
+        }
+        assert!(world.fills(bob).iter().all(|fill| fill.got.amount >= 1990 * fill.gave.amount));
+        assert!(world.desk(carol).order(stop.id).unwrap().stop.is_some());
+    }
+}
+
+#[test]
+fn a_quote_that_waits_for_a_new_limit_offers_no_more_than_its_new_amount() {
+    let (mut world, alice, bob) = scene();
+    done(&parts(world.ask(alice, "first", bidding(2000)))[0]);
+    // The higher price needs a merge, which waits for the gateways.
+    world.deposit(alice, &[(USDC, 500_000 * UNIT)]);
+    world.set_gateways_up(false);
+    let higher = Quote { limit: price(300_000), ..quote(Buy, 3, 2100) };
+    let setting = world.call(alice, "higher", set([("bid", Some(higher))]));
+    world.run(ms(50));
+    let early = place(&mut world, bob, "early", immediate(Sell, 9, 1700)).traded;
+    assert_eq!((early.gave.amount, early.got.amount), (3 * UNIT, 6000 * UNIT));
+    world.set_gateways_up(true);
+    done(&parts(world.wait(setting))[0]);
+    let late = place(&mut world, bob, "late", immediate(Sell, 9, 1700)).traded;
+    assert_eq!((late.gave.amount, late.got.amount), (3 * UNIT, 6300 * UNIT));
+}

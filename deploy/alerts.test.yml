@@ -112,6 +112,19 @@ tests:
           - { labels: '{alertname="DiskFilling"}', value: 1 }
           - { labels: '{alertname="DiskLow"}', value: 1 }
 
+  - name: a step of a clock pages, unless it is small
+    interval: 1m
+    input_series:
+      - series: 'veil_clock_offset_seconds{instance="stepped"}'
+        values: 0 3600x4
+      - series: 'veil_clock_offset_seconds{instance="nudged"}'
+        values: 0 1x4
+    promql_expr_test:
+      - expr: group by (instance) (ALERTS{alertstate="firing",alertname="ClockStepped"})
+        eval_time: 3m
+        exp_samples:
+          - { labels: '{instance="stepped"}', value: 1 }
+
   - name: a sequencer or a builder that has no room to recover is named
     interval: 1m
     input_series:

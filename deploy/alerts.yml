@@ -190,6 +190,13 @@ groups:
         annotations:
           summary: "The ledger's disks are nearly full, so trades are refused"
 
+      - alert: ClockStepped
+        expr: veil_clock_offset_seconds > 2
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} has stepped, and its replica has not followed"
+
       - alert: DiskLow
         expr: veil_disk_free_bytes < 2 ^ 31
         labels: { severity: page }

@@ -19,7 +19,7 @@ both the leader and the ledger are. A leader whose clock is ahead also stops run
 
 ## When most clocks are ahead
 
-If the leader's clock and most of the ledger's are ahead together, the log's time follows them. That has two parts, and only the first is a limit.
+Running replicas [follow no step](../steady-clock.md). But if the leader and most of the ledger boot with their clocks ahead, the log's time follows them. That has two parts, and only the first is a limit.
 
 **No design prevents the step.** In one past, every machine is off for a year. In another, they are off for a second, and their clocks gain a year. The nodes see the same in both. Fills must get the clocks' date in the first, so they do in the second.
 Asking more clocks only raises the number that must be wrong.

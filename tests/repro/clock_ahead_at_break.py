@@ -12,6 +12,7 @@ def scenario():
         alice, bob = c.funded(alice="5 ETH 1 FEE", bob="5000 USDC 1 FEE")
         clock.set(0 if CONTROL else 2 * 3600)
         stop(c, sequencer)
+        forget_time(c, sequencer["name"])
         start(c, sequencer, clock.env)
         sell = ("sell", 1, "ETH/USDC", "--price", 2000)
         # It has no request id, or each try would repeat a refusal that has since passed.

@@ -18,10 +18,10 @@ def scenario():
         files = [issue()["file"] for _ in range(63)]
         make_lead(c, c.nodes("sequencer")[0]["name"])
 
-        clock.set(0 if CONTROL else 7200)
+        clock.impose(0 if CONTROL else 7200)
         time.sleep(1)
         last = shop("invoice", 1, "USDC", "--out", c.scratch / "last.json")
-        clock.set(0)
+        clock.impose(0)
         time.sleep(1)
         print("moves:", len(last["moves"]), "warnings:", last["warnings"])
 

@@ -21,10 +21,10 @@ def scenario():
         requests = [("pay", invoice, "--request-id", "a"), ("accept", offer, "--request-id", "b")]
         make_lead(c, c.nodes("sequencer")[0]["name"])
 
-        clock.set(0 if CONTROL else 7200)
+        clock.impose(0 if CONTROL else 7200)
         time.sleep(1)
         first = [payer.attempt(*request)["outcome"] for request in requests]
-        clock.set(0)
+        clock.impose(0)
         time.sleep(1)
 
         for request, was in zip(requests, first, strict=True):

@@ -48,7 +48,7 @@ class Clock:
     """The time of day of the nodes that are started with `env`. Their monotonic clocks stay true."""
 
     def __init__(self, c):
-        self.file = c.scratch / f"clock-{uuid.uuid4().hex[:6]}"
+        self.cluster, self.file = c, c.scratch / f"clock-{uuid.uuid4().hex[:6]}"
         self.file.write_text("+0\n")
         library = glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1") or sys.exit(
             "FAIL (setup): needs libfaketime"
@@ -66,6 +66,20 @@ class Clock:
         draft.write_text(f"{seconds:+d}\n")
         draft.rename(self.file)
         time.sleep(2.5)
+
+    def impose(self, seconds):
+        """Sets it, and tells the replicas that it is right, as they follow no step by themselves."""
+        self.set(seconds)
+        forget_time(self.cluster)
+        time.sleep(1.5)
+
+
+def forget_time(c, name=""):
+    """Erases the notes by which replicas keep their time of day, as a reboot would."""
+    for note in Path("/dev/shm").glob("veil-clock-" + "?" * 32):
+        with suppress(OSError):
+            if str(c.dir / name) in note.read_text():
+                note.unlink()
 
 
 def sh(*args):

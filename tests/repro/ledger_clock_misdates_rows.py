@@ -15,7 +15,7 @@ def scenario():
             start(c, node, clocks[node["name"]].env)
         for amount, offset in enumerate((-3600, 3600), 1):
             clock = clocks[c.leader("ledger")["name"]]
-            clock.set(0 if CONTROL else offset)
+            clock.impose(0 if CONTROL else offset)
             before = time.time()
             wallet("faucet", amount, "ETH", "--wait")
             c.blocks(4)
@@ -25,7 +25,7 @@ def scenario():
                 before - 60 <= shown <= time.time() + 60,
                 f"a row is dated {shown - before:+.0f} s off",
             )
-            clock.set(0)
+            clock.impose(0)
         return "the other two clocks outvoted it"
 
 

@@ -17,9 +17,9 @@ def scenario():
         make_lead(c, c.nodes("sequencer")[0]["name"])
 
         # One node's clock is two hours ahead while the maker looks at her balance, and is then put right.
-        clock.set(0 if CONTROL else 7200)
+        clock.impose(0 if CONTROL else 7200)
         alice("balance")
-        clock.set(0)
+        clock.impose(0)
 
         balance = alice("balance")
         print(

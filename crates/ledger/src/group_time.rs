@@ -2,36 +2,50 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
+use veil_node::SteadyClock;
 
-/// What each other member's clock last showed, and when. Clones share it.
-#[derive(Clone, Default)]
-pub struct GroupTime(Arc<Mutex<BTreeMap<usize, (u64, Instant)>>>);
+/// Clones share it.
+#[derive(Clone)]
+pub struct GroupTime {
+    pub own: SteadyClock,
+    /// What each other member's clock last showed, and when.
+    others: Arc<Mutex<BTreeMap<usize, (u64, Instant)>>>,
+}
 
 impl GroupTime {
+    pub fn new(own: SteadyClock) -> Self {
+        Self { own, others: Arc::default() }
+    }
+
+    pub fn own_unix_ms(&self) -> u64 {
+        self.own.unix_time().as_millis() as u64
+    }
+
     pub fn hear(&self, member: usize, unix_ms: u64) {
-        self.0.lock().insert(member, (unix_ms, Instant::now()));
+        self.others.lock().insert(member, (unix_ms, Instant::now()));
+        // Machines that reboot in turn under wrong clocks would otherwise come to outvote the rest.
+        if self.others.lock().len() > 1 {
+            self.own.join(Duration::from_millis(self.unix_ms(None)));
+        }
     }
 
     /// Forgets the clocks of members that have been removed.
     pub fn retain(&self, is_member: impl Fn(usize) -> bool) {
-        self.0.lock().retain(|member, _| is_member(*member));
+        self.others.lock().retain(|member, _| is_member(*member));
     }
 
     /// A member that has stopped still counts, as its last reading runs on. The time that is
     /// `expected` breaks a tie.
     pub fn unix_ms(&self, expected: Option<u64>) -> u64 {
         let now = |&(ms, at): &(u64, Instant)| ms.saturating_add(at.elapsed().as_millis() as u64);
-        let (others, own) = (Vec::from_iter(self.0.lock().values().map(now)), own_unix_ms());
+        let (others, own) =
+            (Vec::from_iter(self.others.lock().values().map(now)), self.own_unix_ms());
         median([others, vec![own]].concat(), expected.unwrap_or(own))
     }
-}
-
-pub fn own_unix_ms() -> u64 {
-    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
 }
 
 fn median(mut times: Vec<u64>, expected: u64) -> u64 {

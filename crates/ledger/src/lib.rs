@@ -42,7 +42,7 @@ use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use veil_chain::Verifier;
 use veil_monitor::Monitor;
-use veil_node::{Custody, serve_beside};
+use veil_node::{Custody, SteadyClock, serve_beside};
 use veil_replication::Replica;
 use veil_rpc::Identity;
 
@@ -146,11 +146,18 @@ pub async fn run_with(
     let machine = Machine::new(genesis.clone(), verifier, config.archive_dir.clone(), remembered);
     let shared = machine.shared();
     let custody = Custody::new(&config.identity, &config.replication.members)?;
+    let steady = SteadyClock::open(config.replication.memo_dir.as_deref(), &group, &dirs[1]);
+    steady.report_to(&monitor);
     let replica = Replica::start(config.replication, &config.identity, &group, machine).await?;
     replica.report_to(&monitor);
     monitor.ready_when(mover.health());
-    let peers =
-        peers::Peers::new(replica.members(), member, &config.identity, replica.leadership())?;
+    let peers = peers::Peers::new(
+        replica.members(),
+        member,
+        &config.identity,
+        replica.leadership(),
+        steady.clone(),
+    )?;
     let room = room::Room::new();
     metrics::report_to(&monitor, shared.clone(), replica.leadership(), room.clone());
     let rations = Arc::new(rationing::Rations::new());
@@ -194,6 +201,7 @@ pub async fn run_with(
             never = indexing::keep_up(index_dir, &genesis.state, &shared, replica.leadership(), report_flaw) => match never {},
             never = saving::after_blocks(&replica, &shared) => match never {},
             never = room.watch(dirs, config.reserve_mib, &peers, || replica.voters(), set_lacking) => match never {},
+            never = steady.keep() => match never {},
             never = accept_history(&replica) => match never {},
             never = rations.watch_memory() => match never {},
             error = replica.failed() => Err(error.into()),

@@ -4,6 +4,7 @@ use tokio::sync::watch;
 use tonic::{Request, Response, Status};
 use veil_api::ledger::PASS_ON_HEADER;
 use veil_api::ledger::proto::ledger_client::LedgerClient;
+use veil_node::SteadyClock;
 use veil_replication::Leadership;
 use veil_rpc::{Channel, Identity, Role, Route, caller_role};
 
@@ -25,13 +26,14 @@ impl Peers {
         own: usize,
         identity: &Identity,
         leadership: watch::Receiver<Leadership>,
+        clock: SteadyClock,
     ) -> Result<Self, veil_rpc::Error> {
         let connect = |route: &Route| route.channel(Some(identity)).map(Stub::new);
         Ok(Self {
             members: members.iter().map(connect).collect::<Result<_, _>>()?,
             own,
             leadership,
-            time: GroupTime::default(),
+            time: GroupTime::new(clock),
         })
     }
 

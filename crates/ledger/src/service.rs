@@ -18,7 +18,6 @@ use veil_replication::Replica;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
 
 use crate::gateways::Gateways;
-use crate::group_time::own_unix_ms;
 use crate::index::{Index, Scans};
 use crate::ledger::{AdminError, Errand};
 use crate::limits::{BATCH, Meter, PAGE, cost_of, items_in};
@@ -133,7 +132,7 @@ impl ledger_server::Ledger for Service {
 
     async fn get_room(&self, request: Request<proto::RoomRequest>) -> Reply<proto::RoomReply> {
         self.meter.charge(&request, 0)?;
-        let (reserve_percent, unix_ms) = (self.room.own_percent(), own_unix_ms());
+        let (reserve_percent, unix_ms) = (self.room.own_percent(), self.peers.time.own_unix_ms());
         Ok(Response::new(proto::RoomReply { reserve_percent, unix_ms }))
     }
 

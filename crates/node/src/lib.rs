@@ -1,4 +1,4 @@
-//! What the nodes have in common: their keys, their view of the ledger, and the order in which they stop.
+//! What the nodes have in common: their keys, their clock, their view of the ledger, and the order in which they stop.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
@@ -9,6 +9,7 @@ mod final_block;
 mod follower;
 mod serving;
 mod signing_keys;
+mod steady_clock;
 
 pub use veil_api::custody::KeyKind;
 
@@ -19,3 +20,4 @@ pub use crate::final_block::{FinalBlockWatch, LOST_FINAL_BLOCKS};
 pub use crate::follower::LedgerTip;
 pub use crate::serving::serve_beside;
 pub use crate::signing_keys::SigningKeys;
+pub use crate::steady_clock::SteadyClock;

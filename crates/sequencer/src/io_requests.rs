@@ -11,13 +11,13 @@ use tokio::sync::{mpsc, watch};
 use tokio::task::JoinSet;
 use veil_api::ledger::LedgerClient;
 use veil_market::{Era, Time};
-use veil_node::LedgerTip;
+use veil_node::{LedgerTip, SteadyClock};
 use veil_replication::{Leadership, ProposeError, Replica};
 
 use crate::builders::Builders;
 use crate::core::{FinalBlocks, Input, KeyCheck, ShownReceipt, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
-use crate::ledger_clock::{LedgerClock, unix_time};
+use crate::ledger_clock::LedgerClock;
 use crate::log::Codec;
 use crate::ordering::OrderingState;
 use crate::saved_rules::{RulesFile, SavedRules};
@@ -37,6 +37,7 @@ pub struct Senses {
     pub short_of_room: watch::Receiver<bool>,
     pub holds_receipt_key: KeyCheck,
     pub directory: Arc<veil_api::orders::DirectoryCopy>,
+    pub clock: SteadyClock,
     pub saved_rules: Arc<SavedRules>,
 }
 
@@ -74,7 +75,7 @@ impl Senses {
                 outlook: self.builders.choose(led),
                 short_of_room: *self.short_of_room.borrow(),
                 holds_receipt_key: self.holds_receipt_key.clone(),
-                unix_time: unix_time(),
+                unix_time: self.clock.unix_time(),
                 directory: self.directory.clone(),
                 saved_rules: self.saved_rules.clone(),
             };

@@ -15,6 +15,7 @@ pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     let finality = "From a batch's first receipt until it is final";
     monitor.register("final_seconds", finality, &node.core.final_seconds);
     node.recovery_room.report_to(monitor);
+    node.clock.report_to(monitor);
     let checked = node.clone();
     monitor.ready_when(move || {
         let mismatch =

@@ -10,7 +10,7 @@ use veil_api::sequencer::{BatchCounts, SequencerStatus};
 use veil_builder::{Builder, RecoveryRoom};
 use veil_host::Workers;
 use veil_monitor::Counter;
-use veil_node::{DiskWatch, LedgerTip};
+use veil_node::{DiskWatch, LedgerTip, SteadyClock};
 use veil_protocol::{ChainId, Height, PostedAction, Receipt, Unavailable};
 use veil_replication::Replica;
 
@@ -19,7 +19,6 @@ use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
 use crate::driver::CoreHandle;
 use crate::history::History;
-use crate::ledger_clock::unix_time;
 use crate::links::Callers;
 use crate::log::Codec;
 use crate::ordering::Placement;
@@ -33,6 +32,7 @@ const LOADING_WAIT: Duration = Duration::from_secs(1);
 pub struct Node {
     pub chain: ChainId,
     pub block_time: Duration,
+    pub clock: SteadyClock,
     pub codec: Codec,
     pub core: CoreHandle,
     pub replica: Replica<()>,
@@ -137,7 +137,7 @@ impl Node {
             nullifiers: summary.map_or(0, |it| it.nullifiers),
             height: summary.map_or(0, |it| it.height),
             chain: self.chain,
-            unix_ms: unix_time().as_millis() as u64,
+            unix_ms: self.clock.unix_time().as_millis() as u64,
         }
     }
 }

@@ -11,7 +11,7 @@ use veil_api::ledger::LedgerClient;
 use veil_builder::{Builder, Building, Placement, RecoveryRoom};
 use veil_disk::durable;
 use veil_host::Workers;
-use veil_node::{Custody, DiskWatch, KeyKind};
+use veil_node::{Custody, DiskWatch, KeyKind, SteadyClock};
 use veil_protocol::{Charter, Genesis};
 use veil_replication::Replica;
 use veil_settlement::ProofCheck;
@@ -149,7 +149,11 @@ pub async fn start(
     let (saved, rules_saved_at) = watch::channel(saved_rules.set_at);
     shells.spawn(io_requests::save_rules(core.clone(), rules_file, saved));
     let held_keys = receipt_signer.keys.clone();
+    let veil_replication::Config { memo_dir, data_dir, .. } = &config.replication;
+    let clock = SteadyClock::open(memo_dir.as_deref(), &genesis_rules.chain.to_string(), data_dir);
+    shells.spawn(clock.clone().keep());
     let senses = Senses {
+        clock: clock.clone(),
         testimony: witnesses.testimony.subscribe(),
         replica: replica.clone(),
         leadership,
@@ -161,15 +165,15 @@ pub async fn start(
         saved_rules,
     };
     shells.spawn(senses.tick(core.clone()));
-    let clock = LedgerClock::new(ledger.clone());
-    shells.spawn(clock.clone().keep_reading());
+    let ledger_clock = LedgerClock::new(ledger.clone(), clock.clone());
+    shells.spawn(ledger_clock.clone().keep_reading());
     shells.spawn(io_requests::run(
         to_run,
         core.clone(),
         codec.clone(),
         replica.clone(),
         ledger.clone(),
-        clock,
+        ledger_clock,
     ));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
     shells.spawn(veil_replication::erase_old_keys(codec.key.clone(), replica.clone(), block_time));
@@ -205,6 +209,7 @@ pub async fn start(
         rules_saved_at,
         rebuild_asked_at: Default::default(),
         block_time,
+        clock,
         codec,
         core,
         replica,

@@ -1,7 +1,7 @@
 //! The time that a leader puts into the table's entries.
 //!
 //! Deadlines and timers go by it. So a new leader goes on from the log's time, and only steers towards
-//! its own wall clock, which may be wrong.
+//! its own time of day, which may be wrong.
 
 use std::time::{Duration, Instant};
 

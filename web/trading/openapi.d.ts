@@ -294,6 +294,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/orders/resume": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        get?: never;
+        put?: never;
+        /** Let suspended orders trade again. Name none that you have cancelled on any device. */
+        post: operations["resume"];
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/orders/{id}": {
         parameters: {
             query?: never;
@@ -803,6 +820,23 @@ export interface components {
             warnings: string[];
         };
         /** @description A command that has taken effect. */
+        Done_Resumed: {
+            /** @description The orders that it took off a book. */
+            ended_orders: string[];
+            /** @description What its moves between the wallet's own notes cost. */
+            fee: components["schemas"]["Funds"];
+            /** @description Their receipts. */
+            moves: string[];
+            /** @description Each order as it is now. One may have ended. */
+            orders: components["schemas"]["OrderRow"][];
+            /** @example done */
+            outcome: string;
+            /** @description An earlier run did the work, and this one only finished or reported it. */
+            repeated: boolean;
+            /** @description What else it did or found out, such as that it ended another device's offer. */
+            warnings: string[];
+        };
+        /** @description A command that has taken effect. */
         Done_Revoked: {
             /** @description The orders that it took off a book. */
             ended_orders: string[];
@@ -915,6 +949,8 @@ export interface components {
         };
         HistoryReport: {
             history: components["schemas"]["HistoryRow"][];
+            /** @description `last` has left out earlier entries. */
+            more: boolean;
             /** @description If not, later entries may be missing. A busy daemon lists a fill once it is final, and `/fills` has it at once. */
             up_to_date: boolean;
         };
@@ -1010,7 +1046,7 @@ export interface components {
         };
         /** @description One message of the feed. */
         Message: {
-            /** @description The wallet found the fill late, and cannot know just when it was made. */
+            /** @description The wallet found the fill late, and knows only that it was made at that `time` or later. */
             approximate_time: boolean;
             base: components["schemas"]["Funds"];
             /**
@@ -1100,7 +1136,14 @@ export interface components {
         } | {
             ask?: string | null;
             bid?: string | null;
+            exchange?: string | null;
             market: string;
+            /**
+             * Format: date-time
+             * @description When they were current, by the daemon's clock. A client that reads slowly gets them much
+             *     later. It is `null` if the exchange is so crowded that they may be old already.
+             */
+            time?: string | null;
             /** @enum {string} */
             type: "prices";
         } | {
@@ -1152,7 +1195,7 @@ export interface components {
         };
         /** @description A trade of an order or quote, with the operator's receipt. */
         NumberedFill: {
-            /** @description The wallet found the fill late, and cannot know just when it was made. */
+            /** @description The wallet found the fill late, and knows only that it was made at that `time` or later. */
             approximate_time: boolean;
             base: components["schemas"]["Funds"];
             /**
@@ -1314,6 +1357,11 @@ export interface components {
         /** @enum {string} */
         OrderStatus: "open" | "off_book" | "suspended" | "filled" | "cancelled" | "replaced" | "expired" | "unknown" | "lost";
         OrdersReport: {
+            /**
+             * Format: date-time
+             * @description Orders that had ended by this time may be left out, and can be read by their ids. It is `null` if none is.
+             */
+            cut_at?: string | null;
             orders: components["schemas"]["OrderRow"][];
             /** @description Whether the sequencers answered. */
             up_to_date: boolean;
@@ -1404,6 +1452,15 @@ export interface components {
             id: string;
             price?: string | null;
             request_id: string;
+        };
+        ResumeCall: {
+            ids: string[];
+            /** @description A repeat with the id of a call that was done resumes nothing, even after another break. */
+            request_id?: string | null;
+        };
+        Resumed: {
+            /** @description Each order as it is now. One may have ended. */
+            orders: components["schemas"]["OrderRow"][];
         };
         RevokeCall: {
             /** @description Every offer, order and quote that the phrase ever signed. */
@@ -2462,7 +2519,7 @@ export interface operations {
     history: {
         parameters: {
             query?: {
-                /** @description How many of the latest entries to list [default: 1000]. */
+                /** @description How many of the latest entries to list [default: 1000, or all if a date is given]. */
                 last?: number;
                 /** @description Start with this day in UTC, as in 2027-01-31, or with this time in RFC 3339. */
                 since?: string;
@@ -2899,7 +2956,7 @@ export interface operations {
     orders: {
         parameters: {
             query?: {
-                /** @description Also list the quotes, and all that ended lately. */
+                /** @description Also list the quotes, and the last 1,024 orders and quotes that have ended. */
                 all?: boolean;
                 /** @description Whether to list quotes [default: the same as `all`]. */
                 quotes?: boolean;
@@ -3006,6 +3063,93 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Done_OrderDetails"];
+                };
+            };
+            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    resume: {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody: {
+            content: {
+                "application/json": components["schemas"]["ResumeCall"];
+            };
+        };
+        responses: {
+            /** @description Done */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["Done_Resumed"];
                 };
             };
             /** @description `failed`: the call is malformed, or its request id has other terms. */

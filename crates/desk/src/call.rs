@@ -323,7 +323,8 @@ pub struct Fill {
     pub got: Slot,
     pub fee: u64,
     pub time: Time,
-    /// A first fill posts no time. One that was found after a gap is dated by when it was found.
+    /// A first fill posts no time. One that was found after a gap is dated by when its batch opened,
+    /// if the wallet has told that, and otherwise by when it was found.
     pub is_time_exact: bool,
     /// `None` if it was found in a final batch.
     pub receipt: Option<Receipt>,

@@ -39,6 +39,8 @@ pub enum Sighting {
     Broken(Vec<PostedLeg>),
     /// The leg of one of the owner's invoices, which has been paid. One that has no receipt is final.
     Paid(Box<PostedLeg>, Option<Receipt>),
+    /// The legs of a final action, and when its batch opened.
+    Settled(Vec<PostedLeg>, Time),
 }
 
 /// All that the desk holds, at one moment.

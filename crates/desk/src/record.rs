@@ -129,7 +129,7 @@ pub struct Past {
     pub(crate) generation: u32,
     pub(crate) run: Option<Run>,
     /// When the log said so.
-    pub(crate) seen: Time,
+    pub seen: Time,
     /// `None` if it opened.
     pub(crate) refusal: Option<Failure>,
     /// The request whose setting of this quote could not stand, and why. A later start does not

@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use arc_swap::ArcSwap;
-use veil_api::ledger::{ClockMark, LedgerClient, LedgerError, LedgerStatus};
+use veil_api::ledger::{Clock, ClockMark, LedgerClient, LedgerError, LedgerStatus};
 use veil_chain::FINALITY_DEPTH;
+use veil_market::Time;
 use veil_protocol::{
     Asset, ChainId, Charter, Commitment, Fee, Genesis, HEIGHT_LIMIT, Height, KeyKind, Nullifier,
     Receipt, RollupState, RulesVersion, SealingKey, Seed, Slot, Token,
@@ -20,6 +21,7 @@ pub struct Rollup {
     genesis: Arc<Genesis>,
     chain: ChainId,
     tokens: Arc<[Token]>,
+    clock: Arc<Clock>,
     /// Clones share it.
     terms: Arc<ArcSwap<Terms>>,
 }
@@ -88,12 +90,13 @@ impl Rollup {
         let charter = Arc::new(Charter::at_genesis(&genesis));
         let (chain, tokens) = (*charter.chain(), genesis.tokens[..].into());
         let terms = Arc::new(ArcSwap::from_pointee(Terms::at(charter, 0, &genesis.state)));
-        Self { genesis: genesis.into(), chain, tokens, terms }
+        Self { genesis: genesis.into(), chain, tokens, clock: Arc::default(), terms }
     }
 
     /// The chain as it is now.
     pub async fn fetch(ledger: &LedgerClient) -> Result<Self, LedgerError> {
-        Ok(Self::new(ledger.genesis().await?).at(&ledger.status().await?))
+        let (genesis, clock) = tokio::try_join!(ledger.genesis(), ledger.clock())?;
+        Ok(Self { clock: clock.into(), ..Self::new(genesis) }.at(&ledger.status().await?))
     }
 
     /// The same chain as of `status`.
@@ -104,7 +107,11 @@ impl Rollup {
             false => self.tokens.clone(),
         };
         let terms = Arc::new(ArcSwap::from_pointee(Terms::of(status)));
-        Self { tokens, terms, ..self.clone() }
+        let mut clock = self.clock.clone();
+        if let Some(mark) = status.pace.filter(|mark| clock.latest() != Some(*mark)) {
+            Arc::make_mut(&mut clock).note(mark, self.genesis.block_time());
+        }
+        Self { tokens, clock, terms, ..self.clone() }
     }
 
     /// The same chain as of the final block `height`, which has this `charter`.
@@ -156,6 +163,13 @@ impl Rollup {
     /// The final height that its fee and keys are from.
     pub(crate) fn final_height(&self) -> Height {
         self.terms.load().height
+    }
+
+    /// When a batch with this `height` opened. None of its actions is older.
+    pub(crate) fn batch_opened(&self, height: Height) -> Option<Time> {
+        let head = height.saturating_add(FINALITY_DEPTH);
+        let opened = self.clock.time_of(head, self.genesis.block_time())?;
+        Some(Time(0) + opened.duration_since(SystemTime::UNIX_EPOCH).ok()?)
     }
 
     /// Whether its terms come from the folder, and so may be of any age.

@@ -116,7 +116,9 @@ class LedgerAccount(TypedDict):
 class PricesMessage(TypedDict):
     ask: NotRequired[str | None]
     bid: NotRequired[str | None]
+    exchange: NotRequired[str | None]
     market: str
+    time: NotRequired[str | None]
     type: Literal["prices"]
 
 
@@ -197,6 +199,11 @@ class ReplaceCall(TypedDict):
     id: str
     price: NotRequired[str | None]
     request_id: str
+
+
+class ResumeCall(TypedDict):
+    ids: list[str]
+    request_id: NotRequired[str | None]
 
 
 class RevokeCall(TypedDict):
@@ -651,6 +658,7 @@ class OrderRow(TypedDict):
 
 
 class OrdersReport(TypedDict):
+    cut_at: NotRequired[str | None]
     orders: list[OrderRow]
     up_to_date: bool
 
@@ -679,6 +687,10 @@ class QuotesCall(TypedDict):
 class QuotesReport(TypedDict):
     quotes: list[QuoteRow]
     up_to_date: bool
+
+
+class Resumed(TypedDict):
+    orders: list[OrderRow]
 
 
 class Revoked(TypedDict):
@@ -827,6 +839,16 @@ class DoneOrderDetails(TypedDict):
     warnings: list[str]
 
 
+class DoneResumed(TypedDict):
+    ended_orders: list[str]
+    fee: Funds
+    moves: list[str]
+    orders: list[OrderRow]
+    outcome: str
+    repeated: bool
+    warnings: list[str]
+
+
 class DoneRevoked(TypedDict):
     ended_orders: list[str]
     fee: Funds
@@ -847,6 +869,7 @@ class FillsReport(TypedDict):
 
 class HistoryReport(TypedDict):
     history: list[HistoryRow]
+    more: bool
     up_to_date: bool
 
 

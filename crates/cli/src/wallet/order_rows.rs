@@ -12,6 +12,7 @@ use veil_wallet::trader::{Order, OrderFill, Orders};
 use super::order_status::Standing;
 use super::session::Funds;
 use super::shown::Shown;
+use super::times::shown_exactly;
 
 const FILLS_SHOWN: usize = 10;
 
@@ -75,6 +76,9 @@ pub struct OrderDetails {
 #[derive(Serialize, ToSchema)]
 pub struct OrdersReport {
     orders: Vec<OrderRow>,
+    /// Orders that had ended by this time may be left out, and can be read by their ids. It is `null` if none is.
+    #[schema(format = DateTime)]
+    cut_at: Option<String>,
     /// Whether the sequencers answered.
     up_to_date: bool,
 }
@@ -106,7 +110,11 @@ pub fn found(rollup: &Rollup, found: &Orders) -> Shown<OrdersReport> {
         text =
             "This directory knows of no open order, but the sequencers could not be asked.".into();
     }
-    Shown { value: OrdersReport { orders, up_to_date: found.up_to_date }, text }
+    let cut_at = found.cut_at.map(|time| shown_exactly(time.millis()));
+    if let Some(time) = &cut_at {
+        text += &format!("\nOrders that had ended by {time} are left out. `history` has their trades.");
+    }
+    Shown { value: OrdersReport { orders, cut_at, up_to_date: found.up_to_date }, text }
 }
 
 impl From<Side> for SideName {
@@ -136,7 +144,7 @@ impl OrderRow {
         Self {
             id: order.id.to_string(),
             request_id: order.request_id.clone(),
-            created_at: order.unix_ms.map(super::times::shown_exactly),
+            created_at: order.unix_ms.map(shown_exactly),
             exchange: order.exchange.to_string(),
             market: rollup.show_market(market),
             side: terms.side.into(),

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use veil_market::Cause;
-use veil_protocol::{Balances, Nullifier, PostedLeg};
+use veil_market::{Cause, Time};
+use veil_protocol::{Balances, Nullifier, PostedLeg, Receipt};
 
 use super::following::News;
 use super::state::{Desk, Pending};
@@ -62,11 +62,8 @@ impl Desk {
         for sighting in sightings {
             match sighting {
                 Sighting::Found(note, exposure) => self.take_note(Kept::new(*note, exposure)),
-                Sighting::Spent(legs, receipt) => {
-                    for key in self.follow(&legs, None, receipt.as_ref(), News::Sighted) {
-                        self.check_note(key);
-                    }
-                }
+                Sighting::Spent(legs, receipt) => self.take_spend(&legs, receipt.as_ref(), None),
+                Sighting::Settled(legs, opened) => self.take_spend(&legs, None, Some(opened)),
                 Sighting::Paid(leg, receipt) => self.take_payment(&leg, receipt.is_none()),
                 Sighting::Broken(legs) => self.take_back(&legs),
                 Sighting::Exited(note) => exited.push(note),
@@ -95,6 +92,12 @@ impl Desk {
         }
         for (key, holder) in holders {
             self.notes.set_holder(&key, holder);
+        }
+    }
+
+    fn take_spend(&mut self, legs: &[PostedLeg], receipt: Option<&Receipt>, opened: Option<Time>) {
+        for key in self.follow(legs, None, receipt, News::Sighted(opened)) {
+            self.check_note(key);
         }
     }
 

@@ -32,8 +32,8 @@ pub(super) enum News {
     /// An exchange has pushed it, with this time. A desk that was paused reads it much later.
     PushedAt(Time),
     Found,
-    /// The rest of the wallet has told of it, and keeps its receipt.
-    Sighted,
+    /// The rest of the wallet has told of it, and keeps its receipt. It may know when its batch opened.
+    Sighted(Option<Time>),
 }
 
 /// What a leg has made of one of the desk's notes.
@@ -100,7 +100,7 @@ impl Desk {
             if let Some(receipt) = receipt.filter(|_| !is_filed) {
                 self.journal.put(name, Fact::Moves(vec![receipt.clone()]));
             }
-            if news != News::Sighted && !is_filed {
+            if !matches!(news, News::Sighted(_)) && !is_filed {
                 self.journal.add_spend(Spend {
                     sequence: 0,
                     legs: legs.to_vec(),
@@ -179,6 +179,7 @@ impl Desk {
             }
         };
         let pushed_at = if let News::PushedAt(time) = news { Some(time) } else { None };
+        let opened = if let News::Sighted(opened) = news { opened } else { None };
         let mut fill = Fill {
             sequence: self.journal.last_fill() + 1,
             voids: None,
@@ -191,7 +192,7 @@ impl Desk {
             gave: Slot { amount: change.give, ..spent.held.note.balances.slot(change.give_slot) },
             got: Slot { asset: change.get_asset, amount: change.get },
             fee: change.fee.units().max(0).unsigned_abs(),
-            time: time.or(pushed_at).unwrap_or(self.clock.at(self.now)),
+            time: time.or(pushed_at).or(opened).unwrap_or(self.clock.at(self.now)),
             is_time_exact: time.is_some() || pushed_at.is_some(),
             receipt: receipt.cloned(),
         };

@@ -117,7 +117,7 @@ impl Desk {
                 self.follow_receipted(&action, &receipt, News::Pushed);
             }
             Input::Settled(action) => {
-                self.follow(action.legs(), None, None, News::Sighted);
+                self.follow(action.legs(), None, None, News::Sighted(None));
             }
             Input::Refused(nullifier) => self.drop_refused_chore(&nullifier),
             Input::LookedUp(number, spends) => self.take_spends(number, &spends),

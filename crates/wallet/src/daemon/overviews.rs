@@ -8,8 +8,8 @@ use crate::wallet::overview::Overview;
 
 /// An overview asks the ledger about the wallet's accounts, so it is made only this long after a read.
 const WANTED_FOR: Duration = Duration::from_secs(60);
-/// The most lines of history that an overview has.
-pub(super) const LINES_MAX: usize = 1000;
+/// The most lines of history that an overview has: a usual answer, and one to show whether that is cut.
+pub(super) const LINES_MAX: usize = 1001;
 
 #[derive(Default)]
 pub(super) struct Overviews {

@@ -354,6 +354,7 @@ impl Clerk {
                 let ended = orders(&mut ended.filter(|id| with_ended && listed.insert(**id)));
                 Reply::Orders(ended.into_iter().chain(desk.orders()).collect())
             }
+            Present::CutAt => Reply::CutAt(records.cut_at()),
             Present::Order(id) => {
                 Reply::Orders(desk.order(id).or_else(|| desk.trace_of(id)).into_iter().collect())
             }

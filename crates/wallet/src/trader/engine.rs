@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use tokio::sync::{Notify, broadcast, oneshot, watch};
 use veil_api::trading::Member;
@@ -285,7 +285,8 @@ impl Engine {
         self.note_reach(reach);
         for (exchange, pair, prices) in self.exchanges.changed.drain(..) {
             let is_home = directory.home(pair) == Some(exchange);
-            let _ = self.news.send(News::Prices { exchange, is_home, pair, prices });
+            let time = (!self.desk.are_prices_delayed(exchange)).then(SystemTime::now);
+            let _ = self.news.send(News::Prices { exchange, is_home, pair, prices, time });
         }
     }
 

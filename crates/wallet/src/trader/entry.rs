@@ -10,7 +10,7 @@ use zeroize::Zeroizing;
 
 use super::views::OrderFill;
 
-const ENDED_LISTED: usize = 1024;
+pub(super) const ENDED_LISTED: usize = 1024;
 const CHECKPOINT: u8 = 1;
 
 /// Each is stored with its number, which counts from 1.

@@ -8,7 +8,7 @@ use tokio::sync::oneshot;
 use veil_desk::{
     Balance, Briefing, Fill, Holdings, Input, Legacy, Meter, Outcome, Permit, Spend, Summary, Wish,
 };
-use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices};
+use veil_market::{ExchangeId, Listing, OrderId, Pair, Prices, Time};
 use veil_protocol::{PublicKey, Receipt};
 
 use super::error::TradeError;
@@ -66,6 +66,8 @@ pub(super) enum Present {
     Prices(ExchangeId, Option<Pair>),
     /// Waits for a gateway's first.
     Listing,
+    /// When the orders had ended that the list of ended ones leaves out, if it may leave out any.
+    CutAt,
 }
 
 /// The archive answers these.
@@ -92,6 +94,7 @@ pub(super) enum Reply {
     Spends(Vec<Spend>),
     OrderFills(Vec<OrderFill>),
     Meant(Option<OrderId>),
+    CutAt(Option<Time>),
 }
 
 /// How a call has ended.

@@ -41,8 +41,13 @@ impl Trader {
         let up_to_date = self.catch_up().await?;
         let summaries = ask!(self, Question::Present(Present::Orders { with_ended }) => Orders)?;
         let orders = summaries.iter().filter_map(Order::of);
+        let cut_at = match with_ended {
+            true => ask!(self, Question::Present(Present::CutAt) => CutAt)?,
+            false => None,
+        };
         Ok(Orders {
             orders: orders.filter(|order| with_ended || order.is_open()).collect(),
+            cut_at,
             up_to_date,
         })
     }
@@ -155,6 +160,7 @@ impl Trader {
         let trades = fills.iter_mut().filter(|recorded| recorded.voids.is_none());
         let trades = Vec::from_iter(trades.map(|recorded| &mut recorded.fill));
         self.add_receipts(trades).await;
+        fills.iter_mut().for_each(|fill| fill.date_by_batch(&self.rollup()));
         Ok(fills)
     }
 

@@ -1,5 +1,7 @@
 //! Orders, quotes and fills, as their owner sees them.
 
+use std::time::SystemTime;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_desk::{Fill, Pricing, Status, Summary};
 use veil_market::{Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side, Time};
@@ -58,6 +60,8 @@ pub struct OrderFill {
 pub struct Orders {
     /// The ended ones come first, in the order in which they ended.
     pub orders: Vec<Order>,
+    /// Orders that had ended by this time may be left out.
+    pub cut_at: Option<Time>,
     /// Whether the sequencers have just listed them.
     pub up_to_date: bool,
 }
@@ -75,7 +79,7 @@ pub struct RecordedFill {
     /// One more than that of the fill before it in this folder.
     pub sequence: u64,
     pub unix_ms: u64,
-    /// If not, that is when the wallet found it.
+    /// If not, that is when its batch opened.
     pub is_time_exact: bool,
     /// `None` only for some fills of release 0.4.0 and earlier.
     pub order: Option<OrderId>,
@@ -101,8 +105,15 @@ pub enum News {
     Quote(Box<StandingQuote>),
     /// An order that is no daemon's quote has been placed, has traded or has ended.
     Order(Box<Order>),
-    /// An exchange's best prices have changed. They are for [`Pair::market`].
-    Prices { exchange: ExchangeId, is_home: bool, pair: Pair, prices: Prices },
+    /// An exchange's best prices have changed. They are for [`Pair::market`]. They were current at
+    /// `time`, by this machine's clock. There is none if the exchange is so crowded that they may be old.
+    Prices {
+        exchange: ExchangeId,
+        is_home: bool,
+        pair: Pair,
+        prices: Prices,
+        time: Option<SystemTime>,
+    },
     /// The batches below this number are final, as of the ledger's block `height`.
     Final { height: Height, batches: u64 },
     /// An exchange or the ledger has stopped answering, or answers again.
@@ -183,7 +194,7 @@ impl RecordedFill {
         let usual = || rollup.usual_market([fill.gave.asset, fill.got.asset]);
         let market = fill.market.unwrap_or_else(usual);
         let side = if fill.gave.asset == market.base { Side::Sell } else { Side::Buy };
-        Self {
+        let mut recorded = Self {
             sequence: fill.sequence,
             unix_ms: fill.time.millis(),
             is_time_exact: fill.is_time_exact,
@@ -195,6 +206,16 @@ impl RecordedFill {
             fee: fill.fee,
             voids: fill.voids,
             fill: OrderFill::of(fill, side),
+        };
+        recorded.date_by_batch(rollup);
+        recorded
+    }
+
+    /// The desk knows only when it found such a fill, which may be any time later.
+    pub(super) fn date_by_batch(&mut self, rollup: &Rollup) {
+        let receipt = self.fill.receipt.as_ref().filter(|_| !self.is_time_exact);
+        if let Some(opened) = receipt.and_then(|it| rollup.batch_opened(it.promise.height())) {
+            self.unix_ms = self.unix_ms.min(opened.millis());
         }
     }
 }

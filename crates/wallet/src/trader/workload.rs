@@ -31,7 +31,7 @@ impl Workload {
         let hands_over = |sighting: &Sighting| match sighting {
             Sighting::Found(held, _) => !desk.has_had_note(held.note.head.posted_key()),
             Sighting::Exited(_) | Sighting::Broken(_) | Sighting::Paid(..) => true,
-            Sighting::Spent(..) => false,
+            Sighting::Spent(..) | Sighting::Settled(..) => false,
         };
         if briefing.sightings.iter().any(hands_over) || briefing.kept != self.kept {
             self.handovers += 1;

@@ -105,6 +105,7 @@ impl Wallet {
     /// Notes for the desk the items of a final `excerpt` that gave the owner these `events`.
     pub(super) fn sight_settled(&mut self, excerpt: &Excerpt, events: &[Event]) {
         let own = HashMap::<_, _>::from_iter(events.iter().map(|event| (event.id, event)));
+        let opened = self.rollup().batch_opened(excerpt.head.height);
         for (_, item) in &excerpt.items {
             let event_of = |leg: &ScanLeg| own.get(&Nullifier::of_key(&leg.key));
             let sighting = match item {
@@ -117,7 +118,10 @@ impl Wallet {
                     .legs()
                     .iter()
                     .find_map(event_of)
-                    .map(|event| seen(event, item.legs(), None)),
+                    .map(|event| match (seen(event, item.legs(), None), opened) {
+                        (Sighting::Spent(legs, _), Some(opened)) => Sighting::Settled(legs, opened),
+                        (sighting, _) => sighting,
+                    }),
             };
             self.state.sightings.extend(sighting);
         }
@@ -190,7 +194,7 @@ impl Wallet {
         let in_use = holdings.notes.iter().filter(|note| note.is_in_use);
         let in_use = HashSet::<_>::from_iter(in_use.map(|note| note.nullifier));
         self.state.sightings.iter().any(|sighting| match sighting {
-            Sighting::Spent(legs, None) => legs.iter().any(|leg| in_use.contains(&leg.nullifier())),
+            Sighting::Spent(legs, None) | Sighting::Settled(legs, _) => legs.iter().any(|leg| in_use.contains(&leg.nullifier())),
             _ => false,
         })
     }

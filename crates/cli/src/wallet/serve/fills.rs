@@ -34,7 +34,7 @@ pub struct NumberedFill {
     sequence: u64,
     #[schema(format = DateTime)]
     time: String,
-    /// The wallet found the fill late, and cannot know just when it was made.
+    /// The wallet found the fill late, and knows only that it was made at that `time` or later.
     approximate_time: bool,
     /// It is missing if another device's order had ended before this one heard of it.
     order: Option<String>,

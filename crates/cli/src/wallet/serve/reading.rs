@@ -23,7 +23,7 @@ const USUAL_ENTRIES: usize = 1000;
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Latest {
-    /// How many of the latest entries to list [default: 1000].
+    /// How many of the latest entries to list [default: 1000, or all if a date is given].
     last: Option<u64>,
     /// Start with this day in UTC, as in 2027-01-31, or with this time in RFC 3339.
     since: Option<String>,
@@ -35,7 +35,7 @@ pub struct Latest {
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
 pub struct Which {
-    /// Also list the quotes, and all that ended lately.
+    /// Also list the quotes, and the last 1,024 orders and quotes that have ended.
     #[serde(default)]
     all: bool,
     /// Whether to list quotes [default: the same as `all`].
@@ -87,6 +87,8 @@ pub struct AtExchange {
 #[schema(as = HistoryReport)]
 pub struct LatestHistory {
     history: Vec<Row>,
+    /// `last` has left out earlier entries.
+    more: bool,
     /// If not, later entries may be missing. A busy daemon lists a fill once it is final, and `/fills` has it at once.
     up_to_date: bool,
 }
@@ -110,16 +112,18 @@ pub async fn history(
     State(daemon): State<Daemon>,
     Query(latest): Query<Latest>,
 ) -> Answer<LatestHistory> {
-    let count = latest.last.map_or(USUAL_ENTRIES, |last| last as usize);
     let since = latest.since.as_deref().map(times::start_of).transpose().context("since")?;
     let before = latest.until.as_deref().map(times::end_of).transpose().context("until")?;
     if before.is_some() && since >= before {
         return Err(anyhow::anyhow!("`until` is before `since`").into());
     }
-    let selection = Selection { since, before, moves: true, last: Some(count) };
-    let (lines, up_to_date) = daemon.history(selection).await?;
-    let HistoryReport { history } = HistoryReport::new(&daemon.trader().rollup(), &lines);
-    Ok(Json(LatestHistory { history, up_to_date }))
+    let usual = since.or(before).is_none().then_some(USUAL_ENTRIES);
+    let count = latest.last.map(|last| last as usize).or(usual);
+    let last = count.map(|count| count.saturating_add(1));
+    let (lines, up_to_date) = daemon.history(Selection { since, before, moves: true, last }).await?;
+    let first = count.map_or(0, |count| lines.len().saturating_sub(count));
+    let HistoryReport { history } = HistoryReport::new(&daemon.trader().rollup(), &lines[first..]);
+    Ok(Json(LatestHistory { history, more: first > 0, up_to_date }))
 }
 
 /// The tokens, and the markets that have resting orders.
@@ -177,7 +181,7 @@ pub async fn orders(
     let found = if let Some(id) = which.request_id {
         let order = daemon.trader().order_placed_as(&id.parse().context("request_id")?).await?;
         let up_to_date = order.as_ref().is_none_or(|order| order.status != Status::Unknown);
-        Orders { orders: Vec::from_iter(order), up_to_date }
+        Orders { orders: Vec::from_iter(order), cut_at: None, up_to_date }
     } else {
         let mut found = daemon.trader().orders(which.all).await?;
         found.orders.retain(|order| which.quotes.unwrap_or(which.all) || !order.is_named_quote());

@@ -1,5 +1,6 @@
 """The blocking exchange. CCXT's own checks judge its structures."""
 
+from decimal import Decimal
 from typing import Any
 
 import ccxt
@@ -212,3 +213,15 @@ def test_an_unknown_outcome_names_the_id_to_repeat(exchange: veilmarket, daemon:
             MARKET, 1, 900, {"clientOrderId": unknown.value.client_order_id}
         )
     assert [row["id"] for row in daemon.veil("orders")["orders"]] == [order["id"]]
+
+
+@pytest.mark.parametrize("price", [None, 2100])
+@pytest.mark.parametrize("slippage", [0, "0.0", Decimal("0.000"), 1e-9, "1e-2", 0.999])
+def test_any_fraction_is_a_slippage(
+    exchange: veilmarket, other: veilmarket, slippage: Any, price: int | None
+) -> None:
+    other.create_limit_sell_order(MARKET, 0.1, 2100)
+    eventually(lambda: exchange.fetch_ticker(MARKET)["ask"] == 2100)
+    order = exchange.create_order(MARKET, "market", "buy", 0.1, price, {"slippage": slippage})
+    assert (order["filled"], order["average"]) == (0.1, 2100)
+    assert float(order["info"]["limit"]) <= 2100 * (1 + float(slippage))

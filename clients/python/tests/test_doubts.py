@@ -2,6 +2,8 @@
 
 import asyncio
 import socket
+import time
+import uuid
 from collections.abc import Iterator
 from typing import cast
 
@@ -9,7 +11,7 @@ import ccxt
 import pytest
 from harness import PATIENCE_SECONDS, TOKEN
 
-from veilmarket import OutcomeUnknown, Refused, Unavailable, Wallet
+from veilmarket import OutcomeUnknown, Refused, Unavailable, Wallet, new_request_id
 from veilmarket.ccxt import veilmarket
 from veilmarket.ccxt.base import class_of
 from veilmarket.client import error_of
@@ -46,7 +48,7 @@ def test_an_async_call_in_the_handler_of_a_refusal_is_judged_alone(port: socket.
     async def run() -> None:
         async with Wallet(url_of(port), TOKEN, repeat_for=0) as wallet:
             try:
-                await wallet.cancel(request_id="first", all=True)
+                await wallet.set_quotes([])
             except Unavailable:
                 port.listen()
                 wallet.timeout = 1
@@ -78,10 +80,31 @@ def test_a_repeat_that_cannot_connect_leaves_the_outcome_unknown(port: socket.so
                     await wallet.cancel(request_id="first", all=True)
                 port.close()
                 wallet.timeout = PATIENCE_SECONDS
-            with pytest.raises(Unavailable, match="if second was sent before"):
-                await wallet.cancel(request_id="second", all=True)
+            with pytest.raises(Unavailable):
+                await wallet.set_quotes([])
 
     asyncio.run(run())
+
+
+def test_an_id_that_the_caller_chose_may_have_been_sent_by_an_earlier_run(
+    port: socket.socket,
+) -> None:
+    async def run() -> None:
+        async with Wallet(url_of(port), TOKEN, repeat_for=0) as wallet:
+            await wallet.cancel(request_id=new_request_id(), all=True)
+
+    with pytest.raises(OutcomeUnknown):
+        asyncio.run(run())
+    with pytest.raises(ccxt.RequestTimeout):
+        hasty(port).create_limit_buy_order("A/B", 1, 1, {"clientOrderId": "saved"})
+    with pytest.raises(ccxt.ExchangeNotAvailable):
+        hasty(port).create_limit_buy_order("A/B", 1, 1)
+
+
+def test_a_new_id_has_its_date() -> None:
+    before, id, after = time.time_ns(), uuid.UUID(new_request_id()), time.time_ns()
+    assert (id.version, id.variant) == (7, uuid.RFC_4122)
+    assert before // 10**6 <= id.int >> 80 <= after // 10**6
 
 
 @pytest.mark.parametrize(

@@ -1,3 +1,4 @@
+from collections.abc import Mapping
 from typing import Any
 from urllib.parse import parse_qsl, urlsplit
 
@@ -13,14 +14,19 @@ class Record(Client):
     def __init__(self) -> None:
         super().__init__("", "", 0, 0)
         self.times: list[int] = []
+        self.approximate: set[int] = set()
 
-    async def _attempt(self, method: str, target: str, *_: object) -> Any:
+    async def _attempt(
+        self, method: str, target: str, body: str | None, headers: Mapping[str, str]
+    ) -> Any:
+        assert (method, urlsplit(target).path, body) == ("GET", "/fills", None)
         query = {name: int(value) for name, value in parse_qsl(urlsplit(target).query)}
         funds = {key: {"asset": "A", "amount": "1"} for key in ["base", "quote", "fee"]}
         fills = [
             {
                 "sequence": number,
                 "time": veilmarket.iso8601(time),
+                "approximate_time": number in self.approximate,
                 "market": "A/B",
                 "side": "buy",
                 **funds,
@@ -58,3 +64,11 @@ def test_a_bot_that_went_back_once_gets_a_still_earlier_fill_once() -> None:
         record.times.append(time)
         assert [trade["timestamp"] for trade in bot.fetch_my_trades(None, since)] == [time]
     assert bot.fetch_my_trades(None, 16) == []
+
+
+def test_a_trade_that_may_be_later_than_its_time_is_given_once() -> None:
+    bot, record = veilmarket({"token": "any"}), Record()
+    bot._wallet, bot.markets = record, {"A/B": {}}
+    record.times, record.approximate = [5, 6, 20], {2}
+    assert [trade["id"] for trade in bot.fetch_my_trades(None, 10)] == ["2", "3"]
+    assert bot.fetch_my_trades(None, 21) == []

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
 from typing import Any, cast
 
+import ccxt
 import pytest
 
 from veilmarket import Refused, Unavailable
@@ -21,6 +22,7 @@ class Flaky:
         self.is_cut_off = True
         self.last_fill = 3
         self.ended = ["old"]
+        self.cut_at: str | None = None
 
     @asynccontextmanager
     async def feed(self, after: int | None = None, quiet: bool = False) -> AsyncIterator[Any]:
@@ -39,18 +41,20 @@ class Flaky:
 
         yield messages(self.last_fill if after is None else after)
 
-    async def fills(self, limit: int) -> dict[str, Any]:
-        if self.is_cut_off:
-            raise Unavailable("the wallet did not answer")
-        return {"last": self.last_fill}
-
-    async def orders(self, all: bool, *_: object, **__: object) -> dict[str, Any]:
+    async def orders(
+        self, all: bool = False, request_id: str | None = None, quotes: bool | None = None
+    ) -> dict[str, Any]:
+        assert (request_id, quotes) == (None, False)
         row = dict.fromkeys(["fok", "ioc", "post_only", "at_market"], False)
         terms = {"market": "A/B", "side": "buy", "amount": "1", "filled": "1", "value": "1"}
         rows = [
             {"id": id, "status": "filled", "fill_fees": FUNDS, **row, **terms} for id in self.ended
         ]
-        return {"orders": rows if all else [], "up_to_date": not self.is_cut_off}
+        return {
+            "orders": rows if all else [],
+            "cut_at": self.cut_at,
+            "up_to_date": not self.is_cut_off,
+        }
 
 
 @pytest.mark.parametrize(("kind", "news"), [(Trades, "4"), (Orders, "new")])
@@ -81,8 +85,10 @@ class Quiet(Flaky):
 
         yield Silence()
 
-    async def orders(self, all: bool, *_: object, **__: object) -> dict[str, Any]:
-        rows = (await super().orders(True))["orders"]
+    async def orders(
+        self, all: bool = False, request_id: str | None = None, quotes: bool | None = None
+    ) -> dict[str, Any]:
+        rows = (await super().orders(all, request_id, quotes))["orders"]
         return {"orders": [row | {"status": "unknown"} for row in rows], "up_to_date": True}
 
     async def order(self, id: str) -> None:
@@ -96,6 +102,39 @@ def test_an_order_that_never_opens_is_rejected_while_the_feed_stays_open() -> No
             stream = Orders(bot, [])
             while (await stream.read())[-1]["status"] != "rejected":
                 pass
+            await stream.close()
+
+    asyncio.run(run())
+
+
+class Forgetful(Flaky):
+    """Its list has room for one order that has ended."""
+
+    async def fills(self, after: int) -> dict[str, Any]:
+        fills = [{"sequence": 4, "order": "traded", "name": None}]
+        return {"fills": fills[: self.last_fill - after], "more": False}
+
+    async def order(self, id: str) -> dict[str, Any]:
+        return {**(await self.orders(True, quotes=False))["orders"][0], "id": id}
+
+
+def test_a_list_of_orders_that_may_lack_some_says_so() -> None:
+    async def run() -> None:
+        wallet = Forgetful()
+        wallet.is_cut_off = False
+        async with pro.veilmarket({"token": "any"}) as bot:
+            cast(Any, bot).wallet, bot.markets = lambda: wallet, {"A/B": {}}
+            stream, started = Orders(bot, []), bot.milliseconds()
+            with pytest.raises(Unavailable):
+                await stream.read()
+            cut_at = bot.milliseconds()
+            wallet.last_fill, wallet.ended, wallet.cut_at = 4, ["last"], bot.iso8601(cut_at)
+            with pytest.raises(ccxt.InvalidNonce):
+                await stream.read()
+            assert [order["id"] for order in await stream.read()] == ["traded", "last"]
+            with pytest.raises(ccxt.BadRequest):
+                await bot.fetch_closed_orders(since=started)
+            assert len(await bot.fetch_closed_orders(since=cut_at + 1)) == 1
             await stream.close()
 
     asyncio.run(run())

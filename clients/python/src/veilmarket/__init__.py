@@ -1,5 +1,6 @@
 """A client for `veil wallet serve`. `veilmarket.ccxt` has the same wallet as a CCXT exchange."""
 
+from .client import new_request_id
 from .errors import Denied, Malformed, OutcomeUnknown, Refused, Unavailable, WalletError
 from .wallet import Wallet
 
@@ -11,4 +12,5 @@ __all__ = [
     "Unavailable",
     "Wallet",
     "WalletError",
+    "new_request_id",
 ]

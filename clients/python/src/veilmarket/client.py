@@ -1,13 +1,14 @@
 """The wallet's calls, and the rule for repeating them. A subclass does the I/O."""
 
 import json
+import secrets
 import time
 import uuid
 from abc import ABC, abstractmethod
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from typing import Any, Unpack, cast
+from typing import Any, Self, Unpack, cast
 from urllib.parse import quote, urlencode
 
 from . import schemas
@@ -24,7 +25,18 @@ class NoOutcome(WalletError):
 
 
 def new_request_id() -> str:
-    return uuid.uuid4().hex
+    """A UUID of version 7. It has its date, so a wallet never takes a forgotten id for a new one."""
+    unix_ms, version, variant = time.time_ns() // 1_000_000, 7, 0b10
+    random = secrets.randbits(12) << 64 | secrets.randbits(62)
+    return str(uuid.UUID(int=unix_ms << 80 | version << 76 | variant << 62 | random))
+
+
+class FreshId(str):
+    """An id that this package has just made, so no earlier run of the program has sent it."""
+
+    @classmethod
+    def make(cls) -> Self:
+        return cls(new_request_id())
 
 
 def request_ids_in(part: object) -> Iterator[str]:
@@ -49,7 +61,14 @@ def target_of(path: str, **query: str | int | None) -> str:
 
 def error_of(status: int, message: str, details: schemas.ErrorRow | None = None) -> WalletError:
     kind = ERRORS.get(status, Malformed if 400 <= status < 500 else NoOutcome)
-    return kind(message, details)
+    error = kind(message, details)
+    error.status = status
+    return error
+
+
+def has_judged_id(error: WalletError) -> bool:
+    """Whether the call came as far as the wallet, which knows if its id was used before."""
+    return error.status not in (None, 401, 429)
 
 
 def silence(has_connected: bool) -> WalletError:
@@ -98,12 +117,11 @@ class Client(ABC):
     async def pause(self, seconds: float) -> None: ...
 
     @contextmanager
-    def repeating(self, request_id: str | None, names: Sequence[object] = ()) -> Iterator[None]:
-        """A request whose outcome was unknown stays so when a repeat fails to get through.
+    def repeating(self, request_id: str | None, names: Sequence[object]) -> Iterator[None]:
+        """A request whose outcome may be unknown stays so when a repeat fails to get through.
 
-        It is known by its id, or else by any of these `names`.
+        It is known by any of these `names`. An earlier run may have sent an id that the caller chose.
         """
-        names = names if request_id is None else [request_id]
         try:
             yield
         except OutcomeUnknown:
@@ -112,13 +130,20 @@ class Client(ABC):
                 self._doubted.popitem(last=False)
             raise
         except (Unavailable, Denied) as error:
-            if any(name in self._doubted for name in names):
+            is_chosen = any(isinstance(it, str) and not isinstance(it, FreshId) for it in names)
+            if any(it in self._doubted for it in names) or (is_chosen and not has_judged_id(error)):
                 raise OutcomeUnknown(request_id, error) from error
-            if request_id is not None and not (error.details and isinstance(error, Unavailable)):
-                # Only the wallet could tell whether another run of the program has used the id.
-                caveat = f"if {request_id} was sent before, that call's outcome is still unknown"
-                error.args = (f"{error}; {caveat}",)
             raise
+
+    @contextmanager
+    def preparing(self, request_id: str) -> Iterator[None]:
+        """The reads before a call say nothing of an id that may have been sent before."""
+        try:
+            yield
+        except (Unavailable, Denied) as error:
+            if isinstance(request_id, FreshId):
+                raise
+            raise OutcomeUnknown(request_id, error) from error
 
     @contextmanager
     def repeating_unchanged(self, *terms: object) -> Iterator[None]:
@@ -163,6 +188,9 @@ class Client(ABC):
             raise Unavailable(str(doubt), doubt.details)
         raise OutcomeUnknown(request_id, doubt)
 
+    async def _post(self, path: str, call: Mapping[str, Any], repeat: bool = True) -> Any:
+        return await self.call("POST", path, {"request_id": FreshId.make(), **call}, repeat)
+
     async def _get(self, path: str, **query: str | int | None) -> Any:
         return await self.call("GET", target_of(path, **query))
 
@@ -178,8 +206,11 @@ class Client(ABC):
     async def balance(self) -> schemas.BalanceReport:
         return cast(schemas.BalanceReport, await self._get("/balance"))
 
-    async def history(self, last: int | None = None) -> schemas.HistoryReport:
-        return cast(schemas.HistoryReport, await self._get("/history", last=last))
+    async def history(
+        self, last: int | None = None, since: str | None = None, until: str | None = None
+    ) -> schemas.HistoryReport:
+        report = await self._get("/history", last=last, since=since, until=until)
+        return cast(schemas.HistoryReport, report)
 
     async def fills(self, after: int = 0, limit: int | None = None) -> schemas.FillsReport:
         return cast(schemas.FillsReport, await self._get("/fills", after=after, limit=limit))
@@ -195,19 +226,24 @@ class Client(ABC):
         return cast(schemas.OrderDetails, await self._get(f"/orders/{quote(id, safe='')}"))
 
     async def place(self, **call: Unpack[schemas.OrderCall]) -> schemas.DoneOrderDetails:
-        return cast(schemas.DoneOrderDetails, await self.call("POST", "/orders", call))
+        return cast(schemas.DoneOrderDetails, await self._post("/orders", call))
 
     async def replace(self, **call: Unpack[schemas.ReplaceCall]) -> schemas.DoneOrderDetails:
-        return cast(schemas.DoneOrderDetails, await self.call("POST", "/replace", call))
+        return cast(schemas.DoneOrderDetails, await self._post("/replace", call))
 
     async def cancel(self, **call: Unpack[schemas.CancelCall]) -> list[schemas.OrderRow]:
         """Returns the orders as they have ended, which may have been in another way first."""
-        done = await self.call("POST", "/cancel", call)
+        done = await self._post("/cancel", call)
         return cast(list[schemas.OrderRow], done.get("orders", [done]))
+
+    async def resume(self, ids: Sequence[str]) -> list[schemas.OrderRow]:
+        """Lets suspended orders trade again. It is never repeated, as another break may come between."""
+        done = await self._post("/orders/resume", {"ids": ids}, repeat=False)
+        return cast(list[schemas.OrderRow], done["orders"])
 
     async def set_quotes(
         self, quotes: Sequence[schemas.NewQuote], cancel: Sequence[str] = ()
     ) -> schemas.QuotesDone:
         """This is never repeated, as the prices would be stale. Set the names again instead."""
-        call = {"request_id": new_request_id(), "set": quotes, "cancel": cancel}
-        return cast(schemas.QuotesDone, await self.call("POST", "/quotes", call, repeat=False))
+        call = {"set": quotes, "cancel": cancel}
+        return cast(schemas.QuotesDone, await self._post("/quotes", call, repeat=False))

@@ -6,13 +6,19 @@ from .schemas import ErrorRow
 class WalletError(Exception):
     """`details` has all that the wallet said, if it answered."""
 
+    # The answer's HTTP status.
+    status: int | None = None
+
     def __init__(self, message: str, details: ErrorRow | None = None) -> None:
         super().__init__(message)
         self.details = details
 
 
 class Malformed(WalletError):
-    """The call must be mended, or its request id has been used with other terms."""
+    """The call must be mended, or its request id has been used with other terms.
+
+    A payment that did not happen for a lasting cause ends so too, and keeps its id.
+    """
 
 
 class Denied(WalletError):
@@ -33,4 +39,5 @@ class OutcomeUnknown(WalletError):
     def __init__(self, request_id: str | None, cause: WalletError) -> None:
         subject = request_id or "the call"
         super().__init__(f"the outcome of {subject} is unknown: {cause}", cause.details)
-        self.request_id = request_id
+        # Whoever is given the id can send it again, so it is a plain string from here on.
+        self.request_id = None if request_id is None else str(request_id)

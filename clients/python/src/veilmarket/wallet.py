@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
-from contextlib import asynccontextmanager, contextmanager, nullcontext
+from contextlib import asynccontextmanager, contextmanager, nullcontext, suppress
 from typing import Any, Self, cast
 
 import aiohttp
@@ -113,7 +113,9 @@ class Messages(AsyncIterator[Message]):
         self._socket = socket
 
     async def __anext__(self) -> Message:
-        async for frame in self._socket:
-            if frame.type is aiohttp.WSMsgType.TEXT:
-                return cast(Message, frame.json())
+        # Reading answers pings, which fails once the wallet has closed the connection.
+        with suppress(aiohttp.ClientError, OSError):
+            async for frame in self._socket:
+                if frame.type is aiohttp.WSMsgType.TEXT:
+                    return cast(Message, frame.json())
         raise Unavailable("the feed has closed")

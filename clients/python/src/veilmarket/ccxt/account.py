@@ -8,7 +8,7 @@ import ccxt
 
 from ..client import PAUSE_SECONDS, Client
 from ..errors import Unavailable, WalletError
-from ..schemas import BalanceReport
+from ..schemas import BalanceReport, OrdersReport
 from . import structures
 from .base import Base, Cursor, Params, Structure, read_params
 from .markets import load
@@ -60,12 +60,24 @@ async def fetch_balance(exchange: Base, params: Params = None) -> Structure:
     return structures.balance(exchange, await confirmed(exchange, "balance", current_balance))
 
 
-async def listed(exchange: Base, all: bool, request_id: str | None = None) -> list[Structure]:
+async def current_orders(exchange: Base, all: bool, request_id: str | None = None) -> OrdersReport:
     report = await exchange.wallet().orders(all, request_id, quotes=False)
     # A bot would take an order that is missing from a stale list for one that has ended.
     if not report["up_to_date"]:
         raise Unavailable("the sequencers have not listed the orders")
+    return report
+
+
+async def listed(exchange: Base, request_id: str | None = None) -> list[Structure]:
+    """The open orders, or the one that a request has placed."""
+    report = await current_orders(exchange, False, request_id)
     return [structures.order(exchange, row) for row in report["orders"]]
+
+
+def is_cut(report: OrdersReport, since: int) -> bool:
+    """Whether it may lack an order that ended after `since`."""
+    cut_at = Base.parse8601(report.get("cut_at"))
+    return cut_at is not None and cut_at >= since
 
 
 async def id_of(exchange: Base, id: str | None, params: Structure) -> str:
@@ -74,7 +86,7 @@ async def id_of(exchange: Base, id: str | None, params: Structure) -> str:
         return id
     if "clientOrderId" not in params:
         raise ccxt.ArgumentsRequired("veilmarket: give an order's id or its clientOrderId")
-    for order in await listed(exchange, False, str(params["clientOrderId"])):
+    for order in await listed(exchange, str(params["clientOrderId"])):
         return str(order["id"])
     raise ccxt.OrderNotFound("veilmarket: no order has that clientOrderId")
 
@@ -95,7 +107,7 @@ async def fetch_open_orders(
 ) -> list[Structure]:
     read_params(params)
     await load(exchange, symbol)
-    return structures.select(await listed(exchange, all=False), symbol, since, limit)
+    return structures.select(await listed(exchange), symbol, since, limit)
 
 
 async def fetch_orders(
@@ -107,9 +119,14 @@ async def fetch_orders(
 ) -> list[Structure]:
     status = read_params(params, "status").get("status")
     await load(exchange, symbol)
-    orders = [
-        order for order in await listed(exchange, all=True) if status in (None, order["status"])
-    ]
+    report = await current_orders(exchange, all=True)
+    if since is not None and is_cut(report, since):
+        raise ccxt.BadRequest(
+            f"veilmarket: the wallet lists orders only after {report['cut_at']}; "
+            "give a later `since`, or use fetch_order and fetch_my_trades"
+        )
+    orders = [structures.order(exchange, row) for row in report["orders"]]
+    orders = [order for order in orders if status in (None, order["status"])]
     return structures.select(orders, symbol, since, limit)
 
 
@@ -144,17 +161,23 @@ async def latest_trades(
     last = await confirmed(exchange, "trades", last_fill)
     found: list[Structure] = []
     for after in reversed(range(0, last, FILLS_IN_PAGE)):
-        if enough is not None and len(found) >= enough:
+        # A reversal and the trade that it takes back both go uncounted.
+        reversals = sum(trade["info"].get("voids") is not None for trade in found)
+        if enough is not None and len(found) - 2 * reversals >= enough:
             break
         # A fill can be found late, so times do not rise with the numbers. But a full page is fixed.
         latest = exchange.page_times.get(after)
-        if latest is not None and not start.precedes(after + FILLS_IN_PAGE, latest):
+        if latest is not None and not start.precedes(after + FILLS_IN_PAGE, latest, latest):
             continue
         page = await exchange.wallet().fills(after, min(FILLS_IN_PAGE, last - after))
         trades = [structures.trade(exchange, fill) for fill in page["fills"]]
         if len(trades) == FILLS_IN_PAGE:
-            exchange.page_times[after] = max(trade["timestamp"] for trade in trades)
-        new = [trade for trade in trades if start.precedes(int(trade["id"]), trade["timestamp"])]
+            exchange.page_times[after] = max(map(structures.latest_time, page["fills"]))
+        new = [
+            it
+            for it in trades
+            if start.precedes(int(it["id"]), it["timestamp"], structures.latest_time(it["info"]))
+        ]
         found[:0] = filter(is_wanted, new)
     return found, last
 
@@ -178,7 +201,8 @@ async def fetch_my_trades(
     )
     late = [trade for trade in trades if trade["timestamp"] < start.time]
     page = structures.select(late, None, None, None)
-    page += structures.select(trades, None, None if since is None else start.time, limit)
+    timely = [trade for trade in trades if trade["timestamp"] >= start.time]
+    page += structures.select(timely, None, None if since is None else start.time, limit)
     if page:
         next_since = page[-1]["timestamp"] + 1
         end = Cursor(max(start.time, next_since), last, start.first_time)

@@ -11,11 +11,14 @@ from ccxt.base.exchange import BaseExchange
 
 from ..client import REPEAT_FOR_SECONDS, Client
 from ..errors import Denied, Malformed, OutcomeUnknown, Refused, WalletError
-from ..schemas import RulesRow
+from ..schemas import OrderRow, RulesRow
 
 Structure = dict[str, Any]
 Params = dict[str, Any] | None
 Number = float | Decimal | str
+
+# The sequencers' times are compared with this machine's, and it is better to give too much than too little.
+CLOCKS_DIFFER_MS = 1000
 
 SUPPORTED = """
     spot cancelAllOrders cancelAllOrdersAfter cancelOrder cancelOrderWithClientOrderId
@@ -43,6 +46,8 @@ CAUSES = {
     "unmatched": ccxt.OrderNotFillable,
     "would_take": ccxt.OrderImmediatelyFillable,
     "market_halted": ccxt.MarketClosed,
+    "too_old": ccxt.OperationFailed,
+    "clock_ahead": ccxt.InvalidNonce,
 }
 
 
@@ -57,8 +62,8 @@ class Cursor(NamedTuple):
     def at(cls, time: int) -> Self:
         return cls(time, 0, time)
 
-    def precedes(self, sequence: int, time: int) -> bool:
-        return time >= self.time or (sequence > self.sequence and time >= self.first_time)
+    def precedes(self, sequence: int, time: int, latest_time: int) -> bool:
+        return time >= self.time or (sequence > self.sequence and latest_time >= self.first_time)
 
 
 class Base(BaseExchange):
@@ -68,8 +73,8 @@ class Base(BaseExchange):
         self.page_times: dict[int, int] = {}
         # Where the latest pages of trades have ended, by the symbol and `since` of the next page.
         self.cursors: OrderedDict[tuple[str | None, int], Cursor] = OrderedDict()
-        # The markets of the latest orders by their ids, which spare a cancel a look-up.
-        self.order_markets: OrderedDict[str, str] = OrderedDict()
+        # The latest orders by their ids, as the bot was last given them.
+        self.known_orders: OrderedDict[str, OrderRow] = OrderedDict()
 
     def wallet(self) -> Client:
         """CCXT reads every attribute as it makes an exchange, so this cannot be a property."""

@@ -61,8 +61,11 @@ async def fetch_tickers(
 ) -> dict[str, Structure]:
     read_params(params)
     await load(exchange, *symbols or [])
-    books = [await exchange.wallet().book(symbol) for symbol in symbols or exchange.symbols]
-    return {book["market"]: structures.ticker(exchange, book) for book in books}
+    tickers = {}
+    for symbol in symbols or exchange.symbols:
+        asked, book = exchange.milliseconds(), await exchange.wallet().book(symbol)
+        tickers[book["market"]] = structures.ticker(exchange, book, asked)
+    return tickers
 
 
 async def fetch_order_book(

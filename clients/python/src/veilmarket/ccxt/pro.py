@@ -8,7 +8,8 @@ from ..client import Client
 from . import async_support, structures
 from .base import Params, Structure, ccxt_errors, read_params
 from .markets import load
-from .streams import Balances, Books, Events, Orders, Stream, Tickers, Trades
+from .prices import Prices
+from .streams import Balances, Events, Orders, Stream, Trades
 
 SUPPORTED = "ws watchBalance watchBidsAsks watchMyTrades watchOrderBook watchOrders watchTicker watchTickers"
 
@@ -17,14 +18,15 @@ class veilmarket(async_support.veilmarket):
     def __init__(self, config: Structure | None = None) -> None:
         super().__init__(config)
         self._streams: dict[tuple[object, ...], Stream] = {}
+        self._prices = Prices(self)
 
     def describe(self) -> Structure:
         additions = {"pro": True, "has": dict.fromkeys(SUPPORTED.split(), True)}
         return Structure(self.deep_extend(super().describe(), additions))
 
     async def close(self, clean_instance_data: bool = False) -> None:
-        for stream in list(self._streams.values()):
-            await stream.close()
+        for follower in [self._prices, *self._streams.values()]:
+            await follower.close()
         await super().close(clean_instance_data)
 
     async def trader(self) -> Client:
@@ -32,7 +34,7 @@ class veilmarket(async_support.veilmarket):
         await asyncio.sleep(0)
         for stream in list(self._streams.values()):
             if isinstance(stream, Events):
-                await stream.opening()
+                await stream.has_begun.wait()
         return self.wallet()
 
     async def _watch(
@@ -58,15 +60,24 @@ class veilmarket(async_support.veilmarket):
             while True:
                 updates = await stream.read(limit or None)
                 if since is not None:
-                    updates = structures.select(updates, None, since, None)
+                    updates = [it for it in updates if structures.may_follow(it, since)]
                 if updates:
                     return updates
+
+    async def _watch_prices(
+        self, purpose: str, symbols: list[str], params: Params
+    ) -> dict[str, Structure]:
+        read_params(params)
+        with ccxt_errors():
+            await load(self, *symbols)
+            return await self._prices.read(purpose, symbols)
 
     async def watch_tickers(
         self, symbols: list[str] | None = None, params: Params = None
     ) -> dict[str, Structure]:
-        tickers = await self._watch(Tickers, symbols or list(await self.load_markets()), params)
-        return {ticker["symbol"]: ticker for ticker in tickers}
+        return await self._watch_prices(
+            "tickers", symbols or list(await self.load_markets()), params
+        )
 
     watch_bids_asks = watch_tickers
 
@@ -76,7 +87,7 @@ class veilmarket(async_support.veilmarket):
     async def watch_order_book(
         self, symbol: str, limit: int | None = None, params: Params = None
     ) -> Structure:
-        return structures.order_book((await self._watch(Books, [symbol], params))[-1])
+        return structures.order_book((await self._watch_prices("book", [symbol], params))[symbol])
 
     async def watch_balance(self, params: Params = None) -> Structure:
         return (await self._watch(Balances, [], params))[-1]

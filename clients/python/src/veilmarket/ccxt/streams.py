@@ -5,68 +5,55 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from contextlib import suppress
 from itertools import islice
-from typing import Any
 
 import ccxt
 from ccxt.async_support.base.ws.cache import ArrayCacheBySymbolById
 
-from ..errors import Unavailable, WalletError
+from ..errors import Refused, Unavailable, WalletError
+from ..schemas import OrdersReport
 from . import account, structures
 from .async_support import veilmarket
-from .base import Structure, class_of
+from .base import CLOCKS_DIFFER_MS, Structure, class_of
 
 # Past this, a stream stops reading its feed until the bot has caught up.
 UNREAD_MAX = 10_000
 # The feed says nothing of an order that never opens, so one that is on its way is asked about.
 RECHECK_SECONDS = 1
+GAP = (
+    "veilmarket: watch_orders may have missed orders that opened and ended, without trading, "
+    "while it was cut off; it goes on with all others"
+)
 
 
-class Stream(ABC):
-    def __init__(self, exchange: veilmarket, symbols: Sequence[str]) -> None:
+class Follower(ABC):
+    """Reads a feed in a task of its own."""
+
+    def __init__(self, exchange: veilmarket) -> None:
         self.exchange = exchange
-        self.symbols = symbols
-        self._unread: dict[str, Structure] = {}
-        self._has_news = asyncio.Event()
-        self._was_read = asyncio.Event()
+        self.has_news = asyncio.Event()
         self._task: asyncio.Task[Exception] | None = None
 
     def start(self) -> asyncio.Task[Exception]:
         if not self._task or self._task.done():
             self._task = asyncio.create_task(self._run())
-            self._task.add_done_callback(lambda _: self._has_news.set())
+            self._task.add_done_callback(lambda _: self.note_end())
         return self._task
 
     @abstractmethod
     async def follow(self) -> None:
-        """Publishes until the feed fails. The next run starts with what was missed meanwhile."""
+        """Goes on until the feed fails. The next run starts with what was missed meanwhile."""
 
-    @abstractmethod
-    def cache(self, update: Structure) -> None:
-        """Puts an update where CCXT keeps the latest of its kind, as some bots read it there."""
+    def note_end(self) -> None:
+        self.has_news.set()
 
-    async def publish(self, key: str, update: Structure) -> None:
-        """An update takes the place of an unread one with the same key."""
-        if self.symbols and update["symbol"] not in self.symbols:
-            return
-        self.cache(update)
-        self._unread[key] = update
-        self._has_news.set()
-        while len(self._unread) >= UNREAD_MAX:
-            self._was_read.clear()
-            await self._was_read.wait()
-
-    async def read(self, limit: int | None = None) -> list[Structure]:
-        """Waits for updates. They are taken only as it returns, so cancelling it loses none."""
-        task = self.start()
-        while not self._unread:
-            if task.cancelled():
-                raise ccxt.ExchangeClosedByUser("veilmarket: the exchange was closed")
-            if task.done():
-                raise task.result()
-            self._has_news.clear()
-            await self._has_news.wait()
-        self._was_read.set()
-        return [self._unread.pop(key) for key in list(islice(self._unread, limit))]
+    async def wait(self, task: asyncio.Task[Exception]) -> None:
+        """Waits for news, or raises what has ended `task`."""
+        if task.cancelled():
+            raise ccxt.ExchangeClosedByUser("veilmarket: the exchange was closed")
+        if task.done():
+            raise task.result()
+        self.has_news.clear()
+        await self.has_news.wait()
 
     async def close(self) -> None:
         if self._task:
@@ -82,58 +69,59 @@ class Stream(ABC):
         raise AssertionError("a feed ends only by failing")
 
 
-class Tickers(Stream):
+class Stream(Follower):
+    """Keeps updates until its one reader takes them."""
+
+    def __init__(self, exchange: veilmarket, symbols: Sequence[str]) -> None:
+        super().__init__(exchange)
+        self.symbols = symbols
+        # The next read raises this, once.
+        self.loss: Exception | None = None
+        self._unread: dict[str, Structure] = {}
+        self._was_read = asyncio.Event()
+
+    @abstractmethod
     def cache(self, update: Structure) -> None:
-        self.exchange.tickers[update["symbol"]] = self.exchange.bidsasks[update["symbol"]] = update
+        """Puts an update where CCXT keeps the latest of its kind, as some bots read it there."""
 
-    async def follow(self) -> None:
-        try:
-            await self._follow_prices()
-        finally:
-            # A price from before a break is no longer current.
-            self._unread.clear()
+    async def publish(self, key: str, update: Structure) -> None:
+        """An update takes the place of an unread one with the same key."""
+        if self.symbols and update["symbol"] not in self.symbols:
+            return
+        self.cache(update)
+        self._unread[key] = update
+        self.has_news.set()
+        while len(self._unread) >= UNREAD_MAX:
+            self._was_read.clear()
+            await self._was_read.wait()
 
-    async def _follow_prices(self) -> None:
-        async with self.exchange.wallet().feed(self.symbols, quiet=True) as feed:
-            async for message in feed:
-                if message["type"] == "prices":
-                    await self.publish(message["market"], structures.ticker(self.exchange, message))
-                elif message["type"] == "status" and not message["exchange"]:
-                    await self._confirm_prices()
-
-    async def _confirm_prices(self) -> None:
-        """Fails if one of these markets is on an exchange that is out of reach."""
-        unread, self._unread = self._unread, {}
-        for symbol in self.symbols:
-            await self.exchange.wallet().book(symbol)
-        for key, ticker in unread.items():
-            await self.publish(key, ticker)
-
-
-class Books(Tickers):
-    """A bot may watch both a ticker and its book, and each must get every change."""
-
-    def cache(self, update: Structure) -> None:
-        self.exchange.orderbooks[update["symbol"]] = structures.order_book(update)
+    async def read(self, limit: int | None = None) -> list[Structure]:
+        """Waits for updates. They are taken only as it returns, so cancelling it loses none."""
+        task = self.start()
+        while not self._unread and not self.loss:
+            await self.wait(task)
+        if loss := self.loss:
+            self.loss = None
+            raise loss
+        self._was_read.set()
+        return [self._unread.pop(key) for key in list(islice(self._unread, limit))]
 
 
 class Events(Stream):
-    """A stream of what happens from the moment when it first knows where it stands."""
+    """A stream of all that happens from its first call on."""
 
     def __init__(self, exchange: veilmarket, symbols: Sequence[str]) -> None:
         super().__init__(exchange, symbols)
-        self._opened: asyncio.Future[None] = asyncio.Future()
+        self.since: int = exchange.milliseconds() - CLOCKS_DIFFER_MS
+        # It is set once the stream knows where it stands, or has failed to find out.
+        self.has_begun = asyncio.Event()
+        # After such a failure, only their times tell the new events from the old.
+        self.is_late = False
 
-    def begin(self) -> None:
-        """Call it once a later run could find all that happens from now on."""
-        if not self._opened.done():
-            self._opened.set_result(None)
-
-    async def opening(self) -> None:
-        """Waits until that moment, or until the stream has failed once more."""
-        if self._task and not self._task.cancelled() and not self._opened.done():
-            ends: list[asyncio.Future[Any]] = [self._opened, self.start()]
-            await asyncio.wait(ends, return_when=asyncio.FIRST_COMPLETED)
+    def note_end(self) -> None:
+        super().note_end()
+        self.is_late |= not self.has_begun.is_set()
+        self.has_begun.set()
 
 
 class Trades(Events):
@@ -146,14 +134,17 @@ class Trades(Events):
         self.exchange.myTrades.append(dict(update))
 
     async def follow(self) -> None:
-        async with self.exchange.wallet().feed(after=self.sequence, quiet=True) as feed:
+        after = (self.sequence or 0) if self.is_late else self.sequence
+        async with self.exchange.wallet().feed(after=after, quiet=True) as feed:
             async for message in feed:
                 if message["type"] == "status":
                     self.sequence = message["last_fill"]
-                    self.begin()
+                    self.has_begun.set()
                 elif message["type"] == "fill":
                     self.sequence = message["sequence"]
-                    await self.publish(str(self.sequence), structures.trade(self.exchange, message))
+                    if not self.is_late or structures.latest_time(message) >= self.since:
+                        trade = structures.trade(self.exchange, message)
+                        await self.publish(str(self.sequence), trade)
 
 
 def has_ended(order: Structure) -> bool:
@@ -168,12 +159,16 @@ class Orders(Events):
     def __init__(self, exchange: veilmarket, symbols: Sequence[str]) -> None:
         super().__init__(exchange, symbols)
         # Those that had ended when the stream began. Only the feed can tell that one of them is news.
-        self.past: set[str] = set()
+        self.past: set[str] | None = None
+        # The number of the last fill that the feed has told of.
+        self.sequence: int | None = None
         # The latest orders, as they were last published.
         self.told: dict[str, Structure] = {}
         # Those of them that were listed on their way, and have not been heard of since.
         self.unconfirmed: set[str] = set()
         self.recheck_at = 0.0
+        # More orders may have ended unheard than the wallet lists.
+        self.has_gap = False
 
     def cache(self, update: Structure) -> None:
         if self.exchange.orders is None:
@@ -183,12 +178,12 @@ class Orders(Events):
 
     async def follow(self) -> None:
         async with self.exchange.wallet().feed(quiet=True) as feed:
-            if not self._opened.done():
-                # A stale list will do, as what it has as ended stays so.
-                rows = (await self.exchange.wallet().orders(all=True))["orders"]
-                self.past = {row["id"] for row in rows if row["status"] in structures.ENDINGS}
-                self.begin()
-            await self.catch_up()
+            opened = self.exchange.milliseconds() - CLOCKS_DIFFER_MS
+            if self.past is None:
+                self.past = await self.find_past()
+                self.has_begun.set()
+            await self.catch_up(self.past)
+            self.since = opened
             while True:
                 try:
                     async with asyncio.timeout_at(self.recheck_at if self.unconfirmed else None):
@@ -198,6 +193,36 @@ class Orders(Events):
                     continue
                 if message["type"] == "order":
                     await self.note(structures.order(self.exchange, message))
+                elif message["type"] == "status":
+                    self.sequence = message["last_fill"]
+                elif message["type"] == "fill":
+                    self.sequence = message["sequence"]
+
+    async def find_past(self) -> set[str]:
+        # A stale list will do, as what it has as ended stays so.
+        report = await self.exchange.wallet().orders(all=True, quotes=False)
+        rows = [row for row in report["orders"] if row["status"] in structures.ENDINGS]
+        if not self.is_late:
+            return {row["id"] for row in rows}
+        self.has_gap = account.is_cut(report, self.since)
+        old = [
+            it for it in rows if (self.exchange.parse8601(it.get("created_at")) or 0) < self.since
+        ]
+        return {row["id"] for row in old} - (await self.find_changed()).keys()
+
+    async def find_changed(self) -> dict[str, None]:
+        """The orders that the bot takes for open, and those that have traded unheard."""
+        known = self.exchange.known_orders.values()
+        ids = dict.fromkeys(row["id"] for row in known if row["status"] not in structures.ENDINGS)
+        after, has_more = self.sequence or 0, True
+        while has_more:
+            page = await self.exchange.wallet().fills(after)
+            after, has_more = after + len(page["fills"]), page["more"]
+            for fill in page["fills"]:
+                is_new = self.sequence is not None or structures.latest_time(fill) >= self.since
+                if is_new and (order := fill.get("order")) and fill.get("name") is None:
+                    ids[order] = None
+        return ids
 
     async def recheck(self) -> None:
         for id in list(self.unconfirmed):
@@ -210,21 +235,35 @@ class Orders(Events):
         try:
             await self.note(await account.fetch_order(self.exchange, id))
         except WalletError as error:
-            if class_of(error) is not ccxt.OrderNotFound:
+            if class_of(error) is not ccxt.OrderNotFound or id not in self.told:
                 raise
             # It was listed on its way, and never opened. A repeat of its call may yet open it.
             self.unconfirmed.discard(id)
             await self.publish(id, {**self.told.pop(id), "status": "rejected"})
 
-    async def catch_up(self) -> None:
-        orders = await account.listed(self.exchange, all=True)
-        # The list has only the orders that have ended lately.
-        were_open = {id for id, order in self.told.items() if not has_ended(order)}
-        for id in were_open - {order["id"] for order in orders}:
-            await self.look_up(id)
-        for order in orders:
-            if order["id"] in self.told or order["id"] not in self.past:
-                await self.note(order)
+    async def catch_up(self, past: set[str]) -> None:
+        report = await account.current_orders(self.exchange, all=True)
+        self.has_gap |= account.is_cut(report, self.since) and not self.overlaps(report, past)
+        listed = {row["id"] for row in report["orders"]}
+        for id in [id for id, order in self.told.items() if not has_ended(order)]:
+            if id not in listed:
+                await self.look_up(id)
+        for id in await self.find_changed() if self.has_gap else ():
+            if id not in listed and id not in self.told and id not in past:
+                # The wallet may not know the terms of another folder's order.
+                with suppress(Refused):
+                    await self.look_up(id)
+        for row in report["orders"]:
+            if row["id"] in self.told or row["id"] not in past:
+                await self.note(structures.order(self.exchange, row))
+        if self.has_gap:
+            self.has_gap, self.loss = False, ccxt.InvalidNonce(GAP)
+            self.has_news.set()
+
+    def overlaps(self, report: OrdersReport, past: set[str]) -> bool:
+        """Orders are listed as they have ended, so none is missing after one that was known to have."""
+        ids = (row["id"] for row in report["orders"])
+        return any(id in past or (id in self.told and has_ended(self.told[id])) for id in ids)
 
     async def note(self, order: Structure) -> None:
         """The feed can be behind the list, so only a step forward is news."""
@@ -248,6 +287,12 @@ class Balances(Stream):
 
     def cache(self, update: Structure) -> None:
         self.exchange.balance = update
+
+    def note_end(self) -> None:
+        super().note_end()
+        # A balance from before a failure is no longer current.
+        if self._unread.pop("balance", None):
+            self.amounts = None
 
     async def follow(self) -> None:
         async with self.exchange.wallet().feed(quiet=True) as feed:

@@ -9,6 +9,8 @@ from .. import schemas
 from .base import Base, Structure, tick_of
 
 ORDERS_REMEMBERED = 10_000
+# An approximate time is when the trade's batch opened, and a batch settles within this.
+BATCH_LIFE_MS = 600_000
 # A market with no price is taken for a cheap one, as rounding by too fine a tick costs a bot nothing.
 LOW_PRICE = "0.0001"
 
@@ -77,12 +79,11 @@ def market(
     return Structure(exchange.safe_market_structure(fields))
 
 
-def ticker(exchange: Base, prices: schemas.PricesRow) -> Structure:
-    now = exchange.milliseconds()
+def ticker(exchange: Base, prices: schemas.PricesRow, time: int | None) -> Structure:
     fields = {
         "symbol": prices["market"],
-        "timestamp": now,
-        "datetime": exchange.iso8601(now),
+        "timestamp": time,
+        "datetime": exchange.iso8601(time),
         "bid": prices.get("bid"),
         "ask": prices.get("ask"),
         "info": prices,
@@ -115,9 +116,9 @@ def balance(exchange: Base, report: schemas.BalanceReport) -> Structure:
 
 
 def order(exchange: Base, row: schemas.OrderRow) -> Structure:
-    exchange.order_markets[row["id"]] = row["market"]
-    if len(exchange.order_markets) > ORDERS_REMEMBERED:
-        exchange.order_markets.popitem(last=False)
+    exchange.known_orders[row["id"]] = row
+    if len(exchange.known_orders) > ORDERS_REMEMBERED:
+        exchange.known_orders.popitem(last=False)
     forces = {"FOK": row["fok"], "IOC": row["ioc"], "PO": row["post_only"], "GTC": True}
     paid = row.get("fill_fees")
     fee = paid and {"currency": paid["asset"], "cost": exchange.parse_number(paid["amount"])}
@@ -161,13 +162,24 @@ def trade(exchange: Base, fill: schemas.NumberedFill) -> Structure:
     return Structure(exchange.safe_trade(fields))
 
 
+def latest_time(fill: schemas.NumberedFill) -> int:
+    """The latest at which it can have been made."""
+    return int(Base.parse8601(fill["time"])) + (BATCH_LIFE_MS if fill["approximate_time"] else 0)
+
+
+def may_follow(item: Structure, since: int) -> bool:
+    """An order or a trade whose time is not known must not vanish from a bot's view."""
+    is_approximate = item.get("info", {}).get("approximate_time")
+    time = latest_time(item["info"]) if is_approximate else item["timestamp"]
+    return time is None or time >= since
+
+
 def select(
     items: Sequence[Structure], symbol: str | None, since: int | None, limit: int | None
 ) -> list[Structure]:
     """Oldest first. The limit counts from `since`, or else back from the latest."""
     chosen = [item for item in items if symbol in (None, item["symbol"])]
-    # An order whose time is not known must not vanish from a bot's view.
-    chosen = [item for item in chosen if since is None or (item["timestamp"] or since) >= since]
+    chosen = [item for item in chosen if since is None or may_follow(item, since)]
     chosen.sort(key=lambda item: item["timestamp"] or 0)
     if limit is None:
         return chosen

@@ -5,7 +5,7 @@ from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal
 
 import ccxt
 
-from ..client import new_request_id
+from ..client import FreshId
 from ..errors import WalletError
 from ..schemas import CancelCall, DoneOrderDetails, OrderCall, ReplaceCall
 from . import structures
@@ -44,8 +44,8 @@ async def create_order(
         raise ccxt.ArgumentsRequired(
             "veilmarket: a limit order or a stop needs a price, as its worst"
         )
-    request_id = str(given.get("clientOrderId", new_request_id()))
-    with exchange.wallet().repeating(request_id):
+    request_id = str(given["clientOrderId"]) if "clientOrderId" in given else FreshId.make()
+    with exchange.wallet().preparing(request_id):
         await load(exchange, symbol)
 
     call = OrderCall(
@@ -59,8 +59,7 @@ async def create_order(
         expires=given.get("expires"),
         exchange=given.get("exchange"),
     )
-    asked = given.get("slippage", exchange.options["defaultSlippage"])
-    slippage = Decimal(0) if asked in (0, "0") else meant("slippage", asked)
+    slippage = fraction(given.get("slippage", exchange.options["defaultSlippage"]))
     if price is None:
         # The wallet takes whole millionths.
         call["slippage"] = f"{slippage * 1_000_000 // 1 / 10_000:f}%"
@@ -74,10 +73,17 @@ async def create_order(
     if stops:
         stop = call["stop"] = exchange.price_on_tick(symbol, stops.pop(), STOP_ROUNDING[side])
         if "stopLossPrice" not in given:
-            with exchange.wallet().repeating(request_id):
+            with exchange.wallet().preparing(request_id):
                 await check_trigger(exchange, call, Decimal(stop), "stopPrice" in given)
     trader = await exchange.trader()
     return await as_it_stands(exchange, await trader.place(**call))
+
+
+def fraction(slippage: Number) -> Decimal:
+    with suppress(ArithmeticError):
+        if Decimal(str(slippage)).is_zero():
+            return Decimal(0)
+    return meant("slippage", slippage)
 
 
 def signable_price(exchange: Base, call: OrderCall, start: Decimal) -> str:
@@ -112,7 +118,7 @@ async def check_trigger(exchange: Base, call: OrderCall, trigger: Decimal, is_st
     best, sign = (ask or bid, 1) if call["side"] == "buy" else (bid or ask, -1)
     is_sound = is_stop if best is None else sign * Decimal(best) < sign * trigger
     # A repeat gets the first call's order, wherever the price has gone since.
-    if is_sound or await listed(exchange, False, call["request_id"]):
+    if is_sound or await listed(exchange, call["request_id"]):
         return
     if best is None:
         raise ccxt.InvalidOrder(
@@ -136,8 +142,8 @@ async def edit_order(
     """The new order has a new id. With no `id`, `clientOrderId` names the old order."""
     given = read_params(params, "clientOrderId", "newClientOrderId")
     new_id = given.get("newClientOrderId", given.get("clientOrderId") if id else None)
-    request_id = new_request_id() if new_id is None else str(new_id)
-    with exchange.wallet().repeating(request_id):
+    request_id = FreshId.make() if new_id is None else str(new_id)
+    with exchange.wallet().preparing(request_id):
         await load(exchange, symbol)
         old = await exchange.wallet().order(await id_of(exchange, id, given))
     if type != "limit" or symbol != old["market"] or side != old["side"]:
@@ -157,7 +163,7 @@ async def cancel_order(
     exchange: Base, id: str | None, symbol: str | None = None, params: Params = None
 ) -> Structure:
     options = read_params(params, "clientOrderId")
-    call = CancelCall(request_id=new_request_id())
+    call = CancelCall(request_id=FreshId.make())
     if not id and "clientOrderId" in options:
         # A look-up would miss an order that is still on its way.
         call["placed_as"] = str(options["clientOrderId"])
@@ -176,7 +182,7 @@ async def cancel_order(
 async def market_of(exchange: Base, call: CancelCall) -> str | None:
     """`None` for an order that is still on its way."""
     if id := call.get("id"):
-        return exchange.order_markets.get(id) or (await exchange.wallet().order(id))["market"]
+        return (exchange.known_orders.get(id) or await exchange.wallet().order(id))["market"]
     report = await exchange.wallet().orders(request_id=call.get("placed_as"))
     return next((row["market"] for row in report["orders"]), None)
 
@@ -187,7 +193,7 @@ async def cancel_all_orders(
     read_params(params)
     trader = await exchange.trader()
     with trader.repeating_unchanged("cancel all", symbol):
-        ended = await trader.cancel(request_id=new_request_id(), all=True, market=symbol)
+        ended = await trader.cancel(request_id=FreshId.make(), all=True, market=symbol)
     return [structures.order(exchange, row) for row in ended]
 
 

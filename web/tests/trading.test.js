@@ -498,6 +498,56 @@ test("a tab that was already open knows of an unknown outcome, and finishes the 
   assert.equal(await page.locator("#list tr", { hasText: /Withdrawal9 USDC/ }).count(), 1);
 });
 
+test("a tab that is reloaded shows the outcome of its call, which another tab has finished", async () => {
+  await settle();
+  const other = await context.newPage();
+  await other.goto(app.printed.url);
+  await other.locator("#balances tr", { hasText: "USDC" }).waitFor();
+  await openMarket("ETH/USDC");
+  const held = page.waitForRequest((request) => request.method() === "POST");
+  await page.route("**/orders", (route) =>
+    route.request().method() === "POST" ? undefined : route.continue(),
+  );
+  await fillInBid("1234");
+  await page.locator("#place").click();
+  const { request_id } = (await held).postDataJSON();
+  assert.match(request_id, /^[0-9a-f]{8}-[0-9a-f]{4}-7[0-9a-f]{3}-[89ab][0-9a-f]{3}-[0-9a-f]{12}$/);
+  assert.ok(parseInt(request_id.replace("-", "").slice(0, 12), 16) > Date.now() - PATIENCE_MS);
+  await other.locator("#outcomes", { hasText: "at 1234" }).waitFor();
+
+  // This tab is away for as long as the other takes.
+  await page.goto("about:blank");
+  await other.locator("#outcomes", { hasText: "The order is open" }).waitFor();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await page.goto(app.printed.api);
+  await shows("#outcomes", /at 1234.*The order is open/);
+  await other.close();
+  assert.deepEqual(await openPrices(), ["1234"]);
+  await cancelAll();
+});
+
+test("a sale of all that arrives late sells what was shown", async () => {
+  await settle();
+  await veil("wallet fund 3 T2");
+  await veil("wallet sell 2 T2/USDC --price 9000");
+  await openMarket("T2/USDC");
+  await choose("Sell");
+  await choose("Limit");
+  await shows("#order-sums", "Available1 T2");
+  await page.route("**/orders", async (route) => {
+    if (route.request().method() === "POST") await veil("wallet cancel --all");
+    await route.continue();
+  });
+  await page.locator("#order-amount").fill("all");
+  await page.getByLabel("Limit price").fill("8000");
+  await page.locator("#place").click();
+  await shows("#outcomes", /at 8000.*The order is open/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  assert.equal((await veil("wallet orders")).orders[0].amount, "1");
+  await cancelAll();
+  await openMarket("ETH/USDC");
+});
+
 test("an old call waits for Repeat, and is forgotten in all tabs at once", async () => {
   const other = await context.newPage();
   await other.goto(app.printed.url);

@@ -6,6 +6,7 @@
 import { Problem, causeOf, get, isNews, post } from "./api.js";
 import { keep, kept, release } from "./durable.js";
 import { sentence } from "./format.js";
+import { collect, leaveForSender, markSent, tellEnd, unmarkSent } from "./handover.js";
 import { readAll, sleep } from "./live.js";
 import { dismiss, tell } from "./outcomes.js";
 import { ADVICE, describe } from "./results.js";
@@ -56,6 +57,12 @@ export const maySend = (source) =>
 export const refuse = (title, cause) =>
   tell("unsent", { tone: "bad", title, lines: [sentence(`not sent: ${cause}`)] });
 
+/** A UUID of version 7. It has its date, so the wallet never takes a forgotten id for a new one. */
+function newRequestId() {
+  const time = Date.now().toString(16).padStart(12, "0");
+  return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
+}
+
 /**
  * Returns whether it is on its way.
  * @param {string} source
@@ -65,8 +72,10 @@ export const refuse = (title, cause) =>
 export function send(source, title, call) {
   if (state.link !== "live") refuse(title, "the page is not connected to the wallet");
   if (!maySend(source)) return false;
-  const id = `page-${crypto.randomUUID()}`;
-  const open = { id, source, title, call, repeatUntil: Date.now() + REPEAT_FOR_MS };
+  const id = newRequestId();
+  // A later break may have lost a cancel, so only the owner may ask for a resume again.
+  const repeatUntil = Date.now() + (call.path === "/orders/resume" ? 0 : REPEAT_FOR_MS);
+  const open = { id, source, title, call, repeatUntil };
   dismiss("unsent");
   starting.add(source);
   // It is saved under the lock, or another tab could make the first attempt.
@@ -74,6 +83,7 @@ export function send(source, title, call) {
     try {
       await keep(prefix + id, open);
       save(open);
+      markSent(prefix + id, open);
     } catch {
       void release(prefix + id);
       return refuse(title, "the browser could not save it first");
@@ -126,6 +136,11 @@ async function persist(id) {
  */
 async function attempt(open, isFirst) {
   const { id, title, call } = open;
+  /** @param {import("./outcomes.js").Outcome} outcome */
+  function report(outcome) {
+    tell(id, outcome);
+    leaveForSender(prefix + id, outcome);
+  }
   try {
     const done = await post(call.path, { ...call.body, request_id: id });
     const answer = /** @type {Answer} */ ({ path: call.path, done });
@@ -134,7 +149,7 @@ async function attempt(open, isFirst) {
       const latest = await get("/orders", { request_id: id }).catch(() => undefined);
       Object.assign(answer.done, latest?.orders[0]);
     }
-    tell(id, { title, ...describe(answer) });
+    report({ title, ...describe(answer) });
   } catch (error) {
     // Most failures speak of this attempt alone, so they cannot lift an earlier doubt.
     const isCertain =
@@ -147,7 +162,7 @@ async function attempt(open, isFirst) {
     }
     const advice = ADVICE[error.code];
     const lines = [`Not done: ${error.message}`, ...error.warnings.filter(isNews)].map(sentence);
-    tell(id, { tone: "bad", title, lines: advice ? lines.toSpliced(1, 0, advice) : lines });
+    report({ tone: "bad", title, lines: advice ? lines.toSpliced(1, 0, advice) : lines });
   }
   await forget(id);
   readAll();
@@ -162,6 +177,7 @@ async function hasOutcome({ id, call }) {
     const { orders, up_to_date } = await get("/orders", { request_id: id });
     return up_to_date && orders.length > 0;
   }
+  if (call.path === "/orders/resume") return false;
   if (call.path !== "/cancel") return (await get("/outcome", { request_id: id })).known;
   const { orders, up_to_date } = await get("/orders", { quotes: true });
   // A late cancel of all could end orders that have been placed since.
@@ -183,6 +199,7 @@ async function awaitOutcomes() {
 export async function forget(id) {
   // The copy goes first, or a tab that opens meanwhile would bring the call back.
   const released = release(prefix + id);
+  unmarkSent(prefix + id);
   localStorage.removeItem(prefix + id);
   changed();
   await released;
@@ -205,6 +222,7 @@ function resume() {
     // If no doubt is saved, its first attempt may still be under way in another tab.
     if (!doubt || Date.now() < repeatUntil) void withLock(id, () => persist(id));
   }
+  collect(prefix);
   changed();
 }
 
@@ -217,11 +235,7 @@ void account.then((account) => {
     if (!key?.startsWith(prefix)) return;
     /** @type {Saved | null} */
     const ended = newValue ? null : JSON.parse(oldValue ?? "null");
-    // A reminder that simply vanished would look like a call that was not made.
-    if (ended?.doubt) {
-      const line = "Another tab has dealt with this. Look there, or at your orders and history.";
-      tell(ended.id, { tone: "warn", title: ended.title, lines: [line] });
-    }
+    if (ended?.doubt) tellEnd(key, ended);
     resume();
   });
 });

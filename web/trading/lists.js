@@ -31,15 +31,22 @@ function stage(status) {
 const direction = ({ side, market }) => el("span", el(`b.${side}`, capital(side)), ` ${market}`);
 
 /**
+ * @param {"cancel" | "resume"} action
  * @param {string} subject An order's id, or "all".
  * @param {string} text
  */
-function cancelButton(subject, text) {
-  const cancel = button("cancel", subject, text);
-  cancel.ariaDisabled = String(!maySend(`cancel ${subject}`));
-  cancel.hidden = !state.wallet?.may_trade;
-  return cancel;
+function orderButton(action, subject, text) {
+  const made = button(action, subject, text);
+  made.ariaDisabled = String(!maySend(`${action} ${subject}`));
+  made.hidden = !state.wallet?.may_trade;
+  return made;
 }
+
+/** @param {Order} order */
+const resuming = ({ id }) => [
+  note("A cancel may have been lost. Do not resume an order that you cancelled on any device."),
+  orderButton("resume", id, "Resume"),
+];
 
 /** @param {Order[]} orders */
 function orderList(orders) {
@@ -59,8 +66,9 @@ function orderList(orders) {
         "div",
         el(`span.pill.${order.status === "open" ? "calm" : "warn"}`, capital(order.status)),
         ...(order.reason ? [note(sentence(order.reason))] : []),
+        ...(order.status === "suspended" ? resuming(order) : []),
       ),
-      cancelButton(order.id, "Cancel"),
+      orderButton("cancel", order.id, "Cancel"),
     ]);
   const more = orders.length > ROWS_MAX ? [note("veil wallet orders lists the rest.")] : [];
   return [table(["Order", "Amount", "Price", "Filled", "Status", "Action"], rows), ...more];
@@ -84,10 +92,11 @@ function fillList(fills) {
     decimal(fill.base.amount),
     decimal(fill.price),
     funds(fill.quote),
-    (fill.approximate_time ? "about " : "") + clock(fill.time),
+    clock(fill.time) + (fill.approximate_time ? " or later" : ""),
     stage(statusOf(fill)),
   ]);
-  return [table(["Trade", "Amount", "Price", "Total", "Time", "Status"], rows)];
+  const more = fills[0]?.sequence === 1 ? [] : [note("veil wallet history lists the rest.")];
+  return [table(["Trade", "Amount", "Price", "Total", "Time", "Status"], rows), ...more];
 }
 
 /** @param {HistoryRow[]} history */
@@ -121,7 +130,7 @@ function chosenList() {
       // It also ends what the list does not show, so it is there even if that is empty or unread.
       return [
         ...(orders ? orderList(orders) : [note("Reading…")]),
-        el("div.actions", cancelButton("all", "Cancel all")),
+        el("div.actions", orderButton("cancel", "all", "Cancel all")),
       ];
     case "fills":
       return fills && fillList(fills);
@@ -138,13 +147,24 @@ export function paintLists() {
   show("list", chosenList() ?? [note("Reading…")]);
 }
 
-onPress("cancel", (subject) => {
+/**
+ * @param {string} verb
+ * @param {string} subject
+ */
+function titleOf(verb, subject) {
   const order = state.orders?.find(({ id }) => id === subject);
-  const title = order
-    ? `Cancel the order to ${order.side} ${order.amount} ${order.market}`
-    : `Cancel ${subject}`;
-  send(`cancel ${subject}`, title, {
+  return order
+    ? `${verb} the order to ${order.side} ${order.amount} ${order.market}`
+    : `${verb} ${subject}`;
+}
+
+onPress("cancel", (subject) => {
+  send(`cancel ${subject}`, titleOf("Cancel", subject), {
     path: "/cancel",
     body: subject === "all" ? { all: true } : { id: subject },
   });
+});
+
+onPress("resume", (id) => {
+  send(`resume ${id}`, titleOf("Resume", id), { path: "/orders/resume", body: { ids: [id] } });
 });

@@ -20,43 +20,49 @@ const form = formById("order");
 let shownMarket = "";
 /** @type {import("./types.js").Prices | undefined} */
 let shownPrices;
+/** What is available of the base asset, in whole lots. @type {string | undefined} */
+let shownAll;
 
 function read() {
   /** @type {"buy" | "sell"} */
   const side = valueOf(form, "side") === "buy" ? "buy" : "sell";
   const best = shownPrices?.[side === "buy" ? "ask" : "bid"];
   const slippage = readNumber(valueOf(form, "slippage").replace(/\s*%$/, ""));
+  const amount = readAmount(valueOf(form, "amount"));
   return {
     side,
     best,
+    isAll: amount === "all",
     type: valueOf(form, "type"),
-    amount: readAmount(valueOf(form, "amount")),
+    // The wallet would sell all that is free when the call arrives, which may be more.
+    amount: amount === "all" ? shownAll : amount,
     stop: readNumber(valueOf(form, "stop")),
     percent: Number(slippage) < 100 ? slippage : undefined,
   };
 }
 
-/** What the wallet will make of the amount `all`. */
 function allToSell() {
   const all = availableOf(assetsOf(shownMarket).base);
-  if (!all || read().amount !== "all") return "0";
   const rules = state.book?.rules;
-  return rules?.market === shownMarket ? inLots(all, rules.lot) : all;
+  return all && rules?.market === shownMarket ? inLots(all, rules.lot) : all;
 }
 
 /** A market order has one too. The wallet would count a slippage from the price when it arrives. */
 function limitPrice() {
-  const { side, best, type, percent } = read();
+  const { side, best, type, percent, amount = "0" } = read();
   if (type !== "market") return readNumber(valueOf(form, "price"));
   if (!best || !percent) return undefined;
-  const amount = readNumber(valueOf(form, "amount")) ?? allToSell();
   const decimals = state.tokens.get(assetsOf(shownMarket).quote) ?? 0;
   return worstPrice({ side, best, percent, amount }, decimals);
 }
 
 /** Why the order cannot be sent, if so. The wallet judges the rest. */
 function flaw() {
-  const { side, best, type, amount, stop, percent } = read();
+  const { side, best, type, isAll, amount, stop, percent } = read();
+  const { base } = assetsOf(shownMarket);
+  if (isAll && side === "buy") return "only a sale can be for all; type an amount";
+  if (isAll && base === "FEE") return "some FEE must stay for the fees; type an amount";
+  if (isAll && !Number(amount)) return `the page knows of no ${base} that it can sell`;
   if (!amount) return `the amount ${NUMBER_RULE}`;
   if (type === "market") {
     if (!percent) return "the slippage must be below 100, with a point for decimals, as in 0.5";
@@ -92,6 +98,7 @@ export function paintOrderForm() {
     shownMarket = state.market;
   }
   shownPrices = state.prices.get(shownMarket);
+  shownAll = allToSell();
   const { side, best, type, amount } = read();
   const { base, quote } = assetsOf(state.market);
   for (const label of all("[data-types]", form)) {
@@ -124,8 +131,9 @@ function conditions() {
 }
 
 function title() {
-  const { side, type } = read();
-  const order = `${capital(side)} ${valueOf(form, "amount")} ${shownMarket}`;
+  const { side, type, isAll, amount } = read();
+  const size = isAll && side === "sell" && amount ? amount : valueOf(form, "amount");
+  const order = `${capital(side)} ${size} ${shownMarket}`;
   if (type === "market") return `${order} at ${limitPrice() ?? "the market"} or better`;
   const stop = type === "stop" ? `, stop ${valueOf(form, "stop")}` : "";
   return `${order} at ${valueOf(form, "price")}${stop}`;

@@ -42,6 +42,8 @@ function effect({ path, done }) {
         : ofOrder(done);
     case "/cancel":
       return "orders" in done ? "Cancelled." : ofOrder(done);
+    case "/orders/resume":
+      return done.orders.map(ofOrder).join(" ");
     case "/fund":
     case "/deposit":
       return `${done.funds.map(funds).join(" and ")} will arrive once the ledger has made the deposit final.`;

@@ -112,7 +112,8 @@ pub fn found(rollup: &Rollup, found: &Orders) -> Shown<OrdersReport> {
     }
     let cut_at = found.cut_at.map(|time| shown_exactly(time.millis()));
     if let Some(time) = &cut_at {
-        text += &format!("\nOrders that had ended by {time} are left out. `history` has their trades.");
+        text +=
+            &format!("\nOrders that had ended by {time} are left out. `history` has their trades.");
     }
     Shown { value: OrdersReport { orders, cut_at, up_to_date: found.up_to_date }, text }
 }

@@ -114,14 +114,12 @@ impl Wallet {
                         .as_ref()
                         .map(deposited)
                 }
-                _ => item
-                    .legs()
-                    .iter()
-                    .find_map(event_of)
-                    .map(|event| match (seen(event, item.legs(), None), opened) {
+                _ => item.legs().iter().find_map(event_of).map(|event| {
+                    match (seen(event, item.legs(), None), opened) {
                         (Sighting::Spent(legs, _), Some(opened)) => Sighting::Settled(legs, opened),
                         (sighting, _) => sighting,
-                    }),
+                    }
+                }),
             };
             self.state.sightings.extend(sighting);
         }
@@ -194,7 +192,9 @@ impl Wallet {
         let in_use = holdings.notes.iter().filter(|note| note.is_in_use);
         let in_use = HashSet::<_>::from_iter(in_use.map(|note| note.nullifier));
         self.state.sightings.iter().any(|sighting| match sighting {
-            Sighting::Spent(legs, None) | Sighting::Settled(legs, _) => legs.iter().any(|leg| in_use.contains(&leg.nullifier())),
+            Sighting::Spent(legs, None) | Sighting::Settled(legs, _) => {
+                legs.iter().any(|leg| in_use.contains(&leg.nullifier()))
+            }
             _ => false,
         })
     }

@@ -120,7 +120,8 @@ pub async fn history(
     let usual = since.or(before).is_none().then_some(USUAL_ENTRIES);
     let count = latest.last.map(|last| last as usize).or(usual);
     let last = count.map(|count| count.saturating_add(1));
-    let (lines, up_to_date) = daemon.history(Selection { since, before, moves: true, last }).await?;
+    let (lines, up_to_date) =
+        daemon.history(Selection { since, before, moves: true, last }).await?;
     let first = count.map_or(0, |count| lines.len().saturating_sub(count));
     let HistoryReport { history } = HistoryReport::new(&daemon.trader().rollup(), &lines[first..]);
     Ok(Json(LatestHistory { history, more: first > 0, up_to_date }))

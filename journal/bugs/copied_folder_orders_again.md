@@ -18,7 +18,7 @@ It is what remained of [a bug](known-8-copied-folder.md) that a model found by r
 With n traded orders of other folders, a new id is taken for a used one with a chance of 4n in 2^40.
 
 **Open.** An order that ended with no fill leaves no trace once its exchange has forgotten it, and one that rests on a silent exchange cannot be seen. An offer that could pay for no move [is now refused](poor_offer_made_again.md).
-`tests/repro/wallet_cannot_know.py` shows the first, and is expected to fail.
+`tests/repro/wallet_cannot_know.py` showed the first.
 
 [Two folders can also race](paused_folder_orders_twice.md).
 
@@ -36,7 +36,7 @@ An order that never trades leaves nothing on the ledger. Once every record of it
 But the repeat was `refused`, as "cancelled while it was on its way", although the first run had been `done`. An exchange's word carries no terms and no outcome, and a desk believes only the log. The script therefore still failed.
 The attempt was dropped, as it swaps one wrong answer for another, holds only while a member keeps running, and can be flushed by anyone who ends a million orders.
 
-**What is left to try.** Another kind of node would keep the log's signed `Ended` answers on disk, and a rebuild would check them and put their ids and rows back. That needs a new stored format and a new input for the table, so it needs a format level. The bug is open until then.
+**What is left to try.** Another kind of node would keep the log's signed `Ended` answers on disk, and a rebuild would check them and put their ids and rows back. That needs a new stored format and a new input for the table, so it needs a format level.
 
 Two other designs were weighed.
 
@@ -44,3 +44,5 @@ Two other designs were weighed.
 |---|---|
 | Ids that carry their time, with `unknown` for one from before the log's memory | The id is the caller's own text, such as `order-1`, so this script would still fail. It would help only callers who change their ids, and it needs a signed message that says how far back the log remembers. Eras do not say that, as a power cut begins one and loses no id |
 | A mark on the ledger before each order | It would let a repeat say `unknown`. But a rebuild can lose it unless the order waits until it is final, and an immediate order has 2 s. It would also post when each order was placed, and cost a fee. It was not built |
+
+The first of those was [built later](../dated-request-ids.md), and the script now uses ids with dates.

@@ -187,7 +187,14 @@ impl Book {
         let order =
             Order::new(ticket, hash, fills_max).map_err(|flaw| Decline::Bad(flaw.into()))?;
         let rules = self.rules(order.pair()).ok_or(Decline::NoSuchMarket)?;
-        self.check_ticket(&ticket, &rules)?;
+        let is_gone = |old| !self.orders.contains_key(&RowId::of(&ticket.trader, old));
+        match self.check_ticket(&ticket, &rules) {
+            // It has only what its order had left as that ended.
+            Err(_) if ticket.replaces.is_some_and(is_gone) => {
+                return Err(Decline::NothingToReplace);
+            }
+            checked => checked?,
+        }
         let in_flight = self.leadership.as_ref().map_or(0, |led| led.opens_in_flight);
         let must_trade_now = order.is_immediate() && ticket.stop.is_none();
         if ticket.exchange != self.exchange {

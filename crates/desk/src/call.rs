@@ -42,6 +42,9 @@ pub struct Call {
     pub id: CallId,
     /// It takes effect once under this name. [`crate::order_id`] gives the id of an order.
     pub request_id: String,
+    /// When its request id was made, by its caller's clock. An order is placed under an id with a date
+    /// only if the log cannot have forgotten it.
+    pub first_sent: Option<Time>,
     /// When it reached the program, which may be well before it reaches the desk.
     pub arrived: Duration,
     /// How long after that it is answered at the latest, and never over a minute. By default that
@@ -245,6 +248,16 @@ pub enum Failure {
         "too little FEE is available, as an open order, an offer or a withdrawal holds it; deposit or buy more"
     )]
     FeesHeld,
+    #[error(
+        "the request id is older than the sequencers' memory, so an earlier run may have placed its order, \
+         but no such order is open or has traded; use a new request id, and if this one was new, check the clock that dated it"
+    )]
+    TooOld,
+    #[error(
+        "the request id is dated ahead of the sequencers' clock; set the clock that dated it right, \
+         or tell the operator if theirs is wrong"
+    )]
+    ClockAhead,
 }
 
 /// An order as its owner sees it, over all the rows that the desk has signed for it.
@@ -451,11 +464,18 @@ impl Failure {
         }
     }
 
+    /// Whether it would tell its caller that no folder has an order under the request id.
+    pub(crate) fn denies_order(&self) -> bool {
+        self.is_refusal() || matches!(self, Self::TooOld | Self::ClockAhead)
+    }
+
     /// Whether someone has said no, as opposed to a fault that passes.
     pub fn is_refusal(&self) -> bool {
         !matches!(
             self,
             Self::OtherTerms
+                | Self::TooOld
+                | Self::ClockAhead
                 | Self::Forbidden(_)
                 | Self::NoExchange
                 | Self::Deadline

@@ -49,6 +49,8 @@ pub enum Reply {
     Rejected(RequestFault),
     /// Another request has made the sweep with this id, at this time, so this one ends nothing.
     SweptBefore { at: Time },
+    /// An id that has ended before this time may have been forgotten or lost.
+    Horizon(Time),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

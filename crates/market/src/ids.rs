@@ -62,6 +62,11 @@ pub struct Term {
     pub era: Era,
 }
 
+impl OrderId {
+    /// No order has it. From format level 3 on, a read of it alone is replied to with the log's horizon.
+    pub const HORIZON: Self = Self(0xffff);
+}
+
 impl RowId {
     pub fn of(trader: &PublicKey, id: OrderId) -> Self {
         let hash = hash_of("veil/row", &(trader, id));

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::Time;
 
 use crate::allowances::Allowances;
+use crate::horizon::Horizon;
 
 /// Each level that has been reached, with the state that it adds to the table.
 #[derive(Default)]
@@ -21,6 +22,7 @@ pub struct Level {
 pub struct Third {
     /// The time of the last break at this level, or zero. The log may have lost entries from before it.
     pub era_began: Time,
+    pub horizon: Horizon,
 }
 
 impl Level {
@@ -29,12 +31,12 @@ impl Level {
     }
 
     /// Rule M36.
-    pub fn raise_to(&mut self, number: u32) {
+    pub fn raise_to(&mut self, number: u32, horizon: Horizon) {
         if number >= 2 {
             self.second.get_or_insert_default();
         }
         if number >= 3 {
-            self.third.get_or_insert_default();
+            self.third.get_or_insert(Third { horizon, ..Third::default() });
         }
     }
 }

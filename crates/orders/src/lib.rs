@@ -39,7 +39,7 @@
 //! | [`Applied::into_events`] | Workers | Write out the events, for exchanges and traders |
 //!
 //! `state.rs` has what the table holds, and `entry` has the rules. `rows`, `ends`, `sweeps`, `timers`,
-//! `room` and `level` each keep one part of that state.
+//! `room`, `horizon` and `level` each keep one part of that state.
 
 mod allowances;
 mod applied;
@@ -47,6 +47,7 @@ mod earliest;
 mod ends;
 mod entry;
 mod final_row;
+mod horizon;
 mod input;
 mod level;
 mod outcome;
@@ -66,6 +67,7 @@ mod traders;
 
 pub use applied::{Applied, Audience};
 pub use final_row::{FINAL_ROW_BYTES, FinalRow};
+pub use horizon::LAP_IDS;
 pub use input::{BoundedParcel, Fault, Input, VerifiedParcel, VerifiedRequest};
 pub use outcome::Outcome;
 pub use prepared::Prepared;

@@ -19,6 +19,8 @@ pub enum ErrorCode {
     WrongChain,
     RequestIdReused,
     RefusedEarlier,
+    TooOld,
+    ClockAhead,
     Unauthorized,
     Forbidden,
     WatchOnly,
@@ -156,6 +158,8 @@ impl ErrorCode {
         match failure {
             Failure::OtherTerms => Self::RequestIdReused,
             Failure::Earlier(_) | Failure::Abandoned => Self::RefusedEarlier,
+            Failure::TooOld => Self::TooOld,
+            Failure::ClockAhead => Self::ClockAhead,
             Failure::Forbidden(_) => Self::Forbidden,
             Failure::NoFunds => Self::InsufficientFunds,
             Failure::NoFees | Failure::NotSpent => Self::InsufficientFee,

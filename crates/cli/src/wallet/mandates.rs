@@ -15,6 +15,7 @@ use veil_wallet::mandate::{Delegate, DelegateNews, Grant, MandateError};
 use veil_wallet::trader::{Limit, OrderRequest};
 
 use super::line_printer::LinePrinter;
+use super::orders::Dating;
 use super::outcome::{self, Ended, Naming, judge};
 use super::session::lifetime_ms;
 use super::{Session, order_rows, passed_files};
@@ -43,6 +44,8 @@ pub struct Mandate {
     expires: u64,
     #[command(flatten)]
     naming: Naming,
+    #[command(flatten)]
+    dating: Dating,
 }
 
 #[derive(clap::Args)]
@@ -81,7 +84,7 @@ impl Mandate {
         let unstarted = |cause| self.naming.unstarted(session, verb, cause);
         let path = passed_files::out_path(&self.out).map_err(unstarted)?;
         let exchange = session.target.named_exchange().map_err(unstarted)?;
-        let trader = self.naming.trader(session, verb).await?;
+        let trader = self.naming.trader(session, verb).await?.first_sent(self.dating.first_sent);
         let rollup = trader.rollup();
         // An earlier mandate's order stays among the owner's, so its file is no loss.
         if !passed_files::is_blank(&path).is_ok_and(|is_blank| is_blank)

@@ -1,5 +1,7 @@
 //! Orders on an exchange: `buy`, `sell`, `orders` and `replace`.
 
+use std::time::SystemTime;
+
 use anyhow::anyhow;
 use serde::Serialize;
 use veil_market::Side;
@@ -10,7 +12,7 @@ use veil_wallet::trader::{Limit, OrderName, OrderRequest, Trader};
 use super::order_rows::{self, OrderDetails};
 use super::order_terms::{Change, Terms};
 use super::outcome::{self, Done, Ended, Naming};
-use super::{Session, trading};
+use super::{Session, times, trading};
 
 #[derive(clap::Args)]
 pub struct Place {
@@ -18,6 +20,8 @@ pub struct Place {
     terms: Terms,
     #[command(flatten)]
     naming: Naming,
+    #[command(flatten)]
+    dating: Dating,
 }
 
 #[derive(clap::Args)]
@@ -43,6 +47,17 @@ pub struct Replace {
     change: Change,
     #[command(flatten)]
     naming: Naming,
+    #[command(flatten)]
+    dating: Dating,
+}
+
+/// The flag of every command that places an order.
+#[derive(clap::Args)]
+pub struct Dating {
+    /// When this request id was first used. The order is then not placed if the sequencers may have had it
+    /// and forgotten it. A UUID of version 7 has its own date.
+    #[arg(long, value_name = "TIME", requires = "request_id", value_parser = times::start_of)]
+    pub first_sent: Option<SystemTime>,
 }
 
 #[derive(Serialize)]
@@ -58,7 +73,7 @@ impl Place {
         let verb = if side == Side::Buy { "buy" } else { "sell" };
         let exchange = session.target.named_exchange();
         let exchange = exchange.map_err(|cause| self.naming.unstarted(session, verb, cause))?;
-        let trader = self.naming.trader(session, verb).await?;
+        let trader = self.naming.trader(session, verb).await?.first_sent(self.dating.first_sent);
         let request = self.terms.request(&trader.rollup(), side, exchange)?;
         if may_lack_funds(&trader, &request).await {
             // The desk has the last word, as this may be the rerun of an order that it has placed.
@@ -96,7 +111,8 @@ impl List {
 
 impl Replace {
     pub async fn run(self, session: &Session) -> Ended {
-        let trader = self.naming.trader(session, "replace").await?;
+        let trader =
+            self.naming.trader(session, "replace").await?.first_sent(self.dating.first_sent);
         let id = self.naming.request_id.as_ref();
         let placed = trading::replace(&trader, &self.id, &self.change, id).await;
         trader.release();

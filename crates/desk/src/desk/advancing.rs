@@ -146,7 +146,7 @@ impl Desk {
         let may_have_traded = order.work.signings > 0 && is_other_era && self.search.is_under_way();
         // Only the log can rule out that another folder has done what this one would refuse.
         let needs_log = !order.has_random_id()
-            && order.work.failure.as_ref().is_some_and(Failure::is_refusal)
+            && order.work.failure.as_ref().is_some_and(Failure::denies_order)
             && order
                 .work
                 .callers

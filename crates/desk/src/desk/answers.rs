@@ -67,7 +67,7 @@ impl Desk {
                 self.search.is_wanted |= matches!(remedy, Remedy::ListRows);
                 self.check_notes_of(holder);
             }
-            Answer::Replied { nonce, reply, .. } => self.take_reply(nonce, reply),
+            Answer::Replied { nonce, reply, .. } => self.take_reply(nonce, reply, moment.era),
             // Whatever it was about is still being repeated.
             Answer::Undecided { id, .. } => {
                 if let Some(order) = self.orders.stir_by_log_id(id) {

@@ -60,8 +60,9 @@ impl Desk {
             (Some(_), _) => self.draft_renewal(order),
             (None, None) => self.draft_first(order, waiting),
             (None, Some(Replacing { order: old, keeps_size })) => {
-                let is_open =
-                    |old: &&Order| !old.is_given_up() && old.end.is_none_or(|end| !end.is_last);
+                let is_open = |old: &&Order| {
+                    !old.is_given_up() && old.left() > 0 && old.end.is_none_or(|end| !end.is_last)
+                };
                 let Some(old) = self.orders.get(old).filter(is_open) else {
                     self.fail_signing(id, Failure::NothingToReplace);
                     return Ok(());

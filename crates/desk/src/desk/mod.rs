@@ -3,7 +3,7 @@
 //!
 //! | Files | Do |
 //! |---|---|
-//! | `calls`, `placing`, `slippage`, `quoting`, `cancelling`, `sweeping`, `permitting` | Turn calls into orders and wishes |
+//! | `calls`, `placing`, `dating`, `slippage`, `quoting`, `cancelling`, `sweeping`, `permitting` | Turn calls into orders and wishes |
 //! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `stating`, `outcomes`, `accounting` | Take an order's next step, state it if it is a quote, answer its calls, and index it |
 //! | `waiting`, `funding`, `affording`, `replacing`, `signing`, `chores` | Queue for a note, choose one, check that its moves can be paid, sign on it, and make moves |
@@ -18,6 +18,7 @@ mod calls;
 mod cancelling;
 mod chores;
 mod conferring;
+mod dating;
 mod following;
 mod funding;
 mod importing;
@@ -73,6 +74,7 @@ impl Desk {
             folder,
             now,
             clock: Clock::default(),
+            horizon: None,
             stamps: VecDeque::new(),
             notes: Notes::default(),
             orders: Orders::default(),

@@ -93,6 +93,7 @@ impl Desk {
         if !self.search.has_searched_this_era() {
             return None;
         }
+        let misdated = self.check_date(call, moment.era)?.err();
         let mut order = match call.wish {
             Wish::Place(place) => match self.order_to_place(id, &place, call)? {
                 Ok(order) => order,
@@ -103,7 +104,7 @@ impl Desk {
         };
         self.take_on(&mut order, call, moment);
         let stopped = self.check_switches(call, Stopped::All, order.wanted.order.market).err();
-        order.work.failure = stopped.or(order.work.failure);
+        order.work.failure = misdated.or(stopped).or(order.work.failure);
         if let Wish::Place(place) = call.wish
             && place.is_immediate()
         {
@@ -298,7 +299,9 @@ impl Desk {
     ) -> Option<Order> {
         let old = self.journal.past(old)?.summary;
         let was_replaced = matches!(old.status, Status::Ended(None | Some(Cause::Replaced)));
-        let (exchange, was) = old.terms.filter(|_| was_replaced)?;
+        // Sequencers that have lost the replacement have ended the old order in another way.
+        let has_traded = self.journal.found(Tag::of(id)).0.fills > 0;
+        let (exchange, was) = old.terms.filter(|_| was_replaced || has_traded)?;
         let terms = LimitOrder {
             price: price.unwrap_or(was.price),
             size: size.unwrap_or(was.size.saturating_sub(old.traded.filled(was.side))),
@@ -314,8 +317,10 @@ impl Desk {
         price: Option<Rate>,
         size: Option<u64>,
     ) -> Order {
-        let is_replaceable =
-            |old: &&Order| old.is_described && !old.wanted.is_quote && !old.is_immediate();
+        // Its last fill comes before its end.
+        let is_replaceable = |old: &&Order| {
+            !old.wanted.is_quote && !old.is_immediate() && old.is_described && old.left() > 0
+        };
         let Some(old) = self.orders.get(old).filter(is_replaceable) else {
             let mut order = self
                 .replacement_of_ended(id, old, price, size)

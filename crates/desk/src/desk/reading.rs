@@ -4,7 +4,7 @@ use veil_market::{ExchangeId, Market, OrderId, Prices};
 use veil_protocol::{Asset, HeldNote, PublicKey};
 
 use super::state::Desk;
-use crate::call::{Balance, Summary};
+use crate::call::{Balance, Summary, Traded};
 use crate::io::{Output, Report};
 use crate::names::{Exposure, Tag};
 use crate::order::Order;
@@ -69,10 +69,13 @@ impl Desk {
     /// [`Self::ask_about`] gets that word.
     pub fn trace_of(&self, id: OrderId) -> Option<Summary> {
         let tag = Tag::of(id);
-        let has_traded = tag.id() == id && self.journal.found(tag).0.fills > 0;
+        let traded = if tag.id() == id { self.journal.found(tag).0 } else { Traded::default() };
         let unknown = Order::undescribed(self.trader.public(), id).summary();
-        (has_traded || self.search.ended_elsewhere.contains(&id))
-            .then_some(Summary { has_opened: true, ..unknown })
+        (traded.fills > 0 || self.search.ended_elsewhere.contains(&id)).then_some(Summary {
+            has_opened: true,
+            traded,
+            ..unknown
+        })
     }
 
     /// A name comes more than once while an order that had it before has yet to end.

@@ -8,6 +8,7 @@ use veil_market::{
     SignedRequest, Time, ToExchange,
 };
 
+use super::dating::asks_for_horizon;
 use super::state::{Desk, Errand, Question, Route};
 use crate::call::{CallId, Effect, Outcome};
 use crate::io::Output;
@@ -54,7 +55,7 @@ impl Desk {
         }
     }
 
-    pub(super) fn take_reply(&mut self, nonce: u64, reply: Reply) {
+    pub(super) fn take_reply(&mut self, nonce: u64, reply: Reply, era: Era) {
         let Some(errand) = self.errands.get(&nonce) else { return };
         let is_accepted = match (&errand.signed.request.ask, &reply) {
             (Ask::List { .. }, Reply::Page { rows, .. }) => self.has_seen_rows(rows),
@@ -91,6 +92,11 @@ impl Desk {
             }
             Reply::SweptBefore { at } => {
                 return errand.callers.iter().for_each(|call| self.see_swept(*call, at, None));
+            }
+            Reply::Horizon(time) => return self.see_horizon(era, time),
+            // A log below format level 3 cannot say.
+            Reply::Done if asks_for_horizon(&errand.signed.request.ask) => {
+                return self.see_horizon(era, Time(0));
             }
             // Its caller would go on to place orders that no timer covers.
             Reply::Done if self.has_outwaited_timer(&errand) => {

@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use veil_market::{
-    ExchangeId, GuardId, OrderId, Pair, Set, SignedMoment, SignedRequest, Term, Time, ToExchange,
+    Era, ExchangeId, GuardId, OrderId, Pair, Set, SignedMoment, SignedRequest, Term, Time,
+    ToExchange,
 };
 use veil_protocol::{
     Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Seed, SigningKey,
@@ -34,6 +35,7 @@ pub struct Desk {
     pub(super) rng: StdRng,
     pub(super) now: Duration,
     pub(super) clock: Clock,
+    pub(super) horizon: Option<Horizon>,
     /// The latest stamps whose signatures held. Many answers share each.
     pub(super) stamps: VecDeque<SignedMoment>,
     pub(super) notes: Notes,
@@ -62,6 +64,14 @@ pub struct Desk {
     pub(super) cover: Option<GuardId>,
     /// Numbers requests, chores and look-ups.
     pub(super) counter: u64,
+}
+
+/// In this era, the log knows every id that has ended since this time.
+#[derive(Clone, Copy)]
+pub(super) struct Horizon {
+    pub era: Era,
+    pub time: Time,
+    pub heard: Duration,
 }
 
 #[derive(Default)]

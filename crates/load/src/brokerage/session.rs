@@ -158,6 +158,7 @@ impl Session {
         let (caller, outcome) = oneshot::channel();
         self.callers.insert(self.last_call, caller);
         self.handle(Input::Call(Call {
+            first_sent: None,
             id: CallId(self.last_call),
             request_id,
             arrived: self.now,

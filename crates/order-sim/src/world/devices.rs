@@ -7,7 +7,7 @@ use veil_desk::{
     Call, CallId, Checked, Desk, Fill, Input, Outcome, Output, Permit, Report, Setup, Stream, Wish,
     order_id, trader_key,
 };
-use veil_market::{FundingMove, OrderId, ToExchange};
+use veil_market::{FundingMove, OrderId, Time, ToExchange};
 use veil_protocol::{Action, Asset, Receipt, Seed};
 
 use super::state::{Answered, Device, HOP, Happening, Host, Made, Trader, World};
@@ -126,6 +126,11 @@ impl World {
         order_id(&self.trader_of(device).seed, &self.log.memory.chain(), request_id)
     }
 
+    /// A request id whose date is so many milliseconds ahead of the log's clock.
+    pub fn dated_id(&self, name: &str, ahead_ms: i64) -> String {
+        format!("{name}@{}", self.time().0.saturating_add_signed(1000 * ahead_ms))
+    }
+
     /// Makes a call and waits for its outcome.
     pub fn ask(&mut self, device: Device, request_id: &str, wish: Wish) -> Answered {
         let call = self.call(device, request_id, wish);
@@ -184,6 +189,10 @@ impl World {
         let call = Call {
             id,
             request_id: request_id.into(),
+            first_sent: request_id
+                .split_once('@')
+                .and_then(|(_, date)| date.parse().ok())
+                .map(Time),
             arrived,
             patience: None,
             origin: veil_desk::Origin::Here,

@@ -11,7 +11,7 @@ use crate::ends::End;
 use crate::final_row::Mask;
 use crate::row::NoteKey;
 use crate::rows::Slot;
-use crate::{Audience, Rollup, Sender};
+use crate::{Audience, Outcome, Rollup, Sender};
 
 impl<R: Rollup> Entry<'_, R> {
     pub(super) fn answer(&mut self, sender: Sender, answer: Answer) {
@@ -82,11 +82,18 @@ impl<R: Rollup> Entry<'_, R> {
         self.table.suspended -= u64::from(end.was_suspended);
         self.applied.released.push(row.signed);
         if self.is_stored(&ticket, cause) {
-            self.rollup.remember(id, end.outcome());
+            self.remember(id, end.outcome());
         }
         let asker = asker.filter(|asker| may_see(*asker, &ticket));
         let audience = Audience::Both(ticket.exchange, asker.unwrap_or(sender));
         self.record(end, (ticket.trader, ticket.id), audience);
+    }
+
+    pub(super) fn remember(&mut self, id: RowId, outcome: Outcome) {
+        self.rollup.remember(id, outcome);
+        if let Some(third) = &mut self.table.level.third {
+            third.horizon.count_id(self.table.moment.time);
+        }
     }
 
     /// A maker may sign its quotes anew hundreds of times a second, which would shorten all other
@@ -121,7 +128,7 @@ impl<R: Rollup> Entry<'_, R> {
     ) {
         let end = End { id: row, cause, at: self.now(), row: None, was_suspended: false, sender };
         self.table.room.update(sender, |usage| usage.marks += 1);
-        self.rollup.remember(row, end.outcome());
+        self.remember(row, end.outcome());
         self.record(end, name, Audience::Only(sender));
     }
 

@@ -15,6 +15,7 @@ use veil_market::{Cause, ChainTerms, Claim, Era, Event, OperatorCommand, Term, T
 use veil_protocol::Nullifier;
 
 use crate::applied::News;
+use crate::horizon::Horizon;
 use crate::prepared::{PreparedCommand, PreparedInput, PreparedParcel};
 use crate::rows::Slot;
 use crate::state::Lead;
@@ -124,7 +125,10 @@ impl<R: Rollup> Entry<'_, R> {
             let first_pinned = pinned.map(|row| row.serial).min();
             self.void_below(first_pinned.unwrap_or(self.table.serial), Cause::Upgraded);
         }
-        self.table.level.raise_to(number);
+        // Earlier levels did not record their breaks, but each of those ended every term.
+        let unbroken = self.table.leads.values().map(|lead| lead.term.began).min();
+        let horizon = Horizon::new(self.now(), unbroken.unwrap_or(self.now()));
+        self.table.level.raise_to(number, horizon);
     }
 
     /// Rule M4.

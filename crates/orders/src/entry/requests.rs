@@ -39,6 +39,13 @@ impl<R: Rollup> Entry<'_, R> {
                 })?;
                 Some(Reply::Done)
             }
+            // Rule M27.
+            Ask::Read(ref ids)
+                if *ids == [OrderId::HORIZON]
+                    && let Some(third) = &self.table.level.third =>
+            {
+                Some(Reply::Horizon(third.horizon.time.max(third.era_began)))
+            }
             Ask::Read(_) => {
                 named.try_for_each(|(id, row)| self.read(row, (trader, *id), sender))?;
                 Some(Reply::Done)
@@ -197,7 +204,7 @@ impl<R: Rollup> Entry<'_, R> {
         let is_in_table =
             self.table.rows.find(&id).is_some() || self.table.ends.find(&id).is_some();
         if !is_in_table && self.rollup.recall(&id)?.is_none() {
-            self.rollup.remember(id, Outcome::new(Cause::Cancelled, None, self.now()));
+            self.remember(id, Outcome::new(Cause::Cancelled, None, self.now()));
         }
         Ok(())
     }

@@ -47,6 +47,7 @@ pub enum Seen {
     Done,
     Swept(u32),
     SweptBefore,
+    Horizon(veil_market::Time),
     Page(usize, Option<OrderId>),
     Rejected(RequestFault),
     Moved,
@@ -75,6 +76,7 @@ pub fn seen_by(committed: &Committed, sender: Sender) -> Vec<Seen> {
             Event::Answer(Answer::Replied { reply, .. }) => match reply {
                 Reply::Done => Seen::Done,
                 Reply::Swept { orders, .. } => Seen::Swept(*orders),
+                Reply::Horizon(time) => Seen::Horizon(*time),
                 Reply::SweptBefore { .. } => Seen::SweptBefore,
                 Reply::Page { rows, next } => Seen::Page(rows.len(), *next),
                 Reply::Rejected(fault) => Seen::Rejected(*fault),

@@ -26,6 +26,8 @@ const ENTRY_BYTES_MIN: usize = 1024;
 /// Waking a worker would cost more than reading an entry of this size.
 const READ_IN_PLACE_BYTES: usize = 2048;
 
+const _: () = assert!(GENERATION_IDS.get() >= 4 * veil_orders::LAP_IDS, "the horizon would lie");
+
 pub struct TableFeed {
     /// `None` while no state is loaded.
     clerk: Option<JobThread<clerk::Job>>,

@@ -42,7 +42,7 @@ pub enum TradeError {
     #[error("the program that keeps this wallet's orders has stopped or hangs; try again")]
     HostSilent,
     #[error(
-        "another folder has placed order {0} under this request id, and this one cannot tell what that replaced"
+        "another folder has placed order {0} under this request id, and this one cannot tell what that replaced; give the old order's whole id"
     )]
     UsedElsewhere(OrderId),
     #[error(

@@ -20,6 +20,7 @@ use crate::Connection;
 pub(super) enum Question {
     Call {
         request_id: String,
+        first_sent: Option<Time>,
         patience_ms: u64,
         wish: Wish,
         permit: Option<Arc<Permit>>,

@@ -4,11 +4,12 @@ use std::time::Duration;
 
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use veil_desk::{Effect, Failure, Outcome as Ending, Status, Summary, Wish, order_id};
-use veil_market::{Cause, OrderId, Side, Time};
+use veil_desk::{Effect, Failure, Outcome as Ending, Pricing, Status, Summary, Wish, order_id};
+use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Side, Time};
 use veil_protocol::Seed;
 
 use super::claims::Run;
+use super::dates::{date_in, log_time};
 use super::error::TradeError;
 use super::handle::Trader;
 use super::messages::{Called, Question, Reply};
@@ -163,7 +164,10 @@ impl Trader {
         let longest = matches!(wish, Wish::Sweep { is_hard: true, .. }).then_some(Duration::MAX);
         let patience_ms = millis(wish.patience(self.patience.or(longest)));
         let permit = self.permit.clone();
-        match self.deliver(Question::Call { request_id, patience_ms, wish, permit }).await? {
+        // A repeat may leave `first_sent` out, so an id's own date is the one that counts.
+        let first_sent = date_in(&request_id).or(self.first_sent).map(log_time);
+        let call = Question::Call { request_id, first_sent, patience_ms, wish, permit };
+        match self.deliver(call).await? {
             Ok(Reply::Called(called)) => Ok(called),
             Err(error @ TradeError::Unsaved(_)) => Err(error.into()),
             _ => Ok(Called {
@@ -189,10 +193,10 @@ impl Trader {
             Err(error) => return self.unstarted(error, verb, id),
         };
         let request_id = run.request_id.clone().unwrap_or_else(random_name);
-        let replaces = matches!(wish, Wish::Replace { .. });
-        let outcome = match self.call(Some(&request_id), wish).await {
+        let dated = self.clone().first_sent(run.began.or(self.first_sent));
+        let outcome = match dated.call(Some(&request_id), wish.clone()).await {
             Ok(called) => {
-                let placed = self.placed(&called, &request_id, id.is_none(), replaces).await;
+                let placed = self.placed(&called, &request_id, id.is_none(), &wish).await;
                 self.outcome(&called, placed)
             }
             Err(error) => undone(error, run.may_be_rerun),
@@ -206,7 +210,7 @@ impl Trader {
         called: &Called,
         request_id: &str,
         is_untold: bool,
-        replaces: bool,
+        wish: &Wish,
     ) -> Result<Order, Error> {
         let mut summary = match &called.outcome {
             Ending::Done(Effect::Order(summary)) => Summary::clone(summary),
@@ -215,6 +219,7 @@ impl Trader {
             }
             other => Err(error_of(other))?,
         };
+        let replaces = matches!(wish, Wish::Replace { .. });
         // A replacement that has opened has ended the old order, so it is done however it ends.
         if called.is_repeat && summary.was_left_before_taking() && !replaces {
             return Err(TradeError::Desk(Failure::Abandoned).into());
@@ -228,7 +233,38 @@ impl Trader {
             summary = self.summary(summary.id).await?.unwrap_or(summary);
             summary.terms = signed.or(summary.terms);
         }
+        if let Wish::Replace { price, size, .. } = *wish
+            && summary.terms.is_none()
+            && let Some(market) = self.traded_in(&summary)
+        {
+            summary = self.described(summary, market, price, size).await?;
+        }
         self.with_fills(&summary).await
+    }
+
+    /// A replacement of which only the fills are left, with such terms as they and its request show.
+    async fn described(
+        &self,
+        summary: Summary,
+        market: Market,
+        price: Option<Rate>,
+        size: Option<u64>,
+    ) -> Result<Summary, Error> {
+        let exchange = self.listing().await?.directory.home(market.pair());
+        let side = if summary.traded.gave.asset == market.base { Side::Sell } else { Side::Buy };
+        let terms = LimitOrder {
+            market,
+            side,
+            size: size.unwrap_or(0).max(summary.traded.filled(side)),
+            price: price.unwrap_or(Rate::new(1, 1).expect("one is a price")),
+            kind: Kind::GoodTillTime,
+            expiry: 0,
+        };
+        Ok(Summary {
+            terms: exchange.map(|exchange| (exchange, terms)),
+            pricing: if price.is_some() { Pricing::Named } else { Pricing::AtUnknownBound },
+            ..summary
+        })
     }
 
     pub(super) fn outcome<T>(&self, called: &Called, result: Result<T, Error>) -> Outcome<T> {

@@ -102,14 +102,21 @@ impl Trader {
         };
         let Some(id) = id else { return Err(error.into()) };
         let new = self.order_id(id.as_str())?;
-        match (self.order(&new.into()).await, name.whole()) {
-            (Ok(order), Some(old)) => Ok((old, order.terms.market)),
-            (Err(Error::Trade(NoSuchOrder)), _) => Err(error.into()),
-            (Ok(_) | Err(Error::Trade(Forgotten(_))), _) => {
-                Err(TradeError::UsedElsewhere(new).into())
+        let market = match self.order(&new.into()).await {
+            Ok(order) => Some(order.terms.market),
+            Err(Error::Trade(Forgotten(_))) => {
+                self.summary(new).await?.and_then(|summary| self.traded_in(&summary))
             }
-            (Err(_), _) => Err(TradeError::OrderUnknown(new).into()),
-        }
+            Err(Error::Trade(NoSuchOrder)) => return Err(error.into()),
+            Err(_) => return Err(TradeError::OrderUnknown(new).into()),
+        };
+        name.whole().zip(market).ok_or(TradeError::UsedElsewhere(new).into())
+    }
+
+    /// The market of an order's fills, named the usual way round.
+    pub(super) fn traded_in(&self, Summary { traded, .. }: &Summary) -> Option<Market> {
+        (traded.fills > 0)
+            .then(|| self.rollup().usual_market([traded.gave.asset, traded.got.asset]))
     }
 
     /// The order that `name` means. A whole id is taken as it is.

@@ -91,6 +91,8 @@ fn is_mistake(error: &Error) -> bool {
             failure,
             Flawed(_)
                 | Contradictory
+                | TooOld
+                | ClockAhead
                 | NoExchange
                 | TooManyQuotes
                 | BadQuoteName

@@ -1,5 +1,7 @@
 //! The calls that place, replace and cancel orders. None of them waits for another call.
 
+use std::time::SystemTime;
+
 use anyhow::{Context, anyhow};
 use axum::extract::State;
 use axum::{Extension, Json};
@@ -15,12 +17,17 @@ use crate::wallet::order_rows::{OrderDetails, SideName};
 use crate::wallet::order_terms::{Change, Terms, parts_per_million};
 use crate::wallet::outcome::{Done, Judged};
 use crate::wallet::session::lifetime_ms;
+use crate::wallet::times;
 use crate::wallet::trading::{self, Cancelled, Resumed};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct OrderCall {
     request_id: String,
+    /// When this request was first sent, in RFC 3339 to the millisecond. With that, an id that the sequencers
+    /// have forgotten is never taken for a new one. A UUID of version 7 has its own date.
+    #[schema(format = DateTime)]
+    first_sent: Option<String>,
     /// As in ETH/USDC.
     market: String,
     side: SideName,
@@ -54,6 +61,10 @@ pub struct OrderCall {
 #[serde(deny_unknown_fields)]
 pub struct ReplaceCall {
     request_id: String,
+    /// When this request was first sent, in RFC 3339 to the millisecond. With that, an id that the sequencers
+    /// have forgotten is never taken for a new one. A UUID of version 7 has its own date.
+    #[schema(format = DateTime)]
+    first_sent: Option<String>,
     id: String,
     price: Option<String>,
     amount: Option<String>,
@@ -98,6 +109,7 @@ pub async fn place(
     Body(call): Body<OrderCall>,
 ) -> Answer<Done<OrderDetails>> {
     let id = request_id(&call.request_id)?;
+    let trader = trader.first_sent(first_sent(call.first_sent.as_deref())?);
     let exchange = usual.unless(call.exchange.as_deref())?;
     let side = call.side.into();
     let request = call.into_terms()?.request(&trader.rollup(), side, exchange)?;
@@ -116,6 +128,7 @@ pub async fn replace(
     Body(call): Body<ReplaceCall>,
 ) -> Answer<Done<OrderDetails>> {
     let id = request_id(&call.request_id)?;
+    let trader = trader.first_sent(first_sent(call.first_sent.as_deref())?);
     let name = call.id.parse().map_err(anyhow::Error::msg)?;
     let change = Change { price: call.price, amount: call.amount };
     daemon.outwait_the_dead().await;
@@ -173,6 +186,10 @@ pub async fn resume(
 
 fn request_id(text: &str) -> anyhow::Result<RequestId> {
     text.parse().context("request_id")
+}
+
+fn first_sent(text: Option<&str>) -> anyhow::Result<Option<SystemTime>> {
+    text.map(times::start_of).transpose().context("first_sent")
 }
 
 fn answer<T>(judged: Judged<T>) -> Answer<Done<T>> {

@@ -1,0 +1,57 @@
+//! Tells by its date whether a request id that the log does not know is new.
+//!
+//! An order opens only once the log's clock has about reached its id's date. So an id that is dated after
+//! the log's *horizon* cannot have opened before it, and the log would still know it.
+
+use std::time::Duration;
+
+use veil_market::{Ask, Era, OrderId, TICKET_LIFETIME, Time};
+
+use super::calls::patience_of;
+use super::state::{Desk, Horizon};
+use crate::call::{Call, Failure};
+
+/// An id may be dated this far ahead of the desk's estimate of the log's clock, which errs towards the past.
+/// Sequencers take longer than this to stop and come back from older disks, so the horizon needs no margin.
+const LEAD_MAX: Duration = Duration::from_millis(250);
+/// The desk asks again once its horizon is this old.
+const REFRESH_AFTER: Duration = Duration::from_mins(1);
+/// The log keeps the ids since a horizon for twice as long after stating it.
+const GOOD_FOR: Duration = Duration::from_mins(10);
+
+impl Desk {
+    /// Why the call must not place an order in this `era`. `None` if it has to wait.
+    pub(super) fn check_date(&mut self, call: &Call, era: Era) -> Option<Result<(), Failure>> {
+        let Some(date) = call.first_sent else { return Some(Ok(())) };
+        let horizon = self.horizon_in(era)?;
+        let latest = self.clock.at(self.now) + LEAD_MAX;
+        if date < horizon {
+            return Some(Err(Failure::TooOld));
+        } else if date <= latest {
+            return Some(Ok(()));
+        }
+        let can_wait =
+            self.now < call.arrived + patience_of(call) / 2 && date < latest + TICKET_LIFETIME;
+        (!can_wait).then_some(Err(Failure::ClockAhead))
+    }
+
+    pub(super) fn see_horizon(&mut self, era: Era, time: Time) {
+        self.horizon = Some(Horizon { era, time, heard: self.now });
+    }
+
+    /// It asks the log if it has no recent answer.
+    fn horizon_in(&mut self, era: Era) -> Option<Time> {
+        let known = self.horizon.filter(|known| known.era == era);
+        let younger_than = |age| known.filter(|known| self.now < known.heard + age);
+        let (fresh, good) = (younger_than(REFRESH_AFTER), younger_than(GOOD_FOR));
+        let mut asks = self.errands.values().map(|errand| &errand.signed.request.ask);
+        if fresh.is_none() && !asks.any(asks_for_horizon) {
+            self.run_errand(Ask::Read(vec![OrderId::HORIZON]), Vec::new());
+        }
+        good.map(|known| known.time)
+    }
+}
+
+pub(super) fn asks_for_horizon(ask: &Ask) -> bool {
+    matches!(ask, Ask::Read(ids) if *ids == [OrderId::HORIZON])
+}

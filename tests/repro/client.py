@@ -154,20 +154,38 @@ REFUSALS = [
 ]
 
 
+# The era in which each action was first sent, which all of its copies name.
+eras = {}
+
+
 def outcome(answer):
     answer = fields(answer)
-    return answer.get(1, [0])[0], "receipt" if 2 in answer else REFUSALS[
-        answer[3][0][1]
-    ] if 3 in answer else "unknown"
+    number = answer.get(1, [0])[0]
+    if 3 in answer:
+        return number, REFUSALS[answer[3][0][1]]
+    return number, "receipt" if 2 in answer else "other_era" if 5 in answer else "unknown"
+
+
+def era_of(gateway):
+    try:
+        return gateway.call("Status").get(13, [0])[0]
+    except grpc.RpcError:
+        return 0
+
+
+def submission(number, action, resend, era):
+    """One action of a request to `Submit`. Only its first copy takes the present `era`."""
+    era = eras[action] = eras.get(action) or era
+    return field(1, field(1, number) + field(2, action) + field(3, int(resend)) + field(4, era))
 
 
 def submit(gateway, actions, resend=False):
     """The outcome of each action, in order."""
-    outgoing, replies = gateway.stream("Submit")
+    era, (outgoing, replies) = era_of(gateway), gateway.stream("Submit")
     for at in range(0, len(actions), 256):
         outgoing.put(
             b"".join(
-                field(1, field(1, n) + field(2, a) + field(3, int(resend)))
+                submission(n, a, resend, era)
                 for n, a in enumerate(actions[at : at + 256], at)
             )
         )

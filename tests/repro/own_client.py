@@ -124,11 +124,11 @@ def leg(
 
 def answers(gateway, actions, resend=False):
     """For each action: ("receipt", its bytes), ("refused", its bytes) or ("unknown", b"")."""
-    outgoing, replies = gateway.stream("Submit")
+    era, (outgoing, replies) = era_of(gateway), gateway.stream("Submit")
     for at in range(0, len(actions), 256):
         outgoing.put(
             b"".join(
-                field(1, field(1, n) + field(2, a) + field(3, int(resend)))
+                submission(n, a, resend, era)
                 for n, a in enumerate(actions[at : at + 256], at)
             )
         )

@@ -9,12 +9,13 @@ from raw import *
 def scenario():
     with fleet(sequencer=1, gateway=2) as c:
         raw = Raw(c)
+        era = client.era_of(raw.gateway)
         outgoing, replies = raw.gateway.stream("Submit")
 
         answers = (answer for reply in replies for answer in client.fields(reply).get(1, []))
 
         def send(number, action):
-            outgoing.put(client.field(1, client.field(1, number) + client.field(2, action)))
+            outgoing.put(client.submission(number, action, False, era))
 
         def answer_to(number):
             try:

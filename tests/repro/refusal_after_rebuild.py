@@ -20,9 +20,9 @@ def scenario():
         c.start(*sequencers)
         c.rebuild("--yes")
         c.trading()
-        second = raw.send(action, resend=True)
+        second = [raw.send(action, resend) for resend in (True, False)]
         say(f"first {first}, then {second}")
-        settled = second == "receipt" and within(60, raw.final_actions)
+        settled = "receipt" in second and within(60, raw.final_actions)
         check(
             not settled,
             f"an action whose resend was refused ({first}) got a receipt after the rebuild, and settled",

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
-use veil_market::{GatewayRequest, SignedAnswer, SignedListing};
+use veil_market::{Era, GatewayRequest, SignedAnswer, SignedListing};
 use veil_protocol::{Encoded, Note, Nullifier, Receipt, Refusal, Submission};
 use veil_rpc::{AuthorityKey, Directory, Failover, NodeUrl};
 
@@ -25,7 +25,10 @@ pub use crate::query::Spend;
 use crate::relay::{Relay, Stub};
 use crate::sequencer::SequencerStatus;
 
-/// The answer to come for a submitted action, which is sent again after every break until there is
+/// The header in which a gateway names the sequencers' era when it takes a stream.
+pub const ERA_HEADER: &str = "veil-era";
+
+/// The answer to come for a submitted action, which is sent again after every failure until there is
 /// one. Dropping this stops the resends, but does not take the action back.
 pub struct Pending(BoxFuture<'static, Result<Receipt, Refusal>>);
 
@@ -80,10 +83,16 @@ impl GatewayClient {
         self.send(action.encode().into(), false)
     }
 
-    /// Like [`Self::submit`], for an action that an earlier client or process may have sent. A
-    /// refusal then rules out those copies too.
-    pub fn resubmit(&self, action: &Submission) -> Pending {
+    /// Like [`Self::submit`], for an action that may have been sent. A refusal then rules out those copies
+    /// too. This asks for it anew, so after a restore it can take effect although it was refused.
+    pub fn renew(&self, action: &Submission) -> Pending {
         self.send(action.encode().into(), true)
+    }
+
+    /// Like [`Self::renew`], but nothing that was refused takes effect. `era` is that of a [`Self::status`]
+    /// from before the first copy, and is saved with the action. The outcome is never [`Outcome::Unknown`].
+    pub fn resubmit(&self, action: &Submission, era: Era) -> BoxFuture<'static, Outcome> {
+        self.insist(action.encode().into(), true, Some(era))
     }
 
     /// What spent each nullifier, or `None` for those unspent. Reflects every receipt given so far.
@@ -129,7 +138,8 @@ impl GatewayClient {
         let ask = |mut gateway: Stub| async move {
             gateway.status(proto::SequencerStatusRequest {}).await
         };
-        self.gateways.call_hedged(Duration::ZERO, ask).await?.into_inner().try_into()
+        let reply = self.gateways.call_hedged(Duration::ZERO, ask).await?.into_inner();
+        SequencerStatus::try_from(reply).inspect(|status| self.relay.suggest_era(status.era))
     }
 
     /// Has the log take a trader's request. The answers come in pages, and end with its reply. If the
@@ -150,18 +160,26 @@ impl GatewayClient {
     }
 
     fn send(&self, action: Bytes, resend: bool) -> Pending {
-        let relay = self.relay.clone();
-        let first = relay.send(action.clone(), resend);
+        let outcome = self.insist(action, resend, None);
         Pending(Box::pin(async move {
-            let mut outcome = first.await;
-            loop {
-                match outcome {
-                    Outcome::Receipted(receipt) => return Ok(receipt),
-                    Outcome::Refused(refusal) => return Err(refusal),
-                    Outcome::Unknown => sleep(PERIOD).await,
-                }
-                outcome = relay.send(action.clone(), true).await;
+            match outcome.await {
+                Outcome::Receipted(receipt) => Ok(receipt),
+                Outcome::Refused(refusal) => Err(refusal),
+                Outcome::Unknown | Outcome::OtherEra(_) => unreachable!("it is sent again"),
             }
         }))
+    }
+
+    fn insist(&self, action: Bytes, resend: bool, era: Option<Era>) -> BoxFuture<'static, Outcome> {
+        let relay = self.relay.clone();
+        let first = relay.send(action.clone(), resend, era);
+        Box::pin(async move {
+            let mut outcome = first.await;
+            while outcome == Outcome::Unknown {
+                sleep(PERIOD).await;
+                outcome = relay.send(action.clone(), true, era).await;
+            }
+            outcome
+        })
     }
 }

@@ -1,5 +1,6 @@
-//! The three things that can be known of a submitted action.
+//! What can be known of a submitted action.
 
+use veil_market::Era;
 use veil_protocol::{DecodeError, Encoded, Receipt, Refusal, Unavailable};
 
 use crate::generated::gateway::{ActionAnswer, action_answer};
@@ -14,6 +15,9 @@ pub enum Outcome {
     Refused(Refusal),
     /// It may yet get either answer. Resubmit it to find out.
     Unknown,
+    /// The sequencers have begun this era since, and have no receipt for it. They may have lost a
+    /// batch that can still settle, so its outcome is unknown until its note is spent.
+    OtherEra(Era),
 }
 
 impl Outcome {
@@ -41,6 +45,7 @@ impl Outcome {
                 Some(action_answer::Outcome::Refusal(refusal.encode().into()))
             }
             Self::Unknown => None,
+            Self::OtherEra(era) => Some(action_answer::Outcome::OtherEra(era.0)),
         };
         ActionAnswer { id, outcome }
     }
@@ -54,6 +59,7 @@ impl Outcome {
             Some(action_answer::Outcome::Refusal(bytes)) => {
                 Refusal::decode(bytes).map(Self::Refused)
             }
+            Some(action_answer::Outcome::OtherEra(era)) => Ok(Self::OtherEra(Era(*era))),
             None => Ok(Self::Unknown),
         };
         read.unwrap_or_else(|error: DecodeError| {

@@ -259,12 +259,12 @@ impl Probes {
         let (gateway, sent_ms) = (&self.gateways[gateway], now_ms());
         let mut pending = match sending {
             Sending::First => gateway.submit(&signed.submission),
-            Sending::Again => gateway.resubmit(&signed.submission),
+            Sending::Again => gateway.renew(&signed.submission),
         };
         let (receipt, reason) = match pending.wait(self.patience).await {
             Outcome::Receipted(receipt) => (Some(receipt), None),
             Outcome::Refused(refusal) => (None, Some(refusal.kind().into())),
-            Outcome::Unknown => (None, None),
+            Outcome::Unknown | Outcome::OtherEra(_) => (None, None),
         };
         self.rows.lock().push(ProbeRow {
             action: signed.action,

@@ -18,7 +18,7 @@ use veil_api::sequencer::{LeaderTerms, SequencerClient};
 use veil_host::Workers;
 use veil_monitor::Stage;
 use veil_node::{FinalBlockWatch, LOST_FINAL_BLOCKS};
-use veil_protocol::{Encoded, Height, Refusal, Unavailable, UnsealingKey};
+use veil_protocol::{Encoded, Refusal, Unavailable, UnsealingKey};
 
 use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
@@ -64,8 +64,8 @@ pub struct Forwarder {
     /// Set while no leader has been reachable for longer than an election takes, a key is missing, or
     /// the ledger has lost final blocks.
     outage: watch::Sender<Outage>,
-    /// The fence that a leader last named.
-    fence: watch::Sender<Option<Height>>,
+    /// The era that a leader last named.
+    era: watch::Sender<Option<u64>>,
 }
 
 impl Forwarder {
@@ -73,7 +73,7 @@ impl Forwarder {
         key: watch::Receiver<UnsealingKey>,
         final_block: FinalBlockWatch,
         outage: watch::Sender<Outage>,
-        fence: watch::Sender<Option<Height>>,
+        era: watch::Sender<Option<u64>>,
     ) -> Self {
         let now = Instant::now();
         Self {
@@ -91,7 +91,7 @@ impl Forwarder {
             pauses: Pauses::new(now),
             final_block,
             outage,
-            fence,
+            era,
         }
     }
 
@@ -188,11 +188,11 @@ impl Forwarder {
         }
     }
 
-    fn deliver(&mut self, Answers { answers, terms, .. }: Answers) {
+    fn deliver(&mut self, Answers { answers, terms, era, .. }: Answers) {
         if !terms.is_empty() {
             let terms = LeaderTerms::decode(&terms).inspect_err(|error| tracing::error!("{error}"));
             self.terms = terms.ok();
-            self.fence.send_replace(self.terms.as_ref().map(|terms| terms.fence));
+            self.era.send_replace(Some(era));
             self.renew_checker();
         }
         let now = Instant::now();

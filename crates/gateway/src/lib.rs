@@ -80,8 +80,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let saving = last_receipt.keep_saved(rules.chain, custody.ledger_tips());
     let (final_block, comparing) = custody.final_block(Some(block_file));
     let (block, saving_block) = SignedBlock::load(config.data_dir.join("signed-block"));
-    let (fences, fence) = watch::channel(None);
-    let forwarding = Forwarder::new(unsealing_key, final_block, cut_off, fences).run(
+    let (eras, era) = watch::channel(None);
+    let forwarding = Forwarder::new(unsealing_key, final_block, cut_off, eras).run(
         sequencer.clone(),
         Evidence { receipt: last_receipt.clone(), block },
         arrivals,
@@ -100,7 +100,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         forwarder,
         last_receipt,
         outage,
-        fence,
+        era,
     };
     let listener = veil_rpc::bind(config.listen).await?;
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };

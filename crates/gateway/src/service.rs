@@ -8,6 +8,7 @@ use tokio_stream::wrappers::ReceiverStream;
 use tokio_util::sync::CancellationToken;
 use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming};
+use veil_api::gateway::ERA_HEADER;
 use veil_api::gateway::proto::gateway_server::{Gateway, GatewayServer};
 use veil_api::gateway::proto::{
     AreLiveReply, AreLiveRequest, GuideReply, GuideRequest, ListingRequest, LookupReply,
@@ -16,7 +17,7 @@ use veil_api::gateway::proto::{
 };
 use veil_api::sequencer::SequencerClient;
 use veil_node::LOST_FINAL_BLOCKS;
-use veil_protocol::{Height, Note};
+use veil_protocol::Note;
 use veil_rpc::{Clients, Unsent};
 
 use crate::forwarder::{Arrivals, Outage};
@@ -45,8 +46,8 @@ pub struct Service {
     pub orders: OrderRequests,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub outage: watch::Receiver<Outage>,
-    /// `None` until a leader has named one.
-    pub fence: watch::Receiver<Option<Height>>,
+    /// `None` until a leader has spoken.
+    pub era: watch::Receiver<Option<u64>>,
     pub shutdown: CancellationToken,
 }
 
@@ -68,28 +69,26 @@ impl Service {
         }
     }
 
-    /// The fence for a new stream, or `None` if the gateway takes none.
-    async fn present_fence(&self) -> Option<Height> {
-        let (mut outage, mut fence) = (self.outage.clone(), self.fence.clone());
+    /// The era for a new stream, or `None` if the gateway takes none.
+    async fn present_era(&self) -> Option<u64> {
+        let (mut outage, mut era) = (self.outage.clone(), self.era.clone());
         tokio::select! {
             biased;
             () = self.shutdown.cancelled() => None,
             _ = outage.wait_for(Option::is_some) => None,
-            known = fence.wait_for(Option::is_some) => *known.ok()?,
+            known = era.wait_for(Option::is_some) => *known.ok()?,
         }
     }
 
     /// Returns when a stream must end. A gateway that is cut off sends its clients on, since another may
-    /// still reach the leader. After a new fence, only a new stream can spend the earlier notes.
-    fn parting(&self, opened_under: Height) -> impl Future<Output = ()> + use<> {
-        let (mut outage, mut fence) = (self.outage.clone(), self.fence.clone());
-        let shutdown = self.shutdown.clone();
+    /// still reach the leader.
+    fn parting(&self) -> impl Future<Output = ()> + use<> {
+        let (mut outage, shutdown) = (self.outage.clone(), self.shutdown.clone());
         async move {
             tokio::select! {
                 biased;
                 () = shutdown.cancelled() => {}
                 _ = outage.wait_for(Option::is_some) => {}
-                _ = fence.wait_for(|fence| *fence != Some(opened_under)) => {}
             }
             tokio::time::sleep(PARTING_TIME).await;
         }
@@ -116,14 +115,13 @@ impl Gateway for Service {
     ) -> Result<Response<Self::SubmitStream>, Status> {
         let client = self.clients.of(&request)?;
         let stream = client.open_stream()?;
-        let fence = self.present_fence().await.ok_or_else(out_of_service)?;
-        let parting = self.parting(fence);
+        let era = self.present_era().await.ok_or_else(out_of_service)?;
+        let parting = self.parting();
         let session = Session {
             unsent: Unsent::of(&request)?,
             forwarder: self.forwarder.clone(),
             tally: self.tally.clone(),
             client,
-            fence,
         };
         let (replies, reply_stream) = mpsc::channel(1);
         tokio::spawn(async move {
@@ -136,7 +134,9 @@ impl Gateway for Service {
             }
             drop(stream);
         });
-        Ok(Response::new(ReceiverStream::new(reply_stream)))
+        let mut response = Response::new(ReceiverStream::new(reply_stream));
+        response.metadata_mut().insert(ERA_HEADER, era.into());
+        Ok(response)
     }
 
     async fn lookup(

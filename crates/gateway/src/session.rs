@@ -10,7 +10,8 @@ use tonic::{Status, Streaming};
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateway::proto::{SubmitReply, SubmitRequest, SubmittedAction};
 use veil_api::limits::PULSE;
-use veil_protocol::{Encoded, Height, Submission, Unavailable};
+use veil_protocol::{Encoded, Refusal, Submission, Unavailable};
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{Client, Unsent};
 
 use crate::checker::Arrival;
@@ -21,13 +22,13 @@ use crate::tally::Tally;
 /// The most memory that one answer takes.
 const ANSWER_BYTES: usize = 400;
 
+const NO_ERA: &str = "the action names no era of the sequencers; upgrade the program that sent it";
+
 pub struct Session {
     pub client: Arc<Client>,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub tally: Arc<Tally>,
     pub unsent: Unsent,
-    /// The log's fence when the stream was opened.
-    pub fence: Height,
 }
 
 impl Session {
@@ -85,11 +86,15 @@ impl Session {
         let (arrived, client) = (Instant::now(), Arc::as_ptr(&self.client).addr());
         let within_rate = self.client.take(actions.len(), arrived);
         let mut arrivals = Vec::with_capacity(within_rate);
-        for (index, SubmittedAction { id, action, resend }) in actions.into_iter().enumerate() {
+        for (index, SubmittedAction { id, action, resend, era }) in actions.into_iter().enumerate() {
             let reply_to = ReplyTo::new(id, arrived, stream.clone());
             match (index < within_rate).then(|| Submission::decode(&action)) {
+                Some(Ok(_)) if era.is_none() && !resend && format_level() >= THIRD_LEVEL => {
+                    reply_to.refuse(Refusal::Malformed(NO_ERA.into()));
+                }
                 Some(Ok(action)) => {
-                    arrivals.push(Arrival { action, resend, reply_to, client, fence: self.fence })
+                    let era = era.unwrap_or_default();
+                    arrivals.push(Arrival { action, resend, reply_to, client, era })
                 }
                 Some(Err(error)) => reply_to.refuse(error.into()),
                 None => reply_to.turn_away(Unavailable::RateLimited, resend),

@@ -43,7 +43,7 @@ impl Tally {
                     let (count, last) = refusals.entry(kind).or_insert((0, now));
                     (*count, *last) = (*count + 1, now);
                 }
-                None => _ = self.unknown.inc(),
+                Some(Outcome::OtherEra(_)) | None => _ = self.unknown.inc(),
             }
         }
     }

@@ -138,6 +138,7 @@ impl Node {
             height: summary.map_or(0, |it| it.height),
             chain: self.chain,
             unix_ms: self.clock.unix_time().as_millis() as u64,
+            era: summary.map_or(veil_market::Era(0), |it| it.table.status.era),
         }
     }
 }

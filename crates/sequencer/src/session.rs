@@ -18,6 +18,7 @@ use veil_api::gateway::Outcome;
 use veil_api::gateway::proto::ActionAnswer;
 use veil_api::limits::CREDIT_MAX;
 use veil_api::sequencer::proto::{self, Answers};
+use veil_market::Era;
 use veil_monitor::Stage;
 use veil_protocol::{CheckedAction, Encoded, Promise, Receipt, Refusal};
 
@@ -158,12 +159,13 @@ impl Session {
             let (mut message, mut has_receipt) = (Answers::default(), false);
             tokio::select! {
                 next = signed.next() => {
-                    let Signed { answers, to_look_up, standing, terms, made_at } = next?;
+                    let Signed { answers, to_look_up, standing, terms, era, made_at } = next?;
                     Stage::Signing.record_since(made_at, answers.len());
                     has_receipt = self.node.witnesses.spread(&answers);
                     decided += answers.len() + to_look_up.len();
                     self.cleared.send_replace(decided + standing.parked);
                     (message.answers, message.terms, last) = (answers, terms.into(), standing);
+                    message.era = era.map_or(0, |era| era.0);
                     for (id, action, spender) in to_look_up {
                         if retries.len() < RETRIES_MAX {
                             retries.spawn(retry(self.node.clone(), id, action, spender));
@@ -195,15 +197,16 @@ impl Session {
     }
 
     async fn sign(&self, Reply { decisions, standing, terms, made_at }: Reply) -> Signed {
-        let terms = terms.map_or(Vec::new(), |terms| terms.encode());
+        let (terms, era) = terms.map_or((Vec::new(), None), |(terms, era)| (terms.encode(), era));
         let mut signed =
-            Signed { answers: Vec::new(), to_look_up: Vec::new(), standing, terms, made_at };
+            Signed { answers: Vec::new(), to_look_up: Vec::new(), standing, terms, era, made_at };
         let mut placed = Vec::new();
         for (id, decision) in decisions {
             match decision {
                 Decision::Placed(placement, action) => placed.push((id, placement, action)),
                 Decision::Retry(action, spender) => signed.to_look_up.push((id, action, spender)),
                 Decision::Refused(it) => signed.answers.push(Outcome::Refused(it).to_answer(id)),
+                Decision::OtherEra(it) => signed.answers.push(Outcome::OtherEra(it).to_answer(id)),
                 Decision::Unknown => signed.answers.push(Outcome::Unknown.to_answer(id)),
             }
         }
@@ -226,6 +229,7 @@ struct Signed {
     to_look_up: Vec<(u64, Arc<CheckedAction>, Spender)>,
     standing: StreamStanding,
     terms: Vec<u8>,
+    era: Option<Era>,
     made_at: Instant,
 }
 
@@ -240,14 +244,15 @@ fn receipts(node: &Node, placed: Vec<(u64, Placement, ActionRef)>) -> Vec<Action
 }
 
 fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Request, BadParcel> {
-    let proto::Request { index, resend, until, ref decline, fence } = *request;
+    let proto::Request { index, resend, until, ref decline, era, .. } = *request;
     let decline = (!decline.is_empty()).then(|| Refusal::decode(decline)).transpose();
     match decline {
         // Other refusals hold free text, which must not get into the log.
         Ok(decline @ (None | Some(Refusal::Invalid(_) | Refusal::Unavailable { .. })))
             if (index as usize) < parcel.actions.len() =>
         {
-            Ok(Request { id, action: parcel.action(index as usize), resend, until, decline, fence })
+            let era = (era != 0).then_some(Era(era));
+            Ok(Request { id, action: parcel.action(index as usize), resend, until, decline, era })
         }
         _ => Err(BadParcel::Malformed),
     }

@@ -170,7 +170,7 @@ impl Traffic {
         request.answer = match outcome {
             Outcome::Receipted(receipt) => Answer::Receipt(self.signer.check(receipt)),
             Outcome::Refused(refusal) => Answer::Refused(refusal.kind().into()),
-            Outcome::Unknown => Answer::Unknown,
+            Outcome::Unknown | Outcome::OtherEra(_) => Answer::Unknown,
         };
     }
 }
@@ -186,7 +186,7 @@ impl Pair {
                 }
                 self.unanswered.drain(place..).for_each(|heir| _ = heir.undo.send(refusal.clone()));
             }
-            Outcome::Unknown => {}
+            Outcome::Unknown | Outcome::OtherEra(_) => {}
         }
     }
 }

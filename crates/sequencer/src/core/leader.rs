@@ -9,8 +9,9 @@ use veil_api::limits::{
     worth_sending,
 };
 use veil_api::sequencer::LeaderTerms;
+use veil_market::Era;
 use veil_monitor::Stage;
-use veil_protocol::{Height, Rules, Unavailable};
+use veil_protocol::{Rules, Unavailable};
 
 use super::admission::Admission;
 use super::chores::Chores;
@@ -36,8 +37,8 @@ struct Stream {
     decisions: Vec<(u64, Decision)>,
     told_at: Instant,
     told_parked: usize,
-    /// The charter's revision, the rules and the doubt about them, as the gateway knows them.
-    terms: Option<(u64, Rules, Option<Unavailable>, Height)>,
+    /// The charter's revision, the rules, the doubt about them and the era, as the gateway knows them.
+    terms: Option<(u64, Rules, Option<Unavailable>, Option<Era>)>,
 }
 
 impl Leader {
@@ -123,7 +124,10 @@ impl Leader {
             }
             Ok(())
         };
-        self.triage.sort(ordering, &mut admit, now, unix_seconds)?;
+        // A log that may have gone back must not judge an action in the era of its lost refusal.
+        if doubt.is_some() || self.table.breaks.is_settled(ordering) {
+            self.triage.sort(ordering, &mut admit, now, unix_seconds)?;
+        }
         self.propose(now, outputs);
         let admitted = self.triage.admitted();
         self.table.work(Step { ordering, admission, admitted, now, outputs });
@@ -212,8 +216,8 @@ impl Leader {
             (tip.status.charter.revision > state.charter.revision)
                 .then_some(Unavailable::BehindLedger)
         });
-        let fence = state.lineage.fence;
-        let terms = Some((state.charter.revision, *ordering.rules(), doubt, fence));
+        let era = self.table.breaks.is_settled(ordering).then(|| ordering.era());
+        let terms = Some((state.charter.revision, *ordering.rules(), doubt, era));
         for (&id, stream) in &mut self.streams {
             let has_new_terms = std::mem::replace(&mut stream.terms, terms) != terms;
             let parked = self.triage.parked_of(id);
@@ -224,12 +228,12 @@ impl Leader {
                     charter: state.charter.clone(),
                     height: state.height,
                     doubt,
-                    fence,
+                    fence: state.lineage.fence,
                 };
                 let reply = Reply {
                     decisions: std::mem::take(&mut stream.decisions),
                     standing: StreamStanding { parked, wants_broadcast },
-                    terms: has_new_terms.then(terms),
+                    terms: has_new_terms.then(|| (terms(), era)),
                     made_at: now,
                 };
                 outputs.push(Output::Reply { stream: id, reply });
@@ -247,5 +251,6 @@ fn decision(ordering: &OrderingState, ticket: Ticket, verdict: Verdict) -> Decis
             ordering.spender(place, ticket.action.legs()[0].nullifier),
         ),
         Verdict::Undecided => Decision::Unknown,
+        Verdict::OtherEra => Decision::OtherEra(ordering.era()),
     }
 }

@@ -160,8 +160,8 @@ pub struct Request {
     pub until: Option<u64>,
     /// Its refusal, unless it has a receipt already.
     pub decline: Option<Refusal>,
-    /// The log's fence when the client opened its stream. It was sent no earlier.
-    pub fence: Height,
+    /// The only era in which it may take effect, if its client has named one.
+    pub era: Option<Era>,
 }
 
 pub enum Output {
@@ -201,8 +201,8 @@ pub enum Output {
 pub struct Reply {
     pub decisions: Vec<(u64, Decision)>,
     pub standing: StreamStanding,
-    /// Only when they are new to it.
-    pub terms: Option<LeaderTerms>,
+    /// Only when they are new to it. The era is left out until any break has been logged.
+    pub terms: Option<(LeaderTerms, Option<Era>)>,
     pub made_at: Instant,
 }
 
@@ -212,6 +212,8 @@ pub enum Decision {
     /// If the spender is this very action it gets that receipt, and otherwise a refusal.
     Retry(Arc<CheckedAction>, Spender),
     Unknown,
+    /// It names another era than this one.
+    OtherEra(Era),
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]

@@ -36,7 +36,8 @@ struct SavedBook {
     backlog: Backlog,
     state: State,
     anchor: Option<(Height, Hash)>,
-    notes_before_rebuild: u64,
+    /// Release 0.6.0 refused the resends that spent notes below this position.
+    unused: u64,
     era: Height,
     lineage: Lineage,
     /// `None` from a release that had no order table. The snapshot then has no file for it.
@@ -101,7 +102,7 @@ pub fn write(
     SavedOrders { table, record, ids, rows }: SavedOrders,
 ) -> io::Result<()> {
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
-    let State { anchor, notes_before_rebuild, .. } = state;
+    let anchor = state.anchor;
     let lineage = std::mem::take(&mut state.lineage);
     write_file(dir, key, HEIGHTS_FILE, std::mem::take(&mut state.heights))?;
     write_file(
@@ -116,7 +117,7 @@ pub fn write(
             backlog,
             state,
             anchor,
-            notes_before_rebuild,
+            unused: 0,
             era,
             lineage,
             orders: Some((record, ids)),
@@ -163,7 +164,7 @@ pub fn read(
         backlog,
         state,
         anchor,
-        notes_before_rebuild,
+        unused: _,
         era,
         lineage,
         orders,
@@ -183,7 +184,7 @@ pub fn read(
     };
     Ok(Loaded {
         orders: orders.map(with_table).transpose()?,
-        state: State { backlog, anchor, notes_before_rebuild, lineage, heights, ..state },
+        state: State { backlog, anchor, lineage, heights, ..state },
         sets,
         live,
         frontiers,

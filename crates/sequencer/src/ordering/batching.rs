@@ -62,13 +62,8 @@ impl OrderingState {
                     && !self.state.charter.version().allows_empty_batch();
                 if is_void { Ok(()) } else { self.next_batch() }
             }
-            Chore::Lineage { lineage, inbox_entries } => {
-                let state = &mut self.state;
-                if lineage.fence > state.lineage.fence {
-                    let taken = state.inbox_logged - state.inbox.len() as u64;
-                    state.notes_before_rebuild = state.notes + inbox_entries.saturating_sub(taken);
-                }
-                state.lineage = lineage;
+            Chore::Lineage { lineage, .. } => {
+                self.state.lineage = lineage;
                 Ok(())
             }
             // The state machine carries out a rebuild.

@@ -51,7 +51,7 @@ pub enum Chore {
         /// From version 3 of the log on.
         block: Option<FinalBlock>,
     },
-    /// Replaces the lineage, when the ledger has this many final `inbox_entries`.
+    /// Replaces the lineage. Only release 0.6.0 reads how many final `inbox_entries` the ledger has.
     Lineage { lineage: Lineage, inbox_entries: u64 },
 }
 
@@ -60,6 +60,6 @@ pub enum Chore {
 pub struct FinalBlock {
     pub hash: Hash,
     pub charter: Arc<Charter>,
-    /// The inbox entries that no batch has taken yet.
+    /// The inbox entries that no batch has taken yet. Only release 0.6.0 reads it.
     pub inbox_waiting: u64,
 }

@@ -29,7 +29,9 @@ use std::time::{Duration, Instant};
 
 use veil_api::guide::SpendPlace;
 use veil_index::HashIndex;
+use veil_market::Era;
 use veil_protocol::{Commitment, Height, Nullifier, Refusal, RollupState, Rules, RulesVersion};
+use veil_rpc::release::THIRD_LEVEL;
 
 pub use self::backlog::Backlog;
 pub use self::batched::Batched;
@@ -69,6 +71,8 @@ pub enum Verdict {
     SpentTogether(SpendPlace),
     /// It was not accepted, and its other copies could not be ruled out.
     Undecided,
+    /// It was sent for an era whose refusals and receipts the log may have lost.
+    OtherEra,
 }
 
 /// What spent a nullifier, or where to look for it.
@@ -282,14 +286,13 @@ impl OrderingState {
         Some(Refusal::Held { leg: leg as u8 })
     }
 
-    /// Whether `action` may have been refused for good by a log that a rebuild has given up.
-    pub fn may_predate_rebuild(&self, action: &Prepared) -> io::Result<bool> {
-        let mut may = self.state.notes_before_rebuild > 0;
-        for input in action.legs().iter().filter_map(|leg| leg.input) {
-            may = may
-                && self.position_of(&input)?.is_some_and(|it| it < self.state.notes_before_rebuild);
-        }
-        Ok(may)
+    pub fn era(&self) -> Era {
+        self.orders.table().moment().era
+    }
+
+    /// Whether an action that names `era` may take effect. The programs of release 0.6.0 name none.
+    pub fn takes_era(&self, era: Option<Era>) -> bool {
+        era.map_or(self.orders.table().level() < THIRD_LEVEL, |era| era == self.era())
     }
 
     /// Whether a leader may ask for a tombstone with this `expiry`. The log itself knows only the
@@ -303,11 +306,6 @@ impl OrderingState {
     pub fn has_reserve_for_tombstone(&self) -> bool {
         let has_reserve = self.state.charter.version() >= RulesVersion::Fourth;
         self.state.tombstones.len() < self.tombstones_max << u8::from(has_reserve)
-    }
-
-    #[cfg(test)]
-    pub fn pretend_rebuilt(&mut self) {
-        self.state.notes_before_rebuild = self.state.notes;
     }
 
     #[cfg(test)]

@@ -47,9 +47,6 @@ pub struct State {
     /// snapshot stores it apart too.
     #[borsh(skip)]
     pub anchor: Option<(Height, Hash)>,
-    /// The notes before this position may be older than the last rebuild or fence. Also stored apart.
-    #[borsh(skip)]
-    pub notes_before_rebuild: u64,
     #[borsh(skip)]
     pub lineage: Lineage,
     /// A snapshot has them in a file of their own, from the second format level.
@@ -73,7 +70,6 @@ impl State {
             first_tombstones: imbl::OrdSet::new(),
             backlog: Backlog::default(),
             anchor: None,
-            notes_before_rebuild: 0,
             lineage: Lineage::default(),
             heights: Heights::default(),
         }

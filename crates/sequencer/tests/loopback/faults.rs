@@ -73,7 +73,7 @@ async fn chains_keep_their_receipts_through_lost_leaders_gateways_and_disks() {
     let (actions, receipts): (Vec<_>, Vec<_>) = receipted.into_iter().unzip();
     cluster.assert_settled(&receipts).await;
     for (action, receipt) in actions.iter().zip(receipts) {
-        assert_eq!(clients[0].resubmit(action).await, Ok(receipt));
+        assert_eq!(clients[0].renew(action).await, Ok(receipt));
     }
 }
 
@@ -99,7 +99,7 @@ async fn without_a_quorum_new_actions_are_refused_and_unknown_ones_are_resolved_
     cluster.replica_where(|_, status| !status.leader).await;
 
     let (resent, _) = cluster.owner.swap(&a, &b);
-    let mut unknown = client.resubmit(&resent.into());
+    let mut unknown = client.renew(&resent.into());
     assert_eq!(unknown.wait(Duration::from_secs(5)).await, Outcome::Unknown);
     let (fresh, _) = cluster.owner.swap(&c, &d);
     assert!(matches!(

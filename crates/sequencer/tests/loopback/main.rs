@@ -35,7 +35,7 @@ async fn a_lone_trade_settles_and_its_retries_get_the_same_receipt_before_and_af
 
     for _before_and_after in 0..2 {
         assert_eq!(elsewhere.submit(&action).await.as_ref(), Ok(&receipt));
-        assert_eq!(elsewhere.resubmit(&action).await.as_ref(), Ok(&receipt));
+        assert_eq!(elsewhere.renew(&action).await.as_ref(), Ok(&receipt));
         assert_eq!(client.submit(&one_note).await, Err(Refusal::Spent { leg: 1 }));
         assert_eq!(client.submit(&same_notes.clone().into()).await, Err(Refusal::Spent { leg: 0 }));
         let spends = elsewhere.lookup(&nullifiers).await.unwrap();

@@ -19,6 +19,7 @@ async fn send_raw(
         id,
         action: action.into(),
         resend,
+        era: None,
     };
     let actions = actions.into_iter().zip(0..).map(number).collect();
     let request = SubmitRequest { actions, abandoned: Vec::new() };

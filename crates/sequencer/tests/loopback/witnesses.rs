@@ -66,7 +66,7 @@ async fn gateways_are_told_of_a_receipt_that_a_leader_has_given_only_to_a_resend
         (0..3).for_each(|member| cluster.start_sequencer(member));
         let asking = eventually("a gateway to be told", async || {
             if is_resent {
-                assert_eq!(client.resubmit(&action).await.as_ref(), Ok(&receipt));
+                assert_eq!(client.renew(&action).await.as_ref(), Ok(&receipt));
             } else {
                 let leader = alone(&cluster, cluster.accepting_leader().await);
                 drop(leader.lookup(&[receipt.promise.legs[0].nullifier]).await);

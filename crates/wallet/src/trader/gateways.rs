@@ -98,8 +98,8 @@ impl Gateways {
         };
         let _entered = self.runtime.enter();
         let action = Submission::from(action);
-        // Rebuilt sequencers refuse every repeat that could be from before the rebuild.
-        let answer = if is_repeat { gateway.resubmit(&action) } else { gateway.submit(&action) };
+        // The desk repeats a move only until it is refused.
+        let answer = if is_repeat { gateway.renew(&action) } else { gateway.submit(&action) };
         let deadline = Instant::now() + PATIENCE;
         let _ = self.moves.send(Move { posted: *checked.posted(), answer, deadline });
     }

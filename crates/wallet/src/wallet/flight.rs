@@ -2,14 +2,16 @@
 
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::{FutureExt, StreamExt, stream};
 use tokio::time::timeout;
+use veil_api::gateway::Outcome;
 use veil_api::ledger::ScanLeg;
+use veil_market::Era;
 use veil_protocol::{
     Action, Breach, Envelope, Fee, Height, Receipt, Refusal, Submission, Withdrawal,
 };
 
-use super::state::Flight;
+use super::state::{Flight, chain_tag};
 use super::view::View;
 use super::{Error, Notice, Wallet};
 use crate::{Outgoing, PurseError};
@@ -45,10 +47,13 @@ impl Wallet {
             }
         }
         let flight = Flight { actions, fee, intent };
+        if let Ok(operator) = &view.operator {
+            self.save_era(operator.era)?;
+        }
         // Saved first: once a copy is out, only these very bytes may be sent again.
         self.state.flight = Some(flight.clone());
         self.save()?;
-        self.fly(view, flight, false).await
+        self.fly(view, flight, None).await
     }
 
     /// Gets the answers that an interrupted command did not, if the operator gives them.
@@ -62,7 +67,8 @@ impl Wallet {
             self.doubt(&flight, &action);
         }
         self.state.flight = Some(flight.clone());
-        match self.fly(view, flight, true).await {
+        let era = self.vault.load(&self.era_file())?.unwrap_or(Era(0));
+        match self.fly(view, flight, Some(era)).await {
             Err(Error::Refused(refusal)) => self.warn(Notice::Abandoned(refusal)),
             Ok(()) | Err(Error::Unknown) => {}
             Err(error) => return Err(error),
@@ -74,12 +80,39 @@ impl Wallet {
         self.rollup().expiry(view.height(), ACTION_LIFETIME)
     }
 
-    async fn fly(&mut self, view: &mut View, mut flight: Flight, again: bool) -> Result<(), Error> {
+    /// A copy of this folder may send its flight again after this one has reported a refusal. So that names
+    /// the era in which it was first sent. It seldom changes, and therefore has a file of its own.
+    fn save_era(&self, era: Era) -> Result<(), Error> {
+        if !self.is_scratch && self.vault.load(&self.era_file())? != Some(era) {
+            self.vault.save(&self.era_file(), &era)?;
+        }
+        Ok(())
+    }
+
+    fn era_file(&self) -> String {
+        format!("era-{}", chain_tag(self.rollup()))
+    }
+
+    /// A flight that was saved `earlier` is of that era. An action that has outlived it is left in doubt.
+    async fn fly(
+        &mut self,
+        view: &mut View,
+        mut flight: Flight,
+        earlier: Option<Era>,
+    ) -> Result<(), Error> {
         let gateway = self.connection.gateway()?;
         let actions = flight.actions.clone();
-        let send = |action| if again { gateway.resubmit(&action) } else { gateway.submit(&action) };
-        let mut coming = stream::iter(actions).map(send).buffered(UNANSWERED_MAX);
-        let patience = if again { RESUME_PATIENCE } else { ANSWER_PATIENCE };
+        let send = |action| match earlier {
+            Some(era) => gateway.resubmit(&action, era),
+            None => gateway.submit(&action).map(Outcome::from).boxed(),
+        };
+        let answer = |outcome| match outcome {
+            Outcome::Receipted(receipt) => Ok(receipt),
+            Outcome::Refused(refusal) => Err(Some(refusal)),
+            Outcome::Unknown | Outcome::OtherEra(_) => Err(None),
+        };
+        let mut coming = stream::iter(actions).map(send).buffered(UNANSWERED_MAX).map(answer);
+        let patience = if earlier.is_some() { RESUME_PATIENCE } else { ANSWER_PATIENCE };
         let mut answers = Vec::new();
         while let Ok(Some(answer)) = timeout(patience, coming.next()).await {
             answers.push(answer);
@@ -104,7 +137,8 @@ impl Wallet {
         if self.state.flight.is_some() {
             return Err(Error::Unknown);
         }
-        answers.into_iter().try_for_each(|answer| answer.map(drop)).map_err(Error::Refused)
+        let all = answers.into_iter().try_for_each(|answer| answer.map(drop));
+        all.map_err(|refusal| refusal.map_or(Error::Unknown, Error::Refused))
     }
 
     /// Adds a receipt to the record of the intent that its action was sent for.

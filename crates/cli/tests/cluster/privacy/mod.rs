@@ -108,7 +108,7 @@ async fn refusals(cluster: &Cluster, phrase: &str) -> String {
     let other_asset = Withdrawal { asset: ASSETS[1].0, ..withdrawal };
     let mut answers = String::new();
     for submission in [Action::Withdrawal { leg, withdrawal: other_asset }, unknown] {
-        let refusal = gateway.resubmit(&submission).await.unwrap_err();
+        let refusal = gateway.renew(&submission).await.unwrap_err();
         answers += &format!("{refusal} {refusal:?} {:?}\n", refusal.encode());
     }
     answers

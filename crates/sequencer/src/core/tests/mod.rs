@@ -1,3 +1,4 @@
+mod eras;
 mod fencing;
 mod table;
 
@@ -43,7 +44,14 @@ impl World {
         Self::on(Bench::new(), links)
     }
 
-    fn on(mut bench: Bench, links: usize) -> (Self, Vec<ActionRef>) {
+    fn on(bench: Bench, links: usize) -> (Self, Vec<ActionRef>) {
+        let (mut world, chain) = Self::before_survey(bench, links);
+        world.learn_of_break(true, 1);
+        (world, chain)
+    }
+
+    /// Its leader has yet to learn whether there has been a break.
+    fn before_survey(mut bench: Bench, links: usize) -> (Self, Vec<ActionRef>) {
         let now = Instant::now();
         let notes = bench.deposit();
         let chain = bench.chain(notes, links);
@@ -115,7 +123,7 @@ impl World {
                 Output::Propose { command, .. } => self.log.push_back(command),
                 Output::Reply { stream, reply } => {
                     self.decisions.extend(reply.decisions);
-                    self.terms = reply.terms.or(self.terms.take());
+                    self.terms = reply.terms.map(|(terms, _)| terms).or(self.terms.take());
                     self.told[stream as usize].push(reply.standing);
                 }
                 Output::Close { stream } => self.closed.push(stream),
@@ -159,14 +167,24 @@ impl World {
     }
 
     fn submit(&mut self, stream: StreamId, first_id: u64, actions: &[ActionRef], resend: bool) {
-        let fence = self.core.ordering.state().lineage.fence;
+        self.submit_in(Some(self.core.ordering.era()), stream, first_id, actions, resend);
+    }
+
+    fn submit_in(
+        &mut self,
+        era: Option<veil_market::Era>,
+        stream: StreamId,
+        first_id: u64,
+        actions: &[ActionRef],
+        resend: bool,
+    ) {
         let request = |(action, id): (&ActionRef, _)| Request {
             id,
             action: action.clone(),
             resend,
             until: None,
             decline: None,
-            fence,
+            era,
         };
         let requests = actions.iter().zip(first_id..).map(request).collect();
         self.step(Input::Requests { stream, requests });
@@ -442,58 +460,6 @@ fn a_ledger_that_has_lost_a_final_block_is_never_trusted_again_however_far_it_gr
     world.send(0, 0, &chain);
     world.commit();
     assert_eq!(world.placed(), 1);
-}
-
-#[test]
-fn after_a_rebuild_a_resend_on_an_earlier_note_is_refused_and_others_are_taken() {
-    for (resend, placed) in [(true, 0), (false, 2)] {
-        let (mut world, chain) = World::new(2);
-        world.core.ordering.pretend_rebuilt();
-        world.submit(0, 0, &chain[..1], resend);
-        world.commit();
-        world.submit(0, 1, &chain[1..], true);
-        world.commit();
-        assert_eq!(world.placed(), placed);
-        assert_eq!(
-            matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore)),
-            resend
-        );
-    }
-}
-
-#[test]
-fn a_first_copy_from_a_stream_of_another_fence_can_spend_only_notes_from_after_the_rebuild() {
-    let (mut world, chain) = World::new(2);
-    world.core.ordering.pretend_rebuilt();
-    let send_on_old_stream = |world: &mut World, id: usize| {
-        let (action, id) = (chain[id].clone(), id as u64);
-        let request = Request { id, action, resend: false, until: None, decline: None, fence: 7 };
-        world.step(Input::Requests { stream: 0, requests: vec![request] });
-        world.commit();
-    };
-    send_on_old_stream(&mut world, 0);
-    assert!(matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore)));
-    assert_eq!(world.placed(), 0);
-    world.send(0, 2, &chain[..1]);
-    world.commit();
-    send_on_old_stream(&mut world, 1);
-    assert_eq!(world.placed(), 2);
-}
-
-/// A known limit, see journal/bugs/refusal_after_rebuild.md.
-#[test]
-#[should_panic(expected = "a refused action got a receipt")]
-fn a_refusal_outlasts_a_rebuild_even_for_a_copy_that_is_not_marked_as_a_resend() {
-    let ((mut lost, chain), (mut rebuilt, _)) = (World::new(1), World::new(0));
-    lost.surroundings.short_of_room = true;
-    lost.wait(TICK);
-    lost.submit(0, 0, &chain, true);
-    lost.commit();
-    assert!(matches!(lost.decisions[&0], Decision::Refused(_)));
-    rebuilt.core.ordering.pretend_rebuilt();
-    rebuilt.send(0, 0, &chain);
-    rebuilt.commit();
-    assert_eq!(rebuilt.placed(), 0, "a refused action got a receipt");
 }
 
 #[test]

@@ -40,7 +40,7 @@ impl World {
         self.commit();
     }
 
-    fn begin_epoch(&mut self) {
+    pub(super) fn begin_epoch(&mut self) {
         self.surroundings.leading = self.surroundings.leading.map(|epoch| epoch + 1);
         self.wait(TICK);
     }
@@ -84,7 +84,7 @@ impl World {
 impl Floor {
     fn new() -> Self {
         let (bench, mut dealers, [first, spare, buyers]) = Bench::with_dealers();
-        let (mut world, _) = World::on(bench, 0);
+        let (mut world, _) = World::before_survey(bench, 0);
         world.learn_of_break(false, 7);
         world.claim(0);
         world.commit();

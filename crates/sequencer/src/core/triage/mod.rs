@@ -15,8 +15,9 @@ use std::time::Instant;
 use foldhash::HashMap;
 use veil_api::limits::{HELD_ACTIONS_MAX, LOGGED_REFUSALS_MAX, PARKING_TIME};
 use veil_index::HashIndex;
+use veil_market::Era;
 use veil_monitor::Stage;
-use veil_protocol::{Commitment, Height, Refusal, Unavailable};
+use veil_protocol::{Commitment, Refusal, Unavailable};
 
 use self::parking::{Parking, Place};
 use self::rations::Rations;
@@ -49,7 +50,7 @@ struct Unsorted {
     resend: bool,
     until: Option<u64>,
     decline: Option<Refusal>,
-    fence: Height,
+    era: Option<Era>,
     place: Option<Place>,
     parked_at: Option<Instant>,
 }
@@ -111,7 +112,7 @@ impl Triage {
     }
 
     pub fn arrive(&mut self, stream: StreamId, request: Request) {
-        let Request { id, action, resend, until, decline, fence } = request;
+        let Request { id, action, resend, until, decline, era } = request;
         let ticket = Ticket { stream, id, action };
         let (place, parked_at) = (None, None);
         self.to_sort.push_back(Unsorted {
@@ -119,7 +120,7 @@ impl Triage {
             resend,
             until,
             decline,
-            fence,
+            era,
             place,
             parked_at,
         });
@@ -209,14 +210,16 @@ impl Triage {
             self.decide(request.ticket, verdict);
             return Ok(());
         }
+        if !ordering.takes_era(request.era) {
+            // A lost batch may still settle, even one that has expired by now.
+            let verdict = ordering.lasting_verdict(&request.ticket.action)?;
+            let verdict = verdict.filter(|it| !matches!(it, Verdict::Refused(Refusal::Expired { .. })));
+            self.decide(request.ticket, verdict.unwrap_or(Verdict::OtherEra));
+            return Ok(());
+        }
         let (action, is_expected) =
             (&request.ticket.action, |it: &_| self.expected.get(it).is_some());
         let missing = ordering.missing_input(action, is_expected)?;
-        // A first copy from before the fence may have been held up while a resend of it was refused.
-        let may_be_old = request.resend || request.fence != ordering.state().lineage.fence;
-        if may_be_old && ordering.may_predate_rebuild(action)? {
-            request.decline.get_or_insert(Refusal::RefusedBefore);
-        }
         let refusal = request.decline.take().or_else(|| ordering.hold_on(action));
         let admitted = refusal.map_or_else(|| admit(self.admitted), Err);
         // Nearly every action goes straight to the log, which looks its nullifiers up anyway.

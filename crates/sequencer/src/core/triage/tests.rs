@@ -43,7 +43,7 @@ impl Leader {
             resend,
             until,
             decline: None,
-            fence: 0,
+            era: None,
         };
         self.triage.arrive(STREAM, request);
     }

@@ -1,0 +1,60 @@
+//! An action takes effect only in the era that it names.
+
+use veil_market::Era;
+
+use super::*;
+
+const LOST: Era = Era(7);
+
+fn in_era(era: Era, links: usize) -> (World, Vec<ActionRef>) {
+    let (mut world, chain) = World::before_survey(Bench::new(), links);
+    world.learn_of_break(false, era.0);
+    (world, chain)
+}
+
+#[test]
+fn a_refusal_outlasts_a_rebuild_even_for_a_copy_that_is_not_marked_as_a_resend() {
+    let ((mut lost, chain), (mut rebuilt, _)) = (in_era(LOST, 1), in_era(Era(8), 0));
+    lost.surroundings.short_of_room = true;
+    lost.wait(TICK);
+    lost.submit(0, 0, &chain, true);
+    lost.commit();
+    assert!(matches!(lost.decisions[&0], Decision::Refused(_)));
+    for resend in [false, true] {
+        rebuilt.submit_in(Some(LOST), 0, 0, &chain, resend);
+        rebuilt.commit();
+        assert_eq!(rebuilt.placed(), 0, "a refused action got a receipt");
+        assert!(matches!(rebuilt.decisions.remove(&0), Some(Decision::OtherEra(Era(8)))));
+    }
+    rebuilt.send(0, 0, &chain);
+    rebuilt.commit();
+    assert_eq!(rebuilt.placed(), 1);
+}
+
+#[test]
+fn no_action_is_judged_before_a_break_is_logged_and_a_retry_then_gets_its_receipt() {
+    let (mut world, chain) = in_era(LOST, 2);
+    world.send(0, 0, &chain[..1]);
+    world.commit();
+    world.begin_epoch();
+    world.step(Input::Joined { stream: 0, epoch: EPOCH + 1 });
+    world.submit_in(Some(LOST), 0, 1, &chain, true);
+    world.commit();
+    assert_eq!(world.decisions.len(), 1);
+    world.learn_of_break(false, 8);
+    assert!(matches!(world.decisions[&1], Decision::Retry(..)));
+    assert!(matches!(world.decisions[&2], Decision::OtherEra(Era(8))));
+}
+
+#[test]
+fn an_action_that_names_no_era_is_taken_only_below_the_third_level() {
+    for (level, placed) in [(2, 1), (3, 0)] {
+        let (mut world, chain) = in_era(LOST, 1);
+        let inputs = vec![veil_orders::Input::Level(level)];
+        let entry = TableEntry { epoch: 0, time: veil_market::Time(0), is_beat: false, inputs };
+        world.step(Input::Table(entry.committed(0, ())));
+        world.submit_in(None, 0, 0, &chain, false);
+        world.commit();
+        assert_eq!(world.placed(), placed);
+    }
+}

@@ -33,6 +33,7 @@ pub struct Chores {
     /// The open batch, and the beat in which it was first seen to hold anything.
     open_since: Option<(u64, Instant)>,
     sealing: Option<u64>,
+    /// The log's lineage when another was last proposed, until that has changed.
     lineage: Option<Lineage>,
 }
 
@@ -77,11 +78,11 @@ impl Chores {
         status: &LedgerStatus,
     ) -> Option<Chore> {
         let logged = &ordering.state().lineage;
-        self.lineage.take_if(|proposed| proposed == logged);
+        self.lineage.take_if(|earlier| earlier != logged);
         if self.lineage.is_some() || lineage == *logged {
             return None;
         }
-        self.lineage = Some(lineage.clone());
+        self.lineage = Some(logged.clone());
         Some(Chore::Lineage { lineage, inbox_entries: status.finalized.inbox_entries })
     }
 

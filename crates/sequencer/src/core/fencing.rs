@@ -118,7 +118,7 @@ impl Fencing {
         let (mut lineage, last) = (state.lineage.clone(), &status.finalized);
         if self.lacks_fence(surroundings, &lineage) {
             // The head, as this view of the ledger may be a moment older than the loss.
-            lineage.fence = status.head.height.max(last.height + 1);
+            lineage.fence = status.head.height.max(last.height + 1).max(lineage.fence + 1);
             if surroundings.reign > lineage.reign {
                 (lineage.reign, lineage.given_up) = (surroundings.reign, lineage.fence);
             }

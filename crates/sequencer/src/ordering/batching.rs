@@ -7,6 +7,7 @@ use veil_protocol::{
     BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Commitment, Height, InboxEntry, Line, Nullifier, PublicKey,
     QueuedExit,
 };
+use veil_rpc::release::THIRD_LEVEL;
 
 use super::{Batched, Chore, Draft, OrderingState, Placement, State};
 use crate::history::Probe;
@@ -63,7 +64,9 @@ impl OrderingState {
                 if is_void { Ok(()) } else { self.next_batch() }
             }
             Chore::Lineage { lineage, .. } => {
-                self.state.lineage = lineage;
+                let is_third = self.orders.table().level() >= THIRD_LEVEL;
+                let logged = &mut self.state.lineage;
+                *logged = if is_third { lineage.no_lower_than(logged) } else { lineage };
                 Ok(())
             }
             // The state machine carries out a rebuild.

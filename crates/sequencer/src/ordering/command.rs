@@ -51,7 +51,7 @@ pub enum Chore {
         /// From version 3 of the log on.
         block: Option<FinalBlock>,
     },
-    /// Replaces the lineage. Only release 0.6.0 reads how many final `inbox_entries` the ledger has.
+    /// Replaces the lineage, and from format level 3 lowers no fence. Only release 0.6.0 reads how many final `inbox_entries` the ledger has.
     Lineage { lineage: Lineage, inbox_entries: u64 },
 }
 

@@ -25,3 +25,15 @@ pub struct Lineage {
     /// Like `fence`, but only while one of `builders` has not been heard.
     pub roll_call: Height,
 }
+
+impl Lineage {
+    /// The leader and the operator's order may each have started from a lineage that lacks the other's fence.
+    pub(super) fn no_lower_than(self, logged: &Self) -> Self {
+        Self {
+            reign: self.reign.max(logged.reign),
+            fence: self.fence.max(logged.fence),
+            given_up: self.given_up.max(logged.given_up),
+            ..self
+        }
+    }
+}

@@ -1,10 +1,19 @@
-//! An action takes effect only in the era that it names.
+//! An action takes effect only in the era that it names, and a fence is never lowered.
 
 use veil_market::Era;
 
 use super::*;
+use crate::ordering::Lineage;
 
 const LOST: Era = Era(7);
+
+impl World {
+    fn raise_level(&mut self, level: u32) {
+        let inputs = vec![veil_orders::Input::Level(level)];
+        let entry = TableEntry { epoch: 0, time: veil_market::Time(0), is_beat: false, inputs };
+        self.step(Input::Table(entry.committed(0, ())));
+    }
+}
 
 fn in_era(era: Era, links: usize) -> (World, Vec<ActionRef>) {
     let (mut world, chain) = World::before_survey(Bench::new(), links);
@@ -50,11 +59,22 @@ fn no_action_is_judged_before_a_break_is_logged_and_a_retry_then_gets_its_receip
 fn an_action_that_names_no_era_is_taken_only_below_the_third_level() {
     for (level, placed) in [(2, 1), (3, 0)] {
         let (mut world, chain) = in_era(LOST, 1);
-        let inputs = vec![veil_orders::Input::Level(level)];
-        let entry = TableEntry { epoch: 0, time: veil_market::Time(0), is_beat: false, inputs };
-        world.step(Input::Table(entry.committed(0, ())));
+        world.raise_level(level);
         world.submit_in(None, 0, 0, &chain, false);
         world.commit();
         assert_eq!(world.placed(), placed);
     }
+}
+
+#[test]
+fn a_leaders_entry_does_not_undo_the_fence_of_a_rebuild_that_it_has_raced() {
+    let (mut world, _) = in_era(LOST, 0);
+    world.raise_level(3);
+    let rebuilt = Lineage { fence: 6, given_up: 6, ..Lineage::default() };
+    let with_builder = Lineage { builders: [[1; 32]].into(), ..Lineage::default() };
+    for lineage in [rebuilt.clone(), with_builder.clone()] {
+        world.step(Input::Committed(Command::Chore(Chore::Lineage { lineage, inbox_entries: 0 })));
+    }
+    let both = Lineage { builders: with_builder.builders, ..rebuilt };
+    assert_eq!(world.core.ordering.state().lineage, both);
 }

@@ -115,15 +115,7 @@ impl Triage {
         let Request { id, action, resend, until, decline, era } = request;
         let ticket = Ticket { stream, id, action };
         let (place, parked_at) = (None, None);
-        self.to_sort.push_back(Unsorted {
-            ticket,
-            resend,
-            until,
-            decline,
-            era,
-            place,
-            parked_at,
-        });
+        self.to_sort.push_back(Unsorted { ticket, resend, until, decline, era, place, parked_at });
     }
 
     /// The actions that are admitted and not yet applied.
@@ -213,7 +205,8 @@ impl Triage {
         if !ordering.takes_era(request.era) {
             // A lost batch may still settle, even one that has expired by now.
             let verdict = ordering.lasting_verdict(&request.ticket.action)?;
-            let verdict = verdict.filter(|it| !matches!(it, Verdict::Refused(Refusal::Expired { .. })));
+            let verdict =
+                verdict.filter(|it| !matches!(it, Verdict::Refused(Refusal::Expired { .. })));
             self.decide(request.ticket, verdict.unwrap_or(Verdict::OtherEra));
             return Ok(());
         }

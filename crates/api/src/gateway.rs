@@ -9,7 +9,9 @@ use futures::future::BoxFuture;
 use tokio::time::{sleep, timeout};
 use tonic::Status;
 use veil_market::{Era, GatewayRequest, SignedAnswer, SignedListing};
-use veil_protocol::{Encoded, Note, Nullifier, Receipt, Refusal, Submission};
+use veil_protocol::{
+    Charter, Encoded, Note, Nullifier, Receipt, Refusal, RulesVersion, Submission,
+};
 use veil_rpc::{AuthorityKey, Directory, Failover, NodeUrl};
 
 use self::proto::{GuideRequest, ListingRequest, Packed};
@@ -96,13 +98,16 @@ impl GatewayClient {
     }
 
     /// What spent each nullifier, or `None` for those unspent. Reflects every receipt given so far.
-    pub async fn lookup(&self, nullifiers: &[Nullifier]) -> Result<Vec<Option<Spend>>, Status> {
-        query::lookup(
-            &self.gateways,
-            nullifiers,
-            |mut node, it| async move { node.lookup(it).await },
-        )
-        .await
+    ///
+    /// From the seventh rules, which no earlier release runs, the sequencers must have signed the answer.
+    pub async fn lookup(
+        &self,
+        nullifiers: &[Nullifier],
+        charter: &Charter,
+    ) -> Result<Vec<Option<Spend>>, Status> {
+        let signer = Some(charter).filter(|it| it.version() >= RulesVersion::Seventh);
+        let ask = |mut node: Stub, it| async move { node.lookup(it).await };
+        query::lookup(&self.gateways, nullifiers, signer, ask).await
     }
 
     /// The items of the first `batches` that spent any of a few `nullifiers`.

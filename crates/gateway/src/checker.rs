@@ -95,7 +95,11 @@ impl Checker {
         let mut passed = passed.into_iter().peekable();
         std::iter::from_fn(|| {
             let rules = passed.peek()?.0.rules;
-            Some(pack(&rules, self.fence, std::iter::from_fn(|| passed.next_if(|(it, _)| it.rules == rules))))
+            Some(pack(
+                &rules,
+                self.fence,
+                std::iter::from_fn(|| passed.next_if(|(it, _)| it.rules == rules)),
+            ))
         })
         .collect()
     }

@@ -143,12 +143,12 @@ impl Gateway for Service {
         &self,
         request: Request<LookupRequest>,
     ) -> Result<Response<LookupReply>, Status> {
-        let nullifiers = request.get_ref().parse()?;
-        self.charge(&request, nullifiers.len())?;
+        self.charge(&request, request.get_ref().parse()?.len())?;
+        request.get_ref().signer()?;
         self.history()?;
-        let spends = self.lookups.look_up(&nullifiers).await?;
-        self.last_receipt.note_spends(&spends);
-        Ok(Response::new(spends.into_iter().collect()))
+        let reply = self.lookups.look_up(request.get_ref()).await?;
+        self.last_receipt.note_spends(&reply.parse()?);
+        Ok(Response::new(reply))
     }
 
     async fn are_live(

@@ -86,7 +86,8 @@ impl Session {
         let (arrived, client) = (Instant::now(), Arc::as_ptr(&self.client).addr());
         let within_rate = self.client.take(actions.len(), arrived);
         let mut arrivals = Vec::with_capacity(within_rate);
-        for (index, SubmittedAction { id, action, resend, era }) in actions.into_iter().enumerate() {
+        for (index, SubmittedAction { id, action, resend, era }) in actions.into_iter().enumerate()
+        {
             let reply_to = ReplyTo::new(id, arrived, stream.clone());
             match (index < within_rate).then(|| Submission::decode(&action)) {
                 Some(Ok(_)) if era.is_none() && !resend && format_level() >= THIRD_LEVEL => {

@@ -6,6 +6,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 use tonic::Status;
 use veil_api::building::{Endorsed, SealedBatch};
+use veil_api::gateway::proto::{LookupReply, LookupRequest};
 use veil_api::guide::Leaves;
 use veil_market::{
     Answer, AnswerTree, Directory, Listing, Moment, MoveKey, Rules, SignedListing, SignedMoment,
@@ -77,6 +78,17 @@ impl ReceiptSigner {
     pub fn attest(&self, leaves: Leaves) -> Result<Leaves, LacksKey> {
         let charter = self.charter();
         Ok(leaves.signed(charter.chain(), &*self.key(&charter.receipt_key)?))
+    }
+
+    /// The wallet names the key, as it may hear of a new one before or after this replica does.
+    pub fn sign_lookup(
+        &self,
+        reply: LookupReply,
+        request: &LookupRequest,
+        signer: Option<PublicKey>,
+    ) -> Result<LookupReply, LacksKey> {
+        let Some(signer) = signer else { return Ok(reply) };
+        Ok(reply.signed(request, self.first_charter.chain(), &*self.key(&signer)?))
     }
 
     /// Signs one entry's `answers`.

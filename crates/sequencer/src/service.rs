@@ -16,11 +16,12 @@ use veil_api::gateway::proto::{
     AreLiveReply, GuideReply, GuideRequest, LookupReply, LookupRequest, SequencerStatusReply,
     SequencerStatusRequest,
 };
+use veil_api::limits::MESSAGE_ITEMS_MAX;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
-    Answers, AreSpentReply, BatchReply, BatchRequest, CommitmentsRequest, DisputedReceipt, Nothing,
-    OverviewReply, OverviewRequest, Parcel, ParcelCopy, RebuildReply, RebuildRequest, Reports,
-    ReportsRequest,
+    Answers, BatchReply, BatchRequest, CommitmentsRequest, DisputedReceipt, LookupReplies,
+    LookupRequests, Nothing, OverviewReply, OverviewRequest, Parcel, ParcelCopy, RebuildReply,
+    RebuildRequest, Reports, ReportsRequest,
 };
 use veil_api::sequencer::{BLOCK_HEADER, EPOCH_HEADER, RECEIPT_HEADER};
 use veil_protocol::{Encoded, Nullifier, Receipt};
@@ -68,10 +69,9 @@ impl Service {
 
     async fn find_spenders(
         &self,
-        request: &Request<LookupRequest>,
+        nullifiers: Vec<Nullifier>,
     ) -> Result<Vec<Option<Spender>>, Status> {
-        self.follow_leader(request).await?;
-        let (node, nullifiers) = (&self.node, request.get_ref().parse()?);
+        let node = &self.node;
         let history = node.history.borrow().clone().ok_or_else(Node::loading)?;
         let probed = node.workers.run(move || (history.probe_all(&nullifiers), nullifiers)).await;
         self.read(|ordering| spenders(ordering, probed)).await
@@ -197,10 +197,9 @@ impl Sequencer for Service {
         &self,
         request: Request<LookupRequest>,
     ) -> Result<Response<LookupReply>, Status> {
-        let (node, spenders) = (self.node.clone(), self.find_spenders(&request).await?);
-        if spenders.iter().all(Option::is_none) {
-            return Ok(Response::new(spenders.iter().map(|_| None).collect()));
-        }
+        self.follow_leader(&request).await?;
+        let (node, asked) = (self.node.clone(), request.get_ref().clone());
+        let (signer, spenders) = (asked.signer()?, self.find_spenders(asked.parse()?).await?);
         let mut found = Vec::with_capacity(spenders.len());
         for spender in spenders {
             found.push(match spender {
@@ -208,13 +207,16 @@ impl Sequencer for Service {
                 None => None,
             });
         }
-        let sign = move |found: Found| match found {
-            Some((at, posted)) => {
-                node.past_receipt(at, &posted).map(|receipt| Spend::Action { receipt, posted })
-            }
-            None => Ok(Spend::Other),
+        let sign_all = move || {
+            let sign = |found: Found| match found {
+                Some((at, posted)) => {
+                    node.past_receipt(at, &posted).map(|receipt| Spend::Action { receipt, posted })
+                }
+                None => Ok(Spend::Other),
+            };
+            let reply = found.into_iter().map(|it| it.map(sign).transpose());
+            node.receipt_signer.sign_lookup(reply.collect::<Result<_, _>>()?, &asked, signer)
         };
-        let sign_all = move || found.into_iter().map(|it| it.map(&sign).transpose()).collect();
         match self.node.workers.run(sign_all).await {
             Ok(reply) => Ok(Response::new(reply)),
             // The gateway may reach no other replica. A call that was passed on goes no further.
@@ -225,12 +227,27 @@ impl Sequencer for Service {
         }
     }
 
-    async fn are_spent(
+    async fn lookup_unspent(
         &self,
-        request: Request<LookupRequest>,
-    ) -> Result<Response<AreSpentReply>, Status> {
-        let spent = self.find_spenders(&request).await?.iter().map(Option::is_some).collect();
-        Ok(Response::new(AreSpentReply { spent }))
+        request: Request<LookupRequests>,
+    ) -> Result<Response<LookupReplies>, Status> {
+        self.follow_leader(&request).await?;
+        let (node, asked) = (self.node.clone(), request.into_inner().requests);
+        let nullifiers = asked.iter().map(LookupRequest::parse).collect::<Result<Vec<_>, _>>()?;
+        let nullifiers = nullifiers.concat();
+        if asked.len().max(nullifiers.len()) > MESSAGE_ITEMS_MAX {
+            return Err(Status::invalid_argument("the look-ups do not fit one message"));
+        }
+        let mut spenders = self.find_spenders(nullifiers).await?.into_iter();
+        let mut answer = move |asked: LookupRequest| {
+            let count = asked.nullifiers.len();
+            let spent = spenders.by_ref().take(count).flatten().count();
+            let unspent = (spent == 0).then(|| LookupReply::from_iter(vec![None; count]))?;
+            node.receipt_signer.sign_lookup(unspent, &asked, asked.signer().ok()?).ok()
+        };
+        let answer_all =
+            move || asked.into_iter().map(|it| answer(it).unwrap_or_default()).collect();
+        Ok(Response::new(LookupReplies { replies: self.node.workers.run(answer_all).await }))
     }
 
     async fn are_live(

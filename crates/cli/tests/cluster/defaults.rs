@@ -102,7 +102,7 @@ fn private_calls_need_the_right_certificate_and_public_ones_a_size_within_the_li
 
         let public = |role| veil_rpc::channel(&dir.urls(role)[0], None).unwrap();
         let huge = bytes::Bytes::from(vec![0; 3 << 20]);
-        let lookup = LookupRequest { nullifiers: vec![huge.clone()] };
+        let lookup = LookupRequest { nullifiers: vec![huge.clone()], ..Default::default() };
         let submit = SubmitRequest { transactions: huge };
         for error in [
             GatewayClient::new(public(Role::Gateway)).lookup(lookup).await.unwrap_err(),

@@ -63,6 +63,23 @@ fn a_payment_that_a_gateway_refuses_and_passes_on_is_never_called_refused() {
 }
 
 #[test]
+fn a_gateway_cannot_hide_a_spend_that_is_not_final() {
+    let (cluster, runtime) = (Cluster::up("--block-time 1s"), Runtime::new().unwrap());
+    let (laptop, phrase) = cluster.trader("laptop", "100 USDC 1 FEE");
+    await_deposits(&[&laptop]);
+    laptop.json("withdraw 1 USDC --wait");
+    let (phone, _) = cluster.restore("phone", &phrase);
+    let lies =
+        Lies { lookups: |spends| spends.fill(Default::default()), signs_lookups: false, ..TRUTH };
+    let hiding = runtime.block_on(serve_lies(&cluster, lies));
+    assert_eq!(phone.json(&format!("balance --gateway {hiding}"))["up_to_date"], true);
+
+    laptop.json("withdraw 40 USDC");
+    assert_eq!(phone.json(&format!("balance --gateway {hiding}"))["up_to_date"], false);
+    assert!(phone.holds().ends_with("59 USDC"));
+}
+
+#[test]
 fn a_folder_that_loses_a_race_to_pay_gets_the_receipt_of_its_twin() {
     static HAS_SENT: AtomicBool = AtomicBool::new(false);
     let (cluster, runtime) = (Cluster::up("--block-time 1s"), Runtime::new().unwrap());

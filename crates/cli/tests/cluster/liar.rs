@@ -25,6 +25,8 @@ pub struct Lies {
     /// The receipt is then signed anew.
     pub promise: fn(&mut Promise),
     pub lookups: fn(&mut [Bytes]),
+    /// They are then signed anew, which takes more than a gateway has.
+    pub signs_lookups: bool,
     /// An encoded list of excerpts.
     pub spends: fn(&mut Vec<u8>),
     pub leaves: fn(&mut Leaves),
@@ -37,6 +39,7 @@ pub struct Lies {
 pub const TRUTH: Lies = Lies {
     promise: |_| (),
     lookups: |_| (),
+    signs_lookups: true,
     spends: |_| (),
     leaves: |_| (),
     signs_leaves: true,
@@ -88,8 +91,11 @@ impl Gateway for Liar {
     }
 
     async fn lookup(&self, request: Request<proto::LookupRequest>) -> Reply<proto::LookupReply> {
-        let mut reply = self.honest.clone().lookup(request.into_inner()).await?;
+        let mut reply = self.honest.clone().lookup(request.get_ref().clone()).await?;
         (self.lies.lookups)(&mut reply.get_mut().spends);
+        if self.lies.signs_lookups {
+            reply = reply.map(|reply| reply.signed(request.get_ref(), &self.chain, &self.key));
+        }
         Ok(reply)
     }
 

@@ -155,7 +155,9 @@ impl<'a> Client<'a> {
     /// Follows its note through the action that has spent it, if any has.
     pub async fn follow(&mut self) -> Result<Option<(Change, Receipt)>> {
         let nullifier = self.note.nullifier();
-        let spend = insist(async || self.gateway.lookup(&[nullifier]).await.ok()?.pop()).await;
+        let charter = &veil_protocol::Charter::at_genesis(&self.cluster.genesis);
+        let spend =
+            insist(async || self.gateway.lookup(&[nullifier], charter).await.ok()?.pop()).await;
         let (receipt, posted) = match spend {
             None => return Ok(None),
             Some(Spend::Action { receipt, posted }) => (receipt, posted),

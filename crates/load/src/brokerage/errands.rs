@@ -103,9 +103,10 @@ impl Errands {
     }
 
     pub fn look_up(&mut self, number: u64, nullifiers: Vec<Nullifier>) {
-        let gateway = self.gateway();
+        let (gateway, rollup) = (self.gateway(), self.courier.rollup.clone());
         self.ask(number, async move {
-            let spends = gateway.lookup(&nullifiers).await.ok()?.into_iter().flatten();
+            let spends =
+                gateway.lookup(&nullifiers, &rollup.charter()).await.ok()?.into_iter().flatten();
             let actions = spends.filter_map(|spend| match spend {
                 Spend::Action { receipt, posted } => Some((posted, receipt)),
                 Spend::Other => None,

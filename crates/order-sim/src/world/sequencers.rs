@@ -211,11 +211,12 @@ impl World {
     pub(super) fn look_up(&mut self, device: Device, number: u64, nullifiers: &[Nullifier]) {
         if self.log.is_up && self.log.are_gateways_up && nullifiers.len() <= self.log.lookup_max {
             let mut spends = Vec::from_iter(
-                nullifiers
-                    .iter()
-                    .filter_map(|nullifier| self.log.memory.spender(nullifier))
-                    .filter(|_| !self.log.hides_spends),
+                nullifiers.iter().filter_map(|nullifier| self.log.memory.spender(nullifier)),
             );
+            // The wallet drops an answer that the sequencers have not signed.
+            if self.log.hides_spends && !spends.is_empty() {
+                return;
+            }
             for (_, receipt) in &mut spends {
                 receipt.promise.index += u32::from(self.log.spoils_receipts);
             }

@@ -161,13 +161,11 @@ fn an_order_waits_after_a_restore_while_a_spend_is_shown_with_a_receipt_that_doe
     }
 }
 
-/// This bug is open: see `journal/bugs/order-seeds-fail.md`.
 #[test]
-#[should_panic(expected = "invariant 3: a second order has one id")]
 fn no_other_device_opens_a_traded_id_again_even_if_its_gateway_hides_the_fill() {
     let (mut world, phone, _) = phone_that_missed_a_sale();
     world.hide_spends();
-    world.ask(phone, "sale", Wish::Place(limit(Sell, 1, 100)));
+    assert!(world.ask(phone, "sale", Wish::Place(limit(Sell, 1, 100))).outcome == Outcome::Unknown);
     assert_eq!(world.trades(), 1);
 }
 

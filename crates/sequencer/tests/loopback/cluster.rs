@@ -184,6 +184,10 @@ impl Cluster {
     }
 
     /// A client that starts with this gateway.
+    pub fn charter(&self) -> veil_protocol::Charter {
+        veil_protocol::Charter::at_genesis(&self.genesis)
+    }
+
     pub fn client(&self, gateway: usize) -> GatewayClient {
         GatewayClient::new(&[self.gateway_url(gateway), self.gateway_url(1 - gateway)]).unwrap()
     }

@@ -109,7 +109,10 @@ async fn without_a_quorum_new_actions_are_refused_and_unknown_ones_are_resolved_
 
     followers.iter().for_each(|follower| cluster.start_sequencer(*follower));
     let outcome = unknown.await;
-    let spends = client.lookup(&[a, c].map(|held| held.note.head.nullifier())).await.unwrap();
+    let spends = client
+        .lookup(&[a, c].map(|held| held.note.head.nullifier()), &cluster.charter())
+        .await
+        .unwrap();
     match (outcome, &spends[..]) {
         (Ok(given), [Some(Spend::Action { receipt, .. }), None]) => assert_eq!(given, *receipt),
         (Err(_), [None, None]) => {}

@@ -38,7 +38,7 @@ async fn a_lone_trade_settles_and_its_retries_get_the_same_receipt_before_and_af
         assert_eq!(elsewhere.renew(&action).await.as_ref(), Ok(&receipt));
         assert_eq!(client.submit(&one_note).await, Err(Refusal::Spent { leg: 1 }));
         assert_eq!(client.submit(&same_notes.clone().into()).await, Err(Refusal::Spent { leg: 0 }));
-        let spends = elsewhere.lookup(&nullifiers).await.unwrap();
+        let spends = elsewhere.lookup(&nullifiers, &cluster.charter()).await.unwrap();
         assert!(
             matches!(&spends[..], [Some(Spend::Action { receipt: found, .. }), None] if *found == receipt)
         );

@@ -173,7 +173,10 @@ impl Market {
         let order = &self.sell.signed.order;
         let steps = Vec::from_iter((0..=row.progress.step).map(|step| order.step(step).nullifier));
         let gateway = self.cluster.client(1);
-        let mut spends = eventually("a look-up", async || gateway.lookup(&steps).await.ok()).await;
+        let mut spends = eventually("a look-up", async || {
+            gateway.lookup(&steps, &self.cluster.charter()).await.ok()
+        })
+        .await;
         assert!(spends.pop().unwrap().is_none());
         let receipt = |spend| match spend {
             Some(Spend::Action { receipt, .. }) => receipt,
@@ -268,7 +271,7 @@ async fn questions_that_come_together_each_get_their_own_answers() {
     let mut market = Market::open().await;
     market.fill().await.unwrap();
     let moment = Leader::claim(&market.exchange).await.moment;
-    let gateway = &market.cluster.client(0);
+    let (gateway, charter) = (&market.cluster.client(0), &market.cluster.charter());
     let asking = (0..100).map(|number: usize| {
         let (trader, open) = match number % 2 {
             0 => (&mut market.dealers.seller, &market.sell),
@@ -283,7 +286,8 @@ async fn questions_that_come_together_each_get_their_own_answers() {
             Vec::from_iter(is_spent.iter().map(|it| if *it { spent } else { unspent }));
         async move {
             let spends =
-                eventually("spends", async || gateway.lookup(&nullifiers).await.ok()).await;
+                eventually("spends", async || gateway.lookup(&nullifiers, charter).await.ok())
+                    .await;
             assert_eq!(Vec::from_iter(spends.iter().map(Option::is_some)), is_spent);
             let listing = async || gateway.ask_log(&request).await.ok()?.try_concat().await.ok();
             let answers = eventually("a list", listing).await;

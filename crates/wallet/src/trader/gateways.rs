@@ -78,12 +78,13 @@ impl Gateways {
     pub fn look_up(&mut self, number: u64, nullifiers: Vec<Nullifier>) {
         let (events, connection) = (self.events.clone(), self.connection.clone());
         self.ask(number, |gateway| async move {
-            let spends = gateway.lookup(&nullifiers).await.ok()?.into_iter().flatten();
+            let rollup = connection.borrow().rollup.clone();
+            let spends =
+                gateway.lookup(&nullifiers, &rollup.charter()).await.ok()?.into_iter().flatten();
             let actions = spends.filter_map(|spend| match spend {
                 Spend::Action { receipt, posted } => Some((posted, receipt)),
                 Spend::Other => None,
             });
-            let rollup = connection.borrow().rollup.clone();
             let actions = actions.filter(|(_, receipt)| !rollup.froze_before(receipt));
             events.send(Event::Input(Input::LookedUp(number, actions.collect()))).ok()
         });

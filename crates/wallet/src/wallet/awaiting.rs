@@ -184,8 +184,8 @@ impl Connection {
         let started = Instant::now();
         while started.elapsed() < TAKE_IN_PATIENCE {
             // Another command may spend a note between two polls.
-            let (live, spent) = (gateway.are_live(&opened), gateway.lookup(&nullifiers));
-            if let Ok((live, spent)) = tokio::try_join!(ask(live), ask(spent))
+            let (live, spent) = (gateway.are_live(&opened), self.look_up(&nullifiers));
+            if let Ok((live, spent)) = tokio::try_join!(ask(live), spent)
                 && live.iter().zip(&spent).all(|(live, spent)| *live || spent.is_some())
             {
                 return Ok(());

@@ -9,7 +9,6 @@ use veil_chain::Header;
 use veil_desk::Spend;
 use veil_market::Time;
 
-use super::connection::ask;
 use super::entries::{Entry, OrderTag};
 use super::receipts::{is_due, keeps};
 use super::view::View;
@@ -68,7 +67,7 @@ impl Wallet {
             return Ok(true);
         }
         let nullifier = latest.legs[0].nullifier();
-        let Ok(found) = ask(self.connection.gateway()?.lookup(&[nullifier])).await else {
+        let Ok(found) = self.connection.look_up(&[nullifier]).await else {
             return Ok(true);
         };
         Ok(

@@ -9,7 +9,6 @@ use veil_api::ledger::ScanLeg;
 use veil_desk::Moment;
 use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, Promise, Receipt, Withdrawal};
 
-use super::connection::ask;
 use super::{Error, Wallet};
 use crate::{BadAnswer, OwnedNote};
 
@@ -53,7 +52,7 @@ impl Wallet {
         &self,
         notes: &[Nullifier],
     ) -> Result<Option<PromisedLeg>, Error> {
-        let spends = ask(self.connection.gateway()?.lookup(notes)).await?;
+        let spends = self.connection.look_up(notes).await?;
         let Some(Spend::Action { receipt, posted }) = spends.into_iter().flatten().next() else {
             return Ok(None);
         };

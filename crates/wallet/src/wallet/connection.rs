@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use tokio::time::timeout;
-use veil_api::gateway::GatewayClient;
+use veil_api::gateway::{GatewayClient, Spend};
 use veil_api::ledger::{LedgerClient, LedgerStatus};
 use veil_api::sequencer::SequencerStatus;
 use veil_api::trading::Rejection;
 use veil_chain::Limits;
-use veil_protocol::{Height, Refusal};
+use veil_protocol::{Height, Nullifier, Refusal};
 use veil_rpc::{AuthorityKey, NodeUrl};
 
 use super::Error;
@@ -198,6 +198,11 @@ impl Connection {
 
     pub(crate) fn gateway(&self) -> Result<&GatewayClient, Error> {
         self.gateway.as_ref().ok_or(Error::NoGateway)
+    }
+
+    /// What spent each of `notes`, on the sequencers' word.
+    pub(super) async fn look_up(&self, notes: &[Nullifier]) -> Result<Vec<Option<Spend>>, Error> {
+        ask(self.gateway()?.lookup(notes, &self.rollup.charter())).await
     }
 
     pub(super) async fn operator_status(

@@ -9,7 +9,6 @@ use veil_api::gateway::Spend;
 use veil_protocol::{DEADLINE_BLOCKS, Envelope, Height, Nullifier, Receipt, Submission};
 
 use super::borrowing::spent_by;
-use super::connection::ask;
 use super::flight::{ACTION_LIFETIME, is_move, own_legs, withdrawal_in};
 use super::notes::Notes;
 use super::state::{Doubt, Flight};
@@ -117,7 +116,7 @@ impl Wallet {
                 held.map(|held| &held.receipt).find(|it| doubt.is_decided_by(it)).cloned();
             if receipt.is_none() {
                 let notes = Vec::from_iter([doubt.note()].into_iter().chain(doubt.counterparty));
-                let spends = ask(self.connection.gateway()?.lookup(&notes)).await?;
+                let spends = self.connection.look_up(&notes).await?;
                 receipt = spends.into_iter().flatten().find_map(|spend| match spend {
                     Spend::Action { receipt, .. } => {
                         Some(receipt).filter(|it| doubt.is_decided_by(it))

@@ -5,7 +5,6 @@ use std::time::Duration;
 use veil_protocol::{Height, Lapse, Refusal};
 
 use super::borrowing::{Wanted, spent_by};
-use super::connection::ask;
 use super::flight::explain_own;
 use super::notes::Notes;
 use super::taking::{HalfTerms, OtherHalf};
@@ -22,7 +21,7 @@ impl Wallet {
             return Ok(false);
         }
         view.operator = Ok(view.operator?);
-        let spend = ask(self.connection.gateway()?.lookup(&[invoice.nullifier])).await?.pop();
+        let spend = self.connection.look_up(&[invoice.nullifier]).await?.pop();
         Ok(spend.flatten().is_none() && !invoice.terms().has_expired(&view))
     }
 

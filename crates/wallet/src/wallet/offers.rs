@@ -5,7 +5,6 @@ use std::time::Duration;
 use veil_protocol::{Height, Lapse, NoteKeys, Nullifier};
 
 use super::borrowing::spent_by;
-use super::connection::ask;
 use super::exposure::Exposure;
 use super::flight::explain_own;
 use super::notes::Notes;
@@ -63,7 +62,7 @@ impl Wallet {
             return Ok(self.listed_offers(&view).any(|open| open == offer));
         }
         view.operator = Ok(view.operator?);
-        let spend = ask(self.connection.gateway()?.lookup(&[offer.nullifier])).await?.pop();
+        let spend = self.connection.look_up(&[offer.nullifier]).await?.pop();
         Ok(spend.flatten().is_none() && !offer.terms().has_expired(&view))
     }
 

@@ -19,9 +19,10 @@ impl Connection {
     /// The receipts of the actions that spent `notes`, as far as the operator gives them in time.
     /// Those are final without one, so a missing receipt can wait for the next call.
     pub(crate) async fn past_receipts(&self, notes: &[Nullifier]) -> Result<Vec<Receipt>, Error> {
-        let gateway = self.gateway()?;
-        let lookups =
-            Vec::from_iter(notes.chunks(RECEIPTS_A_LOOKUP).map(|some| gateway.lookup(some)));
+        let (gateway, charter) = (self.gateway()?, self.rollup.charter());
+        let lookups = Vec::from_iter(
+            notes.chunks(RECEIPTS_A_LOOKUP).map(|some| gateway.lookup(some, &charter)),
+        );
         let answers = stream::iter(lookups).buffered(LOOKUPS_AT_ONCE);
         let mut answers = pin!(answers.take_until(sleep(FETCH_RECEIPTS_FOR)));
         let mut receipts = Vec::new();

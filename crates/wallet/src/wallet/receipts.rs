@@ -12,7 +12,6 @@ use veil_protocol::{
 };
 
 use super::conferring::deposited;
-use super::connection::ask;
 use super::entries::{Receipted, Spent};
 use super::view::View;
 use super::{Cost, Error, Notice, Status, Wallet};
@@ -393,7 +392,7 @@ impl Wallet {
     async fn are_disowned(&self, first: usize) -> Result<Vec<bool>, Error> {
         let held = &self.state.receipted[first..];
         let spent: Vec<_> = held.iter().map(|held| held.event.id).collect();
-        let spends = ask(self.connection.gateway()?.lookup(&spent)).await?;
+        let spends = self.connection.look_up(&spent).await?;
         let is_other = |(held, spend): (&Receipted, Option<Spend>)| match spend {
             Some(Spend::Action { receipt, .. }) => {
                 receipt.promise.legs != held.receipt.promise.legs
@@ -421,7 +420,7 @@ impl Wallet {
         view: &View,
     ) -> Result<(Vec<(Receipt, PostedAction)>, HashSet<Nullifier>), Error> {
         let nullifiers = Vec::from_iter(view.ahead.inputs());
-        let spends = ask(self.connection.gateway()?.lookup(&nullifiers)).await?;
+        let spends = self.connection.look_up(&nullifiers).await?;
         let is_action = |spend: &Option<Spend>| matches!(spend, Some(Spend::Action { .. }));
         let spent = nullifiers.into_iter().zip(&spends).filter(|(_, spend)| is_action(spend));
         let spent = spent.map(|(note, _)| note).collect();

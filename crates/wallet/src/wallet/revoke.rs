@@ -7,7 +7,6 @@ use veil_api::gateway::Spend;
 use veil_protocol::{Nullifier, Refusal};
 
 use super::borrowing::{Wanted, spent_by};
-use super::connection::ask;
 use super::exposure::Exposure;
 use super::flight::explain_own;
 use super::notes::Notes;
@@ -127,7 +126,7 @@ impl Wallet {
         if exiting.is_empty() {
             return Ok(exiting);
         }
-        let spends = ask(self.connection.gateway()?.lookup(&exiting)).await?;
+        let spends = self.connection.look_up(&exiting).await?;
         let gone =
             exiting.into_iter().zip(spends).filter(|(_, it)| matches!(it, Some(Spend::Other)));
         Ok(gone.map(|(note, _)| note).collect())

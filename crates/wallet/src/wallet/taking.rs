@@ -6,7 +6,6 @@ use veil_api::gateway::Spend;
 use veil_protocol::{Breach, Height, Nullifier, PostedLeg, Receipt, Refusal, hash_of};
 
 use super::borrowing::{Wanted, spent_by};
-use super::connection::ask;
 use super::flight::explain_own;
 use super::notes::Notes;
 use super::view::View;
@@ -141,7 +140,7 @@ impl Wallet {
         &mut self,
         terms: &HalfTerms,
     ) -> Result<Option<Receipt>, Error> {
-        let spend = ask(self.connection.gateway()?.lookup(&[terms.nullifier])).await?.pop();
+        let spend = self.connection.look_up(&[terms.nullifier]).await?.pop();
         let (receipt, posted) = match spend.flatten() {
             None => return Ok(None),
             Some(Spend::Other) => return Err(H::GONE),

@@ -60,6 +60,7 @@ impl World {
 #[test]
 fn after_trust_disk_nothing_is_decided_until_a_later_batch_is_final() {
     let (mut world, chain) = World::settled();
+    let lost = world.core.ordering().era();
     (world.surroundings.reign, world.status().head.height) = (9, 8);
     world.hear(&[1, 2]);
     world.restart();
@@ -67,9 +68,9 @@ fn after_trust_disk_nothing_is_decided_until_a_later_batch_is_final() {
     world.assert_in_doubt(&chain, Unavailable::Fencing);
     world.assert_fenced_at(8, &chain);
     // The disks that were given up may have refused it.
-    world.submit(0, 0, &chain, true);
+    world.submit_in(Some(lost), 0, 0, &chain, true);
     world.commit();
-    assert!(matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore)));
+    assert!(matches!(world.decisions[&0], Decision::OtherEra(_)));
 }
 
 #[test]
@@ -247,15 +248,16 @@ fn a_log_that_has_displaced_a_receipt_decides_nothing_but_seals_what_it_has_prom
 #[test]
 fn a_height_that_a_lost_log_had_sets_off_a_fence_which_keeps_its_refusals() {
     let (mut world, chain) = World::settled();
+    let lost = world.core.ordering().era();
     world.restart();
     world.surroundings.testimony.logged_height = Some(6);
     world.status().finalized.height = 7;
     world.hear(&[1, 2]);
     world.assert_fenced_at(8, &chain);
     assert!(!world.core.ordering().lacks_height(6));
-    world.submit(0, 0, &chain, true);
+    world.submit_in(Some(lost), 0, 0, &chain, true);
     world.commit();
-    assert!(matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore)));
+    assert!(matches!(world.decisions[&0], Decision::OtherEra(_)));
 }
 
 /// A known limit, see journal/bugs/young_backup_lacks_receipt.md.

@@ -19,7 +19,7 @@ pub(crate) const DRAFT: &str = "-draft-";
 /// Small files by their paths.
 pub type Files = BTreeMap<String, Vec<u8>>;
 
-/// Among the [`Files`], except in old backups: the era of the sequencers' orders, which every stop ends.
+/// Among the [`Files`], except in old backups: the era of the sequencers' orders, which every break ends.
 pub const ORDERS_ERA: &str = "orders-era";
 
 /// One of the two groups of replicas.

@@ -14,6 +14,10 @@ impl SigningKeys {
         self.0.load().iter().find(|key| key.public() == *public).cloned()
     }
 
+    pub fn publics(&self) -> Vec<PublicKey> {
+        self.0.load().iter().map(|key| key.public()).collect()
+    }
+
     pub(crate) fn replace(&self, secrets: &[Secret]) {
         let keys = secrets.iter().map(|secret| Arc::new(SigningKey::from_bytes(secret)));
         self.0.store(Arc::new(keys.collect()));

@@ -7,7 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tokio::sync::watch;
 use veil_chain::Hash;
-use veil_protocol::{Height, Signature};
+use veil_protocol::{Height, PublicKey, Signature};
 
 use crate::core::{Summary, Testimony};
 use crate::node::Node;
@@ -79,8 +79,13 @@ impl Node {
         };
         // A replica that has just started may not know that the key was replaced.
         drop(self.ledger.clone().wait_for(Option::is_some).await);
-        let key = self.receipt_signer.charter().receipt_key_at(block.height);
-        if !key.has_signed(DOMAIN, &(self.chain, &block), &signature) {
+        // And a ledger that has gone back may have lost the replacement, whose key this replica still holds.
+        let (charter, held) = (self.receipt_signer.charter(), self.receipt_signer.keys.publics());
+        let mut keys = held.into_iter().filter(|key| {
+            *key != charter.receipt_key && charter.retired_receipt_keys.iter().all(|it| it.0 != *key)
+        });
+        let has_signed = |key: PublicKey| key.has_signed(DOMAIN, &(self.chain, &block), &signature);
+        if !has_signed(charter.receipt_key_at(block.height)) && !keys.any(has_signed) {
             return 0;
         }
         self.await_on_ledger(&block).await;

@@ -42,3 +42,7 @@ It changes the sealed format and every client, protects no client that leaves it
 
 A fourth would refuse an action on earlier notes if it expires within a time `W` of the fence, or more than `W` from now. An action that was signed for longer than `W` only has to wait until its last `W`, and is then taken.
 To close that, the sequencers would have to leave such actions without any final refusal, and every client that signs for less than `W` would still be shut out after each fence.
+
+## The fix
+
+Each copy of an action now [names the sequencers' era](../eras.md#actions), and the test above passes.

@@ -185,8 +185,7 @@ def submit(gateway, actions, resend=False):
     for at in range(0, len(actions), 256):
         outgoing.put(
             b"".join(
-                submission(n, a, resend, era)
-                for n, a in enumerate(actions[at : at + 256], at)
+                submission(n, a, resend, era) for n, a in enumerate(actions[at : at + 256], at)
             )
         )
     got = {}

@@ -24,11 +24,9 @@ pub use crate::outcome::Outcome;
 use crate::packed::Unpacking;
 use crate::query;
 pub use crate::query::Spend;
+pub use crate::relay::ERA_HEADER;
 use crate::relay::{Relay, Stub};
 use crate::sequencer::SequencerStatus;
-
-/// The header in which a gateway names the sequencers' era when it takes a stream.
-pub const ERA_HEADER: &str = "veil-era";
 
 /// The answer to come for a submitted action, which is sent again after every failure until there is
 /// one. Dropping this stops the resends, but does not take the action back.

@@ -82,7 +82,8 @@ impl Node {
         // And a ledger that has gone back may have lost the replacement, whose key this replica still holds.
         let (charter, held) = (self.receipt_signer.charter(), self.receipt_signer.keys.publics());
         let mut keys = held.into_iter().filter(|key| {
-            *key != charter.receipt_key && charter.retired_receipt_keys.iter().all(|it| it.0 != *key)
+            *key != charter.receipt_key
+                && charter.retired_receipt_keys.iter().all(|it| it.0 != *key)
         });
         let has_signed = |key: PublicKey| key.has_signed(DOMAIN, &(self.chain, &block), &signature);
         if !has_signed(charter.receipt_key_at(block.height)) && !keys.any(has_signed) {

@@ -3,6 +3,8 @@ In the control the sequencer keeps running."""
 
 from halfway import *
 
+CONTROL = sys.argv[1:] == ["control"]
+
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:

@@ -49,13 +49,10 @@ def scenario():
                 f"`revoke --all` was done, and `accept` then gave {taken.code}: {taken.message}",
             )
         else:
-            # The second is for a machine so slow that the deposit's batch was final by then.
-            causes = [("failed", "has not taken it in"), ("failed", "spent the note first")]
             check(
                 not CONTROL
-                and any(
-                    revoked.kind == kind and cause in revoked.message for kind, cause in causes
-                ),
+                and revoked.kind == "failed"
+                and "the sequencers did not sign" in revoked.message,
                 f"`revoke --all` gave {revoked.code}: {revoked.message}",
             )
         return "no offer outlived a `revoke --all` that was done"

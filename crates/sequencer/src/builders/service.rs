@@ -115,7 +115,7 @@ impl Feed for Service {
             name,
             built: built.transpose()?,
             misses_blocks: report.misses_blocks,
-            exhibits: Some(self.exhibits(&report.exhibits)),
+            exhibits: self.exhibits(&report.exhibits),
         };
         self.builders.holdings.note(holding, std::time::Instant::now());
         let (place, upstream) = self.builders.place_of(report.builder);

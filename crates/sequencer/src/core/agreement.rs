@@ -47,16 +47,8 @@ impl Agreement {
         let (superseded, cleared): (Vec<_>, Vec<_>) =
             holdings.partition(|holding| self.supersedes(holding, surroundings, ordering));
         self.has_superseded = !superseded.is_empty();
-        // Below the second format level there is only a builder's word, and it may merely be ahead.
-        let unproven = superseded.iter().filter(|holding| holding.exhibits.is_none());
-        let built = unproven.filter_map(|holding| holding.built.as_deref());
-        let lost = built.filter(|built| {
-            built.batches <= ordering.state().open.number
-                || Some(built.height) < latest_receipt(ordering)
-        });
-        let shown = surroundings.holdings.iter().flatten().filter_map(|it| it.exhibits.as_deref());
-        let proven = shown.flatten().filter(|it| is_lost(it, ordering)).map(|it| it.height);
-        self.lost_batch_height = lost.map(|built| built.height).chain(proven).max();
+        let shown = surroundings.holdings.iter().flatten().flat_map(|it| it.exhibits.iter());
+        self.lost_batch_height = shown.filter(|it| is_lost(it, ordering)).map(|it| it.height).max();
         self.cleared = cleared.into_iter().map(|holding| holding.builder).collect();
     }
 

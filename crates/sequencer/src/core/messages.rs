@@ -137,8 +137,8 @@ pub struct Holding {
     pub built: Option<Arc<RollupState>>,
     /// Whether the ledger lacks a final block that it has seen.
     pub misses_blocks: bool,
-    /// The batches that it proves some log to have sealed. `None` below the second format level.
-    pub exhibits: Option<Arc<[Exhibit]>>,
+    /// The batches that it proves some log to have sealed.
+    pub exhibits: Arc<[Exhibit]>,
 }
 
 /// A batch that the receipt key has endorsed.

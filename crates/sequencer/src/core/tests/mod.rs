@@ -245,7 +245,7 @@ fn holding(builder: u64, built: &RollupState) -> Holding {
         name: None,
         built: Some(built.clone().into()),
         misses_blocks: false,
-        exhibits: None,
+        exhibits: Arc::default(),
     }
 }
 

@@ -47,7 +47,9 @@ fn a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt() {
         assert_eq!(backup.placed(), 1);
 
         let lost = RollupState { nullifiers: lost.nullifiers + 1, ..lost };
-        backup.surroundings.holdings.as_mut().unwrap().push(holding(3, &lost));
+        let exhibits = [Exhibit { number: 1, height: 5, is_replaced: true }].into();
+        let holding = Holding { exhibits, ..holding(3, &lost) };
+        backup.surroundings.holdings.as_mut().unwrap().push(holding);
         for _ in 0..180 {
             backup.surroundings.ledger.as_mut().unwrap().asked_at = backup.now;
             backup.wait(Duration::from_secs(1));
@@ -80,7 +82,7 @@ fn notices(built: Option<RollupState>, exhibits: &[Exhibit], height: Height) -> 
     let (mut world, chain) = World::settled();
     world.send(0, 0, &chain);
     world.commit();
-    let (built, exhibits) = (built.map(Arc::new), Some(exhibits.into()));
+    let (built, exhibits) = (built.map(Arc::new), exhibits.into());
     let holding = Holding { builder: 3, name: None, built, misses_blocks: false, exhibits };
     world.surroundings.holdings.as_mut().unwrap().push(holding);
     world.step(Input::Committed(Command::Chore(Chore::Seal { batch: 1 })));

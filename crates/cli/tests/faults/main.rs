@@ -97,7 +97,7 @@ fn no_order_or_cancel_is_undone_when_the_exchange_dies_and_a_sequencer_has_an_ol
 }
 
 #[test]
-fn a_power_cut_loses_no_order_and_each_waits_for_the_operator() {
+fn a_power_cut_loses_no_order_and_each_waits_for_its_owner() {
     let dir = play(204, &[KillExchange, KillAll]);
     defects::plant(defects::IN_A_POWER_CUT, &RunDir(dir.path().into()));
 }

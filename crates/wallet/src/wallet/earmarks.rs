@@ -11,7 +11,6 @@ use veil_protocol::{
 };
 
 use super::blanks::{Blank, PromisedLeg, Split, notes_of};
-use super::connection::ask;
 use super::view::View;
 use super::withdrawing::most;
 use super::{Amount, Error, Request, RequestId, Wallet, WithdrawRequest};
@@ -53,8 +52,7 @@ impl Wallet {
     /// operator refuses a second move into it.
     pub(super) async fn has_made_no_earmark(&self) -> Result<bool, Error> {
         let Some(id) = &self.intent().id else { return Ok(true) };
-        let spends =
-            ask(self.connection.gateway()?.lookup(&notes_of(self.first_blank(id)))).await?;
+        let spends = self.connection.look_up(&notes_of(self.first_blank(id))).await?;
         Ok(spends.iter().all(Option::is_none))
     }
 

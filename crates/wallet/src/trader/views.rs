@@ -140,7 +140,7 @@ impl Order {
     }
 
     /// Its `fees`, unless it is from release 0.4.0 or earlier and was taken over without them.
-    pub fn known_fees(&self, rollup: &crate::Rollup) -> Option<u64> {
+    pub fn known_fees(&self, rollup: &Rollup) -> Option<u64> {
         let may_be_old =
             self.unix_ms.is_none() && !rollup.genesis().starts_under.has_standing_orders();
         Some(self.fees).filter(|fees| *fees > 0 || self.filled == 0 || !may_be_old)
@@ -234,4 +234,59 @@ pub(crate) struct Pulse {
     pub is_busy: bool,
     /// The ledger and every exchange are in reach, and no search is under way.
     pub is_in_touch: bool,
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_desk::Traded;
+    use veil_market::Kind;
+    use veil_protocol::{Asset, Slot};
+
+    use super::*;
+
+    /// A sale of one unit, with no time and no fees.
+    fn stored() -> Summary {
+        let (market, price) =
+            (Market { base: Asset(1), quote: Asset(2) }, Rate::new(1, 1).unwrap());
+        let terms = LimitOrder {
+            market,
+            side: Side::Sell,
+            size: 2,
+            price,
+            kind: Kind::PostOnly,
+            expiry: 9,
+        };
+        let [gave, got] = [market.base, market.quote].map(|asset| Slot { asset, amount: 1 });
+        Summary {
+            id: OrderId(1),
+            request_id: None,
+            times: Default::default(),
+            is_fill_or_kill: false,
+            terms: Some((ExchangeId(0), terms)),
+            status: Status::Ended(Some(Cause::Cancelled)),
+            traded: Traded { fills: 1, gave, got, fees: 0 },
+            has_opened: true,
+            has_stood: true,
+            pricing: Pricing::Named,
+            quote_limit: None,
+            stop: None,
+        }
+    }
+
+    #[test]
+    fn an_old_order_that_was_taken_over_without_its_fees_does_not_claim_to_have_paid_none() {
+        let rollup = crate::testing::Operator::new().rollup;
+        let fees = |summary: &Summary| Order::of(summary).unwrap().known_fees(&rollup);
+        let (mut paid, mut later) = (stored(), stored());
+        (paid.traded.fees, later.times.placed) = (12, Some(Time(1)));
+        assert_eq!([stored(), paid, later].each_ref().map(fees), [None, Some(12), Some(0)]);
+    }
+
+    #[test]
+    fn a_mandate_that_was_stored_without_its_mark_is_no_named_quote() {
+        let quote = Summary { quote_limit: Rate::new(1, 1), ..stored() };
+        let mandate = Summary { request_id: Some("for-the-bot".into()), ..quote.clone() };
+        let are_named = [quote, mandate].map(|it| Order::of(&it).unwrap().is_named_quote());
+        assert_eq!(are_named, [true, false]);
+    }
 }

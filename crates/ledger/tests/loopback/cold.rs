@@ -75,9 +75,11 @@ async fn a_replica_that_has_stopped_moves_no_more_parts() {
         Transaction::sign(&key("ann"), &cluster.chain, nonce, call)
     };
     cluster.commit(&Vec::from_iter((0..30).map(large))).await;
-    let disk = cluster.dir.path().join("cold");
-    fs::create_dir(&disk).unwrap();
-    cluster.ledger.stop_replica(0).await;
+    // The usual folder may be in memory, where the move would be over before the stop.
+    let slow = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let disk = slow.path().to_owned();
+    // A replica that has no caller stops at once.
+    cluster.stop_all().await;
     cluster.ledger.configs[0].cold = ColdStorage { dirs: vec![disk.clone()], keep_mib: 0 };
     cluster.ledger.start_replica(0);
     let files = || fs::read_dir(disk.join("ledger-0")).map_or(0, Iterator::count);
@@ -177,7 +179,8 @@ async fn an_archive_of_0_3_0_opens_with_its_disk_at_a_new_path_and_no_other_chai
             .unwrap_err()
             .to_string()
     };
-    assert!(refusal().await.contains("parts of another archive"));
+    let unmarked = refusal().await;
+    assert!(unmarked.contains("parts of another archive"), "{unmarked}");
     (0..3).for_each(|replica| cluster.ledger.start_replica(replica));
     for replica in 0..3 {
         assert_reads(&cluster, replica, &blocks).await;

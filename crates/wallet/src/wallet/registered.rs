@@ -1,6 +1,6 @@
 //! Transfers and deposits that have a request id, and so keep to its [register](super::register).
 
-use veil_chain::{Call, Limits, Transaction};
+use veil_chain::{Call, FLOOR_STEP, Limits, Transaction};
 use veil_protocol::AccountId;
 
 use super::elsewhere::{Search, is_carried_out_by};
@@ -71,7 +71,7 @@ impl Wallet {
     /// Gives up each `lost` transaction that its register does not provide for, so that it is not sent again.
     pub(super) async fn heed_registers(&mut self, lost: &[Transaction]) -> Result<(), Error> {
         for own in lost {
-            if self.register_for(own).await?.is_some_and(|it| part_for(&it, own).is_none()) {
+            if self.register_for(own).await?.is_some_and(|(_, it)| part_for(&it, own).is_none()) {
                 let its = self.state.transactions.iter_mut().filter(|it| it.transaction == *own);
                 its.for_each(|sending| sending.refusal = Some(GIVEN_UP));
             }
@@ -82,11 +82,18 @@ impl Wallet {
     /// The nonce with which to sign the `displaced` transaction again, if any. That is the `wanted` one,
     /// unless another folder has decided first.
     pub(super) async fn renewed_nonce(
-        &self,
+        &mut self,
         displaced: &Transaction,
-        wanted: Option<u64>,
+        mut wanted: Option<u64>,
     ) -> Result<Option<u64>, Error> {
-        let Some(mut register) = self.register_for(displaced).await? else { return Ok(wanted) };
+        let Some((id, mut register)) = self.register_for(displaced).await? else {
+            return Ok(wanted);
+        };
+        // A floor ends the entries that a reorg dropped, and a later try may have been paid by them.
+        if wanted.is_some_and(|nonce| nonce / FLOOR_STEP != displaced.nonce() / FLOOR_STEP) {
+            let Search { found, .. } = self.find_try(&id, &[], &mut register).await?;
+            wanted.take_if(|_| found.iter().any(|((it, _), _)| part_for(&register, it).is_none()));
+        }
         while let Some(part) = part_for(&register, displaced).cloned() {
             if register.nonce_of(&part) != Some(displaced.nonce()) {
                 return Ok(register.nonce_of(&part));
@@ -96,8 +103,11 @@ impl Wallet {
         Ok(None)
     }
 
-    /// The register that governs an `own` transaction, if one does. What release 0.5.0 signed is entered now.
-    async fn register_for(&self, own: &Transaction) -> Result<Option<Register>, Error> {
+    /// The request id and the register that govern an `own` transaction, if any. What release 0.5.0 signed is entered now.
+    async fn register_for(
+        &self,
+        own: &Transaction,
+    ) -> Result<Option<(RequestId, Register)>, Error> {
         let sent = &self.state.transactions;
         let name = sent.iter().find(|it| it.transaction == *own).and_then(|it| it.intent.as_ref());
         let intent = self.state.intents.iter().find(|it| {
@@ -116,7 +126,7 @@ impl Wallet {
                 return Err(outage);
             }
         }
-        Ok(Some(register))
+        Ok(Some((id.clone(), register)))
     }
 
     /// Each payment's nonce leaves room for the faucet call that comes before it.

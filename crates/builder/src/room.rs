@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use tokio::sync::watch;
-use veil_disk::least_free_disk_bytes;
+use veil_disk::appendable_bytes;
 use veil_node::DiskWatch;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -21,7 +21,9 @@ pub async fn watch(
 ) -> Infallible {
     loop {
         let dirs = dirs.clone();
-        let free = disks.measure(move || least_free_disk_bytes(&dirs)).await.unwrap_or(0);
+        // A disk that cannot be measured counts as full.
+        let least = move || dirs.iter().map(|dir| appendable_bytes(dir).unwrap_or(0)).min();
+        let free = disks.measure(least).await.flatten().unwrap_or(0);
         let actions = (free.saturating_sub(reserve_bytes) / BYTES_PER_ACTION) as usize;
         if room.send_replace(actions) > 0 && actions == 0 && !disks.hangs() {
             tracing::warn!("short of disk for the trees");

@@ -1,6 +1,7 @@
 //! How much disk and memory this process can use.
 
-use std::io;
+use std::fs::{self, File, Metadata};
+use std::io::{self, Seek, SeekFrom};
 use std::path::Path;
 
 use rustix::fs::{StatVfs, statfs, statvfs};
@@ -78,6 +79,24 @@ pub fn least_free_disk_bytes(dirs: &[impl AsRef<Path>]) -> u64 {
     dirs.iter().map(|dir| free_disk_bytes(dir.as_ref()).unwrap_or(0)).min().unwrap_or(0)
 }
 
+/// What can still be appended to any file in `dir`. A file has a greatest size, such as 16 TiB on ext4.
+pub fn appendable_bytes(dir: &Path) -> io::Result<u64> {
+    let files = fs::read_dir(dir).map_err(durable::at(dir))?.flatten();
+    // A file may be deleted meanwhile.
+    let sizes =
+        files.filter_map(|it| Some((it.metadata().ok().filter(Metadata::is_file)?.len(), it)));
+    let mut room = free_disk_bytes(dir)?;
+    if let Some((size, largest)) = sizes.max_by_key(|(size, _)| *size)
+        && let Ok(mut file) = File::open(largest.path())
+    {
+        // A seek past the greatest size fails, and changes nothing.
+        while room > 0 && file.seek(SeekFrom::Start(size.saturating_add(room))).is_err() {
+            room /= 2;
+        }
+    }
+    Ok(room)
+}
+
 /// Whether `dir` is on a file system that exists only in memory.
 pub fn is_in_memory(dir: &Path) -> bool {
     const TMPFS_MAGIC: u32 = 0x0102_1994;
@@ -88,4 +107,22 @@ fn disk_bytes(dir: &Path, blocks: fn(&StatVfs) -> u64) -> io::Result<u64> {
     let disk = statvfs(dir).map_err(io::Error::from).map_err(durable::at(dir))?;
     // Rustix bypasses the C library, so the simulator cannot replace the call there.
     Ok(veil_host::simulated_disk_bytes().unwrap_or(blocks(&disk).saturating_mul(disk.f_frsize)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_file_that_is_nearly_as_large_as_files_can_be_leaves_no_more_room_than_it_has() {
+        let dir = tempfile::tempdir().unwrap();
+        let file = File::create(dir.path().join("sparse")).unwrap();
+        assert!(appendable_bytes(dir.path()).unwrap() > 1 << 20);
+        let grow = |size: u64, bit: u32| {
+            if file.set_len(size | 1u64 << bit).is_ok() { size | 1u64 << bit } else { size }
+        };
+        let greatest = (0..63).rev().fold(0, grow);
+        file.set_len(greatest - 1000).unwrap();
+        assert!((500..=1000).contains(&appendable_bytes(dir.path()).unwrap()));
+    }
 }

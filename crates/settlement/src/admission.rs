@@ -27,6 +27,8 @@ struct Queue {
     backlog: Duration,
     /// What each full batch that is not built yet adds to it.
     per_batch: Duration,
+    /// The most time for the wait and for the batch's own work.
+    allowed: Duration,
     cause: Unavailable,
 }
 
@@ -58,16 +60,19 @@ impl Gate {
                 backlog: outlook.wait_for_slot(),
                 per_batch: (pool.pace.time_for(Work::FULL) + *share_of_group)
                     / pool.trusted_slots as u32,
+                allowed: outlook.allowed_for_proving(),
                 cause: Unavailable::ProvingBacklog,
             },
             Queue {
                 backlog: posting.backlog,
                 per_batch: posting.per_batch,
+                allowed: outlook.allowed(),
                 cause: Unavailable::PostingBacklog,
             },
             Queue {
                 backlog: Duration::ZERO,
                 per_batch: build_pace.time_for(Work::FULL),
+                allowed: outlook.allowed(),
                 cause: Unavailable::Overloaded,
             },
         ];
@@ -84,7 +89,7 @@ impl Gate {
         unbuilt: usize,
         shut_for: Option<Duration>,
     ) -> Result<usize, Refusal> {
-        let (block, allowed, pace) = (outlook.block_time, outlook.allowed(), outlook.own_pace());
+        let (block, allowed, pace) = (outlook.block_time, queue.allowed, outlook.own_pace());
         let full_batch = pace.time_for(Work::FULL);
         let wait_behind = |batches: u32| queue.backlog + queue.per_batch.saturating_mul(batches);
 

@@ -123,6 +123,11 @@ impl Jobs {
         self.pace = self.timings.pace(now, assumed, lookback);
     }
 
+    /// See [`Timings::has_timed`].
+    pub fn is_timed(&self, now: Instant) -> bool {
+        self.timings.has_timed(now)
+    }
+
     pub fn set_patience(&mut self, patience: Duration) {
         self.patience = patience.min(self.deadline / 2);
     }

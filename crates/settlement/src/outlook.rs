@@ -13,6 +13,8 @@ use crate::speed::{Pace, Work};
 pub const BUDGET_BLOCKS: u32 = DEADLINE_BLOCKS * 44 / 100;
 /// Up to two blocks for the batch to seal and then wait for a block, and three on top.
 const FIXED_BLOCKS: u32 = 5;
+/// The full batches that may be promised for each slot of a pool that nobody has timed.
+const UNTIMED_ROUNDS: u32 = 2;
 /// The memory that a full batch takes in a builder until it is proven. The next constant is for the
 /// time from then until it is final.
 const UNPROVEN_BYTES: f64 = 6.5e6;
@@ -42,6 +44,8 @@ pub struct Outlook {
     pub(crate) aggregating: Duration,
     /// `None` until the ledger has answered.
     pub(crate) posting: Option<Posting>,
+    /// Whether the pool's pace comes from a large proof, and not only from what its provers claim.
+    pub(crate) is_pool_timed: bool,
 }
 
 /// What the ledger's last status and the unsettled batches say about posting.
@@ -82,6 +86,7 @@ impl Outlook {
             share_of_group: Duration::ZERO,
             aggregating: Duration::ZERO,
             posting: Some(Posting { funded_batches: u64::MAX, ..Posting::default() }),
+            is_pool_timed: true,
         }
     }
 
@@ -104,7 +109,8 @@ impl Outlook {
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
-        postcard::from_bytes(bytes).ok()
+        // A builder of release 0.6.0 leaves out the last field. Any other's bytes end before this one.
+        postcard::from_bytes(&[bytes, &[true.into()]].concat()).ok()
     }
 
     /// The ledger's height as its builder knows it, or 0 if the ledger has not answered.
@@ -137,6 +143,14 @@ impl Outlook {
     /// The time for an action's batch to be built and proven, and for its data to be posted.
     pub(crate) fn allowed(&self) -> Duration {
         self.working_time().saturating_sub(self.own_group())
+    }
+
+    /// The part of that time that may rest on the provers. A claim can be far off, so an untimed pool
+    /// gets only enough work to stay busy until its first proofs are in.
+    pub(crate) fn allowed_for_proving(&self) -> Duration {
+        let queued = self.pool.pace.time_for(Work::FULL) * UNTIMED_ROUNDS;
+        let most = self.own_pace().time_for(Work::FULL) + queued;
+        if self.is_pool_timed { self.allowed() } else { self.allowed().min(most) }
     }
 
     /// The pace of building a batch, proving it and posting its data, if it waits in no queue.

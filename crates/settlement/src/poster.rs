@@ -59,7 +59,7 @@ struct Poster<'a> {
 }
 
 impl Poster<'_> {
-    /// Returns how many posts it sent.
+    /// Returns how many posts or probes it sent.
     async fn round(&mut self, status: &LedgerStatus) -> Result<usize, LedgerError> {
         let Setup { ledger, genesis, operator_keys, .. } = &self.shared.setup;
         // A builder without the key soon loses the lead.
@@ -81,7 +81,6 @@ impl Poster<'_> {
             self.outbox.take_answers(&answers);
             self.reviewed = Some(status.revision);
         }
-        let is_idle = wanted.is_empty();
         let settles_before = *self.shared.setup.settles_before.borrow();
         wanted.retain(|(post, _)| !matches!(post, Post::Group(job) if job.end > settles_before));
         let limits = status.settings.limits;
@@ -100,13 +99,14 @@ impl Poster<'_> {
             bytes += submitted;
         }
         note_sent(shared, bytes, started);
-        let probe = shared.state.lock().tracker.uplink.probe_bytes(Instant::now(), is_idle);
-        if let Some(bytes) = probe.filter(|_| posts.is_empty()) {
+        let probe = || shared.state.lock().tracker.probe_bytes(Instant::now());
+        if let Some(bytes) = posts.is_empty().then(probe).flatten() {
             // The link is tried by asking about many pieces.
             let ids = vec![Hash([0; 32]); bytes as usize / size_of::<Hash>()];
             let started = Instant::now();
             ledger.progress(&ids).await?;
             note_sent(shared, bytes, started);
+            return Ok(1);
         }
         Ok(posts.len())
     }

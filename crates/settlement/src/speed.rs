@@ -36,6 +36,11 @@ impl Work {
         Self(rows.div_ceil(128) as u32)
     }
 
+    /// Small proofs, above all those of deposits alone, cost far less than their share of a full one.
+    fn is_telling(self) -> bool {
+        self.0 >= Self::FULL.0 / 2
+    }
+
     pub fn full_batches(self) -> usize {
         (self.0 / Self::FULL.0) as usize
     }
@@ -114,13 +119,17 @@ impl Timings {
         self.median(now, assumed, steady).max(self.median(now, assumed, latest))
     }
 
+    /// Whether a recent job was large enough to show the pace of a full one.
+    pub fn has_timed(&self, now: Instant) -> bool {
+        self.samples.iter().any(|(at, work, _)| now - *at <= self.lifetime && work.is_telling())
+    }
+
     fn median(&self, now: Instant, assumed: Pace, count: usize) -> Pace {
         let assumed = (assumed, Work::of(50, 0));
         let latest = self.samples.iter().rev().take(count);
         let recent = latest.filter(|(at, ..)| now - *at <= self.lifetime);
-        // Small proofs, above all those of deposits alone, cost far less than their share of a full one.
         let credible = |&(_, work, pace): &(_, Work, Pace)| {
-            (if work.0 < Work::FULL.0 / 2 { pace.max(assumed.0) } else { pace }, work)
+            (if work.is_telling() { pace } else { pace.max(assumed.0) }, work)
         };
         let mut samples: Vec<_> = recent.map(credible).chain([assumed]).collect();
         samples.sort_by_key(|(pace, _)| *pace);

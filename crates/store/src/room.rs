@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
-use veil_disk::{Memory, durable, free_disk_bytes};
+use veil_disk::{Memory, appendable_bytes, durable};
 
 use crate::Error;
 use crate::file::Place;
@@ -170,8 +170,8 @@ impl Location {
     fn free(&self) -> io::Result<Free> {
         let device = |dir: &Path| fs::metadata(dir).map(|dir| dir.dev()).map_err(durable::at(dir));
         Ok(Free {
-            key_disk: free_disk_bytes(&self.dir)?,
-            cache_disk: free_disk_bytes(&self.cache_dir)?,
+            key_disk: appendable_bytes(&self.dir)?,
+            cache_disk: appendable_bytes(&self.cache_dir)?,
             same_disk: device(&self.dir)? == device(&self.cache_dir)?,
             memory: Memory::available(),
         })

@@ -3,6 +3,7 @@
 use std::time::{Duration, Instant, SystemTime};
 
 use veil_node::LedgerTip;
+use veil_protocol::tree::LEAVES_MAX;
 use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
 use veil_settlement::Gate;
 
@@ -13,6 +14,8 @@ use crate::ordering::{Lineage, OrderingState};
 
 /// For causes that an operator must put right.
 const LONG_WAIT: Duration = Duration::from_secs(60);
+/// Deposits and exits cannot be refused, so trades leave them this many leaves of each tree.
+const INBOX_LEAVES: u64 = 1 << 32;
 
 /// The latest surroundings, and settlement's rule for judging them.
 pub struct Admission {
@@ -138,6 +141,7 @@ impl Admission {
         // The log's height chooses the key, and the ledger's charter may be the later one.
         let height = ordering.state().height;
         let is_covered = self.ledger().is_some_and(|tip| tip.status.charter.covers(height));
+        let in_trees = room_in_trees(ordering).saturating_sub(in_flight);
         match self.surroundings.as_ref().filter(|_| is_fresh && self.is_anchored(ordering)) {
             None => Err(Unavailable::LedgerStalled.retry_after(self.block_time)),
             Some(_) if !is_covered || self.is_frozen() => {
@@ -148,7 +152,7 @@ impl Admission {
                 Err(Unavailable::NeedsUpgrade.retry_after(LONG_WAIT))
             }
             Some(_) if is_ledger_full => Err(Unavailable::LedgerFull.retry_after(LONG_WAIT)),
-            Some(it) if it.short_of_room || !self.can_endorse(ordering) => {
+            Some(it) if it.short_of_room || in_trees == 0 || !self.can_endorse(ordering) => {
                 Err(Unavailable::NoRoom.retry_after(LONG_WAIT))
             }
             Some(Surroundings { outlook: None, .. }) => {
@@ -164,9 +168,15 @@ impl Admission {
                 let batches = self.unstored_batches_max.saturating_sub(ordering.unstored_batches());
                 match (batches * BATCH_ACTIONS_MAX).saturating_sub(in_flight) {
                     0 => Err(Unavailable::Overloaded.retry_after(self.block_time / 4)),
-                    in_memory => Ok(in_time.min(in_memory)),
+                    in_memory => Ok(in_time.min(in_memory).min(in_trees)),
                 }
             }
         }
     }
+}
+
+/// No batch can overfill a tree (rule B4). An action adds at most two leaves to each.
+fn room_in_trees(ordering: &OrderingState) -> usize {
+    let state = ordering.state();
+    ((LEAVES_MAX - INBOX_LEAVES).saturating_sub(state.notes.max(state.nullifiers)) / 2) as usize
 }

@@ -135,6 +135,11 @@ impl OrderingState {
         &self.state
     }
 
+    #[cfg(test)]
+    pub fn pretend_nullifiers(&mut self, count: u64) {
+        self.state.nullifiers = count;
+    }
+
     pub fn orders(&self) -> &Orders {
         &self.orders
     }

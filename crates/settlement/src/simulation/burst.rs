@@ -26,12 +26,15 @@ fn admitted_in_burst(world: &World) -> usize {
 }
 
 #[test]
-fn a_million_trades_of_a_burst_are_admitted_from_idle_or_from_load_and_none_is_late() {
+fn a_burst_gets_a_million_receipts_from_a_timed_pool_and_two_rounds_from_an_idle_one_and_none_is_late()
+ {
     for seed in 0..3 {
-        for background in [0, 1, 1000, 5000] {
+        for (background, least) in
+            [(0, 448_000), (1, 448_000), (1000, 1_200_000), (5000, 1_200_000)]
+        {
             let world = burst(LARGE, seed, Fault::None, background);
             let (admitted, wait) = (admitted_in_burst(&world), world.longest_wait_s);
-            assert!(admitted >= 1_200_000, "seed {seed}, {background}/s: {admitted}");
+            assert!(admitted >= least, "seed {seed}, {background}/s: {admitted}");
             assert!(wait <= DEADLINE_S / 2, "seed {seed}, {background}/s: {wait} s");
         }
     }
@@ -46,6 +49,29 @@ fn no_receipt_of_a_burst_is_late_through_any_fault_whether_provers_or_the_builde
             let wait = burst(Machines { builds, ..LARGE }, seed, fault, 5000).longest_wait_s;
             assert!(wait <= DEADLINE_S - BLOCK_S, "{fault:?}, seed {seed}: {wait} s");
         }
+    }
+}
+
+#[test]
+fn no_receipt_is_late_when_a_burst_meets_provers_or_a_link_that_are_far_slower_than_anyone_knew() {
+    for fault in [Fault::PoolIsSlow, Fault::LinkIsShaped] {
+        for (seed, background) in [(0, 0), (1, 0), (2, 1)] {
+            let world = burst(LARGE, seed, fault, background);
+            let (admitted, wait) = (admitted_in_burst(&world), world.longest_wait_s);
+            assert!(
+                admitted > 50_000 && wait <= DEADLINE_S - BLOCK_S,
+                "{fault:?}: {admitted}, {wait} s"
+            );
+        }
+    }
+}
+
+#[test]
+fn a_pool_that_nobody_has_timed_refuses_nothing_of_a_load_that_it_can_carry() {
+    for seed in 0..3 {
+        let world = World::with(LARGE, seed, Fault::None)
+            .run_with(|it| if it < 300 { 6500 } else { 0 }, 300);
+        assert_eq!(world.refused_at, [0; 0]);
     }
 }
 

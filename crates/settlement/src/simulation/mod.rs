@@ -26,6 +26,7 @@ const BLOCK_S: u64 = 12;
 const DEADLINE_S: u64 = 600;
 const OUTAGE_S: u64 = 180;
 const BLOCK_BYTES: u64 = 128 << 20;
+const SHAPED_PROBE_S: u64 = 20;
 const TRAFFIC_S: u64 = 1500;
 const SMALL: Machines = Machines { workers: 4, slots: 2, builds: 12_000 };
 /// Eight slots prove 533 trades a second.
@@ -67,6 +68,10 @@ enum Fault {
     PoolCrawls,
     /// The link to the ledger carries one batch's data in each block, about a third of the load.
     LinkCrawls,
+    /// From the start, every proof takes five times as long as its prover claims.
+    PoolIsSlow,
+    /// From the start, the link to the ledger lets short probes through at once, and else two batches in each block.
+    LinkIsShaped,
     /// A new worker proves with one slot, and claims as many as a report can hold.
     ThiefBoasts,
     /// A new worker takes every job, and delivers each just before another worker would.
@@ -99,6 +104,8 @@ struct World {
     /// The batches of every group that got into a block.
     groups: Vec<Range<u64>>,
     stuck_batch: Option<u64>,
+    /// The size of a slow probe of the link that is under way, and the second at which it began.
+    probe: Option<(u64, u64)>,
     longest_wait_s: u64,
     /// Among full batches. The others were kept open for more trades.
     longest_full_wait_s: u64,
@@ -134,6 +141,7 @@ impl World {
             data: vec![BTreeSet::new(); 4],
             groups: Vec::new(),
             stuck_batch: None,
+            probe: None,
             longest_wait_s: 0,
             longest_full_wait_s: 0,
             refused_at: Vec::new(),
@@ -156,6 +164,7 @@ impl World {
                     && (reorg_at..reorg_at + BLOCK_S).contains(&self.second);
                 self.make_block(reorg);
             }
+            self.probe_link();
             (0..=self.machines.workers).rev().for_each(|worker| self.run_worker(worker));
             self.offer(rate(self.second));
             self.build();
@@ -171,6 +180,21 @@ impl World {
 
     fn now(&self) -> Instant {
         self.start + Duration::from_secs(self.second)
+    }
+
+    fn probe_link(&mut self) {
+        let now = self.now();
+        if let Some((bytes, _)) =
+            self.probe.take_if(|(_, began)| self.second >= *began + SHAPED_PROBE_S)
+        {
+            self.tracker.uplink.record(now, bytes, Duration::from_secs(SHAPED_PROBE_S));
+        }
+        while let Some(bytes) = self.tracker.probe_bytes(now).filter(|_| self.probe.is_none()) {
+            match self.fault == Fault::LinkIsShaped && bytes >= 1 << 20 {
+                true => self.probe = Some((bytes, self.second)),
+                false => self.tracker.uplink.record(now, bytes, Duration::ZERO),
+            }
+        }
     }
 
     fn lacks_builder(&self) -> bool {
@@ -224,8 +248,11 @@ impl World {
                 Post::Data(number) => {
                     let crawls =
                         self.fault == Fault::LinkCrawls && self.second >= self.outage.start;
-                    room = if crawls { 0 } else { room - bytes };
                     data.insert(number);
+                    let is_shaped = self.fault == Fault::LinkIsShaped;
+                    room = if crawls || is_shaped && data.len() == 2 { 0 } else { room - bytes };
+                    let took = Duration::from_secs(if is_shaped { BLOCK_S / 2 } else { 0 });
+                    self.tracker.uplink.record(self.now(), bytes, took);
                 }
                 Post::Group(job) => {
                     assert_eq!(job.first, included, "groups are posted in order");
@@ -302,6 +329,7 @@ impl World {
             let slowness = match self.fault {
                 Fault::PoolSlows if struck => 2,
                 Fault::PoolCrawls if struck => 5,
+                Fault::PoolIsSlow => 5,
                 _ => 1,
             };
             jobs.insert(job, second + needs * slowness);

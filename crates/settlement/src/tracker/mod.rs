@@ -68,7 +68,7 @@ impl Tracker {
             building: Building::new(block_time * DEADLINE_BLOCKS),
             dispatcher: Dispatcher::new(block_time * DEADLINE_BLOCKS),
             groups: Groups::default(),
-            uplink: Uplink::default(),
+            uplink: Uplink::new(block_time),
             out_of_order: 0,
             trial_batch: None,
             full_cost: PostingCost::of(
@@ -220,6 +220,11 @@ impl Tracker {
         posts
     }
 
+    /// See [`Uplink::probe_bytes`].
+    pub fn probe_bytes(&self, now: Instant) -> Option<u64> {
+        self.uplink.probe_bytes(now, self.to_post().is_empty(), self.bytes_waiting())
+    }
+
     /// Also brings leases and estimates up to `now`.
     pub fn outlook(&mut self, now: Instant) -> Outlook {
         self.dispatcher.refresh(now);
@@ -244,6 +249,7 @@ impl Tracker {
             share_of_group: pool.group_pace.time_for(Work::of_rows(self.full_rows)),
             build_pace: self.building.pace(now),
             pool,
+            is_pool_timed: self.dispatcher.batches.is_timed(now),
             aggregating: pool.group_pace.time_for(own_group).max(so_far),
             posting: self.ledger.map(|_| self.posting(now)),
         }
@@ -353,7 +359,7 @@ impl Tracker {
         let full = self.full_cost;
         let time_for = |bytes| {
             let blocks = bytes as f64 / ledger.block_bytes as f64;
-            self.rhythm.block_time.mul_f64(blocks).max(self.uplink.time_for(bytes))
+            self.rhythm.block_time.mul_f64(blocks).max(self.uplink.time_for(now, bytes))
         };
         Posting {
             height: ledger.height,

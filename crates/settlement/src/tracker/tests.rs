@@ -375,15 +375,18 @@ fn a_link_that_lets_only_short_bursts_through_quickly_counts_as_slow() {
         uplink.record(now, 64 << 10, Duration::from_millis(5));
         uplink.record(now, 1 << 20, Duration::from_secs(8));
     }
-    assert!(uplink.time_for(1 << 20) > Duration::from_secs(4), "the probes hide a slow link");
+    assert!(uplink.time_for(now, 1 << 20) > Duration::from_secs(4), "the probes hide a slow link");
 
     // Only a long probe shows that it has recovered, and that waits until no post needs the link.
     let later = now + BLOCK;
-    assert_eq!(uplink.probe_bytes(later, false), Some(64 << 10));
+    assert_eq!(uplink.probe_bytes(later, false, 0), Some(64 << 10));
     (0..3).for_each(|_| uplink.record(later, 64 << 10, Duration::from_millis(5)));
-    assert!(uplink.time_for(1 << 20) > Duration::from_secs(4));
-    assert_eq!(uplink.probe_bytes(later, true), Some(1 << 20));
+    assert!(uplink.time_for(later, 1 << 20) > Duration::from_secs(4));
+    assert_eq!(uplink.probe_bytes(later, true, 0), Some(1 << 20));
     uplink.record(later, 1 << 20, Duration::from_millis(100));
-    assert_eq!(uplink.time_for(1 << 20), Duration::ZERO);
-    assert_eq!(uplink.probe_bytes(later + BLOCK, true), Some(64 << 10));
+    assert_eq!(uplink.time_for(later, 1 << 20), Duration::ZERO);
+    assert_eq!(uplink.probe_bytes(later + BLOCK, true, 0), Some(64 << 10));
+
+    // What it carried long ago says nothing of it now.
+    assert!(uplink.time_for(later + BLOCK * 51, 1 << 20) > Duration::from_secs(4));
 }

@@ -1,5 +1,6 @@
 mod eras;
 mod fencing;
+mod room;
 mod table;
 
 use std::collections::{BTreeMap, VecDeque};

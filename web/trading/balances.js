@@ -25,7 +25,7 @@ function worth(held) {
 
 export function paintBalances() {
   if (!state.balance) return show("balances", [note("Reading…")]);
-  const { balances, arriving } = state.balance;
+  const { balances, arriving, withdrawing, paying_out } = state.balance;
   const rows = balances.map(({ asset, amount }) => [
     el("b", asset),
     decimal(amount),
@@ -34,8 +34,14 @@ export function paintBalances() {
   const parts = rows.length
     ? [...worth(balances), table(["Token", "Total", "Available"], rows)]
     : [];
-  if (arriving.length)
-    parts.push(el("p.alert.calm", `Arriving: ${arriving.map(funds).join(", ")}`));
+  const moving = {
+    Arriving: arriving,
+    "Being withdrawn": withdrawing,
+    "Withdrawn, and not final yet": paying_out,
+  };
+  for (const [name, list] of Object.entries(moving)) {
+    if (list.length) parts.push(el("p.alert.calm", `${name}: ${list.map(funds).join(", ")}`));
+  }
   show(
     "balances",
     parts.length ? parts : [note("The wallet is empty. Make a deposit, or request a payment.")],

@@ -10,7 +10,7 @@ import { collect, leaveForSender, markSent, tellEnd, unmarkSent } from "./handov
 import { readAll, sleep } from "./live.js";
 import { dismiss, tell } from "./outcomes.js";
 import { ADVICE, describe } from "./results.js";
-import { account, changed, state } from "./state.js";
+import { account, changed, state, waitingWithdrawal } from "./state.js";
 
 /** @import { Answer, Call, Saved } from "./types.js" */
 
@@ -155,6 +155,12 @@ async function attempt(open, isFirst) {
     const isCertain =
       error instanceof Problem &&
       (isFirst ? error.status !== 504 : [400, 409].includes(error.status));
+    if (error instanceof DOMException && error.name === "TimeoutError" && waitingWithdrawal(id)) {
+      // The wallet has the call, so there is no doubt, and a repeat only waits for its outcome.
+      if (openCall(id))
+        save({ ...open, repeatUntil: Date.now() + REPEAT_FOR_MS, doubt: undefined });
+      return changed();
+    }
     if (!isCertain) {
       // What follows the cause is advice to try again, which is safe only with Repeat.
       if (openCall(id)) save({ ...open, doubt: causeOf(error).split(/[;\n]/)[0] });

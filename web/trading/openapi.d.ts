@@ -500,10 +500,16 @@ export interface components {
             /** @description In that account, and in the fresh ones that withdrawals have paid. */
             ledger_balances: components["schemas"]["Funds"][];
             offers: components["schemas"]["OpenOffer"][];
+            /** @description Withdrawals that have receipts, and that the ledger pays once they are final. */
+            paying_out: components["schemas"]["Funds"][];
             unfinished: components["schemas"]["Unfinished"][];
             up_to_date: boolean;
+            /** @description This folder's running withdrawals that wait for a later batch, so that no trade points to them. */
+            waiting_withdrawals: components["schemas"]["WaitingWithdrawal"][];
             /** @description The folder has only a view key. It sees no open order or offer, so `available` includes their funds. */
             watch_only: boolean;
+            /** @description The part of `balances` that is kept for `waiting_withdrawals`. */
+            withdrawing: components["schemas"]["Funds"][];
         };
         BatchCall: {
             calls: components["schemas"]["BatchedCall"][];
@@ -563,7 +569,6 @@ export interface components {
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
-            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
             fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fills: components["schemas"]["FillRow"][];
@@ -629,7 +634,6 @@ export interface components {
             expires_at_height: components["schemas"]["u32"];
             /** @description What its moves between the wallet's own notes cost. */
             fee: components["schemas"]["Funds"];
-            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
             fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fills: components["schemas"]["FillRow"][];
@@ -765,7 +769,6 @@ export interface components {
             expires_at_height: components["schemas"]["u32"];
             /** @description What its moves between the wallet's own notes cost. */
             fee: components["schemas"]["Funds"];
-            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
             fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fills: components["schemas"]["FillRow"][];
@@ -1109,7 +1112,6 @@ export interface components {
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
-            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
             fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fok: boolean;
@@ -1295,7 +1297,6 @@ export interface components {
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
-            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
             fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fills: components["schemas"]["FillRow"][];
@@ -1331,7 +1332,6 @@ export interface components {
             /** @description In RFC 3339. */
             expires_at?: string | null;
             expires_at_height: components["schemas"]["u32"];
-            /** @description What its fills have cost the owner. An order from release 0.4.0 may not know. */
             fill_fees?: components["schemas"]["Funds"] | null;
             filled: string;
             fok: boolean;
@@ -1511,6 +1511,11 @@ export interface components {
             command: string;
             request_id?: string | null;
         };
+        WaitingWithdrawal: {
+            /** @description When it should have its receipt at the latest, in RFC 3339. A busy chain is faster. */
+            expected_at: string;
+            request_id?: string | null;
+        };
         WalletReport: {
             /** @description A call may name it in the header `Veil-Account`, and any other wallet then answers 421. */
             account: string;
@@ -1575,7 +1580,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Accepted"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -1658,7 +1663,7 @@ export interface operations {
                     "application/json": components["schemas"]["BalanceReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -1745,7 +1750,7 @@ export interface operations {
                     "application/json": components["schemas"]["BatchReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -1833,7 +1838,7 @@ export interface operations {
                     "application/json": components["schemas"]["BookReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -1920,7 +1925,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Cancelled"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2007,7 +2012,7 @@ export interface operations {
                     "application/json": components["schemas"]["Timer"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2094,7 +2099,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Funded"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2181,7 +2186,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Funded"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2276,7 +2281,7 @@ export interface operations {
                 };
                 content?: never;
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2364,7 +2369,7 @@ export interface operations {
                     "application/json": components["schemas"]["FillsReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2451,7 +2456,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Funded"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2541,7 +2546,7 @@ export interface operations {
                     "application/json": components["schemas"]["HistoryReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2628,7 +2633,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Invoiced"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2715,7 +2720,7 @@ export interface operations {
                     "application/json": components["schemas"]["InvoiceReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2801,7 +2806,7 @@ export interface operations {
                     "application/json": components["schemas"]["MarketsReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2888,7 +2893,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Offered"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -2978,7 +2983,7 @@ export interface operations {
                     "application/json": components["schemas"]["OrdersReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3065,7 +3070,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_OrderDetails"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3152,7 +3157,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Resumed"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3237,7 +3242,7 @@ export interface operations {
                     "application/json": components["schemas"]["OrderDetails"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3322,7 +3327,7 @@ export interface operations {
                     "application/json": components["schemas"]["OutcomeReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3409,7 +3414,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Paid"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3495,7 +3500,7 @@ export interface operations {
                     "application/json": components["schemas"]["QuotesReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3582,7 +3587,7 @@ export interface operations {
                     "application/json": components["schemas"]["QuotesDone"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3668,7 +3673,7 @@ export interface operations {
                     "application/json": components["schemas"]["QuotesCancelled"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3755,7 +3760,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_OrderDetails"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3842,7 +3847,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Revoked"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -3928,7 +3933,7 @@ export interface operations {
                     "application/json": components["schemas"]["RulesRow"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -4011,7 +4016,7 @@ export interface operations {
                     "application/json": components["schemas"]["WalletReport"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;
@@ -4098,7 +4103,7 @@ export interface operations {
                     "application/json": components["schemas"]["Done_Withdrew"];
                 };
             };
-            /** @description `failed`: the call is malformed, or its request id has other terms. */
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
             400: {
                 headers: {
                     [name: string]: unknown;

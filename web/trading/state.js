@@ -70,5 +70,14 @@ export function availableOf(asset) {
   return listed?.amount ?? (state.balance?.up_to_date ? "0" : undefined);
 }
 
+/**
+ * The withdrawal with this request id, while the wallet says that it waits for privacy.
+ * @param {string} id
+ */
+export const waitingWithdrawal = (id) =>
+  state.link === "live"
+    ? state.balance?.waiting_withdrawals.find(({ request_id }) => request_id === id)
+    : undefined;
+
 /** Whether the prices are those of this moment. */
 export const hasPrices = () => state.link === "live" && state.hasFeed && state.reach.exchange;

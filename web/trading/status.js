@@ -3,9 +3,9 @@
 import { byId, el, show } from "../shared/dom.js";
 import { forget, maySend, openCalls, repeat, running } from "./calls.js";
 import { all, button, keyed, onPress } from "./controls.js";
-import { sentence } from "./format.js";
+import { clock, sentence } from "./format.js";
 import { dismiss, outcomes, tell } from "./outcomes.js";
-import { state } from "./state.js";
+import { state, waitingWithdrawal } from "./state.js";
 
 /** @import { Outcome } from "./outcomes.js" */
 /** @import { Saved } from "./types.js" */
@@ -70,6 +70,11 @@ function alerts() {
 
 /** @param {Saved} open */
 function openCall({ id, title, doubt }) {
+  const waiting = waitingWithdrawal(id);
+  if (waiting) {
+    const text = `The wallet waits for privacy, until about ${clock(waiting.expected_at)}.`;
+    return el("div.alert.calm", el("b", title), el("p", text));
+  }
   if (running.has(id) && !doubt) return el("div.alert.calm", el("b", title), el("p", "Sending…"));
   const next = running.has(id)
     ? [el("p", "Asking again…")]

@@ -244,6 +244,11 @@ class Unfinished(TypedDict):
     request_id: NotRequired[str | None]
 
 
+class WaitingWithdrawal(TypedDict):
+    expected_at: str
+    request_id: NotRequired[str | None]
+
+
 class WalletReport(TypedDict):
     account: str
     may_move_funds: bool
@@ -710,9 +715,12 @@ class BalanceReport(TypedDict):
     ledger_accounts: list[LedgerAccount]
     ledger_balances: list[Funds]
     offers: list[OpenOffer]
+    paying_out: list[Funds]
     unfinished: list[Unfinished]
     up_to_date: bool
+    waiting_withdrawals: list[WaitingWithdrawal]
     watch_only: bool
+    withdrawing: list[Funds]
 
 
 class BatchedCall1(TypedDict):

@@ -14,6 +14,7 @@ use veil_protocol::{
 
 use crate::call::LoanId;
 use crate::conference::UnmadeLeg;
+use crate::move_causes::MoveCause;
 use crate::names::Exposure;
 use crate::pool::{Entry, Fitness, Key, Pool, Use};
 
@@ -48,6 +49,8 @@ pub(crate) struct Notes {
     kept: HashMap<Key, Kept>,
     /// By the name that each will post, and by the one that began its run.
     by_name: HashMap<PublicKey, Key>,
+    /// The moves that have been signed since the host last took these.
+    pub signed_moves: BTreeMap<MoveCause, u64>,
     claims: BTreeMap<(PublicKey, OrderId), Use>,
     reserved: BTreeSet<(Holder, Key)>,
     changed: BTreeSet<Key>,
@@ -167,7 +170,8 @@ impl Notes {
     }
 
     /// Takes note of a move from the note under `key`, signed at the final `height`.
-    pub fn note_move(&mut self, key: &Key, action: &Action, height: Height) {
+    pub fn note_move(&mut self, key: &Key, action: &Action, cause: MoveCause, height: Height) {
+        *self.signed_moves.entry(cause).or_default() += 1;
         let Some(kept) = self.kept.get_mut(key) else { return };
         // A batch that is late can still hold a move that has just expired.
         kept.unmade.retain(|leg| leg.expiry + DEADLINE_BLOCKS >= height);

@@ -32,6 +32,8 @@ pub(crate) enum Event {
         trader: Trader,
         receipt: Receipt,
     },
+    /// Desks have signed this many moves for each cause.
+    Signed(Vec<(veil_desk::MoveCause, u64)>),
     /// Makers changed their quotes on an exchange.
     Quoted(Quoted),
     /// Both sides of a fill that the book chose have checked it. The last fill of an order gives that

@@ -10,6 +10,7 @@ use veil_protocol::{HeldNote, Nullifier, PostedLeg};
 
 use super::state::{Chore, Desk};
 use crate::io::Output;
+use crate::move_causes::MoveCause;
 use crate::moves::{Mover, Shown};
 use crate::notes::Holder;
 use crate::pace::Pace;
@@ -43,12 +44,17 @@ impl Desk {
             latest.extend(step.to.map(|key| (key, got)));
         }
         for (step, (_, action)) in moves.iter().zip(&signed) {
-            self.notes.note_move(&step.from, action, self.chain.height);
+            self.notes.note_move(&step.from, action, MoveCause::alone(step), self.chain.height);
         }
         let ends = self.now + if signed.is_empty() { COOLING } else { PATIENCE };
         self.charge_moves(signed.iter().map(|(_, action)| action));
         self.chores.insert(number, Chore { moves: signed, pace: Pace::default(), ends });
         number
+    }
+
+    /// How many moves it has signed for each cause since the last call. Some may never be made.
+    pub fn take_signed_moves(&mut self) -> BTreeMap<MoveCause, u64> {
+        std::mem::take(&mut self.notes.signed_moves)
     }
 
     pub(super) fn mover(&mut self) -> Mover<'_> {

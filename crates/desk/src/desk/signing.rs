@@ -9,6 +9,7 @@ use veil_protocol::{Asset, Breach, Fee, HeldNote, STEP_LIMIT};
 
 use super::state::Desk;
 use crate::call::Failure;
+use crate::move_causes::MoveCause;
 use crate::moves::Shown;
 use crate::names::Tag;
 use crate::notes::Holder;
@@ -187,7 +188,8 @@ impl Desk {
         // What a sender frees is wanted by another order, which then needs no move of its own.
         let (action, [sent, got]) =
             self.mover().sign(step, &from, to.as_ref(), Shown { sender, receiver: true })?;
-        self.notes.note_move(&step.from, &action, self.chain.height);
+        let cause = MoveCause::with_order(step, is_sender);
+        self.notes.note_move(&step.from, &action, cause, self.chain.height);
         self.charge_moves([&action]);
         let sealed = self.chain.move_key.and_then(|key| key.seal_action(&action));
         let sealed = FundingMove::Sealed(sealed.ok_or(Breach::BadSeal)?);

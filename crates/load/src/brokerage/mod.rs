@@ -99,6 +99,9 @@ impl Brokerage {
     /// Passes on the receipts of the splits and merges since the last call.
     pub(crate) fn report_moves(&self, events: &Events) {
         let moves = std::mem::take(&mut *self.office.moves.lock());
+        if !moves.is_empty() {
+            events.send(Event::Signed(std::mem::take(&mut *self.office.signed_moves.lock())));
+        }
         moves
             .into_iter()
             .for_each(|(trader, receipt)| events.send(Event::Moved { trader, receipt }));

@@ -27,6 +27,7 @@ use crate::workload::Trader;
 pub(super) struct Office {
     pub exchanges: Exchanges,
     pub moves: Mutex<Vec<(Trader, Receipt)>>,
+    pub signed_moves: Mutex<Vec<(veil_desk::MoveCause, u64)>>,
     pub desks: TaskTracker,
     pub closing: CancellationToken,
     courier: Arc<Courier>,
@@ -82,6 +83,7 @@ impl Office {
         Self {
             exchanges,
             moves: Mutex::default(),
+            signed_moves: Mutex::default(),
             desks: TaskTracker::new(),
             closing: CancellationToken::new(),
             courier: Arc::new(Courier::new(route.gateways.clone(), route.rollup.clone())),
@@ -284,6 +286,7 @@ impl Session {
         let is_move =
             |receipt: &Receipt| fills.iter().all(|fill| fill.receipt.as_ref() != Some(receipt));
         for receipt in spends.into_iter().filter_map(|spend| spend.receipt).filter(is_move) {
+            self.office.signed_moves.lock().extend(self.desk.take_signed_moves());
             self.office.moves.lock().push((self.guest.number as Trader, receipt));
         }
     }

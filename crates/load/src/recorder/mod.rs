@@ -145,6 +145,12 @@ impl Recorder {
                 self.progress.moves += 1;
                 self.unlisted.push_back((receipt.promise, at));
             }
+            Event::Signed(counts) => {
+                for (cause, count) in counts {
+                    let cause: &str = cause.into();
+                    *self.summary.moves_by_cause.entry(cause.into()).or_default() += count;
+                }
+            }
             Event::Filled { trade, receipt, is_last } => {
                 self.model.trade(&trade, &receipt);
                 self.matches.filled();

@@ -94,6 +94,7 @@ fn sum(shares: &[&Summary]) -> Summary {
         ),
         gas_per_trade: mean(|it| it.gas_per_trade, Summary::trades),
         refusal_reasons: by_name(|it| &it.refusal_reasons),
+        moves_by_cause: by_name(|it| &it.moves_by_cause),
         broken: by_name(|it| &it.broken),
         quoting: shares.iter().filter_map(|it| it.quoting.clone()).reduce(add_quoting),
         book: shares.iter().filter_map(|it| it.book.clone()).reduce(add_matching),

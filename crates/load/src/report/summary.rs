@@ -23,6 +23,9 @@ pub struct Summary {
     pub late: u64,
     /// Splits and merges that got receipts.
     pub extra_actions: u64,
+    /// Those that desks signed, whether or not they got receipts. Direct swaps use no desk.
+    #[serde(default)]
+    pub moves_by_cause: BTreeMap<String, u64>,
     /// Times that a trade was signed again because one that it built on was refused or delayed.
     pub replans: u64,
     /// Final trades, over the time in which they fell due or the time in which they became final,

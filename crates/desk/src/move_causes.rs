@@ -1,0 +1,40 @@
+//! Why a desk signs moves, for those who measure it.
+
+use crate::planner::Move;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
+#[strum(serialize_all = "snake_case")]
+pub enum MoveCause {
+    /// A note only gets a new key, as a deposit does before its first order, or for a hard cancel.
+    Renewal,
+    /// An order gets a note of its own.
+    Split,
+    /// An order's note gets more funds.
+    TopUp,
+    /// An open order gives up funds that it can spare.
+    TakeBack,
+    /// A note is split before any order stands on it, as when many orders wait.
+    Spread,
+    /// Funds or fees are gathered in one note.
+    Merge,
+}
+
+impl MoveCause {
+    /// For a move that goes with an order, which stands on its sending note or else on the other.
+    pub(crate) fn with_order(step: &Move, is_on_sender: bool) -> Self {
+        match Self::alone(step) {
+            Self::Spread if !is_on_sender => Self::Split,
+            _ if !is_on_sender => Self::TopUp,
+            Self::Renewal => Self::Renewal,
+            _ => Self::TakeBack,
+        }
+    }
+
+    pub(crate) fn alone(step: &Move) -> Self {
+        match (step.to, step.send) {
+            (Some(_), _) => Self::Merge,
+            (None, Some(_)) => Self::Spread,
+            (None, None) => Self::Renewal,
+        }
+    }
+}

@@ -16,3 +16,10 @@ Forgetting the quickest call would let chunks grow on a link that is really full
 
 Three of those 180 runs failed because the folder of a stopped replica was still being written. Its server outlives it by half a second, and took offers and chunks after the replica had released its directory.
 Now it takes none once it stops, and waits for the step that is under way. So a stop can take up to 20 s while a large snapshot is being checked. See `a_member_that_has_stopped_stages_no_snapshot_while_its_server_lingers`.
+
+## Seen again after 0.6.0
+
+The same test failed in 2 of 31 starved runs. A model then ran it with logs, on four cores. With 20 copies at once, none failed. With 44 copies beside four simulators, 32 failed, all at the first answer of the replica that had lost its data. No run gave a wrong answer.
+
+- In 21 runs it was still receiving a snapshot, which is this fault again.
+- In 11 it never answered, and in ten of those it had not yet read its own snapshot. By reading, it waited in the [sync of its whole file system](unsynced_restore.md), which compilers were writing to. A second round under `strace` did not confirm that, as no start stalled and no such sync took over 0.3 s.

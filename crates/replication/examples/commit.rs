@@ -13,7 +13,7 @@ use veil_replication::{Config, Replica, Saved, SnapshotJob, StateMachine, snapsh
 use veil_rpc::Role;
 use veil_testkit::{TestAuthority, free_address};
 
-const COMMAND_KIB: [usize; 7] = [1, 8, 32, 64, 128, 255, 1024];
+const COMMAND_KIB: [usize; 7] = [1, 8, 32, 64, 127, 256, 1024];
 const TIME_PER_SIZE: Duration = Duration::from_secs(2);
 
 /// Forgets every command.

@@ -22,7 +22,7 @@ const CHECKSUM_BYTES: usize = 4;
 /// What a block has room for beside its checksum and its other fields.
 pub(super) const PIECE_BYTES: usize = BLOCK_BYTES - CHECKSUM_BYTES - 24;
 /// Writing more than this twice takes longer than a second sync.
-const COPY_BYTES_MAX: usize = 256 << 10;
+const COPY_BYTES_MAX: usize = 128 << 10;
 
 /// A block is a CRC-32 of its other bytes, these fields in borsh, and zeros.
 #[derive(BorshSerialize, BorshDeserialize)]

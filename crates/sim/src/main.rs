@@ -20,6 +20,7 @@ use std::process::ExitCode;
 
 use anyhow::Result;
 use clap::Parser;
+use veil_rpc::release::{NEWEST_LEVEL, raise_format_level};
 
 use crate::schedule::{Options, Schedule};
 
@@ -69,6 +70,8 @@ fn play(schedule: Schedule, keep: Option<PathBuf>) -> Result<bool> {
     std::env::set_current_dir(&dir)?;
     let dir = PathBuf::from(".");
     logging::start(&dir.join("nodes.log"))?;
+    // Like any new cluster. All nodes share this process, and so its level.
+    raise_format_level(NEWEST_LEVEL);
     let (seed, faults) = (schedule.seed, schedule.to_string());
     let chance = seed ^ u64::from(schedule.options.luck) << 24;
     let (passed, summary) = match world::simulate(chance, || run::run(schedule, dir)) {

@@ -138,7 +138,7 @@ impl Quote {
         loop {
             tokio::select! {
                 news = delegate.next() => {
-                    printer.print(Some(news.quote), json!(QuoteRow::new(rollup, &grants, news)?));
+                    printer.print(Some(news.quote), QuoteRow::new(rollup, &grants, news)?);
                 }
                 line = lines.recv() => {
                     let Some(line) = line else { break };

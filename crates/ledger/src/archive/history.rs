@@ -140,3 +140,42 @@ fn read<T: borsh::BorshDeserialize>(
 fn ensure(is_same: bool) -> io::Result<()> {
     if is_same { Ok(()) } else { Err(damaged("a record is not what its block gives")) }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::process::Command;
+
+    use super::*;
+    use crate::archive::Extent;
+
+    /// A false alarm would stop a sound replica.
+    #[test]
+    fn the_archive_of_every_release_is_the_history_of_its_last_header_and_of_no_other() {
+        let fixtures = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../tests/fixtures");
+        let clusters = fixtures.read_dir().unwrap().map(|it| it.unwrap().path().join("cluster"));
+        let clusters = Vec::from_iter(clusters.filter(|it| it.exists()));
+        assert!(clusters.len() >= 8);
+        for cluster in clusters {
+            let root = tempfile::tempdir().unwrap();
+            let (stored, dir) =
+                (cluster.join("ledger-0/data/archive"), root.path().join("archive"));
+            assert!(Command::new("cp").arg("-a").args([&stored, &dir]).status().unwrap().success());
+            for (_, part) in tiered::moved_parts(&dir).unwrap() {
+                assert!(part.find_in(&cluster.join("cold/ledger-0")).unwrap());
+            }
+            let [transactions, blocks, batches, inbox, movements] =
+                ["transactions", "blocks", "batches", "inbox", "movements"].map(|name| {
+                    dir.join(format!("{name}-v1.index")).metadata().map_or(0, |it| it.len() / 16)
+                });
+            let extent = Extent { transactions, blocks, batches, inbox, movements };
+            let archive = Archive::open(&dir, extent, &[]).unwrap();
+            let genesis = veil_api::read_genesis(&cluster.join("genesis.bin")).unwrap();
+            let replay = Replay { state: ChainState::genesis(&genesis), movements: 0 };
+            let last = archive.header(archive.height()).unwrap().unwrap();
+            let other = Header { fork: last.fork + 1, ..last.clone() };
+            assert!(replay.clone().step(&archive, &other).is_err());
+            let ended = replay.step(&archive, &last).map(|further| further.is_none());
+            assert!(matches!(ended, Ok(true)), "{}: {ended:?}", cluster.display());
+        }
+    }
+}

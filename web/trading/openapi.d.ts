@@ -888,7 +888,7 @@ export interface components {
          * @description Why a call has no result. A later release may add codes.
          * @enum {string}
          */
-        ErrorCode: "invalid_request" | "invalid_file" | "invalid_order" | "wrong_chain" | "request_id_reused" | "refused_earlier" | "unauthorized" | "forbidden" | "watch_only" | "insufficient_funds" | "insufficient_fee" | "funds_locked" | "fee_locked" | "deposit_pending" | "insufficient_ledger_funds" | "note_spent" | "order_not_found" | "order_ended" | "unmatched" | "would_take" | "self_trade" | "market_halted" | "cancelled" | "expired" | "already_taken" | "too_many_invoices" | "busy" | "timeout" | "operator_unavailable" | "exchange_unavailable" | "ledger_unavailable" | "ledger_refused" | "operator_dishonest" | "frozen" | "upgrade_needed" | "no_wallet" | "wrong_passphrase" | "storage" | "other";
+        ErrorCode: "invalid_request" | "invalid_file" | "invalid_order" | "wrong_chain" | "request_id_reused" | "refused_earlier" | "too_old" | "clock_ahead" | "unauthorized" | "forbidden" | "watch_only" | "insufficient_funds" | "insufficient_fee" | "funds_locked" | "fee_locked" | "deposit_pending" | "insufficient_ledger_funds" | "note_spent" | "order_not_found" | "order_ended" | "unmatched" | "would_take" | "self_trade" | "market_halted" | "cancelled" | "expired" | "already_taken" | "too_many_invoices" | "busy" | "timeout" | "operator_unavailable" | "exchange_unavailable" | "ledger_unavailable" | "ledger_refused" | "operator_dishonest" | "frozen" | "upgrade_needed" | "no_wallet" | "wrong_passphrase" | "storage" | "other";
         ErrorRow: {
             code: components["schemas"]["ErrorCode"];
             ended_orders: string[];
@@ -1268,6 +1268,12 @@ export interface components {
              * @description The most times that it may fill.
              */
             fills?: number | null;
+            /**
+             * Format: date-time
+             * @description When this request was first sent, in RFC 3339 to the millisecond. With that, an id that the sequencers
+             *     have forgotten is never taken for a new one. A UUID of version 7 has its own date.
+             */
+            first_sent?: string | null;
             /** @description Trade the whole amount now, or nothing. */
             fok?: boolean;
             /** @description Trade what can be traded now, and leave nothing on the book. */
@@ -1449,6 +1455,12 @@ export interface components {
         };
         ReplaceCall: {
             amount?: string | null;
+            /**
+             * Format: date-time
+             * @description When this request was first sent, in RFC 3339 to the millisecond. With that, an id that the sequencers
+             *     have forgotten is never taken for a new one. A UUID of version 7 has its own date.
+             */
+            first_sent?: string | null;
             id: string;
             price?: string | null;
             request_id: string;

@@ -53,6 +53,8 @@ ErrorCode: TypeAlias = Literal[
     "wrong_chain",
     "request_id_reused",
     "refused_earlier",
+    "too_old",
+    "clock_ahead",
     "unauthorized",
     "forbidden",
     "watch_only",
@@ -196,6 +198,7 @@ class ReadInvoiceCall(TypedDict):
 
 class ReplaceCall(TypedDict):
     amount: NotRequired[str | None]
+    first_sent: NotRequired[str | None]
     id: str
     price: NotRequired[str | None]
     request_id: str
@@ -598,6 +601,7 @@ class OrderCall(TypedDict):
     exchange: NotRequired[str | None]
     expires: NotRequired[str | None]
     fills: NotRequired[int | None]
+    first_sent: NotRequired[str | None]
     fok: NotRequired[bool]
     ioc: NotRequired[bool]
     market: str

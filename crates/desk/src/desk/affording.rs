@@ -44,15 +44,25 @@ impl Desk {
         }
     }
 
+    /// Whether the first waiter for `asset` may make moves. While FEE is scarce only one does at a time,
+    /// as two that have each rehearsed with all of it could both run out.
+    pub(super) fn take_turn_to_pay(&mut self, asset: Asset) -> bool {
+        *self.calls.paying.get_or_insert(asset) == asset || self.has_plenty_of_fees(0)
+    }
+
     /// Whether any plan can be finished, which spares most wallets a rehearsal.
     fn has_plenty_for(&self, need: &Need) -> bool {
-        let pool = &self.notes.pool;
-        let moves = u128::from(FEES_A_NOTE) * self.notes.len() as u128;
-        let fees = u128::from(need.of(Asset::FEE)) + moves * u128::from(self.fee());
         let asset = need.funds.asset;
-        let is_in_reach = pool.sum(Use::Free, asset) >= need.of(asset).into()
+        let is_in_reach = self.notes.pool.sum(Use::Free, asset) >= need.of(asset).into()
             || self.chain.exchanges.iter().all(|exchange| self.leader(*exchange).is_some());
-        is_in_reach && pool.sum(Use::Free, Asset::FEE) + pool.sum(Use::Busy, Asset::FEE) >= fees
+        is_in_reach && self.has_plenty_of_fees(need.of(Asset::FEE))
+    }
+
+    /// Whether the moves of any plan would leave so much FEE `kept`.
+    fn has_plenty_of_fees(&self, kept: u64) -> bool {
+        let moves = u128::from(FEES_A_NOTE) * self.notes.len() as u128;
+        let fees = [Use::Free, Use::Busy].map(|usage| self.notes.pool.sum(usage, Asset::FEE));
+        fees.iter().sum::<u128>() >= u128::from(kept) + moves * u128::from(self.fee())
     }
 
     /// It has all of FEE and of the needed asset that can be had without waiting.

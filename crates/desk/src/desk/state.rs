@@ -118,6 +118,8 @@ pub(super) struct Calls {
     pub undecided: VecDeque<Call>,
     /// The one that is getting a note just now, and so pays for the moves that are signed.
     pub served: Option<CallId>,
+    /// The asset of the queue whose first waiter has the turn to pay for moves.
+    pub paying: Option<Asset>,
     /// When the owner last asked to cancel each kind, in one market or in all. A call that arrived
     /// before that places nothing, however late it reaches the desk.
     pub stops: BTreeMap<(Stopped, Option<Pair>), Duration>,

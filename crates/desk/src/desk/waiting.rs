@@ -61,6 +61,9 @@ impl Desk {
         };
         let obstacle = match served {
             Ok(()) => None,
+            Err(Obstacle::Moves(_) | Obstacle::Short(_)) if !self.take_turn_to_pay(asset) => {
+                Some(Obstacle::Busy)
+            }
             Err(Obstacle::Short(lacking)) => match self.reclaim(lacking) {
                 // The note that the replacement has taken is busy now, and the waiter waits for it.
                 Ok(()) => return true,
@@ -81,7 +84,7 @@ impl Desk {
             None => {}
             Some(Obstacle::Busy) => return false,
             Some(Obstacle::Away) => {
-                passed.extend(self.queues.entry(asset).or_default().waiters.pop_front());
+                passed.extend(self.dequeue(asset));
                 return true;
             }
             Some(Obstacle::Crowd(split)) => {
@@ -114,13 +117,18 @@ impl Desk {
             }
             Some(Obstacle::Beyond(lacking)) => self.turn_away(waiter, lacking),
         }
-        self.queues.entry(asset).or_default().waiters.pop_front();
+        self.dequeue(asset);
         if let Waiter::Order(id) = waiter
             && let Some(order) = self.orders.stir(id)
         {
             order.work.listing.is_queued = false;
         }
         true
+    }
+
+    fn dequeue(&mut self, asset: Asset) -> Option<Waiter> {
+        self.calls.paying.take_if(|paying| *paying == asset);
+        self.queues.get_mut(&asset)?.waiters.pop_front()
     }
 
     fn turn_away(&mut self, waiter: Waiter, lacking: Asset) {

@@ -117,3 +117,21 @@ fn an_order_on_funds_that_another_holds_says_so() {
         assert_eq!(refusal(&world.ask(alice, &size.to_string(), wish).outcome), expected);
     }
 }
+
+#[test]
+fn of_two_orders_that_cannot_both_be_paid_for_one_is_placed_and_the_other_costs_nothing() {
+    for fees in (100..140).step_by(8) {
+        let mut world = World::at_level(1, 1, super::LEVEL);
+        let alice = scattered(&mut world, PARTS);
+        (0..PARTS).for_each(|_| world.deposit(alice, &[(BTC, UNIT)]));
+        (0..4).for_each(|_| world.deposit(alice, &[(FEE, fees / 4 * FLAT_FEE)]));
+        world.run(ms(500));
+        let sales = [("eth", ETH_USDC), ("btc", BTC_USDC)].map(|(id, market)| {
+            world.call(alice, id, Wish::Place(Placement { market, ..limit(Sell, PARTS, 2000) }))
+        });
+        let answers = sales.map(|call| world.wait(call));
+        let (done, refused): (Vec<_>, Vec<_>) =
+            answers.iter().partition(|it| matches!(it.outcome, Outcome::Done(_)));
+        assert_eq!((done.len(), refused[0].moves), (1, 0), "with {fees} fees");
+    }
+}

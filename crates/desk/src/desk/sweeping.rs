@@ -3,6 +3,8 @@
 //! A first run and a repeat look the same to a folder that has not heard of the first. So the desk sends
 //! each at once, and cancels nothing itself before the log's verdict. Exchanges keep the orders off their
 //! books meanwhile.
+//!
+//! A hard one that has spent its notes also has the log bar an id, so that no folder's repeat spends later ones.
 
 use std::collections::BTreeSet;
 
@@ -20,6 +22,15 @@ impl Sweep {
     }
 }
 
+impl Pending {
+    /// Its sweep has no notes left to spend.
+    fn soften(&mut self) {
+        if let Shape::Sweep { is_hard, .. } = &mut self.shape {
+            *is_hard = false;
+        }
+    }
+}
+
 impl Desk {
     pub(super) fn sweep(&mut self, call: &Call, market: Option<Pair>, is_hard: bool) {
         let request = self.pending(call.id).request;
@@ -31,7 +42,8 @@ impl Desk {
         };
         // A freeze has ended every order too, and the log may never answer again.
         if self.is_frozen || self.journal.get(Subject::Call(swept_memo(request))).is_some() {
-            return self.end_sweep(call.id, targets);
+            self.await_ends(call.id, targets);
+            return self.answer_part(call.id, 0, Outcome::Done(Effect::Nothing));
         }
         targets.extend(self.orders.in_market(market));
         self.save_targets(request, &targets);
@@ -77,7 +89,36 @@ impl Desk {
             *swept = orders.map(|orders| (at, orders));
             *is_repeat |= orders.is_none();
         }
-        self.end_sweep(call, targets);
+        self.await_ends(call, targets);
+        match self.id_of_spending(call).filter(|_| orders.is_none()) {
+            Some(id) => self.run_errand(Ask::Read(vec![id]), vec![call]),
+            None => self.answer_part(call, 0, Outcome::Done(Effect::Nothing)),
+        }
+    }
+
+    /// The log has barred `id`, which may show that another run of a hard sweep has spent its notes.
+    pub(super) fn see_spending(&mut self, id: OrderId) {
+        let mut sweeps = self.calls.sweeps.iter().copied();
+        if let Some(call) = sweeps.find(|call| self.id_of_spending(*call) == Some(id)) {
+            self.pending(call).soften();
+        }
+    }
+
+    /// Answers a hard cancel that has spent its notes. A sweep first tells the log of that.
+    pub(super) fn end_hard_cancel(&mut self, call: CallId) {
+        let Some(id) = self.id_of_spending(call) else { return self.conclude(call) };
+        let pending = self.pending(call);
+        pending.soften();
+        (pending.parts[0], pending.missing) = (None, 1);
+        self.run_errand(Ask::Bar(vec![id]), vec![call]);
+    }
+
+    /// `None` unless the call is a hard sweep.
+    fn id_of_spending(&self, call: CallId) -> Option<OrderId> {
+        let pending = self.calls.pending.get(&call)?;
+        let is_hard = matches!(pending.shape, Shape::Sweep { is_hard: true, .. });
+        let (request, tag) = pending.name.filter(|_| is_hard)?;
+        Some(Request::id_of_sweep(memo_id(request, &format!("spending {tag}"))))
     }
 
     /// Lets each sweep list an order that has just ended, even if it had not heard of it.
@@ -111,7 +152,7 @@ impl Desk {
     }
 
     /// The call is answered once the desk has seen each of its `targets` end.
-    fn end_sweep(&mut self, call: CallId, targets: BTreeSet<OrderId>) {
+    fn await_ends(&mut self, call: CallId, targets: BTreeSet<OrderId>) {
         if let Some(pending) = self.calls.pending.get_mut(&call) {
             pending.parts.resize(1 + targets.len(), None);
             pending.missing += targets.len();
@@ -119,6 +160,5 @@ impl Desk {
         for (id, part) in targets.into_iter().zip(1..) {
             self.cancel(id, call, part);
         }
-        self.answer_part(call, 0, Outcome::Done(Effect::Nothing));
     }
 }

@@ -169,7 +169,7 @@ impl Desk {
             pending.doomed.iter().rev().take(SPENDS_MAX).filter_map(|key| self.notes.pool.get(key));
         let notes = Vec::from_iter(notes.copied());
         let Some(first) = notes.first() else {
-            self.conclude(call);
+            self.end_hard_cancel(call);
             return Ok(());
         };
         match first.usage {

@@ -288,6 +288,7 @@ fn the_repeat_of_a_sweep_on_another_device_ends_no_later_order() {
         place(&mut world, alice, "later", limit(Sell, 1, 2000));
         world.run(ms(pause));
         let again = world.ask(phone, "all", all.clone());
+        assert_eq!(again.moves, 0, "the repeat has paid for moves");
         assert!(again.is_repeat && swept(again).is_empty(), "{is_hard}");
         assert_eq!(world.open_orders(alice).len(), 1, "the repeat has ended a later order");
         assert_eq!(swept(world.ask(phone, "other", all)).len(), 1);

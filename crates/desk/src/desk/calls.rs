@@ -60,6 +60,10 @@ impl Desk {
 
     /// Returns whether this folder has had the request id, in a call that places no order.
     fn repeat_call(&mut self, call: &Call, id: OrderId) -> bool {
+        // A loan is made anew each time. Its request id only gathers the moves of one command's loans.
+        if matches!(call.wish, Wish::Borrow { .. }) {
+            return false;
+        }
         let tag = self.tag_of(call);
         let places = matches!(call.wish, Wish::Place(_) | Wish::Replace { .. });
         self.pending(call.id).places = places;

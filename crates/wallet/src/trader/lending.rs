@@ -24,9 +24,9 @@ impl Trader {
         ask!(self, question => Holdings)
     }
 
-    /// Also returns the moves that the call has paid for.
-    pub(crate) async fn call_desk(&self, wish: Wish) -> Result<(Outcome, Cost), Error> {
-        let request_id = format!("{WALLET_CALL}{:032x}", rand::random::<u128>());
+    /// Also returns the moves that all calls under this `name` have paid for.
+    pub(crate) async fn call_desk(&self, name: &str, wish: Wish) -> Result<(Outcome, Cost), Error> {
+        let request_id = format!("{WALLET_CALL}{name}");
         let called = self.call(Some(&request_id), wish).await?;
         let cost = self.cost_of(&called);
         Ok((called.outcome, cost))

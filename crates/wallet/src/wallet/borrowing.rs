@@ -96,7 +96,10 @@ impl Wallet {
         if !self.rollup().takes_orders() {
             return Ok(());
         }
-        let swept = self.call_desk(Wish::Sweep { market: None, is_hard: false }).await?;
+        // A rerun decides anew, so each sweep has a name of its own.
+        let name = format!("{:032x}", rand::random::<u128>());
+        let (swept, _) =
+            self.trader.call_desk(&name, Wish::Sweep { market: None, is_hard: false }).await?;
         let Outcome::Done(Effect::Swept { orders, .. }) = swept else {
             return Err(Error::Unknown);
         };
@@ -113,12 +116,23 @@ impl Wallet {
         notes.iter().all(|note| view.holds(note) && !view.is_in_use(note))
     }
 
-    /// The running intent pays for any moves. A rerun decides anew, so each call has an id of its own.
+    /// Adds to the running intent's cost the moves that the desk made for a run which was killed.
+    pub(super) async fn count_desks_moves(&mut self) -> Result<(), Error> {
+        self.call_desk(Wish::Reserve).await?;
+        self.save()
+    }
+
+    /// The running intent pays for any moves, whichever of its runs they were made for.
     async fn call_desk(&mut self, wish: Wish) -> Result<Outcome, Error> {
-        let (outcome, cost) = self.trader.call_desk(wish).await?;
-        let paid = &mut self.intent_mut().cost;
-        paid.fee += cost.fee;
-        paid.moves.extend(cost.moves);
+        let (outcome, cost) = self.trader.call_desk(&self.intent().name, wish).await?;
+        for receipt in cost.moves {
+            if !self.intent().cost.moves.contains(&receipt) && self.stands(&receipt)? {
+                let fee = self.rollup().fee_of(&receipt).units().unsigned_abs();
+                let paid = &mut self.intent_mut().cost;
+                paid.fee += fee;
+                paid.moves.push(receipt);
+            }
+        }
         Ok(outcome)
     }
 }

@@ -33,7 +33,13 @@ impl Wallet {
             }
         };
         let presence = id.and_then(|_| Presence::announce(self.vault.dir(), self.running_name()?));
+        let is_rerun = self.running.as_ref().is_some_and(|running| running.repeated);
+        let was_unfinished = is_rerun && self.intent().conclusion.is_none();
         let result = self.see_through(wait).await;
+        if was_unfinished && self.running_index().is_some() && !self.vault.is_released() {
+            // The outcome matters more than its cost.
+            let _ = self.count_desks_moves().await;
+        }
         self.give_back().await;
         drop(presence);
         let outcome = self.conclude(result);

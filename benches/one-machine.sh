@@ -7,10 +7,6 @@ usage() {
   cat >&2 <<'END'
 Usage: benches/one-machine.sh traffic RATE TRADERS SECONDS [FLAGS]
          Sends the reference traffic, then times the other commands on the chain that it leaves.
-       benches/one-machine.sh receipts RATE TRADERS SECONDS [FLAGS]
-         Only sends the reference traffic.
-       benches/one-machine.sh exchange RATE TRADERS SECONDS [FLAGS]
-         Sends it through the exchanges.
        benches/one-machine.sh wide RATE TRADERS SECONDS [FLAGS]
          Every trader holds 50 assets, and any two swap any two.
        benches/one-machine.sh wallet RATE LOTS SECONDS [FLAGS]
@@ -26,7 +22,7 @@ END
   exit 2
 }
 
-[[ $# -ge 4 && $1 =~ ^(traffic|receipts|exchange|wide|wallet|maker|quotes)$ ]] || usage
+[[ $# -ge 4 && $1 =~ ^(traffic|wide|wallet|maker|quotes)$ ]] || usage
 veil=${VEIL:-target/release/veil}
 seed=${SEED:-$RANDOM}
 work=$(mktemp -d)
@@ -79,17 +75,8 @@ restore() {
     timed "$1" taskset -c 0 "$veil" wallet restore --wallet "$work/$2" --cluster "$cluster"
 }
 
-receipts() {
-  load --rate "$1" --traders "$2" --seconds "$3" --seed "$seed"
-}
-
-exchange() {
-  load --rate "$1" --traders "$2" --seconds "$3" --seed "$seed" --through exchange
-  jq -c .quoting "$work/out/summary.json"
-}
-
 traffic() {
-  receipts "$@"
+  load --rate "$1" --traders "$2" --seconds "$3" --seed "$seed"
   restore "restore, quiet trader" $(($2 - 1))
   restore "restore, maker" 0
   timed "balance, maker" "$veil" wallet balance --wallet "$work/0" --cluster "$cluster"

@@ -20,6 +20,8 @@ export const ADVICE = {
   fee_locked: "Deposit more FEE, or cancel an open order.",
   deposit_pending: "Wait until the deposit is available.",
   would_take: "Move the price away from the other side of the book.",
+  too_old: "No order is open or has traded for it. Check this device's clock, and enter it again.",
+  clock_ahead: "Set this device's clock right, and enter it again.",
   self_trade: "Cancel your order on the other side, or change the price.",
 };
 

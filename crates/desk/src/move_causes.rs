@@ -5,7 +5,7 @@ use crate::planner::Move;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, strum::IntoStaticStr)]
 #[strum(serialize_all = "snake_case")]
 pub enum MoveCause {
-    /// A note only gets a new key, as a deposit does before its first order, or for a hard cancel.
+    /// A note keeps all but some FEE, as a deposit does before its first order, or for a hard cancel.
     Renewal,
     /// An order gets a note of its own.
     Split,
@@ -22,11 +22,11 @@ pub enum MoveCause {
 impl MoveCause {
     /// For a move that goes with an order, which stands on its sending note or else on the other.
     pub(crate) fn with_order(step: &Move, is_on_sender: bool) -> Self {
-        match Self::alone(step) {
-            Self::Spread if !is_on_sender => Self::Split,
-            _ if !is_on_sender => Self::TopUp,
-            Self::Renewal => Self::Renewal,
-            _ => Self::TakeBack,
+        match (is_on_sender, Self::alone(step)) {
+            (true, Self::Renewal) => Self::Renewal,
+            (true, _) => Self::TakeBack,
+            (false, Self::Merge) => Self::TopUp,
+            (false, _) => Self::Split,
         }
     }
 

@@ -56,6 +56,12 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [leader-intake](leader-intake.md) | How does the sequencers' leader spend less on each order? | It checks and logs in rounds of 2 ms, and shares read barriers | Measured | |
 | [leader-waits](leader-waits.md) | Why do orders wait for a leader that has idle cores? | Lists share entries, a round is checked on several cores, and the window is wider | Measured | |
 | [load-at-scale](load-at-scale.md) | How does the load reach 400,000 traders? | Cheaper desks, and runs in shares | Measured | |
+| [eras](eras.md) | What keeps a cancel or a refusal from being undone by a restore? | Each action names its era, and only an owner resumes an order | Reasoned | |
+| [dated-request-ids](dated-request-ids.md) | How is a forgotten request id told from a new one? | By its date, against the horizon of the log | Reasoned | |
+| [rehearsing-moves](rehearsing-moves.md) | How does an order avoid paying for moves that lead nowhere? | The desk rehearses the plan first | Reasoned | |
+| [stops-in-a-thin-book](stops-in-a-thin-book.md) | When may a stop fire in a book that is refilling? | Once makers have had time to return | Reasoned | |
+| [quote-stays-on-book](quote-stays-on-book.md) | Where is a quote while it is signed anew? | On the book, at its old price | Measured | |
+| [steady-clock](steady-clock.md) | What does a replica do when its clock steps? | It counts on by the uptime | Reasoned | |
 
 ## The ledger's rules
 
@@ -66,6 +72,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [governance](governance.md) | How does a running chain change? | A charter, under two of three keys | Reasoned | |
 | [stolen-keys](stolen-keys.md) | What can one stolen key cost? | A quarter of the bond, and never a fork | Reasoned | |
 | [fourth-rules](fourth-rules.md) | Where do fixes of the ledger's rules go? | Into one new version, which a decree starts | Reasoned | |
+| [nonce-floor](nonce-floor.md) | What keeps a refused transaction from being paid after a restore? | A floor under all nonces | Reasoned | |
 
 ## Receipts
 
@@ -98,6 +105,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [nullifiers-beyond-memory](nullifiers-beyond-memory.md) | And a billion, in 8 GiB? | Sorted runs, a sweep and checkpoints | Measured | [spent-set-without-a-tree](spent-set-without-a-tree.md) |
 | [spent-set-without-a-tree](spent-set-without-a-tree.md) | What must a sequencer keep of the nullifiers? | Keys and an index, under a hash of their checksums | Partly | |
 | [rebuilding-sequencers](rebuilding-sequencers.md) | Can a chain outlast all its sequencers' disks? | They go on from the ledger | Reasoned | |
+| [untimed-capacity](untimed-capacity.md) | How much is promised against provers and links that nobody has timed? | A short queue | Partly | |
 
 ## Replicas and the ledger node
 
@@ -118,6 +126,8 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [gathering-leaders](gathering-leaders.md) | How do leaders gather in one site? | An exchange's lead follows the sequencers' | Reasoned | |
 | [backups](backups.md) | How is a running cluster backed up and restored? | An image of each group at one moment, in encrypted pieces | Reasoned | |
 | [rolling-upgrades](rolling-upgrades.md) | How do two releases run in one cluster? | A format level that the ledger holds | Reasoned | |
+| [one-sync](one-sync.md) | How does a commit take one sync, and still tell damage from a torn write? | A ring with two copies | Measured | |
+| [cold-parts-of-other-histories](cold-parts-of-other-histories.md) | What becomes of cold parts of a history that was given up? | They are kept apart, and one replay checks the links | Reasoned | |
 
 ## Wallets and exchanges
 
@@ -149,6 +159,8 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [limited-tokens](limited-tokens.md) | Where are a token's limits enforced? | In the desk | Reasoned | |
 | [trading-page](trading-page.md) | Where does the trading page run? | In the wallet's daemon, on its public API | Reasoned | |
 | [python-client](python-client.md) | How does a CCXT script trade? | One body for CCXT's two forms | Reasoned | |
+| [failed-payments](failed-payments.md) | Which outcomes use up a payment's request id? | Only `done` | Reasoned | |
+| [complete-streams](complete-streams.md) | What does a list or a stream do when it cannot be complete? | It says so | Reasoned | |
 
 ## Operating, testing and measuring
 
@@ -173,6 +185,8 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [fifty-thousand](fifty-thousand.md) | What limits 30,000 and 50,000 trades a second? | The builders' cores, and the sequencers' in a busy second | Measured | |
 | [replicated-exchange-speed](replicated-exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | [exchange-path](exchange-path.md), [immediate-orders](immediate-orders.md) |
 | [exchange-path](exchange-path.md) | How is an exchange's path to a receipt shortened? | Early fills, small entries and fewer checks of signatures | Measured | |
+| [one-mode](one-mode.md) | Under which levels and rules does a release trade? | Level 2 and the sixth rules, or later | Reasoned | |
+| [quick-gate](quick-gate.md) | What must every change pass? | The tests that guard data and payments, with a stand-in for most proofs | Measured | |
 
 ## Reviews
 

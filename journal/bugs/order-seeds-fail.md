@@ -60,3 +60,5 @@ A desk that sees another start go on like that now searches all of its notes bef
 
 A model then saw by reading that the fix missed an order which was renewed after it had gone on, as its last row replaces another. A scripted run showed it.
 A desk now also searches if it has seen neither of the two rows before the one that it is shown, which costs the same round. The test is `a_cancel_on_another_device_counts_the_fills_of_a_row_before_the_last_two`.
+
+A gateway can no longer hide the fill, as the sequencers [sign each look-up](../eras.md#look-ups).

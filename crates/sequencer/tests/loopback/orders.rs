@@ -239,6 +239,7 @@ async fn no_change_of_leader_fills_twice_or_suspends_an_order_and_the_fills_sett
 
 #[tokio::test(flavor = "multi_thread")]
 async fn after_a_power_cut_no_order_is_lost_and_none_fills_until_its_owner_resumes_it() {
+    veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
     let mut market = Market::open().await;
     market.grow_log().await;
     let first = market.fill().await.unwrap();
@@ -254,7 +255,6 @@ async fn after_a_power_cut_no_order_is_lost_and_none_fills_until_its_owner_resum
     assert_eq!(market.receipts().await.last(), Some(&first));
     let refused = market.admin.operate(&OperatorCommand::Resume(after.era)).await;
     assert_eq!(refused.unwrap_err().code(), Code::FailedPrecondition);
-    veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
     assert_eq!(market.fill().await, Err(FillFault::NotOpen));
     market.ask(Ask::Resume(vec![market.sell.ticket.id])).await;
     assert_eq!(market.fill().await, Err(FillFault::NotOpen));

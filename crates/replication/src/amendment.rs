@@ -13,8 +13,8 @@ use crate::disk::Disk;
 use crate::growth::Growth;
 use crate::log::READ_BYTES;
 use crate::membership::{Membership, Seating, Seats};
+use crate::rejoin::survey::next_reign;
 use crate::roster::Roster;
-use crate::survey::next_reign;
 use crate::types::{Lineup, Position, to_entry};
 use crate::{Config, Error, StateMachine};
 

@@ -17,7 +17,7 @@ use crate::files::blocking;
 use crate::growth::Growth;
 use crate::log::{Log, READ_BYTES};
 use crate::machine_thread::MachineThread;
-use crate::memo::Memo;
+use crate::rejoin::memo::Memo;
 use crate::snapshot::{Snapshot, Snapshots};
 use crate::timing::Timers;
 use crate::types::{Lineup, LogId, Position, Types, to_entry, to_raft};

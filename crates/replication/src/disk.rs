@@ -9,14 +9,14 @@ use parking_lot::Mutex;
 use veil_disk::durable;
 
 use crate::claim::{Claim, LOG, SEAT, Seat};
-use crate::era::{Era, Origin};
 use crate::error::{damage, is_damage};
 use crate::files::{blocking, remove_tree};
 use crate::log::{Extent, Log};
 use crate::machine_thread::MachineThread;
 use crate::membership::{Membership, Seats};
+use crate::rejoin::era::{Era, Origin};
+use crate::rejoin::survey::{Condition, next_reign, reign_of};
 use crate::snapshot::{Manifest, Snapshots};
-use crate::survey::{Condition, next_reign, reign_of};
 use crate::timing::Timers;
 use crate::types::{Ballot, Lineup, Payload, Position};
 use crate::{Config, Error, Inspector, StateMachine, record};
@@ -25,7 +25,7 @@ use crate::{Config, Error, Inspector, StateMachine, record};
 const AMENDED: &str = "amended";
 /// The ballot with which this disk was last trusted. It is no promise, and gives no trust.
 const TRUSTED: &str = "trusted";
-/// Exists from when a running member has [diverged](crate::divergence) until its data is discarded.
+/// Exists from when a running member has [diverged](crate::rejoin::divergence) until its data is discarded.
 const GIVEN_UP: &str = "given-up";
 
 /// What is wrong with a data directory.

@@ -15,14 +15,10 @@
 //! |---|---|
 //! | Seat | One of a group's seven places. It is a member's id in Raft |
 //! | Roster | The address of the machine in each seat. The log says only which seats vote |
-//! | Survey | The questions that a starting member puts to all the others |
-//! | Floor | The greatest vote and log that a survey finds. The member acts as if it had promised them |
-//! | Memo | A note of a member's last vote and entry, kept in its machine's memory and so in no backup |
-//! | Run | One start of a member |
-//! | Incarnation | The runs that have shared one memo |
-//! | Witness | A member that saw another stop in order, and can say that it has not run since |
 //! | Reign | The upper half of a term. It rises when the operator trusts a disk or restores a backup |
 //! | Era | A number that the state machine raises when it gives up its earlier history |
+//!
+//! The `rejoin` module defines *survey*, *floor*, *memo* and the other terms of a member's start.
 //!
 //! # A map of the modules
 //!
@@ -35,11 +31,9 @@
 //! | Running a replica | `life` runs the tasks, `node` is what they share, `monitor` publishes who leads, and `timing` measures |
 //! | The way of a command | `proposal` queues it, `log` stores it, `append` sends it to followers, and `applier` hands it to `machine_thread` |
 //! | Calls between members | `peers` connects, `network` calls, `service` answers, and `wire` and `types` encode |
-//! | The data directory | `claim` locks it, and `disk` judges it. `record`, `files`, `era` and `old_keys` look after its files |
+//! | The data directory | `claim` locks it, and `disk` judges it. `record`, `files` and `old_keys` look after its files |
 //! | Snapshots | `growth` says when one is due, `compaction` takes it, and `snapshot` stores, sends and checks it, with the caller's `inspector` |
-//! | Rejoining | `join` drives the rule in `survey`. A majority is enough after a crash (`memo`, `resumption`), an orderly stop (`parting`, `testimony`) or the operator's order (`trust`) |
-//! | Noticing old data | `breaks` tells when the whole group may have gone back, and `tenancy` when a folder is from before the group grew |
-//! | Starting from nothing | `founding` lets that happen only once without the operator's order |
+//! | Rejoining | `rejoin` decides when a starting member may take part, and lists which evidence catches which loss |
 //! | Changing members | `removal` judges the operator's order, `roster` spreads the news, `resizing` makes the log follow it, and `membership` counts majorities |
 //! | Replacing a dead leader | `takeover` does so early, and `silence` says how long to wait otherwise |
 //! | Replacing a poor leader | `succession` hands over, on the evidence of `needs`, `fitness`, `standstill`, `port` and `knocking` |
@@ -50,44 +44,35 @@
 mod amendment;
 mod append;
 mod applier;
-mod breaks;
 mod claim;
 mod compaction;
 mod config;
 mod disk;
-mod divergence;
-mod era;
 mod error;
 mod files;
 mod fitness;
-mod founding;
-mod going_back;
 mod growth;
 mod image;
 mod inspector;
-mod join;
 mod knocking;
 mod life;
 mod log;
 mod machine;
 mod machine_thread;
 mod membership;
-mod memo;
 mod monitor;
 mod needs;
 mod network;
 mod node;
 mod old_keys;
-mod parting;
 mod peers;
 mod port;
 mod proposal;
-mod recollection;
 mod record;
+mod rejoin;
 mod removal;
 mod replica;
 mod resizing;
-mod resumption;
 mod roster;
 mod service;
 mod silence;
@@ -95,13 +80,8 @@ mod snapshot;
 mod standstill;
 mod status;
 mod succession;
-mod survey;
-mod tail;
 mod takeover;
-mod tenancy;
-mod testimony;
 mod timing;
-mod trust;
 mod types;
 mod wire;
 
@@ -112,20 +92,20 @@ pub use image::Image;
 pub use image::planting::Planting;
 pub use image::source::ImageSource;
 pub use inspector::{Finding, GrowingFiles, Inspector};
-pub use join::AMENDED;
 pub use machine::{
     EntryShortener, GrowingFile, HashedFile, Saved, SnapshotJob, StateMachine, snapshot_job,
 };
 pub use needs::{Lacks, Need};
 pub use old_keys::erase_old_keys;
 pub use proposal::Proposal;
+pub use rejoin::join::AMENDED;
+pub use rejoin::survey::ALL_EMPTY;
+pub use rejoin::trust::trust_disk;
 pub use removal::{Remainder, check_removal, remove_members};
 pub use replica::Replica;
 pub use snapshot::SPARE_SUFFIX;
 pub use snapshot::receive::arriving_files;
 pub use status::{Leadership, Status, status_of};
-pub use survey::ALL_EMPTY;
-pub use trust::trust_disk;
 
 /// The largest command.
 pub const COMMAND_BYTES_MAX: usize = 16 << 20;

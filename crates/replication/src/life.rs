@@ -13,24 +13,23 @@ use veil_rpc::Identity;
 
 use crate::disk::{Damage, Disk};
 use crate::error::is_full_disk;
-use crate::going_back::recollect;
 use crate::growth::Growth;
-use crate::join::Join;
 use crate::knocking::keep_knocking;
 use crate::membership::Seating;
-use crate::memo::Memo;
 use crate::monitor::Monitor;
 use crate::node::{Node, Standing};
-use crate::parting::Parting;
 use crate::peers::Client;
 use crate::proposal::{self, Proposer, Queued};
+use crate::rejoin::divergence;
+use crate::rejoin::going_back::recollect;
+use crate::rejoin::join::Join;
+use crate::rejoin::last_known_membership::LastKnownMembership;
+use crate::rejoin::memo::Memo;
+use crate::rejoin::parting::Parting;
+use crate::rejoin::survey::{Condition, reign_of};
 use crate::roster::Roster;
 use crate::succession::Succession;
-use crate::survey::{Condition, reign_of};
-use crate::tenancy::Tenancy;
-use crate::{
-    Config, EntryShortener, Error, Leadership, compaction, divergence, peers, resizing, takeover,
-};
+use crate::{Config, EntryShortener, Error, Leadership, compaction, peers, resizing, takeover};
 
 /// How long a stopping replica waits for the machine, a snapshot and the log.
 const STOP_TIMEOUT: Duration = Duration::from_secs(20);
@@ -151,7 +150,7 @@ impl Life {
             let (monitor, forwarding) = (Monitor::new(node, raft), proposal::forward(queued, raft));
             let compaction = compaction::run(node, raft);
             tokio::try_join!(
-                keep_noting_tenancy(node),
+                keep_noting_membership(node),
                 monitor.run(),
                 join.catch_up(raft),
                 forwarding,
@@ -166,13 +165,13 @@ impl Life {
     }
 }
 
-/// This begins after the survey, which needs the tenancy that the last run noted.
-async fn keep_noting_tenancy(node: &Node) -> Result<Infallible, Error> {
+/// This begins after the survey, which needs the membership that the last run noted.
+async fn keep_noting_membership(node: &Node) -> Result<Infallible, Error> {
     let mut roster = node.roster.members.subscribe();
     loop {
         let reign = reign_of(node.disk.extent().ballot.unwrap_or_default().term);
-        let tenancy = Tenancy::of(&roster.borrow_and_update(), reign);
-        node.memo.note_tenancy(tenancy)?;
+        let membership = LastKnownMembership::of(&roster.borrow_and_update(), reign);
+        node.memo.note_membership(membership)?;
         roster.changed().await.expect("the roster outlives this call");
     }
 }

@@ -8,7 +8,7 @@ use openraft::EntryPayload;
 use openraft::storage::EntryResponder;
 use tokio::sync::{mpsc, oneshot};
 
-use crate::era::{Era, Origin};
+use crate::rejoin::era::{Era, Origin};
 use crate::types::{AnyOutput, Types};
 use crate::{SnapshotJob, StateMachine};
 

@@ -17,15 +17,15 @@ use crate::disk::Disk;
 use crate::fitness::{Fitness, Prospect};
 use crate::growth::Growth;
 use crate::membership::{Membership, Seating, Seats};
-use crate::memo::Memo;
 use crate::peers::Peer;
 use crate::proposal::Proposer;
-use crate::recollection::Recollection;
+use crate::rejoin::memo::Memo;
+use crate::rejoin::recollection::Recollection;
+use crate::rejoin::survey::{Condition, Report};
 use crate::roster::Roster;
 use crate::silence::Silence;
 use crate::snapshot::receive::Transfer;
 use crate::status::A_VOTE;
-use crate::survey::{Condition, Report};
 use crate::types::{Ballot, Position, Types};
 use crate::wire::Frame;
 use crate::{Config, EntryShortener, Leadership, Need, ReadError, Status};
@@ -62,7 +62,7 @@ pub(crate) struct Node {
     pub stopped: CancellationToken,
     /// Locked for the whole of each step, even one whose caller has gone.
     pub transfer: Arc<tokio::sync::Mutex<Option<Transfer>>>,
-    /// See [`crate::divergence`].
+    /// See [`crate::rejoin::divergence`].
     pub diverged: CancellationToken,
     pub standing: Mutex<Standing>,
     pub leadership: watch::Sender<Leadership>,

@@ -13,11 +13,11 @@ use tonic::{Response, Status, transport::Channel};
 use veil_rpc::{Identity, Route};
 
 use crate::Config;
-use crate::memo::Memo;
-use crate::recollection::Recollection;
+use crate::rejoin::memo::Memo;
+use crate::rejoin::recollection::Recollection;
+use crate::rejoin::survey::{ANSWER_TIMEOUT, Report};
+use crate::rejoin::testimony::{Run, Testimony};
 use crate::roster::{Roster, SETTLING_TIME, Stamp};
-use crate::survey::{ANSWER_TIMEOUT, Report};
-use crate::testimony::{Run, Testimony};
 use crate::types::Incarnation;
 use crate::wire::proto::replication_client::ReplicationClient;
 use crate::wire::{Frame, SurveyReply, SurveyRequest};

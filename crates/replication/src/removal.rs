@@ -10,9 +10,9 @@ use veil_rpc::{Identity, MEMBERS_MAX, Member, NodeUrl, Stage};
 
 use crate::membership::Seats;
 use crate::node::Node;
+use crate::rejoin::survey::reporting;
 use crate::resizing::ask_all;
 use crate::status::admin_client;
-use crate::survey::reporting;
 use crate::wire::Frame;
 
 const ORDER_TIMEOUT: Duration = Duration::from_secs(3);

@@ -19,12 +19,12 @@ use crate::life::Life;
 use crate::log::Log;
 use crate::membership::Seats;
 use crate::node::Node;
+use crate::rejoin::survey::reign_of;
+use crate::rejoin::{breaks, going_back};
 use crate::service::Service;
 use crate::snapshot::excerpt;
-use crate::survey::reign_of;
 use crate::types::{Command, Milestone};
 use crate::{Config, Error, Leadership, Need, Proposal, ReadError, StateMachine, Status};
-use crate::{breaks, going_back};
 
 /// Consensus has threads of its own, so that the caller's tasks cannot delay its timers.
 const CONSENSUS_THREADS: usize = 2;

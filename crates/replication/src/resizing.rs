@@ -16,7 +16,7 @@ use crate::Error;
 use crate::applier::Raft;
 use crate::membership::{Membership, Seats};
 use crate::node::{Node, metrics};
-use crate::survey::{ANSWER_TIMEOUT, Condition, Report, reign_of, reporting};
+use crate::rejoin::survey::{ANSWER_TIMEOUT, Condition, Report, reign_of, reporting};
 
 const INTERVAL: Duration = Duration::from_millis(250);
 

@@ -18,7 +18,7 @@ use veil_rpc::{MEMBERS_MAX, Member, NodeUrl, Route, Stage};
 use crate::error::is_damage;
 use crate::files::blocking;
 use crate::membership::Seats;
-use crate::testimony::Run;
+use crate::rejoin::testimony::Run;
 use crate::{Config, Error, record};
 
 const FILE: &str = "members";

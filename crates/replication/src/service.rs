@@ -15,18 +15,19 @@ use crate::error::is_damage;
 use crate::files::blocking;
 use crate::image::lending::{self, Lender};
 use crate::node::Node;
+use crate::rejoin::survey::Condition;
+use crate::rejoin::{divergence, going_back, parting, tail, trust};
 use crate::roster::Caller;
 use crate::snapshot::Manifest;
 use crate::snapshot::inspection::check_received;
 use crate::snapshot::receive::Transfer;
-use crate::survey::Condition;
 use crate::types::{Ballot, Incarnation};
 use crate::wire::proto::replication_server::{Replication, ReplicationServer};
 use crate::wire::{
     Append, AppendReply, Chunk, FRAME_BYTES_MAX, Frame, HandOver, Install, Installed, Piece,
     SurveyReply, SurveyRequest, VoteReply, VoteRequest,
 };
-use crate::{append, divergence, going_back, parting, removal, tail, takeover, trust};
+use crate::{append, removal, takeover};
 
 type Answer = Result<Response<Frame>, Status>;
 

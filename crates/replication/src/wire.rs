@@ -9,9 +9,9 @@ use openraft::raft::{
 use tonic::Status;
 use veil_rpc::Member;
 
-use crate::recollection::Recollection;
-use crate::survey::Report;
-use crate::testimony::Run;
+use crate::rejoin::recollection::Recollection;
+use crate::rejoin::survey::Report;
+use crate::rejoin::testimony::Run;
 use crate::types::{
     Ballot, Command, Incarnation, Milestone, Payload, Position, Types, from_entry, to_entry,
 };
@@ -62,7 +62,7 @@ pub(crate) struct SurveyReply {
     pub recollection: Recollection,
 }
 
-/// Asks for the [end of a log](crate::tail).
+/// Asks for the [end of a log](crate::rejoin::tail).
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Tail {
     /// The caller's last entry.

@@ -12,8 +12,8 @@ use tokio_stream::wrappers::WatchStream;
 use tonic::{Status, Streaming};
 
 use crate::applier::Raft;
-use crate::divergence;
 use crate::node::Node;
+use crate::rejoin::divergence;
 use crate::roster::Caller;
 use crate::types::Types;
 use crate::wire::{Append, FRAME_BYTES_MAX, Frame, Piece, Progress, Verdict};

@@ -17,8 +17,8 @@ use super::{Entry, Image};
 use crate::disk::Disk;
 use crate::error::damage;
 use crate::growth::Growth;
+use crate::rejoin::survey::{Condition, next_reign};
 use crate::snapshot::check_name;
-use crate::survey::{Condition, next_reign};
 use crate::types::{Ballot, Command, Payload};
 use crate::{Config, Error, Saved, SnapshotJob, StateMachine, snapshot_job};
 

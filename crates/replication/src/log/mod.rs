@@ -40,7 +40,7 @@ use self::writer::{OnSynced, Step, Writer};
 use crate::error::damage;
 use crate::files::blocking;
 use crate::membership::Membership;
-use crate::memo::Memo;
+use crate::rejoin::memo::Memo;
 use crate::timing::Timer;
 use crate::types::{Ballot, Payload, Position};
 use crate::wire::APPEND_BYTES;

@@ -5,7 +5,7 @@
 //! others did. So a rolling restart is no break. One member's word is never enough: it may have hung
 //! while the others were restored.
 //!
-//! A member that [resumes](crate::resumption) from its memo has only paused, so it counts as having run. One
+//! A member that [resumes](super::resumption) from its memo has only paused, so it counts as having run. One
 //! that is known to have stopped in order counts only if some other member really has run meanwhile.
 
 use std::time::Duration;
@@ -14,9 +14,9 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use tokio::time::sleep;
 
+use super::survey::{Report, reporting};
 use crate::membership::{Membership, Seats};
 use crate::node::Node;
-use crate::survey::{Report, reporting};
 
 /// How often the members that could still make up a majority are asked, once a majority has answered.
 const SURVEYS: usize = 3;
@@ -33,7 +33,7 @@ pub(crate) fn majority_running_since(
         .min()
 }
 
-/// The same for a member that has [parted](crate::parting) after a run since the entry `before`.
+/// The same for a member that has [parted](super::parting) after a run since the entry `before`.
 pub(crate) fn parted_since(reports: &[Option<Report>], before: u64) -> Option<u64> {
     Some(reports.iter().flatten().filter_map(|report| report.running_since).min()?.max(before))
 }

@@ -1,14 +1,14 @@
 //! Noticing that the group has gone on without entries that this running member has committed.
 //!
-//! A member may have hung, or been cut off, while the operator [trusted](crate::trust) another disk. Raft
+//! A member may have hung, or been cut off, while the operator [trusted](super::trust) another disk. Raft
 //! takes it for granted that every leader has every commit, and would keep the old state under the new log.
 
 use openraft::async_runtime::WatchReceiver;
 use tonic::Status;
 
+use super::survey::reign_of;
 use crate::Error;
 use crate::node::{Node, Standing};
-use crate::survey::reign_of;
 use crate::types::{Ballot, Position};
 
 /// Refuses a leader whose log, which has the `named` entries, lacks a commit of this member's.

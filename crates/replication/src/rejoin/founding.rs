@@ -8,10 +8,10 @@ use std::io;
 
 use veil_disk::durable::{self, at};
 
+use super::survey::{Condition, Floor, Report, Waiting, reporting};
 use crate::Config;
 use crate::files::blocking;
 use crate::node::Node;
-use crate::survey::{Condition, Floor, Report, Waiting, reporting};
 use crate::types::Position;
 
 pub(crate) fn is_marked(config: &Config) -> io::Result<bool> {

@@ -9,12 +9,13 @@ use std::io;
 
 use veil_disk::durable;
 
+use super::founding;
+use super::memo::Memo;
+use super::recollection::Recollection;
+use super::survey::{Floor, Report};
+use crate::Config;
 use crate::files::blocking;
-use crate::memo::Memo;
 use crate::node::Node;
-use crate::recollection::Recollection;
-use crate::survey::{Floor, Report};
-use crate::{Config, founding};
 
 const MARK: &str = "gone-back";
 

@@ -7,18 +7,19 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 
+use super::breaks::{majority_running_since, parted_since};
+use super::parting::Parting;
+use super::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide, reign_of};
+use super::testimony::Run;
+use super::{founding, going_back, resumption, tail};
 use crate::Error;
 use crate::applier::{Applier, Raft};
-use crate::breaks::{majority_running_since, parted_since};
 use crate::disk::Damage;
 use crate::membership::{Membership, Seating, Seats};
 use crate::network::Network;
 use crate::node::{Node, Standing};
-use crate::parting::Parting;
-use crate::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide, reign_of};
-use crate::testimony::Run;
+use crate::port;
 use crate::types::Position;
-use crate::{founding, going_back, port, resumption, tail};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// What an [amended](crate::Amendment) member waits for.
@@ -123,7 +124,7 @@ impl<'a> Join<'a> {
     async fn accept_amendment_if_alone(&self) -> io::Result<()> {
         let Node { disk, memo, roster, standing, is_surveying, .. } = self.node;
         let _no_order_meanwhile = is_surveying.lock().await;
-        let remembered = memo.tenancy().unknown_to(&roster.members.borrow(), 0);
+        let remembered = memo.membership().unknown_to(&roster.members.borrow(), 0);
         let is_amended = standing.lock().condition == Condition::Amended;
         if is_amended && (self.node.others() | remembered).is_empty() {
             disk.set_amended(false).await?;
@@ -278,7 +279,7 @@ impl<'a> Join<'a> {
         let floor = floor.and_then(|floor| founding::refuse_empty(self.node, floor, &reports));
         if let Ok(Floor { lineup, ballot, .. }) = floor {
             let is_vouched = self.node.standing.lock().condition == Condition::Vouched;
-            let unknown = self.node.memo.tenancy().unknown_to(&members, reign_of(ballot.term));
+            let unknown = self.node.memo.membership().unknown_to(&members, reign_of(ballot.term));
             if !unknown.is_empty() && !is_vouched {
                 return Err(format!(
                     "a call from members {unknown:?}, as its folder is a copy from before they were \

@@ -10,10 +10,10 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use parking_lot::Mutex;
 use veil_disk::durable::at;
 
+use super::last_known_membership::LastKnownMembership;
+use super::testimony::{Released, Run};
 use crate::files::blocking;
 use crate::membership::Seats;
-use crate::tenancy::Tenancy;
-use crate::testimony::{Released, Run};
 use crate::types::{Ballot, Incarnation, Incarnations, Milestone, Position};
 use crate::{Config, record};
 
@@ -31,17 +31,17 @@ struct Note {
     ballot: Ballot,
     last: Position,
     incarnations: Incarnations,
-    /// Of the last [parting](crate::parting), until a later run has heard from one.
+    /// Of the last [parting](super::parting), until a later run has heard from one.
     witnesses: Seats,
     /// The run that named them.
     parted: u64,
     released: Released,
-    /// See [`crate::breaks`].
+    /// See [`super::breaks`].
     running_since: Option<u64>,
     /// It is a fact about the group, so it outlasts a [renunciation](Memo::renounce).
     milestone: Option<Milestone>,
     /// This outlasts a renunciation too.
-    tenancy: Tenancy,
+    membership: LastKnownMembership,
 }
 
 pub(crate) struct Memo {
@@ -103,7 +103,7 @@ impl Memo {
         let State { note, applied, .. } = &mut *self.state.lock();
         *applied = read_at(&file, APPLIED_OFFSET).unwrap_or_default();
         note.milestone = last.milestone;
-        note.tenancy = last.tenancy;
+        note.membership = last.membership;
     }
 
     /// Other users can write to the directory, so only a file of the data's own user counts.
@@ -131,8 +131,8 @@ impl Memo {
     /// the memo said of them may be from before it ran on another machine.
     pub fn renounce(&self) {
         let mut state = self.state.lock();
-        let Note { milestone, tenancy, .. } = state.note;
-        let note = Note { milestone, tenancy, ..Note::default() };
+        let Note { milestone, membership, .. } = state.note;
+        let note = Note { milestone, membership, ..Note::default() };
         *state = State { note, applied: state.applied, ..State::default() };
         state.note.incarnations[self.member] = Some(self.fresh);
         // One that is left names an incarnation that the others will not confirm.
@@ -190,12 +190,12 @@ impl Memo {
         self.state.lock().note.milestone
     }
 
-    pub fn note_tenancy(&self, tenancy: Tenancy) -> io::Result<()> {
-        self.change(|note| note.tenancy = tenancy)
+    pub fn note_membership(&self, membership: LastKnownMembership) -> io::Result<()> {
+        self.change(|note| note.membership = membership)
     }
 
-    pub fn tenancy(&self) -> Tenancy {
-        self.state.lock().note.tenancy
+    pub fn membership(&self) -> LastKnownMembership {
+        self.state.lock().note.membership
     }
 
     pub fn note_witnesses(&self, witnesses: Seats) -> io::Result<()> {

@@ -2,7 +2,7 @@
 //!
 //! All who see it stop and would vote for it are its *witnesses*, if they make a majority with it. It writes that
 //! down with the end of its log. Any later run must ask one of them before it takes part, even one that
-//! [resumes](crate::resumption). So if none has heard of another run, the disk is the latest. Unlike a memo,
+//! [resumes](super::resumption). So if none has heard of another run, the disk is the latest. Unlike a memo,
 //! this outlasts a reboot.
 //!
 //! A witness that stops can speak no more. It then *releases* the member, which can resume without it.
@@ -16,13 +16,13 @@ use futures::future::join_all;
 use tokio::time::{sleep, timeout};
 use veil_rpc::Member;
 
+use super::survey::{Condition, Report};
+use super::testimony::Run;
 use crate::files::blocking;
 use crate::membership::{Membership, Seats};
 use crate::node::Node;
 use crate::peers::Client;
 use crate::record;
-use crate::survey::{Condition, Report};
-use crate::testimony::Run;
 use crate::types::{Ballot, Position};
 use crate::wire::Part;
 
@@ -86,7 +86,7 @@ pub(crate) async fn witness(node: &Node, seat: usize, part: Part) -> io::Result<
     Ok(would_vote_for(node, seat).await && !node.leaving.is_cancelled())
 }
 
-/// Witnesses end a member's survey, and only during that can its disk be [trusted](crate::trust). So they
+/// Witnesses end a member's survey, and only during that can its disk be [trusted](super::trust). So they
 /// must be able to elect it.
 async fn would_vote_for(node: &Node, seat: usize) -> bool {
     if node.raft.get().is_none() {

@@ -1,5 +1,5 @@
 //! What a member knew of its earlier runs when it started. It can show that the group has
-//! [gone back](crate::going_back).
+//! [gone back](super::going_back).
 
 use std::io;
 
@@ -13,7 +13,7 @@ pub(crate) struct Recollection {
     pub applied: Position,
     /// Its disk is marked as an old copy.
     pub is_marked: bool,
-    /// An earlier run saw the group [founded](crate::founding).
+    /// An earlier run saw the group [founded](super::founding).
     pub was_founded: bool,
 }
 

@@ -1,6 +1,6 @@
 //! The rule by which a member goes on as if it had only paused. Pure.
 //!
-//! Its [memo](crate::memo) shows that its disk has all that it has promised on this machine. It may
+//! Its [memo](super::memo) shows that its disk has all that it has promised on this machine. It may
 //! still have run on another machine since, from a copy. Such a start has no memo, so it takes a new
 //! [`Incarnation`](crate::types::Incarnation), and the members that it surveys note that. A member therefore resumes only within
 //! a majority in which nobody knows of a later incarnation of anyone.
@@ -10,11 +10,11 @@ mod model;
 
 use std::time::Duration;
 
+use super::survey::{self, Condition, Floor, Report};
 use crate::membership::{Seating, Seats};
-use crate::survey::{self, Condition, Floor, Report};
 
 /// The floor of the member `own`, if it can resume. The majority must include one of its `witnesses`, who
-/// would otherwise still [speak for](crate::parting) a copy of its disk.
+/// would otherwise still [speak for](super::parting) a copy of its disk.
 pub(crate) fn decide(
     reports: &[Option<Report>],
     seating: Seating,

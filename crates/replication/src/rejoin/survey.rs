@@ -10,10 +10,10 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::era::Origin;
+use super::era::Origin;
+use super::testimony::Released;
 use crate::membership::{Membership, Seating, Seats};
 use crate::needs::Lacks;
-use crate::testimony::Released;
 use crate::types::{Ballot, Incarnations, Lineup, Position};
 
 /// A candidate ignores votes that arrive later than this after it first asked. So once a member has
@@ -47,7 +47,7 @@ pub(crate) enum Condition {
     Lost,
     /// Looks whole, but may be an old copy.
     Restarted,
-    /// Has all that its [memo](crate::memo) names, and may [resume](crate::resumption).
+    /// Has all that its [memo](super::memo) names, and may [resume](super::resumption).
     Resuming,
     /// Looks whole, and the operator says that it is.
     Vouched,
@@ -74,7 +74,7 @@ pub(crate) struct Report {
     pub lacks: Lacks,
     /// See [`crate::Replica::is_unbroken`].
     pub is_unbroken: bool,
-    /// See [`crate::breaks`]. `None` until the member has resumed, or its log has reached its floor.
+    /// See [`super::breaks`]. `None` until the member has resumed, or its log has reached its floor.
     pub running_since: Option<u64>,
     pub incarnations: Incarnations,
     pub released: Released,
@@ -183,7 +183,7 @@ impl fmt::Display for Waiting {
 }
 
 /// Decides from one report or silence per seat, the asker's own included, all gathered after the
-/// asker had been up for `uptime`. One that `is_witnessed`, as by a [parting](crate::parting), has
+/// asker had been up for `uptime`. One that `is_witnessed`, as by a [parting](super::parting), has
 /// forgotten nothing.
 ///
 /// Majorities are those of the newest log that is heard of. A change that it lacks was committed by a

@@ -9,8 +9,8 @@ use std::io;
 use tokio::time::timeout;
 use tonic::Status;
 
+use super::survey::{Condition, Floor, Report, reporting};
 use crate::node::Node;
-use crate::survey::{Condition, Floor, Report, reporting};
 use crate::types::{Payload, Position};
 use crate::wire::{APPEND_BYTES, FRAME_BYTES_MAX, Frame, Tail};
 

@@ -1,4 +1,4 @@
-//! A witness's part in a [parting](crate::parting). Pure.
+//! A witness's part in a [parting](super::parting). Pure.
 
 use std::collections::VecDeque;
 

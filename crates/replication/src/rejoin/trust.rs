@@ -9,9 +9,9 @@ use tokio::time::timeout;
 use tonic::Status;
 use veil_rpc::{Identity, NodeUrl};
 
+use super::survey::{ANSWER_TIMEOUT, Condition, Report};
 use crate::node::Node;
 use crate::status::admin_client;
-use crate::survey::{ANSWER_TIMEOUT, Condition, Report};
 use crate::types::Position;
 use crate::wire::Frame;
 

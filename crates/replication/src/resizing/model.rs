@@ -9,8 +9,8 @@ use std::time::Duration;
 
 use super::next_step;
 use crate::membership::{Membership, Seating, Seats};
-use crate::resumption;
-use crate::survey::{Condition, Report, decide};
+use crate::rejoin::resumption;
+use crate::rejoin::survey::{Condition, Report, decide};
 use crate::types::{Ballot, Incarnation, Lineup, Position};
 
 const SEATS: usize = 5;

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use super::decide;
 use crate::membership::{Seating, Seats};
-use crate::survey::Condition::{self, Blank, Current, Restarted, Resuming};
-use crate::survey::{self, Report};
+use crate::rejoin::survey::Condition::{self, Blank, Current, Restarted, Resuming};
+use crate::rejoin::survey::{self, Report};
 use crate::types::{Ballot, Incarnation, Lineup, Position};
 
 const SIZE_MAX: usize = 5;

@@ -8,8 +8,8 @@ use veil_api::custody::{CustodyClient, Delivery, KeyKind};
 use veil_rpc::keyfile::{self, Secret};
 use veil_rpc::{Authority, Credentials};
 
-use super::governor::Quorum;
-use crate::cluster::{ClusterDir, Node};
+use super::dir::{ClusterDir, Node};
+use super::quorum::Quorum;
 
 /// A node that can reach the ledger hears of a decree at once.
 const HEARING_PATIENCE: Duration = Duration::from_secs(10);

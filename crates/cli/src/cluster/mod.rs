@@ -1,6 +1,7 @@
 //! `veil cluster`.
 
 mod backup;
+mod courier;
 mod create;
 mod dir;
 mod exchanges;
@@ -15,6 +16,7 @@ mod node_files;
 mod old_exchange;
 mod order_table;
 mod process;
+mod quorum;
 mod raise_formats;
 mod rebuild;
 mod remove;
@@ -44,10 +46,11 @@ pub use order_table::OrderTable;
 pub use status::{NodeStatus, Status};
 pub use up::Up;
 
+pub(crate) use self::courier::Courier;
 pub(crate) use self::dir::USUAL_DIR;
+pub(crate) use self::quorum::{GovernorKeys, Quorum};
 pub(crate) use self::raise_formats::reach_format_level;
 use crate::Output;
-use crate::operator::GovernorKeys;
 
 #[derive(clap::Subcommand)]
 pub enum Command {

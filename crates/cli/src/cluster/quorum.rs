@@ -11,7 +11,7 @@ use veil_chain::{Decree, Refusal};
 use veil_protocol::{Approval, ChainId, Charter, Governor, Height, SigningKey};
 use veil_rpc::{Role, keyfile};
 
-use crate::cluster::ClusterDir;
+use super::dir::ClusterDir;
 
 const LEDGER_PATIENCE: Duration = Duration::from_secs(10);
 

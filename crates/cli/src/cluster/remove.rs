@@ -6,11 +6,12 @@ use veil_api::ledger::LedgerClient;
 use veil_chain::Decree;
 use veil_rpc::Role;
 
+use super::courier::Courier;
 use super::dir::{ClusterDir, Node};
 use super::order_table::OrderTable;
+use super::quorum::GovernorKeys;
 use super::seats;
 use crate::Output;
-use crate::operator::{Courier, GovernorKeys};
 
 /// The list of nodes changes last, so a run that is interrupted can be repeated. Returns the
 /// nodes that had not been removed before.

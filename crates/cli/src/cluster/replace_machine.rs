@@ -6,8 +6,8 @@ use anyhow::ensure;
 
 use super::dir::{ClusterDir, Node};
 use super::host::Host;
+use super::quorum::GovernorKeys;
 use super::{create, hosts, remove, replace};
-use crate::operator::GovernorKeys;
 
 fn is_on(node: &Node, host: &Host) -> bool {
     let address = node.url.as_ref().map_or(&*node.monitor, |url| url.address());

@@ -1,7 +1,5 @@
 //! `veil operator`: governs a running chain.
 
-mod courier;
-mod governor;
 mod market;
 mod orders;
 mod rotation;
@@ -14,11 +12,10 @@ use veil_protocol::{Address, Asset, Fee, Height, RulesVersion, Token};
 use veil_rpc::release::THIRD_LEVEL;
 use veil_wallet::Rollup;
 
-pub(crate) use self::courier::Courier;
-pub use self::governor::GovernorKeys;
-use self::governor::Quorum;
 use self::rotation::Key;
-use crate::cluster::{ClusterDir, OrderTable, reach_format_level, terms};
+use crate::cluster::{
+    ClusterDir, Courier, GovernorKeys, OrderTable, Quorum, reach_format_level, terms,
+};
 use crate::ledger::pay_from_faucet;
 use crate::{Output, Target};
 

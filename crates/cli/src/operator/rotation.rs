@@ -11,8 +11,7 @@ use veil_protocol::{Governor, SigningKey, UnsealingKey};
 use veil_rpc::keyfile::{self, Secret};
 use veil_rpc::{Authority, Role};
 
-use super::courier::Courier;
-use crate::cluster::Node;
+use crate::cluster::{Courier, Node};
 use crate::node::succession::Predecessors;
 
 /// Each lengthens every certificate by about 670 bytes, and a handshake can carry 64 KiB.

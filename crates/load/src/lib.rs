@@ -22,6 +22,7 @@ mod through_book;
 mod through_exchange;
 mod tokens;
 mod trading;
+mod venue;
 pub mod workload;
 
 pub use error::Error;

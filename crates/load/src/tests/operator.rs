@@ -17,7 +17,7 @@ use veil_protocol::{
 use veil_wallet::{Purse, Rollup, Totals};
 
 use crate::events::{FinalBatch, Turn, fingerprint};
-use crate::trading::Operator;
+use crate::venue::Operator;
 
 /// An action whose input has not arrived is tried again so many times, a millisecond apart.
 const PARKED_TRIES: usize = 2000;

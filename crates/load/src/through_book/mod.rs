@@ -24,7 +24,7 @@ pub(crate) use self::opening::Books;
 use crate::brokerage::{Session, new_request_id};
 use crate::events::{Departure, Event, Reason, Turn};
 use crate::setback::{NEVER_ENDED, ONE_SIDED, PATIENCE, Setback, order_of};
-use crate::trading::{Pit, Venue};
+use crate::venue::{Pit, Venue};
 use crate::workload::Trade;
 
 const OVERFILLED: &str = "an order's fills were not those that it counted, or were beyond its size";

@@ -27,7 +27,7 @@ use self::quote::Sale;
 pub(crate) use self::state::ThroughExchange;
 use crate::events::{Departure, Reason, Turn};
 use crate::setback::{NEVER_ENDED, ONE_SIDED, PATIENCE, Setback};
-use crate::trading::Venue;
+use crate::venue::Venue;
 use crate::workload::Trade;
 
 impl Venue for ThroughExchange {

@@ -14,7 +14,7 @@ use super::sold::Sold;
 use crate::brokerage::Brokerage;
 use crate::events::{Event, Reason};
 use crate::setback::Setback;
-use crate::trading::Pit;
+use crate::venue::Pit;
 use crate::workload::Trader;
 
 /// A trader keeps quotes standing once it has been the maker this many times as often as the taker.

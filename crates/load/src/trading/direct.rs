@@ -9,9 +9,8 @@ use tokio::time::timeout;
 use veil_protocol::{Receipt, Refusal};
 
 use super::purses::{Flight, Move, Purses, Signed};
-use super::venue::{Operator, Venue};
-use super::{ORDER_LIFETIME_BLOCKS, Pit};
 use crate::events::{Departure, Event, Reason, Turn};
+use crate::venue::{ORDER_LIFETIME_BLOCKS, Operator, Pit, Venue};
 use crate::workload::{Trade, Trader};
 
 /// More than one, so that a thread has its next trade ready.

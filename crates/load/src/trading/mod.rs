@@ -3,11 +3,8 @@
 mod direct;
 mod gate;
 mod line;
-mod pit;
 mod purses;
-mod receipts;
 mod sender;
-mod venue;
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
@@ -23,16 +20,14 @@ use veil_wallet::{Purse, Rollup};
 
 use self::direct::Direct;
 use self::gate::Gate;
-pub(crate) use self::pit::{ORDER_LIFETIME_BLOCKS, Pit};
 use self::purses::Purses;
-use self::receipts::Receipts;
 use self::sender::Sender;
-pub(crate) use self::venue::{Operator, Venue};
 use crate::brokerage::Brokerage;
 use crate::events::{Event, Events, Received};
 use crate::through_book::{Books, ThroughBook};
 use crate::through_exchange::ThroughExchange;
 use crate::tokens::Tokens;
+use crate::venue::{Operator, Pit, Receipts, Venue};
 use crate::workload::{Making, Trade, Workload};
 
 /// Beyond this many unanswered actions, trades are sent late. Their wait still counts from when they

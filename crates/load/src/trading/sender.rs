@@ -11,8 +11,8 @@ use tokio_util::task::TaskTracker;
 use veil_protocol::{Breach, Refusal};
 
 use super::gate::{Gate, Release};
-use super::venue::Venue;
 use crate::events::{Departure, Event, Events, Reason, Turn};
+use crate::venue::Venue;
 use crate::workload::Trade;
 
 /// How long a trade goes on being signed again.

@@ -1,4 +1,7 @@
-//! Where a trade is made.
+//! Where a trade is made, and what every such place needs. `trading` chooses one and drives it.
+
+mod pit;
+mod receipts;
 
 use std::sync::Arc;
 
@@ -6,6 +9,8 @@ use veil_api::gateway::Pending;
 use veil_api::gateways::Gateways;
 use veil_protocol::{Receipt, Refusal, Submission};
 
+pub(crate) use self::pit::{ORDER_LIFETIME_BLOCKS, Pit};
+pub(crate) use self::receipts::Receipts;
 use crate::events::{Departure, Reason, Turn};
 use crate::workload::Trade;
 

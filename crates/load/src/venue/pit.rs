@@ -22,7 +22,7 @@ pub(crate) struct Pit {
     pub events: Events,
     /// The run goes on until all of these have ended.
     pub tasks: TaskTracker,
-    pub(super) receipts: Receipts,
+    pub receipts: Receipts,
 }
 
 impl Pit {

@@ -13,7 +13,7 @@ const BATCH_MAX: usize = 24;
 type Verdict = Result<GenuineReceipt, BadAnswer>;
 
 #[derive(Default)]
-pub(super) struct Receipts {
+pub(crate) struct Receipts {
     unchecked: Mutex<VecDeque<(Receipt, oneshot::Sender<Verdict>)>>,
 }
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crate::trader::Pulse;
-use crate::wallet::overview::Overview;
+use crate::wallet::notes::overview::Overview;
 
 /// An overview asks the ledger about the wallet's accounts, so it is made only this long after a read.
 const WANTED_FOR: Duration = Duration::from_secs(60);

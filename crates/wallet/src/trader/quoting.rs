@@ -9,7 +9,7 @@ use super::messages::{Present, Question, ask};
 use super::ordering::error_of;
 use super::views::{Order, StandingQuote};
 use crate::recovery::off_thread;
-use crate::wallet::legacy::quote_calls::{self, QuoteCalls};
+use crate::wallet::migrate::quote_calls::{self, QuoteCalls};
 use crate::{Error, RequestId};
 
 /// Puts `quote` in the place of whatever stands under `name`. `None` only cancels.

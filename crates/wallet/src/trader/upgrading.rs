@@ -17,8 +17,8 @@ use super::messages::{Present, Question, ask};
 use super::requests::{Cancel, OrderName, OrderRequest, ReplaceRequest};
 use super::views::{Order, RecordedFill};
 use crate::recovery::off_thread;
-use crate::wallet::legacy::rests::Rest;
-use crate::wallet::legacy::traded_orders::TradedOrders;
+use crate::wallet::migrate::rests::Rest;
+use crate::wallet::migrate::traded_orders::TradedOrders;
 use crate::{Error, Outcome, RequestId};
 
 #[derive(Default)]

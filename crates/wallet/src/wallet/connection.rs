@@ -16,7 +16,7 @@ use veil_protocol::{Height, Nullifier, Refusal};
 use veil_rpc::{AuthorityKey, NodeUrl};
 
 use super::Error;
-use super::dealings::LatestDealings;
+use super::accounts::dealings::LatestDealings;
 use crate::{BadAnswer, Rollup};
 
 /// How long one question to the operator may take. Reading a wallet must not hang on a dead one.

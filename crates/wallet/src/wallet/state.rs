@@ -13,17 +13,17 @@ use veil_protocol::Receipt;
 use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
 use veil_protocol::{Fee, Submission};
 
-use super::entries::{History, Receipted};
-use super::exposure::Exposures;
-use super::intent::Intent;
-use super::leaving::Leaving;
-use super::legacy::remains::Remains;
-use super::signed::Signatures;
+use super::exit::leaving::Leaving;
+use super::exit::signed::Signatures;
+use super::history::entries::{History, Receipted};
+use super::migrate::remains::Remains;
+use super::notes::exposure::Exposures;
+use super::requests::intent::Intent;
 use crate::{Invoice, Offer, OwnedNote, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct State {
+pub(crate) struct State {
     pub history: History,
     /// The last final block seen. A ledger without it has gone back.
     pub landmark: Option<Landmark>,
@@ -65,7 +65,7 @@ pub(super) struct State {
 
 /// What other folders of the phrase have paid, perhaps under request ids.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Elsewhere {
+pub(crate) struct Elsewhere {
     /// For each account, the first nonce that is neither this folder's nor listed, and a block before it.
     pub reviewed: BTreeMap<AccountId, (u64, Height)>,
     /// The final ones, with their blocks.
@@ -74,7 +74,7 @@ pub(super) struct Elsewhere {
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct WithdrawnElsewhere {
+pub(crate) struct WithdrawnElsewhere {
     pub tag: RequestTag,
     pub leg: ScanLeg,
     pub withdrawal: Withdrawal,
@@ -103,14 +103,14 @@ pub(super) fn used_file(rollup: &Rollup) -> String {
 
 /// A final block.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Landmark {
+pub(crate) struct Landmark {
     pub(super) height: Height,
     pub(super) hash: Hash,
 }
 
 /// Actions that may have been sent, in order.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Flight {
+pub(crate) struct Flight {
     pub actions: Vec<Submission>,
     /// The flat fee that they were signed for.
     pub fee: Fee,
@@ -119,7 +119,7 @@ pub(super) struct Flight {
 
 /// An offer that this directory made.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct OpenOffer {
+pub(crate) struct OpenOffer {
     pub offer: Offer,
     /// The Unix second after which the operator refuses it.
     pub until: Option<u64>,
@@ -127,7 +127,7 @@ pub(super) struct OpenOffer {
 
 /// A trade or a withdrawal that was sent and got no receipt.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) struct Doubt {
+pub(crate) struct Doubt {
     pub intent: Option<String>,
     pub leg: ScanLeg,
     pub withdrawal: Option<Withdrawal>,
@@ -138,7 +138,7 @@ pub(super) struct Doubt {
 
 /// A transaction whose nonce is not final.
 #[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub(super) struct Sending {
+pub(crate) struct Sending {
     pub transaction: Transaction,
     pub intent: Option<String>,
     /// Its place among the intent's calls.
@@ -153,7 +153,7 @@ pub(super) struct Sending {
 
 /// Notes that other commands must leave alone while a withdrawal waits.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Reservation {
+pub(crate) struct Reservation {
     pub intent: String,
     pub notes: Vec<Nullifier>,
     /// In Unix seconds.
@@ -162,7 +162,7 @@ pub(super) struct Reservation {
 
 /// A receipt that can be challenged.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Grievance {
+pub(crate) struct Grievance {
     pub receipt: Receipt,
     /// The owner's notes that it spends. Only their keys can claim its compensation.
     pub spent: Vec<OwnedNote>,
@@ -170,7 +170,7 @@ pub(super) struct Grievance {
 
 /// A final withdrawal to a fresh account.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Payout {
+pub(crate) struct Payout {
     pub note: Nullifier,
     pub withdrawal: Withdrawal,
     /// The block that paid it.
@@ -185,7 +185,7 @@ pub(super) struct Payout {
 
 /// What the wallet took on the operator's word when it skipped the batches from `from` on.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(super) struct Unconfirmed {
+pub(crate) struct Unconfirmed {
     pub(super) from: u64,
     pub(super) attestation: Attestation,
     /// An honest operator has settled the attested batches by this height.
@@ -194,7 +194,7 @@ pub(super) struct Unconfirmed {
 
 /// What the wallet remembers between briefings of the desk, and does not save.
 #[derive(Default)]
-pub(super) struct Conference {
+pub(crate) struct Conference {
     /// These three are as in the latest view.
     pub exiting: Vec<Nullifier>,
     pub operators_clock: Option<u64>,

@@ -13,7 +13,7 @@ use super::Error;
 use crate::{Activity, Event, OwnedNote, Scanner};
 
 /// The present, as far as it can be known.
-pub(super) struct View {
+pub(crate) struct View {
     pub ledger: LedgerStatus,
     /// The operator's status, or why there is none.
     pub operator: Result<SequencerStatus, Error>,

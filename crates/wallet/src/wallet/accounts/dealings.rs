@@ -16,7 +16,7 @@ const OVERLAP_BLOCKS: Height = 2 * DEADLINE_BLOCKS;
 
 /// The pages that have been read, oldest first. Each is of the blocks after its range's start, and up to its end.
 #[derive(Default)]
-pub(super) struct LatestDealings(VecDeque<(Range<Height>, Vec<Dealings>)>);
+pub(crate) struct LatestDealings(VecDeque<(Range<Height>, Vec<Dealings>)>);
 
 impl LatestDealings {
     /// Reads on to the final block at `height`, for a wallet that last caught up at `synced_to`.

@@ -6,15 +6,15 @@ use veil_api::ledger::Settings;
 use veil_chain::{Call, DEPOSIT_NOTES_MAX, Limits, NewNote, gas};
 use veil_protocol::{Asset, Balances, Digest, Lock, SLOTS, Slot};
 
-use super::awaiting::Goal;
-use super::register::GIVEN_UP;
-use super::state::Sending;
 use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, deposit_call, funds_of};
-use super::view::View;
-use super::{Amount, Error, Wallet, WithdrawRequest};
 use crate::Totals;
 use crate::note::add;
 use crate::planner::deposit_layout_within;
+use crate::wallet::requests::register::GIVEN_UP;
+use crate::wallet::state::Sending;
+use crate::wallet::sync::awaiting::Goal;
+use crate::wallet::view::View;
+use crate::wallet::{Amount, Error, Wallet, WithdrawRequest};
 
 /// `fund` brings the fee tokens for this many actions.
 const FUNDED_ACTIONS: u64 = 5000;
@@ -23,7 +23,7 @@ type Wanted = BTreeMap<Asset, Amount>;
 
 impl Wallet {
     /// Returns once the ledger has the call.
-    pub(super) async fn faucet(&mut self, funds: &[Slot]) -> Result<Totals, Error> {
+    pub(crate) async fn faucet(&mut self, funds: &[Slot]) -> Result<Totals, Error> {
         let view = self.glance_at_ledger().await?;
         if self.intent().calls.is_empty() {
             let call = Call::Faucet(funds.iter().map(|slot| (slot.asset, slot.amount)).collect());
@@ -36,7 +36,7 @@ impl Wallet {
     }
 
     /// Mints `funds`, with fee tokens unless they name some, and deposits them in the same block.
-    pub(super) async fn fund(&mut self, funds: &[Slot]) -> Result<Totals, Error> {
+    pub(crate) async fn fund(&mut self, funds: &[Slot]) -> Result<Totals, Error> {
         if self.intent().calls.is_empty() {
             let view = self.sync_with_ledger().await?;
             let mut funds = Vec::from_iter(funds.iter().map(|slot| (slot.asset, slot.amount)));
@@ -53,7 +53,7 @@ impl Wallet {
 
     /// Returns once the deposit is in a block. Each account's part is one transaction, which happens
     /// whole or not at all.
-    pub(super) async fn deposit(
+    pub(crate) async fn deposit(
         &mut self,
         funds: Option<&BTreeMap<Asset, Amount>>,
     ) -> Result<Totals, Error> {
@@ -69,7 +69,7 @@ impl Wallet {
     }
 
     /// Pays another account from the wallet's, and returns once that is in a block.
-    pub(super) async fn transfer(&mut self, request: WithdrawRequest) -> Result<Totals, Error> {
+    pub(crate) async fn transfer(&mut self, request: WithdrawRequest) -> Result<Totals, Error> {
         if self.intent().calls.is_empty() {
             let view = self.sync_with_ledger().await?;
             let WithdrawRequest { asset, amount, payee: to } = request;
@@ -136,7 +136,9 @@ impl Wallet {
             return Ok(());
         }
         self.wait_for(Goal::TakenIn(queued.clone())).await?;
-        self.state.sightings.extend(queued.iter().map(super::conferring::deposited));
+        self.state
+            .sightings
+            .extend(queued.iter().map(crate::wallet::desk_link::conferring::deposited));
         self.keep_desk_posted().await;
         Ok(())
     }
@@ -250,7 +252,7 @@ fn affordable(call: Call, account: &Totals, settings: &Settings) -> Result<Call,
 }
 
 /// Spreads `funds` over as many notes as the planner likes, and one transaction can hold.
-pub(super) fn layout(funds: &[(Asset, u64)], limits: &Limits) -> Result<Call, Error> {
+pub(crate) fn layout(funds: &[(Asset, u64)], limits: &Limits) -> Result<Call, Error> {
     let new = |balances| NewNote { lock: Lock(Digest::ZERO), balances };
     let room = (limits.max_post_bytes as usize).saturating_sub(CALL_OVERHEAD_BYTES);
     let note_bytes = borsh::object_length(&new(Balances::EMPTY)).expect("a note is small");

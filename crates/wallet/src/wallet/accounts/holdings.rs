@@ -8,13 +8,13 @@ use veil_chain::{Call, Cause, Limits, Movement, gas};
 use veil_protocol::{AccountId, Asset, Height, Nullifier};
 
 use super::transactions::{cost_of, funds_of};
-use super::view::View;
-use super::{Error, Wallet};
 use crate::Totals;
 use crate::note::add;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
 
 /// All of the wallet's ledger accounts.
-pub(super) struct Accounts {
+pub(crate) struct Accounts {
     /// Its own first.
     pub each: Vec<AccountAhead>,
     /// Any device's deposits that the view lacks.
@@ -26,7 +26,7 @@ pub(super) struct Accounts {
 }
 
 /// A ledger account, and what this wallet's transactions that are in no block will do to it.
-pub(super) struct AccountAhead {
+pub(crate) struct AccountAhead {
     pub id: AccountId,
     held: Totals,
     coming: Totals,
@@ -34,7 +34,7 @@ pub(super) struct AccountAhead {
 }
 
 impl Wallet {
-    pub(super) async fn accounts_ahead(&mut self, view: &View) -> Result<Accounts, Error> {
+    pub(crate) async fn accounts_ahead(&mut self, view: &View) -> Result<Accounts, Error> {
         let (named, present, included) = self.read_present().await?;
         let Present { finalized, accounts, crossings: mut later, dealings, .. } = present;
         if finalized > view.height() {
@@ -149,7 +149,7 @@ impl AccountAhead {
 }
 
 /// Nothing is left of an asset of which more is `taken` than there is.
-pub(super) fn less(mut totals: Totals, taken: &Totals) -> Totals {
+pub(crate) fn less(mut totals: Totals, taken: &Totals) -> Totals {
     totals.retain(|asset, units| {
         *units = units.saturating_sub(taken.get(asset).map_or(0, |taken| *taken));
         *units > 0

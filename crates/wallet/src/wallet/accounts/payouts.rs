@@ -13,9 +13,9 @@ use veil_chain::{Cause, Movement};
 use veil_protocol::{AccountId, Height, Nullifier, SigningKey, Withdrawal};
 
 use super::dealings::HIDING_BLOCKS;
-use super::state::Payout;
-use super::{Error, Wallet};
 use crate::recovery::{exit_key, is_payout, main_accounts, payout_key};
+use crate::wallet::state::Payout;
+use crate::wallet::{Error, Wallet};
 
 impl Payout {
     pub fn account(&self) -> AccountId {
@@ -59,18 +59,18 @@ impl Payout {
 }
 
 impl Wallet {
-    pub(super) fn exit_account(&self) -> AccountId {
+    pub(crate) fn exit_account(&self) -> AccountId {
         main_accounts(&self.seed)[1]
     }
 
     /// The wallet's own account, its exit account, and the fresh ones that have been used since.
-    pub(super) fn named_accounts(&self) -> Vec<AccountId> {
+    pub(crate) fn named_accounts(&self) -> Vec<AccountId> {
         let used = self.state.payouts.iter().filter(|payout| !payout.is_unused());
         [self.account(), self.exit_account()].into_iter().chain(used.map(Payout::account)).collect()
     }
 
     /// Also the unused ones, and those that withdrawals with receipts are about to pay.
-    pub(super) fn all_accounts(&self) -> impl Iterator<Item = AccountId> {
+    pub(crate) fn all_accounts(&self) -> impl Iterator<Item = AccountId> {
         let coming = self.state.receipted.iter().filter_map(|held| {
             let payee = held.withdrawal?.payee;
             is_payout(&self.seed, self.rollup().chain(), held.own_leg()?, &payee).then_some(payee)
@@ -79,13 +79,13 @@ impl Wallet {
         [self.account(), self.exit_account()].into_iter().chain(paid).chain(coming)
     }
 
-    pub(super) fn has_key_of(&self, account: AccountId) -> bool {
+    pub(crate) fn has_key_of(&self, account: AccountId) -> bool {
         [self.account(), self.exit_account()].contains(&account)
             || self.state.payouts.iter().any(|payout| payout.account() == account)
     }
 
     /// The key of one of the wallet's accounts, which from now on is named to the ledger.
-    pub(super) fn use_account(&mut self, account: AccountId) -> SigningKey {
+    pub(crate) fn use_account(&mut self, account: AccountId) -> SigningKey {
         let Some(payout) = self.state.payouts.iter_mut().find(|it| it.account() == account) else {
             return if account == self.account() {
                 self.seed.account_key()
@@ -98,7 +98,7 @@ impl Wallet {
     }
 
     /// A view key also takes some strangers' withdrawals for these, so the caller must know the notes.
-    pub(super) fn payouts_in<'a>(&'a self, excerpt: &'a Excerpt) -> impl Iterator<Item = Payout> {
+    pub(crate) fn payouts_in<'a>(&'a self, excerpt: &'a Excerpt) -> impl Iterator<Item = Payout> {
         // Nobody can have known the account before its batch opened.
         let (block, opened) = (excerpt.head.included, excerpt.head.height);
         excerpt.items.iter().filter_map(move |(_, item)| {
@@ -120,7 +120,7 @@ impl Wallet {
     }
 
     /// Takes `truth` for the fresh accounts. One that this wallet has begun to use stays in use.
-    pub(super) fn correct_payouts(&mut self, mut truth: Vec<Payout>) {
+    pub(crate) fn correct_payouts(&mut self, mut truth: Vec<Payout>) {
         let named = self.named_accounts();
         truth
             .iter_mut()
@@ -130,7 +130,7 @@ impl Wallet {
     }
 
     /// Finds out which accounts have been used by the final block at `height`.
-    pub(super) async fn review_payouts(&mut self, height: Height) -> Result<(), Error> {
+    pub(crate) async fn review_payouts(&mut self, height: Height) -> Result<(), Error> {
         let connection = &self.connection;
         connection.dealings.lock().await.follow(&connection.ledger, self.synced_to, height).await;
         self.state.payouts = self.reviewed(self.state.payouts.clone(), height).await?;
@@ -139,7 +139,7 @@ impl Wallet {
 
     /// The final deposits from `inbox` on, in the first `batches`, by the accounts that withdrawals
     /// in `excerpts` made.
-    pub(super) async fn deposits_after(
+    pub(crate) async fn deposits_after(
         &self,
         excerpts: Vec<Excerpt>,
         (inbox, batches): (u64, u64),
@@ -150,7 +150,7 @@ impl Wallet {
         self.deposits_by(Vec::from_iter(used.map(|it| it.account())), (inbox, batches)).await
     }
 
-    pub(super) async fn deposits_by(
+    pub(crate) async fn deposits_by(
         &self,
         accounts: Vec<AccountId>,
         (inbox, batches): (u64, u64),

@@ -7,11 +7,11 @@ use std::collections::HashSet;
 use veil_chain::{Call, Refusal};
 use veil_protocol::{Balances, Nullifier};
 
-use super::state::Sending;
 use super::transactions::deposited;
-use super::view::View;
-use super::{Entry, Error, Notice, Wallet};
 use crate::note::add;
+use crate::wallet::state::Sending;
+use crate::wallet::view::View;
+use crate::wallet::{Entry, Error, Notice, Wallet};
 use crate::{Activity, Totals};
 
 impl Sending {
@@ -28,14 +28,14 @@ impl Sending {
 
 impl Wallet {
     /// Keeps a final transaction, if it waits in the inbox.
-    pub(super) fn queue(&mut self, sending: Sending) {
+    pub(crate) fn queue(&mut self, sending: Sending) {
         if sending.is_deposit() || matches!(sending.transaction.call(), Call::Exit(_)) {
             self.state.queued.push(sending);
         }
     }
 
     /// Tells each intent what its transactions came to, once they have left the inbox.
-    pub(super) fn follow_queued(&mut self, view: &View) -> Result<(), Error> {
+    pub(crate) fn follow_queued(&mut self, view: &View) -> Result<(), Error> {
         for index in (0..self.state.queued.len()).rev() {
             let sending = &self.state.queued[index];
             let (is_deposit, entries) = (sending.is_deposit(), sending.entries());

@@ -12,20 +12,20 @@ use veil_api::ledger::{AccountStatus, Progress, Sent};
 use veil_chain::{Call, FLOOR_STEP, Limits, NewNote, Refusal, Transaction, gas, postage_max};
 use veil_protocol::{AccountId, Asset, Balances, InboxEntry, Nullifier};
 
-use super::awaiting::Goal;
-use super::register::GIVEN_UP;
-use super::state::Sending;
-use super::view::View;
-use super::{Error, Notice, Wallet};
 use crate::note::add;
+use crate::wallet::requests::register::GIVEN_UP;
+use crate::wallet::state::Sending;
+use crate::wallet::sync::awaiting::Goal;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Notice, Wallet};
 use crate::{OwnedNote, Totals};
 
 /// More than a transaction takes beside its call's list.
-pub(super) const CALL_OVERHEAD_BYTES: usize = 256;
+pub(crate) const CALL_OVERHEAD_BYTES: usize = 256;
 
 impl Wallet {
     /// Signs `calls` for the running intent, each by the account beside it, saves them and sends them.
-    pub(super) async fn transact(
+    pub(crate) async fn transact(
         &mut self,
         view: &View,
         calls: Vec<(AccountId, Call)>,
@@ -36,7 +36,7 @@ impl Wallet {
     }
 
     /// [`Self::transact`], with the nonces of the senders' `accounts`.
-    pub(super) async fn transact_at(
+    pub(crate) async fn transact_at(
         &mut self,
         view: &View,
         calls: Vec<(AccountId, Call)>,
@@ -57,7 +57,7 @@ impl Wallet {
     }
 
     /// Returns once each of the running intent's transactions is in a block, or has come to nothing.
-    pub(super) async fn await_inclusion(&mut self) -> Result<(), Error> {
+    pub(crate) async fn await_inclusion(&mut self) -> Result<(), Error> {
         loop {
             let view = self.glance_at_ledger().await?;
             let name = Some(&self.intent().name);
@@ -76,7 +76,7 @@ impl Wallet {
     }
 
     /// Returns once the transactions so far are final. Those of later commands do not keep it waiting.
-    pub(super) async fn await_final_transactions(&mut self) -> Result<View, Error> {
+    pub(crate) async fn await_final_transactions(&mut self) -> Result<View, Error> {
         let awaited: Vec<_> = self.state.transactions.iter().map(|it| it.intent.clone()).collect();
         loop {
             let view = self.glance_at_ledger().await?;
@@ -88,7 +88,7 @@ impl Wallet {
     }
 
     /// Closes the transactions whose nonces are final, and sends again whichever others need it.
-    pub(super) async fn follow_transactions(&mut self, view: &View) -> Result<(), Error> {
+    pub(crate) async fn follow_transactions(&mut self, view: &View) -> Result<(), Error> {
         let (traces, sent) = (self.trace().await?, std::mem::take(&mut self.state.transactions));
         let (count, mut displaced, mut lost) = (sent.len(), Vec::new(), Vec::new());
         for (mut sending, trace) in sent.into_iter().zip(traces) {
@@ -209,14 +209,14 @@ impl Wallet {
     }
 
     /// The notes of deposits that are not final yet.
-    pub(super) fn depositing(&self) -> Vec<OwnedNote> {
+    pub(crate) fn depositing(&self) -> Vec<OwnedNote> {
         let standing =
             self.state.transactions.iter().filter(|it| it.refusal.is_none() || it.included);
         standing.flat_map(|it| self.notes_of(it)).collect()
     }
 
     /// Signs `call` with this nonce. A deposit's locks depend on that, so they are set here.
-    pub(super) fn enqueue(
+    pub(crate) fn enqueue(
         &mut self,
         view: &View,
         (sender, nonce): (AccountId, u64),
@@ -238,7 +238,7 @@ impl Wallet {
 
     /// Sends what the ledger does not have. A blank goes in the place of each refused transaction,
     /// and of each that another device has lost, as nothing after a missing nonce can be included.
-    pub(super) async fn send_transactions(&mut self) -> Result<(), Error> {
+    pub(crate) async fn send_transactions(&mut self) -> Result<(), Error> {
         if self.state.transactions.is_empty() {
             return Ok(());
         }
@@ -341,7 +341,7 @@ impl Wallet {
         self.state.transactions.iter().map(Sending::sender).collect()
     }
 
-    pub(super) fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
+    pub(crate) fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
         self.last_nonce(sender, account).map_or(0, |last| last + 1).max(account.next_nonce)
     }
 
@@ -402,12 +402,12 @@ impl Sending {
 
 /// The most fee tokens that the sender of `call` pays, with an inbox that is nearly empty. Part of
 /// the postage comes back if others share its block.
-pub(super) fn cost_of(call: &Call, limits: &Limits) -> u64 {
+pub(crate) fn cost_of(call: &Call, limits: &Limits) -> u64 {
     gas::cost(gas::of_call(call)) + postage_max(entries_of(call), limits)
 }
 
 /// The weight of what `call` puts into the inbox.
-pub(super) fn entries_of(call: &Call) -> u64 {
+pub(crate) fn entries_of(call: &Call) -> u64 {
     let entries = match call {
         Call::Exit(_) => 1,
         Call::Revoke(keys) => keys.len(),
@@ -423,12 +423,12 @@ pub(super) fn deposit_call(notes: Vec<NewNote>) -> Call {
     Call::Deposit(notes)
 }
 
-pub(super) fn deposited(call: &Call) -> Option<&[NewNote]> {
+pub(crate) fn deposited(call: &Call) -> Option<&[NewNote]> {
     if let Call::Deposit(notes) = call { Some(notes) } else { None }
 }
 
 /// The note that `call` takes out of the rollup by force.
-pub(super) fn demanded(call: &Call) -> Option<Nullifier> {
+pub(crate) fn demanded(call: &Call) -> Option<Nullifier> {
     match call {
         Call::Exit(exit) | Call::Claim(exit, _) | Call::ClaimParked(exit) => {
             Some(exit.note.head.nullifier())
@@ -438,7 +438,7 @@ pub(super) fn demanded(call: &Call) -> Option<Nullifier> {
 }
 
 /// What `call` mints, pays, deposits or demands.
-pub(super) fn funds_of(call: &Call) -> Totals {
+pub(crate) fn funds_of(call: &Call) -> Totals {
     if let &Call::Transfer { asset, amount, .. } = call {
         return [(asset, amount)].into();
     }

@@ -9,15 +9,15 @@ use veil_chain::Header;
 use veil_desk::Spend;
 use veil_market::Time;
 
-use super::entries::{Entry, OrderTag};
-use super::receipts::{is_due, keeps};
-use super::view::View;
-use super::{Error, Wallet};
 use crate::Activity;
+use crate::wallet::history::entries::{Entry, OrderTag};
+use crate::wallet::sync::receipts::{is_due, keeps};
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
 
 impl Wallet {
     /// Reads the desk's actions that a scan up to `finalized` should find.
-    pub(super) async fn expect_spends(&mut self, finalized: &Header) {
+    pub(crate) async fn expect_spends(&mut self, finalized: &Header) {
         let mut after = self.state.spends_taken;
         self.backlog.begin_scan();
         while let Ok(page) = self.trader.spends(after).await {
@@ -33,7 +33,7 @@ impl Wallet {
     }
 
     /// Adds what the desk knows to an `entry` of `excerpt`, if that keeps the desk's receipt.
-    pub(super) fn with_expected(&mut self, entry: Entry, excerpt: &Excerpt) -> Entry {
+    pub(crate) fn with_expected(&mut self, entry: Entry, excerpt: &Excerpt) -> Entry {
         let spend = self.backlog.take_expected(&entry.event.id);
         let is_kept =
             |spend: &Spend| spend.receipt.as_ref().is_some_and(|receipt| keeps(excerpt, receipt));
@@ -53,7 +53,7 @@ impl Wallet {
 
     /// Whether so many actions are unsettled that they are left with the desk. The operator must still
     /// know the latest, since only a wallet that has taken a receipt finds out that it is disowned.
-    pub(super) async fn has_long_backlog(&self, view: &View) -> Result<bool, Error> {
+    pub(crate) async fn has_long_backlog(&self, view: &View) -> Result<bool, Error> {
         let last = self.trader.pulse().await?.last_spend;
         let untaken = last.saturating_sub(self.state.spends_taken);
         if untaken == 0

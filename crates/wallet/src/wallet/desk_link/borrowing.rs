@@ -8,10 +8,10 @@ use std::time::Duration;
 use veil_desk::{Effect, Failure, LoanId, Outcome, Wish};
 use veil_protocol::{Nullifier, Slot};
 
-use super::notes::Notes;
-use super::view::View;
-use super::{Error, Wallet};
 use crate::Outgoing;
+use crate::wallet::notes::spendable::Notes;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
 
 /// Orders may take a note between the plan and the loan.
 const TRIES: usize = 16;
@@ -22,7 +22,7 @@ const FEES_WANTED: u64 = 2;
 
 /// What a command needs on one note, besides [`FEES_WANTED`].
 #[derive(Clone, Copy, Default)]
-pub(super) struct Wanted {
+pub(crate) struct Wanted {
     pub funds: Slot,
     /// Base units of the fee token that it hands to a payee.
     pub allowance: u64,
@@ -37,7 +37,7 @@ impl From<Slot> for Wanted {
 impl Wallet {
     /// Runs `plan` until the desk lends the notes that it lists. If open orders are in the way, the
     /// desk takes the `wanted` funds from what they can spare.
-    pub(super) async fn plan_on_loan<T>(
+    pub(crate) async fn plan_on_loan<T>(
         &mut self,
         view: &mut View,
         wanted: Option<Wanted>,
@@ -67,7 +67,7 @@ impl Wallet {
     }
 
     /// Has the desk put the funds on one note and lend that, if so much is available. Returns the note.
-    pub(super) async fn gather(
+    pub(crate) async fn gather(
         &mut self,
         view: &mut View,
         Wanted { funds, allowance }: Wanted,
@@ -92,7 +92,7 @@ impl Wallet {
     }
 
     /// Cancels every order of the phrase, since no other action can spend a note that one holds.
-    pub(super) async fn sweep_orders(&mut self, view: &mut View) -> Result<(), Error> {
+    pub(crate) async fn sweep_orders(&mut self, view: &mut View) -> Result<(), Error> {
         if !self.rollup().takes_orders() {
             return Ok(());
         }
@@ -117,7 +117,7 @@ impl Wallet {
     }
 
     /// Adds to the running intent's cost the moves that the desk made for a run which was killed.
-    pub(super) async fn count_desks_moves(&mut self) -> Result<(), Error> {
+    pub(crate) async fn count_desks_moves(&mut self) -> Result<(), Error> {
         self.call_desk(Wish::Reserve).await?;
         self.save()
     }
@@ -138,6 +138,6 @@ impl Wallet {
 }
 
 /// The notes that `actions` spend.
-pub(super) fn spent_by<'a>(actions: impl IntoIterator<Item = &'a Outgoing>) -> Vec<Nullifier> {
+pub(crate) fn spent_by<'a>(actions: impl IntoIterator<Item = &'a Outgoing>) -> Vec<Nullifier> {
     actions.into_iter().flat_map(|action| &action.spends).copied().collect()
 }

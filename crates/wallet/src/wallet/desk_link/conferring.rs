@@ -11,13 +11,13 @@ use veil_desk::{Briefing, Exposure, Holding, Holdings, Sighting, Spend};
 use veil_market::Time;
 use veil_protocol::{Nullifier, Receipt};
 
-use super::connection::ask;
-use super::entries::Receipted;
-use super::history::Label;
-use super::view::View;
-use super::{Error, Wallet};
 use crate::note::posted;
 use crate::trader::TradeError;
+use crate::wallet::connection::ask;
+use crate::wallet::history::entries::Receipted;
+use crate::wallet::history::listing::Label;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
 use crate::{Activity, Event, OwnedNote};
 
 /// The most sightings in one briefing. A long scan passes them on whenever it has this many.
@@ -28,7 +28,7 @@ const MISSED_SPEND_PATIENCE: Duration = Duration::from_secs(3);
 impl Wallet {
     /// Tells the desk all that it lacks, and brings `view` up to what it knows. Unless `patience` is
     /// zero, the desk first searches for what other devices have done.
-    pub(super) async fn confer(&mut self, view: &mut View, patience: Duration) {
+    pub(crate) async fn confer(&mut self, view: &mut View, patience: Duration) {
         let exiting = view.notes().filter(|note| self.is_exiting(view, note));
         self.conference.exiting = exiting.map(OwnedNote::nullifier).collect();
         self.conference.operators_clock = view.now();
@@ -78,14 +78,14 @@ impl Wallet {
     }
 
     /// Frees the notes that the running command has borrowed, but for those that it keeps.
-    pub(super) async fn give_back(&mut self) {
+    pub(crate) async fn give_back(&mut self) {
         if self.loans.close() {
             self.keep_desk_posted().await;
         }
     }
 
     /// Tells the desk now what the owner's next order may depend on.
-    pub(super) async fn keep_desk_posted(&mut self) {
+    pub(crate) async fn keep_desk_posted(&mut self) {
         if !self.vault.is_released() && self.state.remains.is_none() {
             // If this fails, any later briefing does the same.
             let _ = self.brief_desk(Duration::ZERO).await;
@@ -93,7 +93,7 @@ impl Wallet {
     }
 
     /// Keeps a long scan's sightings from piling up in the state.
-    pub(super) async fn pass_sightings_on(&mut self) {
+    pub(crate) async fn pass_sightings_on(&mut self) {
         if self.state.sightings.len() >= SIGHTINGS_MAX
             && !self.is_scratch
             && self.state.remains.is_none()
@@ -103,7 +103,7 @@ impl Wallet {
     }
 
     /// Notes for the desk the items of a final `excerpt` that gave the owner these `events`.
-    pub(super) fn sight_settled(&mut self, excerpt: &Excerpt, events: &[Event]) {
+    pub(crate) fn sight_settled(&mut self, excerpt: &Excerpt, events: &[Event]) {
         let own = HashMap::<_, _>::from_iter(events.iter().map(|event| (event.id, event)));
         let opened = self.rollup().batch_opened(excerpt.head.height);
         for (_, item) in &excerpt.items {
@@ -130,14 +130,14 @@ impl Wallet {
     }
 
     /// Notes for the desk that the action with these legs is undone, unless it has another receipt that stands.
-    pub(super) fn sight_broken(&mut self, legs: &[ScanLeg]) {
+    pub(crate) fn sight_broken(&mut self, legs: &[ScanLeg]) {
         if !self.state.receipted.iter().any(|held| !held.disowned && held.legs == legs) {
             self.state.sightings.push(Sighting::Broken(legs.iter().map(posted).collect()));
         }
     }
 
     /// Notes for the desk the deposits that the operator has taken in, and no final batch has.
-    pub(super) async fn sight_live_deposits(&mut self, view: &mut View) -> Result<(), Error> {
+    pub(crate) async fn sight_live_deposits(&mut self, view: &mut View) -> Result<(), Error> {
         let queued = Vec::from_iter(view.notes().filter(|note| view.is_queued(note)));
         if !queued.is_empty() {
             let opened = Vec::from_iter(queued.iter().map(|note| note.note()));
@@ -273,7 +273,7 @@ impl Wallet {
 }
 
 impl Receipted {
-    pub(super) fn sighting(&self) -> Sighting {
+    pub(crate) fn sighting(&self) -> Sighting {
         seen(&self.event, &self.legs, Some(&self.receipt))
     }
 }
@@ -287,10 +287,10 @@ fn seen(event: &Event, legs: &[ScanLeg], receipt: Option<&Receipt>) -> Sighting 
     }
 }
 
-pub(super) fn deposited(note: &OwnedNote) -> Sighting {
+pub(crate) fn deposited(note: &OwnedNote) -> Sighting {
     Sighting::Found(note.held_note().into(), Exposure::Hidden)
 }
 
-pub(super) fn spent(legs: &[ScanLeg], receipt: Option<&Receipt>) -> Sighting {
+pub(crate) fn spent(legs: &[ScanLeg], receipt: Option<&Receipt>) -> Sighting {
     Sighting::Spent(legs.iter().map(posted).collect(), receipt.cloned())
 }

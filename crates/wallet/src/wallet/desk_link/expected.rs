@@ -7,7 +7,7 @@ use veil_protocol::Nullifier;
 
 /// The scan's progress through the desk's actions. Each is taken once, by the scan or from the desk.
 #[derive(Default)]
-pub(super) struct Backlog {
+pub(crate) struct Backlog {
     /// The actions that the scan should find, by the first note that each spends.
     expected: HashMap<Nullifier, Spend>,
     /// The numbers of those that it has found out of turn.

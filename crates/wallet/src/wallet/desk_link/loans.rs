@@ -4,7 +4,7 @@ use veil_protocol::Nullifier;
 
 /// What the running command owes the desk.
 #[derive(Default)]
-pub(super) struct Loans {
+pub(crate) struct Loans {
     notes: Vec<Nullifier>,
     are_open: bool,
 }

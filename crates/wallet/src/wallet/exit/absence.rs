@@ -6,8 +6,8 @@ use futures::{StreamExt, TryStreamExt};
 use veil_protocol::{AbsenceProof, Nullifier, RollupState};
 use veil_store::{Location, NullifierSet};
 
-use super::{Error, Notice, Wallet};
 use crate::recovery::off_thread;
+use crate::wallet::{Error, Notice, Wallet};
 
 /// The set takes a byte a nullifier beside this, and keeps the rest on disk.
 const SET_MEMORY_BYTES: u64 = 512 << 20;

@@ -5,8 +5,8 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use futures::TryStreamExt;
 use veil_protocol::{Height, Line, NoteKeys, Nullifier, Receipt, STEP_LIMIT, Trail};
 
-use super::loading::first_checkpoint;
-use super::{Error, Wallet};
+use crate::wallet::loading::first_checkpoint;
+use crate::wallet::{Error, Wallet};
 use crate::{OwnedNote, Scanner};
 
 /// Each line is searched this far at a time, as the wanted steps are usually its next few.
@@ -16,7 +16,7 @@ const UNSETTLED_STEPS_MAX: u32 = 1 << 16;
 
 /// What signs the claim for one leg.
 #[derive(Clone)]
-pub(super) struct Claimant {
+pub(crate) struct Claimant {
     pub keys: NoteKeys,
     pub step: Option<(Trail, u32)>,
 }

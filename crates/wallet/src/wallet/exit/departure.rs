@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 use tokio::time::timeout;
 use veil_protocol::{Asset, DEADLINE_BLOCKS, Height, Refusal, Unavailable};
 
-use super::awaiting::Goal;
-use super::borrowing::spent_by;
-use super::revoke::Orders;
-use super::view::View;
-use super::{Amount, Error, Exited, Notice, Wallet, WithdrawRequest};
+use crate::wallet::desk_link::borrowing::spent_by;
+use crate::wallet::payments::revoke::Orders;
+use crate::wallet::sync::awaiting::Goal;
+use crate::wallet::view::View;
+use crate::wallet::{Amount, Error, Exited, Notice, Wallet, WithdrawRequest};
 use crate::{OwnedNote, totals};
 
 /// A slow operator can put the demands off by this, beside the deadline of a receipt.
@@ -22,7 +22,7 @@ const OUTAGE_PATIENCE: Duration = Duration::from_secs(10);
 const WAITS_MAX: usize = 3;
 
 impl Wallet {
-    pub(super) async fn leave(&mut self, until_empty: bool) -> Result<Exited, Error> {
+    pub(crate) async fn leave(&mut self, until_empty: bool) -> Result<Exited, Error> {
         loop {
             match self.leave_quietly(until_empty).await {
                 Ok(Some(pending)) => return Ok(pending),

@@ -13,13 +13,13 @@ use veil_chain::{
 };
 use veil_protocol::{Asset, LineClosure, NoteKeys};
 
-use super::accounts::AccountAhead;
-use super::awaiting::Goal;
-use super::exposure::Exposure;
 use super::signed::{LINKS_MAX, SHORT_LIFETIME};
-use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, entries_of};
-use super::view::View;
-use super::{Error, Exited, Wallet};
+use crate::wallet::accounts::holdings::AccountAhead;
+use crate::wallet::accounts::transactions::{CALL_OVERHEAD_BYTES, cost_of, entries_of};
+use crate::wallet::notes::exposure::Exposure;
+use crate::wallet::sync::awaiting::Goal;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Exited, Wallet};
 use crate::{Mark, OwnedNote, totals};
 
 /// The keys that one round revokes ahead of the funds. The next round goes on with any others.
@@ -27,7 +27,7 @@ const ROUND_REVOCATIONS: usize = 4 * BLOCK_REVOCATIONS_MAX as usize;
 
 impl Wallet {
     /// Demands every note. Another round claims those that were parked or frozen.
-    pub(super) async fn exit(&mut self, until_empty: bool) -> Result<Exited, Error> {
+    pub(crate) async fn exit(&mut self, until_empty: bool) -> Result<Exited, Error> {
         loop {
             match self.exit_rounds(until_empty).await {
                 Err(error) if until_empty && error.is_ledger_outage() => {
@@ -139,7 +139,7 @@ impl Wallet {
         Ok(())
     }
 
-    pub(super) async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
+    pub(crate) async fn exited(&mut self, view: &View) -> Result<Exited, Error> {
         self.forget_broken_payments()?;
         let frozen = view.ledger.finalized.frozen;
         let demanded = self.intent().moved();

@@ -7,9 +7,9 @@ use veil_chain::{Refusal, full_compensation};
 use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::claimants::Claimant;
-use super::entries::Receipted;
-use super::state::Grievance;
-use super::{Error, Wallet};
+use crate::wallet::history::entries::Receipted;
+use crate::wallet::state::Grievance;
+use crate::wallet::{Error, Wallet};
 
 /// What came of a challenge.
 pub struct Challenged {
@@ -44,7 +44,7 @@ impl Wallet {
     }
 
     /// Records that `held` will never settle.
-    pub(super) fn note_broken(&mut self, held: Receipted) {
+    pub(crate) fn note_broken(&mut self, held: Receipted) {
         self.state.grievances.push(Grievance::of(&held));
         self.state.history.broken(&held);
     }
@@ -113,7 +113,7 @@ impl Wallet {
 }
 
 impl Grievance {
-    pub(super) fn of(held: &Receipted) -> Self {
+    pub(crate) fn of(held: &Receipted) -> Self {
         Self { receipt: held.receipt.clone(), spent: held.spent.notes() }
     }
 

@@ -10,7 +10,7 @@ use veil_protocol::Height;
 
 /// An exit that has begun, and has not been seen to end. It holds the expiries that no prod has passed.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Leaving(BTreeSet<Height>);
+pub(crate) struct Leaving(BTreeSet<Height>);
 
 impl Leaving {
     pub fn prod_after(&mut self, expiry: Height) {

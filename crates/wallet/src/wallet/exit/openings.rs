@@ -3,9 +3,9 @@
 use veil_chain::Call;
 use veil_protocol::Exit;
 
-use super::view::View;
-use super::{Error, Wallet};
 use crate::OwnedNote;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
 
 impl Wallet {
     /// An exit or a claim for each of these settled notes, which come with their positions.

@@ -34,7 +34,7 @@ struct Signed {
 
 /// By the note that each spends first.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Signatures(BTreeMap<Nullifier, Vec<Signed>>);
+pub(crate) struct Signatures(BTreeMap<Nullifier, Vec<Signed>>);
 
 impl Signed {
     /// The keys that its first link may lead to. Only a chain's very first link can change the kind

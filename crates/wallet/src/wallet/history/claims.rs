@@ -8,10 +8,10 @@ use std::collections::HashMap;
 use veil_chain::{Cause, Movement};
 use veil_protocol::{AccountId, Asset, Height, SLOTS};
 
-use super::{Entry, Status};
 use crate::Activity;
+use crate::wallet::{Entry, Status};
 
-pub(super) struct Claimed {
+pub(crate) struct Claimed {
     pub entry: Entry,
     pub payee: AccountId,
     pub block: Height,

@@ -18,7 +18,7 @@ use crate::vault::Stored;
 use crate::{Activity, Event, OwnedNote, Vault, VaultError};
 
 /// Old entries go into files of this many, so that neither memory nor a save grows with the past.
-pub(super) const SEGMENT_ENTRIES: usize = 4096;
+pub(crate) const SEGMENT_ENTRIES: usize = 4096;
 
 /// How far an entry has come.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -91,17 +91,17 @@ pub struct OrderTag {
 
 /// An entry as releases up to 0.3.0 saved it.
 #[derive(BorshDeserialize)]
-pub(super) struct UndatedEntry(Event, Status, Option<u64>, Option<Height>, Option<Receipt>);
+pub(crate) struct UndatedEntry(Event, Status, Option<u64>, Option<Height>, Option<Receipt>);
 
 /// An entry in format version 3.
 #[derive(BorshDeserialize)]
-pub(super) struct UnsignedEntry(UndatedEntry, Option<Height>, Option<OrderTag>, Option<u64>);
+pub(crate) struct UnsignedEntry(UndatedEntry, Option<Height>, Option<OrderTag>, Option<u64>);
 
 /// The entries whose status can no longer change.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct History<E = Entry> {
+pub(crate) struct History<E = Entry> {
     segments: u32,
-    pub(super) recent: Vec<E>,
+    pub(crate) recent: Vec<E>,
 }
 
 impl Default for History {
@@ -111,7 +111,7 @@ impl Default for History {
 }
 
 impl<E: Into<Entry>> History<E> {
-    pub(super) fn migrated(self) -> History {
+    pub(crate) fn migrated(self) -> History {
         History { segments: self.segments, recent: migrated(self.recent) }
     }
 }
@@ -141,7 +141,7 @@ impl Status {
 }
 
 impl Entry {
-    pub(super) fn new(event: Event, status: Status) -> Self {
+    pub(crate) fn new(event: Event, status: Status) -> Self {
         Self {
             event,
             status,
@@ -157,7 +157,7 @@ impl Entry {
     }
 
     /// Whether a scan found it in batch `from` or a later one.
-    pub(super) fn settled_since(&self, from: u64) -> bool {
+    pub(crate) fn settled_since(&self, from: u64) -> bool {
         self.block.is_some() && self.batch >= Some(from)
     }
 
@@ -171,7 +171,7 @@ impl Entry {
         }
     }
 
-    pub(super) fn promised(held: &Receipted, status: Status) -> Self {
+    pub(crate) fn promised(held: &Receipted, status: Status) -> Self {
         let (promise, receipt) = (&held.receipt.promise, Some(held.receipt.clone()));
         let (batch, height) = (Some(promise.batch), Some(promise.height()));
         let Receipted { order, unix_ms, .. } = *held;
@@ -295,7 +295,7 @@ impl History {
 
     /// The wanted ones of the latest entries, oldest first. It holds one file at a time, until the
     /// oldest entry that has settled `is_too_old`.
-    pub(super) fn latest(
+    pub(crate) fn latest(
         &self,
         vault: &Vault,
         state_file: &str,
@@ -334,7 +334,7 @@ pub(super) fn segment_file(state_file: &str, segment: u32) -> String {
 
 /// An action with a receipt, which the scan has not reached.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Receipted {
+pub(crate) struct Receipted {
     pub receipt: Receipt,
     pub event: Event,
     /// At least the owner's legs, as they will be posted.
@@ -344,7 +344,7 @@ pub(super) struct Receipted {
     /// The operator says that its note is unspent, as it would after going back to a backup.
     pub disowned: bool,
     pub order: Option<OrderTag>,
-    /// As in [`super::Entry`].
+    /// As in [`crate::wallet::Entry`].
     pub unix_ms: Option<u64>,
 }
 
@@ -358,7 +358,7 @@ impl Receipted {
 /// The owner's notes that an action spends. They stay encoded, as making their keys again would be
 /// most of the work of loading a busy wallet.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) struct Spent {
+pub(crate) struct Spent {
     /// That of the note, if there is just one.
     pub origin: Option<Origin>,
     encoded: Vec<u8>,
@@ -379,7 +379,7 @@ impl Spent {
 mod tests {
     use super::*;
     use crate::testing::{Operator, seed, swap};
-    use crate::wallet::receipts::keeps;
+    use crate::wallet::sync::receipts::keeps;
     use crate::{Checkpoint, Scanner};
     use veil_api::ledger::ScanBatch;
 
@@ -415,7 +415,7 @@ mod tests {
         assert!(!keeps(&ScanBatch { height: batch.height + 1, ..batch.clone() }, &receipts[0]));
         let mut renumbered = receipts[0].clone();
         (renumbered.promise.batch, renumbered.promise.index) = (7, 7);
-        assert!(super::super::receipts::keeps(&batch.excerpt(|_| true), &renumbered));
+        assert!(crate::wallet::sync::receipts::keeps(&batch.excerpt(|_| true), &renumbered));
         assert!(!keeps(&ScanBatch { first_position: 9, ..batch.clone() }, &receipts[0]));
         assert!(!keeps(&ScanBatch { actions: Vec::new(), ..batch.clone() }, &receipts[0]));
     }

@@ -9,15 +9,15 @@ use veil_market::{Market, OrderId};
 use veil_protocol::{Height, Nullifier, RulesVersion, SpentBy};
 
 use super::entries::{Entry, OrderTag, Status, read_segment};
-use super::state::{State, state_file};
-use super::view::View;
-use super::{Error, Wallet};
 use crate::note::decrypt;
 use crate::recovery::Succession;
+use crate::wallet::state::{State, state_file};
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
 use crate::{Activity, Event, Mark, Swap, VaultError};
 
 /// What is known of a fill beyond its leg.
-pub(super) struct Label {
+pub(crate) struct Label {
     pub order: Option<(OrderId, Option<Market>)>,
     pub unix_ms: Option<u64>,
 }
@@ -70,7 +70,7 @@ impl Wallet {
 
     /// When the later of the two sides signed for `event`, in which the owner has the leg `own`. That
     /// is not when an order filled.
-    pub(super) fn moment_of(
+    pub(crate) fn moment_of(
         &self,
         event: &Event,
         own: &ScanLeg,
@@ -97,7 +97,7 @@ impl Wallet {
     }
 
     /// Whether `event`, in which the owner has this leg, is a fill of an order that any device signed.
-    pub(super) fn is_fill(
+    pub(crate) fn is_fill(
         &self,
         event: &Event,
         Succession { leg, spent_by, .. }: &Succession,
@@ -113,7 +113,7 @@ impl Wallet {
     }
 
     /// Gives trades their orders and times, by the notes that they spent.
-    pub(super) fn label_fills(&mut self, fills: &BTreeMap<Nullifier, Label>) {
+    pub(crate) fn label_fills(&mut self, fills: &BTreeMap<Nullifier, Label>) {
         let State { receipted, history, .. } = &mut self.state;
         let receipted =
             receipted.iter_mut().map(|held| (held.event, &mut held.order, &mut held.unix_ms));
@@ -136,7 +136,7 @@ impl Wallet {
 
     /// This wallet's side of each trade that stands, by the note that it spent. Those before
     /// `batch`, or of other `notes`, may be left out.
-    pub(super) fn own_trades_since(
+    pub(crate) fn own_trades_since(
         &self,
         batch: u64,
         notes: impl IntoIterator<Item = Nullifier>,
@@ -149,7 +149,7 @@ impl Wallet {
     }
 
     /// The same for events of every kind.
-    pub(super) fn own_events_since(
+    pub(crate) fn own_events_since(
         &self,
         batch: u64,
         notes: impl IntoIterator<Item = Nullifier>,
@@ -171,7 +171,7 @@ impl Wallet {
     }
 
     /// [`Self::closed_since`] for a search that may go back further than memory could hold.
-    pub(super) fn find_closed(
+    pub(crate) fn find_closed(
         &self,
         is_too_old: impl Fn(&Entry) -> bool,
         is_wanted: impl Fn(&Entry) -> bool,

@@ -12,11 +12,11 @@ use veil_desk::Moment;
 use veil_protocol::{AccountId, Asset, DEADLINE_BLOCKS, Height, Nullifier, RulesVersion};
 
 use super::claims::{Claimed, claimed_funds, take_claims};
-use super::offer_times::OfferTimes;
-use super::view::View;
-use super::{Entry, Error, Notice, Status, Wallet};
 use crate::Activity;
 use crate::recovery::payout_key;
+use crate::wallet::payments::offer_times::OfferTimes;
+use crate::wallet::view::View;
+use crate::wallet::{Entry, Error, Notice, Status, Wallet};
 
 /// Which lines to list. The default is all but moves.
 #[derive(Clone, Copy, Default)]
@@ -118,7 +118,7 @@ impl Wallet {
         Ok((self.lines_in(&view, selection).await?, up_to_date))
     }
 
-    pub(super) async fn lines_in(
+    pub(crate) async fn lines_in(
         &mut self,
         view: &View,
         selection: Selection,

@@ -12,12 +12,13 @@ use veil_rpc::NodeUrl;
 use super::fourth;
 use super::intent::{Intent, Request};
 use super::orders::{self, Ending, Limit, OrderRequest, OrderState};
-use crate::wallet::entries::{History, UndatedEntry};
-use crate::wallet::flight::withdrawal_in;
-use crate::wallet::intent::claim::{self, Claim};
-use crate::wallet::intent::unreported_name;
+use crate::wallet::history::entries;
+use crate::wallet::history::entries::{History, UndatedEntry};
+use crate::wallet::payments::flight::withdrawal_in;
+use crate::wallet::requests::intent::claim::{self, Claim};
+use crate::wallet::requests::intent::unreported_name;
 use crate::wallet::state::{OpenOffer, Sending, state_file};
-use crate::wallet::{self, Amount, entries, state};
+use crate::wallet::{self, Amount, state};
 use crate::{Activity, Event, Offer, Rollup, Vault, VaultError};
 
 const USUAL_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;

@@ -9,10 +9,10 @@ use veil_protocol::{Commitment, Nullifier};
 use super::intent::Intent;
 use super::orders::Tracked;
 use super::remains::Remains;
-use crate::wallet::entries::{History, Receipted};
-use crate::wallet::exposure::Exposures;
-use crate::wallet::leaving::Leaving;
-use crate::wallet::signed::Signatures;
+use crate::wallet::exit::leaving::Leaving;
+use crate::wallet::exit::signed::Signatures;
+use crate::wallet::history::entries::{History, Receipted};
+use crate::wallet::notes::exposure::Exposures;
 use crate::wallet::state::{
     self, Doubt, Elsewhere, Flight, Grievance, Landmark, OpenOffer, Payout, Reservation, Sending,
     Unconfirmed,

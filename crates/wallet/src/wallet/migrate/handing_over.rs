@@ -18,11 +18,11 @@ use super::orders::{
 use super::remains::Remains;
 use super::rests::Rest;
 use crate::trader::{self, Cancel, Imported, OldOutcome, OldRequest, RecordedFill};
-use crate::wallet::conferring::{deposited, spent};
 use crate::wallet::connection::OPERATOR_PATIENCE;
-use crate::wallet::exposure::Exposure;
-use crate::wallet::history::Label;
-use crate::wallet::intent::claim;
+use crate::wallet::desk_link::conferring::{deposited, spent};
+use crate::wallet::history::listing::Label;
+use crate::wallet::notes::exposure::Exposure;
+use crate::wallet::requests::intent::claim;
 use crate::wallet::state::{State, chain_tag, state_file};
 use crate::wallet::view::View;
 use crate::wallet::{Error, Wallet};
@@ -47,7 +47,7 @@ pub(super) fn sightings_of(checkpoint: &Checkpoint, state: &State) -> Vec<Sighti
 
 impl Wallet {
     /// Whether the exchanges of release 0.4.0 and earlier are gone. `None` if nobody says.
-    pub(in crate::wallet) async fn is_cluster_upgraded(&self) -> Option<bool> {
+    pub(crate) async fn is_cluster_upgraded(&self) -> Option<bool> {
         if self.rollup().takes_orders() {
             return Some(true);
         }
@@ -59,7 +59,7 @@ impl Wallet {
     }
 
     /// Leaves the folder to its own release for as long as only that can follow and cancel its orders.
-    pub(in crate::wallet) async fn refuse_early_conversion(&self) -> Result<(), Error> {
+    pub(crate) async fn refuse_early_conversion(&self) -> Result<(), Error> {
         let mut orders = self.state.remains.iter().flat_map(|remains| &remains.orders);
         let height = self.rollup().final_height();
         if orders.any(|order| order.state.is_open() && order.terms.expiry >= height)
@@ -73,7 +73,7 @@ impl Wallet {
 
     /// Gives the desk the deposits that an earlier release spent before any final batch had them.
     /// Call it before the receipts are laid over `view`.
-    pub(in crate::wallet) fn sight_old_deposits(&mut self, view: &View) {
+    pub(crate) fn sight_old_deposits(&mut self, view: &View) {
         if self.state.remains.is_none() {
             return;
         }
@@ -85,7 +85,7 @@ impl Wallet {
     }
 
     /// Takes the receipts that only an earlier release's daemon had.
-    pub(in crate::wallet) async fn take_old_fills(&mut self, view: &mut View) {
+    pub(crate) async fn take_old_fills(&mut self, view: &mut View) {
         let Some(remains) = &mut self.state.remains else { return };
         // The wallet can find the trades by itself.
         let Ok(fills) = fills::read(&self.vault, &chain_tag(&self.connection.rollup)) else {
@@ -105,7 +105,7 @@ impl Wallet {
     }
 
     /// It is over only once `view` has every trade, since the old orders' last fills decide their rests.
-    pub(in crate::wallet) async fn hand_over_remains(&mut self, view: &View) -> Result<(), Error> {
+    pub(crate) async fn hand_over_remains(&mut self, view: &View) -> Result<(), Error> {
         let Some(Remains { orders, intents, .. }) = self.state.remains.clone() else {
             return Ok(());
         };

@@ -7,7 +7,7 @@ use veil_market::{Market, OrderId};
 use veil_protocol::{Asset, Nullifier, Receipt, Slot, Withdrawal};
 
 use super::orders::{Order, OrderRequest, ReplaceRequest};
-use crate::wallet::intent::{
+use crate::wallet::requests::intent::{
     self, Amount, Cost, Exited, OfferRequest, RequestId, RevokeRequest, WithdrawRequest, Withdrawn,
 };
 use crate::{Offer, Totals};
@@ -88,7 +88,7 @@ impl Intent {
     }
 
     /// `None` if it is about orders, which are the desk's.
-    pub(in crate::wallet) fn migrated(&self) -> Option<intent::Intent> {
+    pub(crate) fn migrated(&self) -> Option<intent::Intent> {
         let Self { name, id, request, progress } = self.clone();
         let Progress { cost, payments, calls, orders, offers, doomed, conclusion, .. } = progress;
         let conclusion = match conclusion {

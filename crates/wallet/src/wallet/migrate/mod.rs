@@ -1,4 +1,16 @@
-//! Reading what earlier releases saved.
+//! Reads what earlier releases saved, and hands their orders to the desk.
+//!
+//! # Terms
+//!
+//! | Term | Meaning |
+//! |---|---|
+//! | Remains | The orders of release 0.4.0 or earlier, and their intents, until the desk has taken them over |
+//! | Chain | The series of signed links by which an order of those releases filled |
+//!
+//! # Invariants
+//!
+//! 1. The layouts here never change. Each old state is brought to that of [`fourth`], and from there to today's.
+//! 2. Each step of [`handing_over`] can be repeated, and the remains stay until the desk has saved them all.
 
 mod fills;
 mod first;
@@ -16,7 +28,7 @@ pub(crate) mod traded_orders;
 mod unnumbered;
 mod withdrawals;
 
-use super::intent::Intent;
+use super::requests::intent::Intent;
 use super::state::State;
 use super::{Error, Wallet};
 use crate::vault::Stored;

@@ -5,7 +5,7 @@ use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Side};
 use veil_protocol::{Nullifier, Receipt, Refusal};
 
 use crate::Swap;
-use crate::wallet::intent::Amount;
+use crate::wallet::requests::intent::Amount;
 
 /// An order to place.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -7,11 +7,11 @@ use veil_protocol::{Receipt, Withdrawal};
 use super::fourth;
 use super::intent::Intent;
 use super::orders::Tracked;
-use crate::wallet::entries;
-use crate::wallet::entries::{History, UndatedEntry};
-use crate::wallet::exposure::Exposures;
-use crate::wallet::leaving::Leaving;
-use crate::wallet::signed::Signatures;
+use crate::wallet::exit::leaving::Leaving;
+use crate::wallet::exit::signed::Signatures;
+use crate::wallet::history::entries;
+use crate::wallet::history::entries::{History, UndatedEntry};
+use crate::wallet::notes::exposure::Exposures;
 use crate::wallet::state::{Flight, Grievance, Landmark, OpenOffer, Sending, Unconfirmed};
 use crate::{Event, OwnedNote};
 

@@ -7,14 +7,15 @@ use super::fourth;
 use super::intent::Intent;
 use super::orders::Tracked;
 use super::second;
-use crate::wallet::entries::{History, UnsignedEntry};
-use crate::wallet::exposure::Exposures;
-use crate::wallet::leaving::Leaving;
-use crate::wallet::signed::Signatures;
+use crate::wallet::exit::leaving::Leaving;
+use crate::wallet::exit::signed::Signatures;
+use crate::wallet::history::entries;
+use crate::wallet::history::entries::{History, UnsignedEntry};
+use crate::wallet::notes::exposure::Exposures;
 use crate::wallet::state::{
     Doubt, Flight, Grievance, Landmark, OpenOffer, Reservation, Sending, Unconfirmed,
 };
-use crate::wallet::{OrderTag, entries, state};
+use crate::wallet::{OrderTag, state};
 
 #[derive(BorshDeserialize)]
 pub(super) struct State {

@@ -5,14 +5,14 @@ use std::collections::HashMap;
 use veil_protocol::{Seed, hash_of};
 
 use super::traded_orders::{ChainFills, ChainTag, TradedOrders};
-use crate::wallet::entries::{Entry, Link, Status};
+use crate::wallet::history::entries::{Entry, Link, Status};
 use crate::wallet::view::View;
 use crate::wallet::{Error, Wallet};
 use crate::{Activity, Mark};
 
 impl Wallet {
     /// It has nothing more to do once a `view` has had every trade, as no exchange matches a chain any more.
-    pub(in crate::wallet) fn list_traded_orders(&self, view: &View) -> Result<(), Error> {
+    pub(crate) fn list_traded_orders(&self, view: &View) -> Result<(), Error> {
         if TradedOrders::read(&self.vault, self.rollup()).is_ok_and(|listed| listed.is_whole) {
             return Ok(());
         }

@@ -7,9 +7,9 @@ use veil_market::Side;
 use veil_protocol::RulesVersion;
 
 use crate::trader::{self, RecordedFill};
-use crate::wallet::entries::{Entry, Status};
+use crate::wallet::history::entries::{Entry, Status};
 use crate::wallet::loading::first_checkpoint;
-use crate::wallet::receipts::{in_ms, unix_ms};
+use crate::wallet::sync::receipts::{in_ms, unix_ms};
 use crate::wallet::{Error, Wallet};
 use crate::{Activity, Event, Mark};
 

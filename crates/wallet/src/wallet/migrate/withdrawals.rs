@@ -6,21 +6,21 @@
 use veil_protocol::{DEADLINE_BLOCKS, Height, RulesVersion};
 
 use crate::OwnedNote;
-use crate::wallet::borrowing::{Wanted, spent_by};
-use crate::wallet::flight::{ACTION_LIFETIME, explain_own};
-use crate::wallet::notes::Notes;
+use crate::wallet::desk_link::borrowing::{Wanted, spent_by};
+use crate::wallet::notes::spendable::Notes;
+use crate::wallet::payments::flight::{ACTION_LIFETIME, explain_own};
 use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Wallet, WithdrawRequest};
 
 impl Wallet {
     /// Whether a batch of this `height` can hold an action that an earlier release signed.
-    pub(in crate::wallet) fn may_be_of_earlier_release(&self, height: Height) -> bool {
+    pub(crate) fn may_be_of_earlier_release(&self, height: Height) -> bool {
         let lifetime = self.rollup().expiry(0, ACTION_LIFETIME) + DEADLINE_BLOCKS;
         self.rollup().charter().version_at(height.saturating_sub(lifetime)) < RulesVersion::Sixth
     }
 
     /// Spends each free note that could pay the running `request`, and then looks for its payment again.
-    pub(in crate::wallet) async fn outrun_earlier_releases(
+    pub(crate) async fn outrun_earlier_releases(
         &mut self,
         view: &mut View,
         request: &WithdrawRequest,

@@ -4,9 +4,9 @@ use std::time::SystemTime;
 
 use veil_protocol::AccountId;
 
-use super::view::View;
-use super::{Error, RequestId, Unfinished, Wallet};
 use crate::note::add;
+use crate::wallet::view::View;
+use crate::wallet::{Error, RequestId, Unfinished, Wallet};
 use crate::{Invoice, Offer, Totals, totals};
 
 /// An owner's funds.
@@ -114,7 +114,7 @@ impl Wallet {
 }
 
 /// What is left of `funds` without `part`.
-pub(super) fn less(funds: &Totals, part: &Totals) -> Totals {
+pub(crate) fn less(funds: &Totals, part: &Totals) -> Totals {
     let left = funds
         .iter()
         .map(|(asset, units)| (*asset, units.saturating_sub(*part.get(asset).unwrap_or(&0))));

@@ -13,7 +13,7 @@ use crate::recovery::Succession;
 use crate::{Mark, OwnedNote};
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Exposure {
+pub(crate) enum Exposure {
     /// This directory split it off for an offer, and has signed none on it.
     Prepared,
     /// Its key has been given out, or is about to be: by this directory, which knows whether that offer
@@ -28,7 +28,7 @@ pub(super) enum Exposure {
 }
 
 #[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(super) struct Exposures {
+pub(crate) struct Exposures {
     notes: BTreeMap<Nullifier, Exposure>,
     /// The batch of the latest move that spent a shown note, until a withdrawal has kept clear of it.
     pub last_spent_in: Option<u64>,

@@ -1,9 +1,9 @@
 //! What a daemon keeps of its last catching up, so that a read need not wait for the folder.
 
 use super::balance::less;
-use super::view::View;
-use super::{Balance, Error, Line, Selection, Wallet};
 use crate::trader::Pulse;
+use crate::wallet::view::View;
+use crate::wallet::{Balance, Error, Line, Selection, Wallet};
 use crate::{Totals, totals};
 
 pub(crate) struct Overview {

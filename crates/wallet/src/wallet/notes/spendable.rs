@@ -5,17 +5,17 @@ use std::collections::HashSet;
 use veil_chain::Call;
 use veil_protocol::Nullifier;
 
-use super::connection::ask;
 use super::exposure::Exposure;
-use super::transactions::demanded;
-use super::view::View;
-use super::{Error, Notice, Wallet};
 use crate::planner::Shortfall;
+use crate::wallet::accounts::transactions::demanded;
+use crate::wallet::connection::ask;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Notice, Wallet};
 use crate::{OwnedNote, Purse, PurseError};
 
 /// Notes, by what stands between them and being spent.
 #[derive(Default)]
-pub(super) struct Notes {
+pub(crate) struct Notes {
     pub free: Vec<OwnedNote>,
     /// Made for another device's offer, which may be open. They are spent only if no others will do.
     pub last_resort: Vec<OwnedNote>,
@@ -44,7 +44,7 @@ impl Notes {
 
 impl Wallet {
     /// Sorts the notes, asking the operator which deposits it has taken in.
-    pub(super) async fn spendable(&self, view: &View) -> Result<Notes, Error> {
+    pub(crate) async fn spendable(&self, view: &View) -> Result<Notes, Error> {
         let mut notes = self.sort(view);
         let queued: Vec<_> = notes.free.extract_if(.., |note| view.is_queued(note)).collect();
         let opened: Vec<_> = queued.iter().map(OwnedNote::note).collect();
@@ -56,12 +56,12 @@ impl Wallet {
     }
 
     /// Without pins, the operator could make a signature give more than its owner meant.
-    pub(super) fn require_pins(&self) -> Result<(), Error> {
+    pub(crate) fn require_pins(&self) -> Result<(), Error> {
         self.rollup().charter().version().has_pins().then_some(()).ok_or(Error::OldRules)
     }
 
     /// Runs `plan` on the free notes. If they fall short, says which others would have been enough.
-    pub(super) fn plan<T>(
+    pub(crate) fn plan<T>(
         &self,
         notes: &Notes,
         plan: impl Fn(&mut Purse) -> Result<T, PurseError>,
@@ -98,7 +98,7 @@ impl Wallet {
     }
 
     /// Whether the note is on its way out, by a call that may not be final yet.
-    pub(super) fn is_exiting(&self, view: &View, note: &OwnedNote) -> bool {
+    pub(crate) fn is_exiting(&self, view: &View, note: &OwnedNote) -> bool {
         let lists = |call: &Call| match (call, note.place()) {
             (Call::Revoke(keys), None) => keys.iter().any(|revoked| revoked.key == note.key()),
             (Call::CloseLines(closures), Some((line, _))) => {
@@ -113,12 +113,12 @@ impl Wallet {
     }
 
     /// Whether this wallet has sent an exit or a claim of the note that is not final.
-    pub(super) fn is_being_opened(&self, note: &Nullifier) -> bool {
+    pub(crate) fn is_being_opened(&self, note: &Nullifier) -> bool {
         let mut calls = self.state.transactions.iter().map(|sending| sending.transaction.call());
         calls.any(|call| demanded(call) == Some(*note))
     }
 
-    pub(super) fn sort(&self, view: &View) -> Notes {
+    pub(crate) fn sort(&self, view: &View) -> Notes {
         let offered =
             HashSet::<_>::from_iter(self.listed_offers(view).map(|offer| offer.nullifier));
         let mut notes = Notes { arriving: self.depositing(), ..Notes::default() };

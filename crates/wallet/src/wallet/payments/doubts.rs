@@ -8,13 +8,13 @@
 use veil_api::gateway::Spend;
 use veil_protocol::{DEADLINE_BLOCKS, Envelope, Height, Nullifier, Receipt, Submission};
 
-use super::borrowing::spent_by;
 use super::flight::{ACTION_LIFETIME, is_move, own_legs, withdrawal_in};
-use super::notes::Notes;
-use super::state::{Doubt, Flight};
-use super::view::View;
-use super::{Effect, Entry, Error, Request, Status, Wallet};
 use crate::recovery::Succession;
+use crate::wallet::desk_link::borrowing::spent_by;
+use crate::wallet::notes::spendable::Notes;
+use crate::wallet::state::{Doubt, Flight};
+use crate::wallet::view::View;
+use crate::wallet::{Effect, Entry, Error, Request, Status, Wallet};
 use crate::{Activity, Outgoing};
 
 impl Doubt {
@@ -32,7 +32,7 @@ impl Doubt {
         })
     }
 
-    pub(super) fn note(&self) -> Nullifier {
+    pub(crate) fn note(&self) -> Nullifier {
         Nullifier::of_key(&self.leg.key)
     }
 
@@ -45,7 +45,7 @@ impl Doubt {
 impl Wallet {
     /// Sends a trade or a withdrawal. An error that is a refusal is true, whatever the gateway does.
     /// `explain` puts the operator's refusal in the user's terms.
-    pub(super) async fn pay(
+    pub(crate) async fn pay(
         &mut self,
         view: &mut View,
         action: Outgoing,
@@ -67,7 +67,7 @@ impl Wallet {
     }
 
     /// Returns once each payment that was sent for the running intent has a receipt, or never can.
-    pub(super) async fn end_doubts(&mut self, view: &mut View) -> Result<(), Error> {
+    pub(crate) async fn end_doubts(&mut self, view: &mut View) -> Result<(), Error> {
         let own = |wallet: &Self| {
             let doubts = wallet.state.doubts.iter();
             Vec::from_iter(
@@ -92,7 +92,7 @@ impl Wallet {
     }
 
     /// Spends the notes on which the operator could still settle an action whose receipt it broke.
-    pub(super) async fn void_broken(&mut self) -> Result<(), Error> {
+    pub(crate) async fn void_broken(&mut self) -> Result<(), Error> {
         let mut view = self.sync_to_act().await?;
         let is_live = |entry: &&Entry| {
             let expiry = entry.height.map(|height| self.rollup().expiry(height, ACTION_LIFETIME));
@@ -104,12 +104,12 @@ impl Wallet {
     }
 
     /// Remembers `action` of `flight`, if it is a payment, as one that may yet settle.
-    pub(super) fn doubt(&mut self, flight: &Flight, action: &Submission) {
+    pub(crate) fn doubt(&mut self, flight: &Flight, action: &Submission) {
         self.state.doubts.extend(Doubt::of(flight, action));
     }
 
     /// Ends each doubt that a receipt decides. If it is the payment's own, its intent gets it.
-    pub(super) async fn look_doubts_up(&mut self, view: &mut View) -> Result<(), Error> {
+    pub(crate) async fn look_doubts_up(&mut self, view: &mut View) -> Result<(), Error> {
         for doubt in self.state.doubts.clone() {
             let held = self.state.receipted.iter().filter(|held| !held.disowned);
             let mut receipt =
@@ -138,7 +138,7 @@ impl Wallet {
     }
 
     /// Ends each doubt that the ledger decides against.
-    pub(super) fn drop_void_doubts(&mut self, view: &View) -> Result<(), Error> {
+    pub(crate) fn drop_void_doubts(&mut self, view: &View) -> Result<(), Error> {
         for doubt in self.state.doubts.clone() {
             if self.settled.holds(&doubt.note()) && !view.has_passed(doubt.expiry) {
                 continue;
@@ -161,7 +161,7 @@ impl Wallet {
     }
 
     /// Remembers which of these settled legs are of payments that have no answer.
-    pub(super) fn note_landed(&mut self, trail: &[Succession]) {
+    pub(crate) fn note_landed(&mut self, trail: &[Succession]) {
         let flown = self.state.flight.iter().flat_map(|flight| {
             flight.actions.iter().filter_map(|action| Doubt::of(flight, action))
         });
@@ -173,7 +173,7 @@ impl Wallet {
 
     /// Concludes the intents whose payments have settled, for when the operator gives no receipt.
     /// Returns whether the running one is among them.
-    pub(super) fn conclude_landed(&mut self) -> bool {
+    pub(crate) fn conclude_landed(&mut self) -> bool {
         let (landed, mut is_running) = (self.state.landed.clone(), false);
         let has_landed = |doubt: &Doubt| landed.contains(&doubt.leg.commitment);
         let is_over = |flight: &mut Flight| {
@@ -195,7 +195,7 @@ impl Wallet {
     }
 
     /// Spends those of `notes` that `view` holds.
-    pub(super) async fn void(&mut self, view: &mut View, notes: &[Nullifier]) -> Result<(), Error> {
+    pub(crate) async fn void(&mut self, view: &mut View, notes: &[Nullifier]) -> Result<(), Error> {
         if !notes.iter().any(|note| view.holds(note)) {
             return Ok(());
         }

@@ -11,9 +11,9 @@ use veil_protocol::{
     Action, Breach, Envelope, Fee, Height, Receipt, Refusal, Submission, Withdrawal,
 };
 
-use super::state::{Flight, chain_tag};
-use super::view::View;
-use super::{Error, Notice, Wallet};
+use crate::wallet::state::{Flight, chain_tag};
+use crate::wallet::view::View;
+use crate::wallet::{Error, Notice, Wallet};
 use crate::{Outgoing, PurseError};
 
 /// Long enough for several failovers.
@@ -23,12 +23,12 @@ const RESUME_PATIENCE: Duration = Duration::from_secs(6);
 /// Few enough that a slow link brings the next answer well within either patience.
 const UNANSWERED_MAX: usize = 32;
 /// How long an action that is sent at once stays valid. It has to outlast an outage.
-pub(super) const ACTION_LIFETIME: Duration = Duration::from_secs(600);
+pub(crate) const ACTION_LIFETIME: Duration = Duration::from_secs(600);
 
 impl Wallet {
     /// Saves `actions` for the running intent, sends them, and adds their receipts to its record.
     /// Fails with the first refusal, which for a payment is only the gateway's word: see [`Self::pay`].
-    pub(super) async fn send(
+    pub(crate) async fn send(
         &mut self,
         view: &mut View,
         actions: Vec<Outgoing>,
@@ -57,7 +57,7 @@ impl Wallet {
     }
 
     /// Gets the answers that an interrupted command did not, if the operator gives them.
-    pub(super) async fn resume_flight(&mut self, view: &mut View) -> Result<(), Error> {
+    pub(crate) async fn resume_flight(&mut self, view: &mut View) -> Result<(), Error> {
         let Some(mut flight) = self.state.flight.take() else { return Ok(()) };
         // Another folder may have paid the same request meanwhile, so these are only looked for.
         let intent = flight.intent.clone();
@@ -76,7 +76,7 @@ impl Wallet {
         Ok(())
     }
 
-    pub(super) fn action_expiry(&self, view: &View) -> Height {
+    pub(crate) fn action_expiry(&self, view: &View) -> Height {
         self.rollup().expiry(view.height(), ACTION_LIFETIME)
     }
 
@@ -161,14 +161,14 @@ impl Wallet {
 }
 
 /// Puts the refusal of an action on the wallet's own notes in the user's terms.
-pub(super) fn explain_own(error: Error) -> Error {
+pub(crate) fn explain_own(error: Error) -> Error {
     match error {
         Error::Refused(Refusal::Spent { .. } | Refusal::Held { .. }) => Error::SpentElsewhere,
         other => other,
     }
 }
 
-pub(super) fn withdrawal_in(action: &Submission) -> Option<Withdrawal> {
+pub(crate) fn withdrawal_in(action: &Submission) -> Option<Withdrawal> {
     match action {
         Action::Swap { .. } => None,
         Action::Withdrawal { withdrawal, .. } => Some(*withdrawal),
@@ -176,12 +176,12 @@ pub(super) fn withdrawal_in(action: &Submission) -> Option<Withdrawal> {
 }
 
 /// In a trade, the other side's leg is sealed.
-pub(super) fn is_move(action: &Submission) -> bool {
+pub(crate) fn is_move(action: &Submission) -> bool {
     matches!(action, Action::Swap { legs: [Envelope::Open(_), Envelope::Open(_)], .. })
 }
 
 /// The legs of `action` that a purse signed. In a trade its own comes first, and the other is sealed.
-pub(super) fn own_legs(action: &Submission, flat_fee: Fee) -> Result<Vec<ScanLeg>, Breach> {
+pub(crate) fn own_legs(action: &Submission, flat_fee: Fee) -> Result<Vec<ScanLeg>, Breach> {
     let filled = match action {
         Action::Swap { legs: [Envelope::Open(own), Envelope::Sealed(_)], first } => {
             vec![own.fill(*first)?]

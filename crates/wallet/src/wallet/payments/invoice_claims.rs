@@ -12,9 +12,9 @@ use futures::TryStreamExt;
 use veil_market::{Answer, Ask, Era, GatewayRequest, OrderId, REQUEST_IDS_MAX, Request, Time};
 use veil_protocol::{Nullifier, SigningKey, hash_of};
 
-use super::connection::ask_within;
-use super::sync::PATIENCE_TO_ACT;
-use super::{Error, Wallet};
+use crate::wallet::connection::ask_within;
+use crate::wallet::sync::catching_up::PATIENCE_TO_ACT;
+use crate::wallet::{Error, Wallet};
 use crate::{BadAnswer, Invoice};
 
 /// A claim names the first of these that its invoice does not outlast, if there is one.
@@ -30,7 +30,7 @@ type Barred = HashMap<OrderId, Time>;
 
 impl Wallet {
     /// Those of `keys` that no folder has claimed.
-    pub(super) async fn unclaimed(&self, keys: &[Nullifier]) -> Result<Vec<Nullifier>, Error> {
+    pub(crate) async fn unclaimed(&self, keys: &[Nullifier]) -> Result<Vec<Nullifier>, Error> {
         let id = |key: &Nullifier| claim_id(key, None);
         let barred = self.ask_table(Ask::Read, Vec::from_iter(keys.iter().map(id))).await?;
         Ok(keys.iter().copied().filter(|key| !barred.contains_key(&id(key))).collect())

@@ -9,10 +9,10 @@ use std::time::Duration;
 use rand::seq::SliceRandom;
 use veil_protocol::{Asset, Nullifier};
 
-use super::receipts::unix_ms;
 use super::taking::OtherHalf;
-use super::view::View;
-use super::{Error, Wallet};
+use crate::wallet::sync::receipts::unix_ms;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
 use crate::{Invoice, PurseError, totals};
 
 /// Expired keys are spent once fewer than one key in so many is unused, or about to be replaced.

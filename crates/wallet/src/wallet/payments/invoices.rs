@@ -4,12 +4,12 @@ use std::time::Duration;
 
 use veil_protocol::{Height, Lapse, Refusal};
 
-use super::borrowing::{Wanted, spent_by};
 use super::flight::explain_own;
-use super::notes::Notes;
 use super::taking::{HalfTerms, OtherHalf};
-use super::view::View;
-use super::{Error, InvoiceRequest, Wallet};
+use crate::wallet::desk_link::borrowing::{Wanted, spent_by};
+use crate::wallet::notes::spendable::Notes;
+use crate::wallet::view::View;
+use crate::wallet::{Error, InvoiceRequest, Wallet};
 use crate::{Activity, Invoice, Outgoing, OwnedNote, Prepared, Purse, PurseError, Rollup};
 
 impl Wallet {
@@ -26,7 +26,7 @@ impl Wallet {
     }
 
     /// This directory's invoices that can still be paid.
-    pub(super) fn open_invoices(&self, view: &View) -> impl Iterator<Item = &Invoice> {
+    pub(crate) fn open_invoices(&self, view: &View) -> impl Iterator<Item = &Invoice> {
         self.state.invoices.iter().filter(|invoice| {
             !view.ledger.finalized.frozen
                 && view.ahead.unpaid().has(&invoice.nullifier)
@@ -34,7 +34,7 @@ impl Wallet {
         })
     }
 
-    pub(super) async fn invoice(&mut self, request: &InvoiceRequest) -> Result<Invoice, Error> {
+    pub(crate) async fn invoice(&mut self, request: &InvoiceRequest) -> Result<Invoice, Error> {
         let mut view = self.sync_to_act().await?;
         self.require_operator(&mut view)?;
         self.require_pins()?;
@@ -61,7 +61,7 @@ impl Wallet {
     }
 
     /// Spends the key of `invoice` in a move.
-    pub(super) async fn revoke_invoice(&mut self, invoice: &Invoice) -> Result<(), Error> {
+    pub(crate) async fn revoke_invoice(&mut self, invoice: &Invoice) -> Result<(), Error> {
         let mut view = self.sync_to_act().await?;
         self.forget_broken_moves()?;
         if self.intent().has_spent(&invoice.nullifier) {

@@ -6,16 +6,16 @@ use std::collections::BTreeMap;
 
 use veil_protocol::Nullifier;
 
-use super::Wallet;
-use super::receipts::unix_ms;
-use super::state::chain_tag;
 use crate::VaultError;
+use crate::wallet::Wallet;
+use crate::wallet::state::chain_tag;
+use crate::wallet::sync::receipts::unix_ms;
 
 /// In milliseconds of Unix time, by the offer's note.
-pub(super) type OfferTimes = BTreeMap<Nullifier, u64>;
+pub(crate) type OfferTimes = BTreeMap<Nullifier, u64>;
 
 impl Wallet {
-    pub(super) fn offer_times(&self) -> Result<OfferTimes, VaultError> {
+    pub(crate) fn offer_times(&self) -> Result<OfferTimes, VaultError> {
         Ok(self.vault.load(&self.offer_times_file())?.unwrap_or_default())
     }
 

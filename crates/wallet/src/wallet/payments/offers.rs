@@ -4,16 +4,16 @@ use std::time::Duration;
 
 use veil_protocol::{Height, Lapse, NoteKeys, Nullifier};
 
-use super::borrowing::spent_by;
-use super::exposure::Exposure;
 use super::flight::explain_own;
-use super::notes::Notes;
-use super::receipts::unix_ms;
-use super::state::OpenOffer;
 use super::taking::{HalfTerms, OtherHalf};
-use super::view::View;
-use super::{Error, OfferRequest, RequestId, Wallet};
 use crate::planner::Shortfall;
+use crate::wallet::desk_link::borrowing::spent_by;
+use crate::wallet::notes::exposure::Exposure;
+use crate::wallet::notes::spendable::Notes;
+use crate::wallet::state::OpenOffer;
+use crate::wallet::sync::receipts::unix_ms;
+use crate::wallet::view::View;
+use crate::wallet::{Error, OfferRequest, RequestId, Wallet};
 use crate::{
     Activity, Mark, Offer, Outgoing, OwnedNote, Prepared, Purse, PurseError, Rollup, Timing,
 };
@@ -29,7 +29,7 @@ impl OpenOffer {
 impl Wallet {
     /// Past its expiry an offer could be filled only late, and spending its note ends even that. The
     /// spend must be final, as a receipt can be broken.
-    pub(super) fn forget_ended_offers(&mut self, view: &View) {
+    pub(crate) fn forget_ended_offers(&mut self, view: &View) {
         let may_hold = |note: &Nullifier| {
             let mut legs = self.state.receipted.iter().flat_map(|held| &held.receipt.promise.legs);
             view.holds(note) || legs.any(|leg| leg.nullifier == *note)
@@ -40,14 +40,14 @@ impl Wallet {
     }
 
     /// This directory's offers that the operator would take now.
-    pub(super) fn listed_offers(&self, view: &View) -> impl Iterator<Item = &Offer> {
+    pub(crate) fn listed_offers(&self, view: &View) -> impl Iterator<Item = &Offer> {
         let is_open =
             |offer: &&Offer| !view.ledger.finalized.frozen && view.holds(&offer.nullifier);
         self.offers_open_at(view.now()).filter(is_open)
     }
 
     /// The same for a Unix second by the operator's clock, if that is known.
-    pub(super) fn offers_open_at(&self, now: Option<u64>) -> impl Iterator<Item = &Offer> {
+    pub(crate) fn offers_open_at(&self, now: Option<u64>) -> impl Iterator<Item = &Offer> {
         self.state.offers.iter().filter(move |open| !open.has_lapsed(now)).map(|open| &open.offer)
     }
 
@@ -66,7 +66,7 @@ impl Wallet {
         Ok(spend.flatten().is_none() && !offer.terms().has_expired(&view))
     }
 
-    pub(super) async fn offer(&mut self, request: &OfferRequest) -> Result<Offer, Error> {
+    pub(crate) async fn offer(&mut self, request: &OfferRequest) -> Result<Offer, Error> {
         let mut view = self.sync_to_act().await?;
         if view.ledger.finalized.frozen && self.intent().id.is_some() {
             return Err(self.frozen_unless_done(Activity::Trade(request.swap)));
@@ -164,7 +164,7 @@ impl Wallet {
     }
 
     /// It ends at the `expiry` height, and after the Unix second `until`.
-    pub(super) fn sign_offer(
+    pub(crate) fn sign_offer(
         &mut self,
         view: &View,
         rollup: &Rollup,

@@ -6,12 +6,12 @@ use tokio::time::timeout;
 use veil_api::gateway::Spend;
 use veil_protocol::{Nullifier, Refusal};
 
-use super::borrowing::{Wanted, spent_by};
-use super::exposure::Exposure;
 use super::flight::explain_own;
-use super::notes::Notes;
-use super::view::View;
-use super::{Error, RevokeRequest, Wallet};
+use crate::wallet::desk_link::borrowing::{Wanted, spent_by};
+use crate::wallet::notes::exposure::Exposure;
+use crate::wallet::notes::spendable::Notes;
+use crate::wallet::view::View;
+use crate::wallet::{Error, RevokeRequest, Wallet};
 use crate::{Offer, OwnedNote};
 
 /// A fill may spend a note just before the wallet does, which leaves its successor to be spent.
@@ -21,14 +21,14 @@ const TAKE_IN_PATIENCE: Duration = Duration::from_secs(15);
 
 /// What becomes of the open orders, whose notes nothing else can spend.
 #[derive(Clone, Copy, PartialEq)]
-pub(super) enum Orders {
+pub(crate) enum Orders {
     End,
     Spare,
 }
 
 impl Wallet {
     /// Returns those of this directory's offers that it revoked.
-    pub(super) async fn revoke(&mut self, request: &RevokeRequest) -> Result<Vec<Offer>, Error> {
+    pub(crate) async fn revoke(&mut self, request: &RevokeRequest) -> Result<Vec<Offer>, Error> {
         let mut view = self.sync_to_act().await?;
         self.forget_broken_moves()?;
         let made = self.state.offers.iter().map(|open| open.offer.clone());
@@ -56,7 +56,7 @@ impl Wallet {
     }
 
     /// Spends the notes that `doomed` names, until it names none.
-    pub(super) async fn spend_notes(
+    pub(crate) async fn spend_notes(
         &mut self,
         view: &mut View,
         orders: Orders,

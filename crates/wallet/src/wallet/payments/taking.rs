@@ -5,15 +5,15 @@ use std::mem::discriminant;
 use veil_api::gateway::Spend;
 use veil_protocol::{Breach, Height, Nullifier, PostedLeg, Receipt, Refusal, hash_of};
 
-use super::borrowing::{Wanted, spent_by};
 use super::flight::explain_own;
-use super::notes::Notes;
-use super::view::View;
-use super::{Error, Wallet};
+use crate::wallet::desk_link::borrowing::{Wanted, spent_by};
+use crate::wallet::notes::spendable::Notes;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Wallet};
 use crate::{Activity, BadAnswer, Mark, Outgoing, Prepared, Purse, PurseError, Rollup};
 
 /// An offer or an invoice. The constants say in its own words why it cannot be taken.
-pub(super) trait OtherHalf: Sync {
+pub(crate) trait OtherHalf: Sync {
     const GONE: Error;
     const EXPIRED: Error;
     const UNSOUND: Error;
@@ -34,7 +34,7 @@ pub(super) trait OtherHalf: Sync {
     ) -> Result<Prepared<Outgoing>, PurseError>;
 }
 
-pub(super) struct HalfTerms {
+pub(crate) struct HalfTerms {
     /// The note that the other half spends.
     pub nullifier: Nullifier,
     pub expiry: Height,
@@ -60,7 +60,7 @@ impl HalfTerms {
 
 impl Wallet {
     /// Takes `half`, and returns with the receipt. Taking it again gives the same receipt.
-    pub(super) async fn take<H: OtherHalf>(&mut self, half: &H) -> Result<Receipt, Error> {
+    pub(crate) async fn take<H: OtherHalf>(&mut self, half: &H) -> Result<Receipt, Error> {
         let mut refusal = match self.try_to_take(half).await {
             Err(refusal) if H::is_gone(&refusal) || matches!(refusal, Error::SpentElsewhere) => {
                 refusal
@@ -127,7 +127,7 @@ impl Wallet {
         Ok(self.intent().payments[0].0.clone())
     }
 
-    /// Fails with [`Error::RefusedElsewhere`] if release 0.6.0 has [barred](super::blanks) the running request.
+    /// Fails with [`Error::RefusedElsewhere`] if release 0.6.0 has [barred](crate::wallet::requests::blanks) the running request.
     async fn require_unbarred(&self) -> Result<(), Error> {
         let Some(id) = &self.intent().id else { return Ok(()) };
         let blank = hash_of("veil/request-taking", &(&self.seed, self.rollup().chain(), id));

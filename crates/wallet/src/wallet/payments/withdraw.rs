@@ -4,15 +4,15 @@ use std::time::{Duration, SystemTime};
 
 use veil_protocol::{AccountId, Asset, Nullifier, Slot};
 
-use super::awaiting::{DISTANCE_BLOCKS, Goal, SEALING_BLOCKS};
-use super::borrowing::spent_by;
-use super::earmarks::Earmark;
 use super::flight::{explain_own, withdrawal_in};
-use super::notes::Notes;
-use super::state::Reservation;
-use super::view::View;
-use super::{Amount, Error, Notice, RequestId, Wallet, WithdrawRequest, Withdrawn};
 use crate::planner::Need;
+use crate::wallet::desk_link::borrowing::spent_by;
+use crate::wallet::notes::spendable::Notes;
+use crate::wallet::requests::request_note::Earmark;
+use crate::wallet::state::Reservation;
+use crate::wallet::sync::awaiting::{DISTANCE_BLOCKS, Goal, SEALING_BLOCKS};
+use crate::wallet::view::View;
+use crate::wallet::{Amount, Error, Notice, RequestId, Wallet, WithdrawRequest, Withdrawn};
 use crate::{Outgoing, OwnedNote, Purse, Rollup, totals};
 
 /// A withdrawal that is killed holds its notes for this long, or for as long as it could have waited.
@@ -32,7 +32,7 @@ impl Wallet {
     ///
     /// A withdrawal posts its note's key beside the payee. So a note whose key a counterparty has seen
     /// is first spent in a move, and the withdrawal follows in a later batch.
-    pub(super) async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
+    pub(crate) async fn withdraw(&mut self, request: WithdrawRequest) -> Result<Withdrawn, Error> {
         for _ in 0..RACES_MAX {
             match self.try_to_withdraw(request).await {
                 Err(Error::SpentElsewhere | Error::BegunElsewhere)
@@ -124,7 +124,7 @@ impl Wallet {
     }
 
     /// What the running intent has receipts for.
-    pub(super) fn withdrawn(&self, left_behind: u128) -> Withdrawn {
+    pub(crate) fn withdrawn(&self, left_behind: u128) -> Withdrawn {
         let paid = self.intent().payments.iter();
         let (receipts, amounts): (Vec<_>, Vec<_>) = paid
             .filter_map(|(receipt, payment)| {
@@ -135,11 +135,11 @@ impl Wallet {
     }
 
     /// The accounts that the running intent has paid.
-    pub(super) fn payees(&self) -> Vec<AccountId> {
+    pub(crate) fn payees(&self) -> Vec<AccountId> {
         self.intent().payments.iter().filter_map(|(_, paid)| Some(paid.as_ref()?.payee)).collect()
     }
 
-    pub(super) fn is_reserved_by_another(&self, note: &Nullifier) -> bool {
+    pub(crate) fn is_reserved_by_another(&self, note: &Nullifier) -> bool {
         let rollup = self.rollup();
         let is_anothers =
             |it: &&Reservation| Some(&it.intent) != self.running_name() && it.holds(rollup);
@@ -147,13 +147,13 @@ impl Wallet {
     }
 
     /// The notes that any command keeps for a withdrawal.
-    pub(super) fn reserved_notes(&self) -> impl Iterator<Item = Nullifier> {
+    pub(crate) fn reserved_notes(&self) -> impl Iterator<Item = Nullifier> {
         let reservations = self.state.reservations.iter().filter(|kept| kept.holds(self.rollup()));
         reservations.flat_map(|kept| &kept.notes).copied()
     }
 
-    /// As in [`Balance`](super::Balance).
-    pub(super) fn waiting_withdrawals(&self) -> Vec<(Option<RequestId>, SystemTime)> {
+    /// As in [`Balance`](crate::wallet::Balance).
+    pub(crate) fn waiting_withdrawals(&self) -> Vec<(Option<RequestId>, SystemTime)> {
         let wait = self.rollup().genesis().block_time() * DISTANCE_BLOCKS;
         let waiting = |kept: &Reservation| {
             let intent = self.state.intents.iter().find(|it| it.name == kept.intent)?;
@@ -165,7 +165,7 @@ impl Wallet {
     }
 
     /// The one in which a note that a counterparty knows was spent, if that is recent.
-    pub(super) fn batch_to_keep_clear_of(&self, view: &View) -> Option<u64> {
+    pub(crate) fn batch_to_keep_clear_of(&self, view: &View) -> Option<u64> {
         self.state
             .exposures
             .last_spent_in
@@ -173,7 +173,7 @@ impl Wallet {
     }
 
     /// Waits for a batch after `batch`, and keeps `notes` from other commands meanwhile.
-    pub(super) async fn keep_distance(
+    pub(crate) async fn keep_distance(
         &mut self,
         batch: u64,
         notes: &[Nullifier],
@@ -193,7 +193,7 @@ impl Wallet {
         Ok(())
     }
 
-    pub(super) async fn send_payments(
+    pub(crate) async fn send_payments(
         &mut self,
         view: &mut View,
         actions: Vec<Outgoing>,

@@ -2,18 +2,18 @@
 
 use veil_protocol::{AccountId, Asset, Height, Nullifier, Seed, Withdrawal};
 
-use super::{Amount, WithdrawRequest};
 use crate::planner::Shortfall;
 use crate::recovery::payout_key;
+use crate::wallet::{Amount, WithdrawRequest};
 use crate::{Mark, Outgoing, Purse, PurseError, Rollup};
 
 impl WithdrawRequest {
     /// The account that it pays out of `note`.
-    pub(super) fn payee_of(&self, seed: &Seed, note: &Nullifier) -> AccountId {
+    pub(crate) fn payee_of(&self, seed: &Seed, note: &Nullifier) -> AccountId {
         if self.payee == Self::FRESH_ACCOUNT { payout_key(seed, note).public() } else { self.payee }
     }
 
-    pub(super) fn sign(
+    pub(crate) fn sign(
         &self,
         purse: &mut Purse,
         rollup: &Rollup,
@@ -43,7 +43,7 @@ impl WithdrawRequest {
 
 /// The most of `asset` that one withdrawal can pay. Notes are merged first, which costs as many
 /// actions as withdrawing from each and does not show the ledger how the funds were spread.
-pub(super) fn most(purse: &Purse, asset: Asset, fee: u64) -> Option<u64> {
+pub(crate) fn most(purse: &Purse, asset: Asset, fee: u64) -> Option<u64> {
     // Each note that gives up its fee tokens takes one action, so dust below the fee stays.
     let cost = if asset == Asset::FEE { fee } else { 0 };
     let slots = purse.notes().iter().flat_map(|note| note.balances.held());
@@ -58,7 +58,7 @@ mod tests {
 
     use super::*;
     use crate::testing::{EXPIRY, Operator, seed};
-    use crate::wallet::flight::withdrawal_in;
+    use crate::wallet::payments::flight::withdrawal_in;
 
     /// Withdraws all of `asset` from notes with these fee tokens and amounts of asset 1.
     fn withdraw_all(notes: &[(u64, u64)], asset: Asset) -> (u128, Purse) {

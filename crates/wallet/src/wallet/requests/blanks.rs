@@ -9,14 +9,14 @@ use veil_api::ledger::ScanLeg;
 use veil_desk::Moment;
 use veil_protocol::{Height, KeyKind, NoteKeys, Nullifier, Promise, Receipt, Withdrawal};
 
-use super::{Error, Wallet};
+use crate::wallet::{Error, Wallet};
 use crate::{BadAnswer, OwnedNote};
 
 /// What the keys of a blank are made of.
-pub(super) type Blank = [u8; 32];
+pub(crate) type Blank = [u8; 32];
 
 /// The move that made a request's note.
-pub(super) struct Split {
+pub(crate) struct Split {
     pub note: OwnedNote,
     pub signed: Moment,
     pub batch: u64,
@@ -24,7 +24,7 @@ pub(super) struct Split {
 }
 
 /// A leg whose key and commitment have a genuine receipt.
-pub(super) struct PromisedLeg {
+pub(crate) struct PromisedLeg {
     pub promise: Promise,
     pub leg: ScanLeg,
     pub withdrawal: Option<Withdrawal>,
@@ -32,7 +32,7 @@ pub(super) struct PromisedLeg {
 
 impl Wallet {
     /// The move into `blank`, if there is one. Fails with [`Error::RefusedElsewhere`] if it is a bar.
-    pub(super) async fn split_into(&self, blank: Blank) -> Result<Option<Split>, Error> {
+    pub(crate) async fn split_into(&self, blank: Blank) -> Result<Option<Split>, Error> {
         let notes = notes_of(blank);
         let Some(PromisedLeg { promise, leg, .. }) = self.leg_spending(&notes).await? else {
             return Ok(None);
@@ -76,7 +76,7 @@ impl Wallet {
 }
 
 /// The nullifiers that `blank` has under each kind of key.
-pub(super) fn notes_of(blank: Blank) -> [Nullifier; 2] {
+pub(crate) fn notes_of(blank: Blank) -> [Nullifier; 2] {
     [KeyKind::Schnorr, KeyKind::Ed25519]
         .map(|kind| Nullifier::of_key(&NoteKeys::new(kind, blank).key()))
 }

@@ -11,19 +11,19 @@ use veil_chain::{Call, Transaction};
 use veil_desk::RequestTag;
 use veil_protocol::{AccountId, Asset, Height, Nullifier, SigningKey, Slot, Withdrawal, hash_of};
 
-use super::flight::ACTION_LIFETIME;
-use super::state::{Doubt, Elsewhere, Sending, WithdrawnElsewhere};
-use super::transactions::funds_of;
-use super::view::View;
-use super::{Amount, Error, Notice, Request, RequestId, Status, Wallet, WithdrawRequest};
 use crate::note::add;
+use crate::wallet::accounts::transactions::funds_of;
+use crate::wallet::payments::flight::ACTION_LIFETIME;
+use crate::wallet::state::{Doubt, Elsewhere, Sending, WithdrawnElsewhere};
+use crate::wallet::view::View;
+use crate::wallet::{Amount, Error, Notice, Request, RequestId, Status, Wallet, WithdrawRequest};
 use crate::{Mark, Totals};
 
 /// A transaction, and a height from before its block.
 type Found = (Transaction, Height);
 
 /// What another folder has sent for a request, and how the accounts stood before the search.
-pub(super) struct Search {
+pub(crate) struct Search {
     pub accounts: BTreeMap<AccountId, AccountStatus>,
     /// Each with the number of parts that it speaks of.
     pub found: Vec<(Found, usize)>,
@@ -47,7 +47,7 @@ impl Elsewhere {
 impl Wallet {
     /// [`Self::transact`], unless another folder has sent the running request. That may be the very
     /// reason why there are no `calls` to be had.
-    pub(super) async fn transact_once(
+    pub(crate) async fn transact_once(
         &mut self,
         view: &View,
         calls: Result<Vec<(AccountId, Call)>, Error>,
@@ -106,7 +106,7 @@ impl Wallet {
     }
 
     /// For each of these own transactions, the one that another folder has sent for the same request.
-    pub(super) async fn twins_of(
+    pub(crate) async fn twins_of(
         &mut self,
         own: &[Transaction],
         accounts: &[AccountStatus],
@@ -125,14 +125,14 @@ impl Wallet {
         Ok(twins)
     }
 
-    pub(super) fn follow_as_own(&mut self, found: Found, intent: Option<String>, part: usize) {
+    pub(crate) fn follow_as_own(&mut self, found: Found, intent: Option<String>, part: usize) {
         let ((transaction, signed_at), sent) = (found, &mut self.state.transactions);
         sent.push(Sending { transaction, intent, part, signed_at, refusal: None, included: false });
         sent.sort_by_key(Sending::nonce);
     }
 
     /// What to sign `call` of this intent with, if another folder is to recognize it.
-    pub(super) fn variant_for(
+    pub(crate) fn variant_for(
         &self,
         intent: Option<&String>,
         sender: AccountId,
@@ -160,7 +160,7 @@ impl Wallet {
     }
 
     /// That of the running request's id.
-    pub(super) fn request_tag(&self) -> Option<RequestTag> {
+    pub(crate) fn request_tag(&self) -> Option<RequestTag> {
         self.variant_of(self.intent().id.as_ref()?, 1).first_chunk().copied()
     }
 
@@ -182,7 +182,7 @@ impl Wallet {
 
     /// Gives the running intent the withdrawals that another folder has sent for it. One that turns
     /// out not to stand is made void, like any payment in doubt.
-    pub(super) async fn adopt_withdrawals(
+    pub(crate) async fn adopt_withdrawals(
         &mut self,
         view: &mut View,
         request: &WithdrawRequest,
@@ -222,7 +222,7 @@ impl Wallet {
     }
 
     /// Takes note of a withdrawal in a final batch, before its receipt is closed.
-    pub(super) fn note_final_withdrawal(&mut self, leg: ScanLeg, paid: Withdrawal, height: Height) {
+    pub(crate) fn note_final_withdrawal(&mut self, leg: ScanLeg, paid: Withdrawal, height: Height) {
         let known = self.state.elsewhere.withdrawals.get(&Nullifier::of_key(&leg.key));
         let is_own = self.state.receipted.iter().any(|held| held.legs.contains(&leg))
             && known.is_none_or(|known| known.leg != leg);
@@ -231,7 +231,7 @@ impl Wallet {
         }
     }
 
-    pub(super) fn note_withdrawn_elsewhere(
+    pub(crate) fn note_withdrawn_elsewhere(
         &mut self,
         leg: ScanLeg,
         withdrawal: Withdrawal,

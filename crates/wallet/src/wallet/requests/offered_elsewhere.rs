@@ -8,10 +8,10 @@ use std::time::{Duration, UNIX_EPOCH};
 use veil_protocol::hash_of;
 
 use super::blanks::{Blank, Split};
-use super::receipts::in_ms;
-use super::view::View;
-use super::{Command, Effect, Error, OfferRequest, Request, RequestId, Wallet};
 use crate::Offer;
+use crate::wallet::sync::receipts::in_ms;
+use crate::wallet::view::View;
+use crate::wallet::{Command, Effect, Error, OfferRequest, Request, RequestId, Wallet};
 
 impl Wallet {
     /// Whether `command` is for an offer that any folder of the phrase has begun to make.
@@ -30,12 +30,12 @@ impl Wallet {
     }
 
     /// What the keys of the request's empty note are made of. Its file may be elsewhere on another machine.
-    pub(super) fn blank_for(&self, id: &RequestId, request: &OfferRequest) -> Blank {
+    pub(crate) fn blank_for(&self, id: &RequestId, request: &OfferRequest) -> Blank {
         let terms = (request.swap, request.lifetime_ms);
         hash_of("veil/request-offer", &(&self.seed, self.rollup().chain(), id, terms))
     }
 
-    pub(super) async fn split_for(
+    pub(crate) async fn split_for(
         &self,
         id: Option<&RequestId>,
         request: &OfferRequest,
@@ -50,7 +50,7 @@ impl Wallet {
     }
 
     /// False if the running intent made `split` itself, and no offer of another folder's was taken on it.
-    pub(super) fn may_back_offer(
+    pub(crate) fn may_back_offer(
         &self,
         split: &Split,
         request: &OfferRequest,
@@ -59,7 +59,7 @@ impl Wallet {
     }
 
     /// Signs on the note of `split`, spent or not, an offer whose life began with that move.
-    pub(super) async fn offer_again(
+    pub(crate) async fn offer_again(
         &mut self,
         view: &View,
         request: &OfferRequest,

@@ -12,17 +12,17 @@ use veil_chain::{Call, Refusal, Transaction, encode};
 use veil_disk::DataKey;
 use veil_protocol::{AccountId, Asset, ChainId, SigningKey, hash_of};
 
-use super::{Error, RequestId, Wallet};
+use crate::wallet::{Error, RequestId, Wallet};
 
 /// Decisions are padded to a multiple of this, so that an entry's length says little.
 const PADDED_BYTES: usize = 256;
 
 /// What is recorded for a part that the register has given up. No answer of the ledger's is recorded so.
-pub(super) const GIVEN_UP: Refusal = Refusal::NonceUsed { expected: 0 };
+pub(crate) const GIVEN_UP: Refusal = Refusal::NonceUsed { expected: 0 };
 
 /// What an entry says.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub(super) enum Decision {
+pub(crate) enum Decision {
     /// It begins a try.
     Pay(Vec<Part>),
     /// Release 0.6.0 refused the request, and told its owner to take a new id.
@@ -33,7 +33,7 @@ pub(super) enum Decision {
 
 /// What one account pays, and the first nonce for that.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Part {
+pub(crate) struct Part {
     pub account: AccountId,
     pub nonce: u64,
     pub payment: Payment,
@@ -41,13 +41,13 @@ pub(super) struct Part {
 
 /// A call, without the notes that would make a deposit too long for an entry.
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(super) enum Payment {
+pub(crate) enum Payment {
     Transfer { to: AccountId, asset: Asset, amount: u128 },
     Deposit(Vec<(Asset, u64)>),
 }
 
 /// A request's register, as it was last read.
-pub(super) struct Register {
+pub(crate) struct Register {
     ledger: LedgerClient,
     chain: ChainId,
     key: SigningKey,

@@ -4,16 +4,16 @@ use veil_chain::{Call, FLOOR_STEP, Limits, Transaction};
 use veil_protocol::AccountId;
 
 use super::elsewhere::{Search, is_carried_out_by};
-use super::funding::layout;
 use super::register::{Decision, GIVEN_UP, Part, Payment, Register};
-use super::transactions::funds_of;
-use super::view::View;
-use super::{Error, Request, RequestId, Wallet};
 use crate::Totals;
+use crate::wallet::accounts::funding::layout;
+use crate::wallet::accounts::transactions::funds_of;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Request, RequestId, Wallet};
 
 impl Wallet {
     /// Pays the running request as its register says. The `planned` calls count only if that is empty.
-    pub(super) async fn pay_by_register(
+    pub(crate) async fn pay_by_register(
         &mut self,
         view: &View,
         id: &RequestId,
@@ -69,7 +69,7 @@ impl Wallet {
     }
 
     /// Gives up each `lost` transaction that its register does not provide for, so that it is not sent again.
-    pub(super) async fn heed_registers(&mut self, lost: &[Transaction]) -> Result<(), Error> {
+    pub(crate) async fn heed_registers(&mut self, lost: &[Transaction]) -> Result<(), Error> {
         for own in lost {
             if self.register_for(own).await?.is_some_and(|(_, it)| part_for(&it, own).is_none()) {
                 let its = self.state.transactions.iter_mut().filter(|it| it.transaction == *own);
@@ -81,7 +81,7 @@ impl Wallet {
 
     /// The nonce with which to sign the `displaced` transaction again, if any. That is the `wanted` one,
     /// unless another folder has decided first.
-    pub(super) async fn renewed_nonce(
+    pub(crate) async fn renewed_nonce(
         &mut self,
         displaced: &Transaction,
         mut wanted: Option<u64>,

@@ -11,17 +11,17 @@ use veil_protocol::{
 };
 
 use super::blanks::{Blank, PromisedLeg, Split, notes_of};
-use super::view::View;
-use super::withdrawing::most;
-use super::{Amount, Error, Request, RequestId, Wallet, WithdrawRequest};
 use crate::planner::{Need, Shortfall};
+use crate::wallet::payments::withdrawing::most;
+use crate::wallet::view::View;
+use crate::wallet::{Amount, Error, Request, RequestId, Wallet, WithdrawRequest};
 use crate::{Activity, BadAnswer, Mark, Outgoing, OwnedNote, Purse, PurseError, Rollup};
 
 /// So many of an id's blanks are recognized without the operator. Missing a later one only costs a move.
 const EARLY_BLANKS: usize = 8;
 
 /// Where a request stands that no folder has paid.
-pub(super) struct Earmark {
+pub(crate) struct Earmark {
     /// The note, if it has been made and is unspent.
     note: Option<OwnedNote>,
     /// A counterparty has seen that note, so it must make way for another.
@@ -32,7 +32,7 @@ pub(super) struct Earmark {
 
 impl Wallet {
     /// That of the running request, if it has an id.
-    pub(super) async fn earmark(&mut self, view: &View) -> Result<Option<Earmark>, Error> {
+    pub(crate) async fn earmark(&mut self, view: &View) -> Result<Option<Earmark>, Error> {
         let Some((id, tag)) = self.intent().id.clone().zip(self.request_tag()) else {
             return Ok(None);
         };
@@ -58,7 +58,7 @@ impl Wallet {
 
     /// Whether `action` would be the first payment for the request id of `intent`, and spends no earmark.
     /// Release 0.5.0 signed such withdrawals, and they conflict with no other folder's.
-    pub(super) fn lacks_earmark(&self, intent: Option<&String>, action: &Submission) -> bool {
+    pub(crate) fn lacks_earmark(&self, intent: Option<&String>, action: &Submission) -> bool {
         let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent);
         let id = intent
             .filter(|it| it.payments.is_empty() && matches!(it.request, Request::Withdraw(_)));
@@ -73,7 +73,7 @@ impl Wallet {
 
     /// Ends the doubts about the running request's withdrawals whose earmark a rebuild has given up, and
     /// which no move could therefore make void. They can settle only after the move into their blank.
-    pub(super) fn drop_unmade_withdrawals(&mut self, view: &View) {
+    pub(crate) fn drop_unmade_withdrawals(&mut self, view: &View) {
         let Some(id) = &self.intent().id else { return };
         // Only a request with an earmark of its own has no withdrawal of release 0.5.0 in doubt.
         let earmarked = self.moves_since(&self.early_blanks(id)).first();
@@ -214,7 +214,7 @@ fn less_fee(asset: Asset, units: u64, fee: u64) -> Option<u64> {
 mod tests {
     use super::*;
     use crate::testing::{EXPIRY, Operator, seed};
-    use crate::wallet::flight::withdrawal_in;
+    use crate::wallet::payments::flight::withdrawal_in;
 
     /// What each withdrawal pays out of notes with these fee tokens and amounts of asset 1. With
     /// `is_made`, the first note is an earmark that an earlier run has left.

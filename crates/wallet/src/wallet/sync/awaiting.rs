@@ -7,11 +7,11 @@ use veil_api::ledger::LedgerStatus;
 use veil_chain::{FINALITY_DEPTH, Header};
 use veil_protocol::{Height, Note, Nullifier, Receipt, RollupState};
 
-use super::connection::ask;
 use super::receipts::is_due;
-use super::view::is_overdue;
-use super::{Connection, Error, Notice, Wallet};
 use crate::OwnedNote;
+use crate::wallet::connection::ask;
+use crate::wallet::view::is_overdue;
+use crate::wallet::{Connection, Error, Notice, Wallet};
 
 /// A running operator takes a final deposit in at once. This covers a restart.
 const TAKE_IN_PATIENCE: Duration = Duration::from_secs(90);
@@ -22,16 +22,16 @@ const REVIEW_BLOCKS: u32 = 10;
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 const OUTAGE_PAUSE: Duration = Duration::from_secs(5);
 /// A working operator seals even a quiet batch within twelve.
-pub(super) const SEALING_BLOCKS: u32 = 24;
+pub(crate) const SEALING_BLOCKS: u32 = 24;
 const QUIET_BATCH_BLOCKS: u32 = SEALING_BLOCKS / 2;
 /// The longest that a withdrawal should wait for a later batch.
-pub(super) const DISTANCE_BLOCKS: u32 = QUIET_BATCH_BLOCKS + 1;
+pub(crate) const DISTANCE_BLOCKS: u32 = QUIET_BATCH_BLOCKS + 1;
 /// A sealed batch takes about this long to be proven, posted and final.
 const SETTLING_BLOCKS: u32 = 3 + FINALITY_DEPTH;
 const RANDOM_PAUSE_MAX: Duration = Duration::from_secs(4);
 const POLL_PAUSE: Duration = Duration::from_millis(100);
 
-pub(super) enum Goal {
+pub(crate) enum Goal {
     /// The head is another than this one, and it does not take much longer than it should.
     Block(Box<LedgerStatus>),
     /// The same, however long it takes, for something that is on its way to being final.
@@ -54,7 +54,7 @@ pub(super) enum Goal {
 
 impl Wallet {
     /// Saves, and leaves the directory to other commands until `goal` is reached.
-    pub(super) async fn wait_for(&mut self, goal: Goal) -> Result<(), Error> {
+    pub(crate) async fn wait_for(&mut self, goal: Goal) -> Result<(), Error> {
         let is_concluded = |wallet: &Self| {
             wallet.running_index().map(|index| wallet.state.intents[index].conclusion.is_some())
         };
@@ -177,7 +177,7 @@ impl Connection {
         Ok(())
     }
 
-    pub(super) async fn taken_in(&self, notes: &[OwnedNote]) -> Result<(), Error> {
+    pub(crate) async fn taken_in(&self, notes: &[OwnedNote]) -> Result<(), Error> {
         let gateway = self.gateway()?;
         let opened: Vec<Note> = notes.iter().map(OwnedNote::note).collect();
         let nullifiers: Vec<Nullifier> = notes.iter().map(OwnedNote::nullifier).collect();

@@ -8,15 +8,15 @@ use veil_api::ledger::LedgerStatus;
 use veil_chain::Header;
 use veil_desk::Sighting;
 
-use super::connection::OPERATOR_PATIENCE;
-use super::state::Landmark;
-use super::view::View;
-use super::{Error, Notice, Wallet};
 use crate::Event;
 use crate::recovery::{Succession, add_unsettled};
+use crate::wallet::connection::OPERATOR_PATIENCE;
+use crate::wallet::state::Landmark;
+use crate::wallet::view::View;
+use crate::wallet::{Error, Notice, Wallet};
 
 /// A command that fails without the operator can afford to outwait several hung gateways.
-pub(super) const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
+pub(crate) const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
 
 const STATUS_AGE_MAX: Duration = Duration::from_secs(5);
 
@@ -38,7 +38,7 @@ impl Wallet {
     }
 
     /// The view may lack the desk's unsettled actions, if they are too many.
-    pub(super) async fn catch_up_to_view(&mut self) -> Result<View, Error> {
+    pub(crate) async fn catch_up_to_view(&mut self) -> Result<View, Error> {
         self.running = None;
         self.take_directory().await?;
         // A desk that keeps running searches by itself.
@@ -55,19 +55,19 @@ impl Wallet {
     }
 
     /// Catches up with everything. A node that is down is noted in the view, and no error.
-    pub(super) async fn sync(&mut self) -> Result<View, Error> {
+    pub(crate) async fn sync(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
         self.sync_within(OPERATOR_PATIENCE, OPERATOR_PATIENCE, Unsettled::IsNeeded).await
     }
 
     /// [`Self::sync`] for a command that is likely to sign actions.
-    pub(super) async fn sync_to_act(&mut self) -> Result<View, Error> {
+    pub(crate) async fn sync_to_act(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
         self.sync_within(PATIENCE_TO_ACT, OPERATOR_PATIENCE, Unsettled::IsNeeded).await
     }
 
     /// [`Self::sync`] for a command that only reads, telling the user what it could not find out.
-    pub(super) async fn sync_to_read(&mut self) -> Result<View, Error> {
+    pub(crate) async fn sync_to_read(&mut self) -> Result<View, Error> {
         self.running = None;
         let view = self.sync().await?;
         let mut notices = Vec::from_iter(match &view.operator {
@@ -91,7 +91,7 @@ impl Wallet {
     }
 
     /// Fails unless actions can be signed on `view`, which must not start on an unknown.
-    pub(super) fn require_operator(&self, view: &mut View) -> Result<(), Error> {
+    pub(crate) fn require_operator(&self, view: &mut View) -> Result<(), Error> {
         view.operator = Ok(std::mem::replace(&mut view.operator, Err(Error::NoGateway))?);
         match &self.state.flight {
             None => Ok(()),
@@ -176,7 +176,7 @@ impl Wallet {
     }
 
     /// Catches up with the ledger alone. The view lacks the actions that are not final.
-    pub(super) async fn sync_with_ledger(&mut self) -> Result<View, Error> {
+    pub(crate) async fn sync_with_ledger(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
         let mut ledger = self.connection.ledger.status().await?;
         loop {
@@ -209,7 +209,7 @@ impl Wallet {
     }
 
     /// [`Self::sync_with_ledger`] without the scan, for a command that only follows its transactions.
-    pub(super) async fn glance_at_ledger(&mut self) -> Result<View, Error> {
+    pub(crate) async fn glance_at_ledger(&mut self) -> Result<View, Error> {
         self.take_directory().await?;
         let ledger = self.connection.ledger.status().await?;
         if ledger.finalized.frozen {
@@ -294,7 +294,7 @@ impl Wallet {
     }
 
     /// Learns who knows of the successors of some own legs, and what may be signed on those.
-    pub(super) fn witness(&mut self, trail: Vec<Succession>) {
+    pub(crate) fn witness(&mut self, trail: Vec<Succession>) {
         for step in trail {
             self.state.signatures.climb(&self.seed, &self.connection.rollup, &step.leg);
             self.state.exposures.follow(&self.seed, &step);

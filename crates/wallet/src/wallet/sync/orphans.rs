@@ -7,19 +7,19 @@ use veil_api::ledger::ScanLeg;
 use veil_desk::Spend;
 use veil_protocol::{Nullifier, Receipt};
 
-use super::entries::{Receipted, Spent};
-use super::loading::first_checkpoint;
 use super::receipts::keeps;
-use super::state::Grievance;
-use super::{Error, Wallet};
 use crate::Scanner;
+use crate::wallet::history::entries::{Receipted, Spent};
+use crate::wallet::loading::first_checkpoint;
+use crate::wallet::state::Grievance;
+use crate::wallet::{Error, Wallet};
 
 /// The desk's actions are read backwards, so many at a time.
 const SPENDS_A_PAGE: u64 = 1024;
 
 impl Wallet {
     /// Keeps as disowned each of the desk's `unplaced` actions that builds on a broken or disowned one.
-    pub(super) async fn adopt_orphans(&mut self, mut unplaced: Vec<&Spend>) -> Result<(), Error> {
+    pub(crate) async fn adopt_orphans(&mut self, mut unplaced: Vec<&Spend>) -> Result<(), Error> {
         let disowned = self.state.receipted.iter().filter(|held| held.disowned).map(Grievance::of);
         let undone = Vec::from_iter(self.state.grievances.iter().cloned().chain(disowned));
         let Some(first) = undone.iter().map(|it| it.receipt.promise.batch).min() else {
@@ -61,7 +61,7 @@ impl Wallet {
 
     /// The folder's receipts that no batch of the ledger keeps, for when that has lost final blocks. It reads the
     /// whole chain.
-    pub(super) async fn unkept_receipts(&self) -> Result<Vec<Receipt>, Error> {
+    pub(crate) async fn unkept_receipts(&self) -> Result<Vec<Receipt>, Error> {
         let closed = self.find_closed(|_| false, |entry| entry.receipt.is_some())?;
         let closed = closed.into_iter().filter_map(|entry| entry.receipt);
         let open = self.state.receipted.iter().map(|held| held.receipt.clone());
@@ -84,7 +84,7 @@ impl Wallet {
     }
 
     /// The desk's actions, oldest first. Those that were promised for batches before `first` may be left out.
-    pub(super) async fn spends_since(&self, first: u64) -> Result<Vec<Spend>, Error> {
+    pub(crate) async fn spends_since(&self, first: u64) -> Result<Vec<Spend>, Error> {
         let (mut last, mut pages) = (self.trader.pulse().await?.last_spend, Vec::new());
         while last > 0 {
             let after = last.saturating_sub(SPENDS_A_PAGE);

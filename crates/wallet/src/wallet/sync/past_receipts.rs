@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use veil_api::gateway::Spend;
 use veil_protocol::{Nullifier, Receipt};
 
-use super::{Connection, Error};
+use crate::wallet::{Connection, Error};
 
 /// The operator finds a look-up's settled actions one after another.
 const RECEIPTS_A_LOOKUP: usize = 32;

@@ -11,12 +11,12 @@ use veil_protocol::{
     Height, Nullifier, PostedAction, Promise, Receipt, ReceiptLeg, RollupState, Withdrawal,
 };
 
-use super::conferring::deposited;
-use super::entries::{Receipted, Spent};
-use super::view::View;
-use super::{Cost, Error, Notice, Status, Wallet};
 use crate::note::are_both_own;
 use crate::trader::Pulse;
+use crate::wallet::desk_link::conferring::deposited;
+use crate::wallet::history::entries::{Receipted, Spent};
+use crate::wallet::view::View;
+use crate::wallet::{Cost, Error, Notice, Status, Wallet};
 use crate::{Activity, BadAnswer, Event, OwnedNote};
 
 /// Another device may trade faster than one lookup a step can follow.
@@ -28,7 +28,7 @@ const LEDGER_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Wallet {
     /// Checks `receipt` against `legs` and applies them. Returns what they did, if they were news.
-    pub(super) async fn record(
+    pub(crate) async fn record(
         &mut self,
         view: &mut View,
         receipt: Receipt,
@@ -50,7 +50,7 @@ impl Wallet {
     }
 
     /// [`Self::record`] for an action that the desk has followed, and whose receipt is not saved here.
-    pub(super) async fn record_from_desk(
+    pub(crate) async fn record_from_desk(
         &mut self,
         view: &mut View,
         receipt: Receipt,
@@ -68,7 +68,7 @@ impl Wallet {
     }
 
     /// Whether `view` has every note of the owner's that `legs` spend.
-    pub(super) fn has_inputs(&self, view: &View, legs: &[ScanLeg]) -> bool {
+    pub(crate) fn has_inputs(&self, view: &View, legs: &[ScanLeg]) -> bool {
         legs.iter().any(|leg| view.ahead.input(&Nullifier::of_key(&leg.key)).is_some())
             && !self.lacks_other_input(view, legs)
     }
@@ -172,7 +172,7 @@ impl Wallet {
 
     /// Lays the saved receipts over the settled notes. A daemon leaves thousands of trades in a row
     /// on one note, and only the last of those needs working out.
-    pub(super) fn apply_receipts(&mut self, view: &mut View) {
+    pub(crate) fn apply_receipts(&mut self, view: &mut View) {
         let receipted = std::mem::take(&mut self.state.receipted);
         let standing = || receipted.iter().filter(|held| !held.disowned);
         let parent = |held: &Receipted| {
@@ -225,7 +225,7 @@ impl Wallet {
     }
 
     /// Fails if the operator has broken or disowned any of `receipts`.
-    pub(super) fn check_receipts_stand(&self, receipts: &[&Receipt]) -> Result<(), Error> {
+    pub(crate) fn check_receipts_stand(&self, receipts: &[&Receipt]) -> Result<(), Error> {
         let Some(earliest) = receipts.iter().map(|it| it.promise.batch).min() else {
             return Ok(());
         };
@@ -248,7 +248,7 @@ impl Wallet {
     }
 
     /// Takes the moves that no longer stand out of the running intent. Returns whether it had any.
-    pub(super) fn forget_broken_moves(&mut self) -> Result<bool, Error> {
+    pub(crate) fn forget_broken_moves(&mut self) -> Result<bool, Error> {
         let cost = self.intent().cost.clone();
         if self.check_receipts_stand(&Vec::from_iter(&cost.moves)).is_ok() {
             return Ok(false);
@@ -266,7 +266,7 @@ impl Wallet {
     }
 
     /// The same for its payments.
-    pub(super) fn forget_broken_payments(&mut self) -> Result<bool, Error> {
+    pub(crate) fn forget_broken_payments(&mut self) -> Result<bool, Error> {
         let mut standing = Vec::new();
         for payment in &self.intent().payments {
             standing.extend(self.stands(&payment.0)?.then(|| payment.clone()));
@@ -276,7 +276,7 @@ impl Wallet {
         Ok(had_broken)
     }
 
-    pub(super) fn stands(&self, receipt: &Receipt) -> Result<bool, Error> {
+    pub(crate) fn stands(&self, receipt: &Receipt) -> Result<bool, Error> {
         match self.check_receipts_stand(&[receipt]) {
             Err(Error::BrokenReceipt | Error::Disowned) => Ok(false),
             checked => checked.map(|()| true),
@@ -305,7 +305,7 @@ impl Wallet {
     }
 
     /// Records as broken the receipts that are left, though a scan up to `scanned` should have closed them.
-    pub(super) fn break_receipts(&mut self, scanned: &Header) {
+    pub(crate) fn break_receipts(&mut self, scanned: &Header) {
         let is_broken =
             |held: &mut Receipted| scanned.frozen || is_due(&held.receipt, &scanned.rollup);
         for held in Vec::from_iter(self.state.receipted.extract_if(.., is_broken)) {
@@ -316,7 +316,7 @@ impl Wallet {
     }
 
     /// Finds the actions that this directory did not send: offers that were taken, and other devices.
-    pub(super) async fn follow_operator(&mut self, view: &mut View) -> Result<(), Error> {
+    pub(crate) async fn follow_operator(&mut self, view: &mut View) -> Result<(), Error> {
         let started = Instant::now();
         // A note that was unspent since the start is up to date, however fast a daemon trades on.
         // So are those that the desk has just followed, and is trading on. One that it lacks may be
@@ -443,22 +443,22 @@ impl Wallet {
     }
 }
 
-pub(super) fn unix_ms() -> u64 {
+pub(crate) fn unix_ms() -> u64 {
     in_ms(SystemTime::now())
 }
 
-pub(super) fn in_ms(time: SystemTime) -> u64 {
+pub(crate) fn in_ms(time: SystemTime) -> u64 {
     time.duration_since(SystemTime::UNIX_EPOCH).map_or(0, |time| time.as_millis() as u64)
 }
 
 /// Whether `receipt` has been kept in `state`, or never will be.
-pub(super) fn is_due(receipt: &Receipt, state: &RollupState) -> bool {
+pub(crate) fn is_due(receipt: &Receipt, state: &RollupState) -> bool {
     receipt.promise.is_passed_by(state)
 }
 
 /// Whether `batch` holds the action that `receipt` promised, in the promised place. As for the ledger,
 /// that is a height and positions in the note tree. A wrong batch number or index breaks nothing.
-pub(super) fn keeps(batch: &Excerpt, receipt: &Receipt) -> bool {
+pub(crate) fn keeps(batch: &Excerpt, receipt: &Receipt) -> bool {
     let promise = &receipt.promise;
     let first = promise.legs.first().map(|leg| leg.position);
     let is_promised = |(_, item): &(u32, Item)| match *item {

@@ -1,4 +1,4 @@
-//! Reading again, by a vote, what the wallet saved while it was given too few replicas to outvote a liar.
+//! Verifies state that was synced from fewer than three ledger replicas, which are too few to outvote a liar.
 
 use std::collections::BTreeMap;
 
@@ -7,9 +7,9 @@ use veil_chain::{Header, encode};
 use veil_desk::Sighting;
 use veil_disk::durable;
 
-use super::loading::{first_checkpoint, saved, scanner};
-use super::state::{Payout, State, chain_tag, state_file};
-use super::{Entry, Error, Notice, Wallet};
+use crate::wallet::loading::{first_checkpoint, saved, scanner};
+use crate::wallet::state::{Payout, State, chain_tag, state_file};
+use crate::wallet::{Entry, Error, Notice, Wallet};
 use crate::{Checkpoint, VaultError};
 
 /// What the wallet knew before it first saved such a replica's word. The default is nothing.
@@ -21,7 +21,7 @@ struct LastChecked {
 
 impl Wallet {
     /// Call it before the state is saved.
-    pub(super) fn keep_last_checked(&self) -> Result<(), Error> {
+    pub(crate) fn keep_last_checked(&self) -> Result<(), Error> {
         let name = self.last_checked_file();
         if self.connection.ledger.outvotes_a_liar() || self.vault.dir().join(&name).exists() {
             return Ok(());
@@ -59,7 +59,7 @@ impl Wallet {
     }
 
     /// A scratch wallet of the same seed, which has scanned from `checkpoint` and saves nothing.
-    pub(super) async fn scan_again(
+    pub(crate) async fn scan_again(
         &self,
         checkpoint: Checkpoint,
         payouts: Vec<Payout>,

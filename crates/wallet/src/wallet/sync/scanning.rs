@@ -15,21 +15,21 @@ use veil_chain::Header;
 use veil_protocol::{DEADLINE_BLOCKS, Nullifier};
 
 use super::awaiting::Goal;
-use super::connection::OPERATOR_PATIENCE;
-use super::entries::{self, Entry, Link};
 use super::receipts::{is_due, keeps};
-use super::state::{Payout, Unconfirmed};
-use super::{Error, Notice, Wallet};
 use crate::recovery::Succession;
 use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
 use crate::recovery::unseen::{Retrieved, SPAN_BATCHES_MAX, SPAN_BATCHES_MIN, retrieve};
+use crate::wallet::connection::OPERATOR_PATIENCE;
+use crate::wallet::history::entries::{self, Entry, Link};
+use crate::wallet::state::{Payout, Unconfirmed};
+use crate::wallet::{Error, Notice, Wallet};
 use crate::{Activity, BadAnswer, Cursor};
 
 /// A restore or an exit would rather search batches of this many bytes than wait for the operator's word to come true.
 const SEARCH_AT_ONCE_BYTES: u64 = 64 << 20;
 
 impl Wallet {
-    pub(super) async fn scan(&mut self, finalized: &Header) -> Result<(), Error> {
+    pub(crate) async fn scan(&mut self, finalized: &Header) -> Result<(), Error> {
         let is_trusted = self.confirm_attestations(finalized).await?;
         let unread = self.settled.cursor().batch..finalized.rollup.batches;
         if unread.is_empty() {
@@ -54,13 +54,13 @@ impl Wallet {
     }
 
     /// Has the next scan search the ledger for all that rests on the operator's word. Returns whether anything does.
-    pub(super) fn distrust_attestations(&mut self) -> bool {
+    pub(crate) fn distrust_attestations(&mut self) -> bool {
         self.state.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.deadline = 0);
         !self.state.unconfirmed.is_empty()
     }
 
     /// Returns once no batch that has been scanned so far rests on the operator's word.
-    pub(super) async fn bear_out_scan(&mut self) -> Result<(), Error> {
+    pub(crate) async fn bear_out_scan(&mut self) -> Result<(), Error> {
         let scanned = self.settled.cursor().batch;
         while self.state.unconfirmed.first().is_some_and(|skipped| skipped.from < scanned) {
             if !self.outwait_attestations().await? {

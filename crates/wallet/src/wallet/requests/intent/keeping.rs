@@ -23,11 +23,11 @@ fn terms_tag(vault: &Vault, request: &Request) -> u32 {
     u32::from_le_bytes(hash_of("veil/unreported", &(vault.phrase(), request)).as_chunks().0[0])
 }
 
-pub(in crate::wallet) fn unreported_name(verb: &str, number: u64, rollup: &Rollup) -> String {
+pub(crate) fn unreported_name(verb: &str, number: u64, rollup: &Rollup) -> String {
     format!("{UNREPORTED}{verb}-{number:016x}-{}", chain_tag(rollup))
 }
 
-pub(in crate::wallet) fn request_name(id: &RequestId, chain: &ChainId) -> String {
+pub(crate) fn request_name(id: &RequestId, chain: &ChainId) -> String {
     request_prefix(id) + &hex::encode(&chain.0[..8])
 }
 
@@ -86,7 +86,7 @@ impl Wallet {
     }
 
     /// Brings the running intent back from its own file, if it has been put away there.
-    pub(in crate::wallet) fn recall_running(&mut self) -> Result<(), Error> {
+    pub(crate) fn recall_running(&mut self) -> Result<(), Error> {
         if let Some(Running { name, .. }) = &self.running
             && self.state.intents.iter().all(|intent| intent.name != *name)
         {
@@ -98,34 +98,34 @@ impl Wallet {
         Ok(())
     }
 
-    pub(in crate::wallet) fn intent(&self) -> &Intent {
+    pub(crate) fn intent(&self) -> &Intent {
         &self.state.intents[self.running_index().expect("a command is running")]
     }
 
-    pub(in crate::wallet) fn intent_mut(&mut self) -> &mut Intent {
+    pub(crate) fn intent_mut(&mut self) -> &mut Intent {
         let index = self.running_index().expect("a command is running");
         &mut self.state.intents[index]
     }
 
-    pub(in crate::wallet) fn intent_named(&mut self, name: Option<&String>) -> Option<&mut Intent> {
+    pub(crate) fn intent_named(&mut self, name: Option<&String>) -> Option<&mut Intent> {
         self.state.intents.iter_mut().find(|intent| Some(&intent.name) == name)
     }
 
-    pub(in crate::wallet) fn running_name(&self) -> Option<&String> {
+    pub(crate) fn running_name(&self) -> Option<&String> {
         self.running.as_ref().map(|running| &running.name)
     }
 
-    pub(in crate::wallet) fn running_index(&self) -> Option<usize> {
+    pub(crate) fn running_index(&self) -> Option<usize> {
         let name = self.running_name()?;
         self.state.intents.iter().position(|intent| intent.name == *name)
     }
 
     /// Notes that this run, and not an earlier one, is about to do what was asked.
-    pub(in crate::wallet) fn begin_afresh(&mut self) {
+    pub(crate) fn begin_afresh(&mut self) {
         self.running.iter_mut().for_each(|running| running.repeated = false);
     }
 
-    pub(in crate::wallet) fn intent_of(&self, id: &RequestId) -> Result<Option<Intent>, Error> {
+    pub(crate) fn intent_of(&self, id: &RequestId) -> Result<Option<Intent>, Error> {
         let name = self.request_name(id);
         if let Some(intent) = self.state.intents.iter().find(|intent| intent.name == name) {
             return Ok(Some(intent.clone()));
@@ -139,7 +139,7 @@ impl Wallet {
 
     /// Takes out of the state each intent that has been reported, came to nothing, or has an id and
     /// can no longer change. The caller saves.
-    pub(in crate::wallet) fn retire_intents(&mut self) -> Result<(), VaultError> {
+    pub(crate) fn retire_intents(&mut self) -> Result<(), VaultError> {
         let running = self.running_name().cloned();
         for index in (0..self.state.intents.len()).rev() {
             let intent = &self.state.intents[index];
@@ -162,7 +162,7 @@ impl Wallet {
     }
 
     /// The commands that have stopped, and whose effect nobody has been told of.
-    pub(in crate::wallet) fn unfinished(&self) -> Vec<Unfinished> {
+    pub(crate) fn unfinished(&self) -> Vec<Unfinished> {
         let untold = |intent: &&Intent| intent.id.is_none() || intent.conclusion.is_none();
         let acted = |intent: &&Intent| self.is_awaited(intent) || self.has_acted(intent);
         let has_stopped = |intent: &&Intent| !self.is_being_run(intent);
@@ -174,7 +174,7 @@ impl Wallet {
     }
 
     /// Whether a live command is carrying `intent` out.
-    pub(in crate::wallet) fn is_being_run(&self, intent: &Intent) -> bool {
+    pub(crate) fn is_being_run(&self, intent: &Intent) -> bool {
         claim::is_held(&match intent.id {
             Some(_) => presence::path(self.vault.dir(), &intent.name),
             None => self.vault.dir().join(&intent.name),
@@ -182,7 +182,7 @@ impl Wallet {
     }
 
     /// Whether something that was sent for `intent` has no lasting answer yet.
-    pub(in crate::wallet) fn is_awaited(&self, intent: &Intent) -> bool {
+    pub(crate) fn is_awaited(&self, intent: &Intent) -> bool {
         let is_its = |name: &Option<String>| name.as_ref() == Some(&intent.name);
         self.state.flight.as_ref().is_some_and(|flight| is_its(&flight.intent))
             || self.state.doubts.iter().any(|doubt| is_its(&doubt.intent))

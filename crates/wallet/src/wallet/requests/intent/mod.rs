@@ -1,4 +1,4 @@
-//! The one mechanism that makes a command take effect once.
+//! Makes a command take effect once in this folder, however often it is run.
 //!
 //! An intent is a request and a record of all that has been done for it. It is saved with whatever is
 //! sent for it, before that is sent. Any command gets the answers and adds them to the record, but only
@@ -20,7 +20,7 @@ use veil_market::OrderId;
 use veil_protocol::{Nullifier, Receipt, Withdrawal};
 
 pub use self::keeping::Unfinished;
-pub(super) use self::keeping::unreported_name;
+pub(crate) use self::keeping::unreported_name;
 pub use self::outcome::{Cost, Effect, Exited, Outcome, Untold, Verdict, Withdrawn};
 pub use self::request::{
     Amount, BadRequestId, Command, InvoiceRequest, OfferRequest, Request, RequestId, RevokeRequest,
@@ -31,7 +31,7 @@ use crate::note::add;
 use crate::{Offer, Totals};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct Intent {
+pub(crate) struct Intent {
     /// Of its file: the claim, or with an id the place where it is kept for ever.
     pub name: String,
     pub id: Option<RequestId>,
@@ -52,7 +52,7 @@ pub(super) struct Intent {
 
 /// A refusal that release 0.6.0 or earlier kept for a request id. Its owner was told to take a new id, so it stands.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(super) struct SavedRefusal {
+pub(crate) struct SavedRefusal {
     pub cause: String,
     pub retry_after_ms: Option<u32>,
 }
@@ -101,12 +101,12 @@ impl Intent {
 }
 
 /// The command that a wallet is carrying out.
-pub(in crate::wallet) struct Running {
+pub(crate) struct Running {
     pub name: String,
     /// It took an intent over, and has itself started nothing.
     pub repeated: bool,
     /// As in [`Outcome`].
     pub is_usable: bool,
     /// Why an earlier try came to nothing. This run reports that, unless another folder has made a new one.
-    pub undone: Option<super::Error>,
+    pub undone: Option<crate::wallet::Error>,
 }

@@ -33,7 +33,7 @@ impl Wallet {
     }
 
     /// A payment calls this when it has found none by another folder, and before it signs its own.
-    pub(in crate::wallet) fn require_new_try(&mut self) -> Result<(), Error> {
+    pub(crate) fn require_new_try(&mut self) -> Result<(), Error> {
         self.running.as_mut().and_then(|running| running.undone.take()).map_or(Ok(()), Err)
     }
 }

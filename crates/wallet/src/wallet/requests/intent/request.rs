@@ -153,12 +153,12 @@ impl Request {
     }
 
     /// Whether `call` is a faucet call that is no part of what was asked for.
-    pub(in crate::wallet) fn only_prepares_with(&self, call: &Call) -> bool {
+    pub(crate) fn only_prepares_with(&self, call: &Call) -> bool {
         matches!(call, Call::Faucet(_)) && !matches!(self, Self::Faucet(_))
     }
 
     /// Whether `call` mints what it is to deposit.
-    pub(in crate::wallet) fn mints_with(&self, call: &Call) -> bool {
+    pub(crate) fn mints_with(&self, call: &Call) -> bool {
         matches!((self, call), (Self::Fund(_), Call::Faucet(_)))
     }
 

@@ -6,8 +6,8 @@ use super::{
     Command, Effect, Exited, Intent, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn,
     may_have_run,
 };
-use crate::wallet::awaiting::Goal;
-use crate::wallet::register::GIVEN_UP;
+use crate::wallet::requests::register::GIVEN_UP;
+use crate::wallet::sync::awaiting::Goal;
 use crate::wallet::{Error, Notice, Wallet};
 
 impl Wallet {

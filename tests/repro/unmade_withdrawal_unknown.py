@@ -1,4 +1,4 @@
-"""A withdrawal is killed before it has an answer, and a rebuild gives up the move that made its earmark.
+"""A withdrawal is killed before it has an answer, and a rebuild gives up the move that made its request note.
 A rerun on the healthy cluster must get an outcome, and pay once."""
 
 from withholding import *

@@ -81,7 +81,7 @@ const _: () = {
     assert!(fits(4, FOLLOWER_PATIENCE, CREDIT_TIME), "a late follower must not use up the credit");
     assert!(fits(4, PERIOD, BEAT) && fits(2, BEAT, OVERLOAD_MEMORY));
     assert!(fits(4, PULSE, HUNG_AFTER), "a late pulse must not look like a hang");
-    assert!(fits(2, HUNG_AFTER, PARKING_TIME), "a child must outwait its parent's hung gateway");
+    assert!(fits(2, HUNG_AFTER, PARKING_TIME), "a child must outlast its parent's hung gateway");
     assert!(fits(2, PARKING_TIME, CACHED_FOR), "a parked action's parcel must stay cached");
     assert!(fits(1, OUTAGE.saturating_add(PARKING_TIME), ANSWER_TIME_MAX));
     assert!(fits(1, ANSWER_TIME_MAX, SILENCE_MAX));

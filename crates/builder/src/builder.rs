@@ -19,11 +19,11 @@ use veil_settlement::{Pipeline, ProofCheck};
 use veil_store::Location;
 
 use crate::copying::Peers;
-use crate::exhibits::Exhibits;
 use crate::feed::Sources;
 use crate::final_batches::FinalBatches;
 use crate::recovery_room::RecoveryRoom;
 use crate::relay::Relay;
+use crate::rollback_evidence::RollbackEvidence;
 use crate::sequencers::Sequencers;
 use crate::service::Service;
 use crate::stages::Stages;
@@ -70,7 +70,7 @@ pub struct Builder {
     recovery_room: RecoveryRoom,
     unsettled_bytes_max: u64,
     built: watch::Receiver<Option<RollupState>>,
-    exhibits: Exhibits,
+    rollback_evidence: RollbackEvidence,
 }
 
 impl Builder {
@@ -127,9 +127,9 @@ impl Builder {
         let unsettled_bytes_max =
             (memory / 100 * UNSETTLED_MEMORY_PERCENT).max(UNSETTLED_BYTES_MIN);
         let relay = Relay::new(if own.is_some() { 1 } else { RELAYED_BATCHES });
-        let exhibits = Exhibits::default();
+        let rollback_evidence = RollbackEvidence::default();
         let sources = Sources {
-            exhibits: exhibits.clone(),
+            rollback_evidence: rollback_evidence.clone(),
             sequencers: sequencers.clone(),
             identity: identity.clone(),
             statuses: statuses.clone(),
@@ -176,7 +176,7 @@ impl Builder {
             recovery_room,
             unsettled_bytes_max,
             built,
-            exhibits,
+            rollback_evidence,
         };
         let (reporter, id) = (builder.clone(), rand::random());
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
@@ -228,7 +228,7 @@ impl Builder {
         let built = self.built.borrow().clone().as_ref().map(encode).unwrap_or_default().into();
         let misses_blocks = self.service.final_block.need() == Some(LOST_FINAL_BLOCKS);
         BuilderReport {
-            exhibits: self.exhibits.encode(),
+            rollback_evidence: self.rollback_evidence.encode(),
             builder,
             url,
             misses_blocks,

@@ -16,9 +16,9 @@ use veil_node::LedgerTip;
 use veil_protocol::{BatchOutline, Encoded};
 use veil_rpc::Identity;
 
-use crate::exhibits::Exhibits;
 use crate::patience::Patience;
 use crate::relay::Relay;
+use crate::rollback_evidence::RollbackEvidence;
 use crate::sequencers::Sequencers;
 
 /// Another builder is left when a batch is this late, so that a slow one does not set the pace.
@@ -36,7 +36,7 @@ pub struct Sources {
     pub identity: Identity,
     pub statuses: watch::Receiver<Option<LedgerTip>>,
     pub relay: Relay,
-    pub exhibits: Exhibits,
+    pub rollback_evidence: RollbackEvidence,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -77,7 +77,7 @@ pub async fn run(
 ) -> io::Result<Infallible> {
     let relay = sources.relay.clone();
     relay.restart(first, sources.sequencers.rebuilt_at());
-    sources.exhibits.restart();
+    sources.rollback_evidence.restart();
     let (lanes, mut arrivals): (Vec<_>, Vec<_>) = (first..first + LANES)
         .map(|next| {
             let (arrived, arrivals) = mpsc::channel(1);
@@ -136,7 +136,7 @@ impl Lane {
             match self.read(source.clone()).await {
                 Ok((outline, batch)) if outline.number == self.next => {
                     (self.next, self.last) = (self.next + LANES, Some(outline));
-                    self.sources.exhibits.add((outline, batch.endorsement));
+                    self.sources.rollback_evidence.add((outline, batch.endorsement));
                     self.failed.clear();
                     self.patience.note_whole_batch();
                     return Ok(batch);

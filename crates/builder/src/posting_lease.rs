@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use veil_api::building::LEASE;
 use veil_api::building::proto::ReportReply;
 
-pub struct Mandate {
+pub struct PostingLease {
     /// When it last asked the sequencers, if their answer told it to post.
     told_at: Option<Instant>,
     /// How long that answer holds while no sequencer can give a new one.
@@ -26,7 +26,7 @@ pub struct Mandate {
     confirmed: u64,
 }
 
-impl Mandate {
+impl PostingLease {
     pub fn new(unattended_for: Duration) -> Self {
         Self {
             told_at: None,
@@ -89,12 +89,12 @@ impl Mandate {
 mod tests {
     use super::*;
 
-    /// The seconds that each round of answers leaves of the mandate, counted from the first.
+    /// The seconds that each round of answers leaves of the lease, counted from the first.
     fn ends(rounds: &[[Option<ReportReply>; 3]]) -> Vec<Option<u64>> {
-        let (mut mandate, start) = (Mandate::new(Duration::from_secs(600)), Instant::now());
+        let (mut lease, start) = (PostingLease::new(Duration::from_secs(600)), Instant::now());
         let end = |(second, heard): (u64, &[_; 3])| {
             let asked_at = start + Duration::from_secs(second);
-            let ends = [0, 1, 2].map(|member| mandate.renew(heard, member, asked_at, 0));
+            let ends = [0, 1, 2].map(|member| lease.renew(heard, member, asked_at, 0));
             ends[2].map(|end| (end - start).as_secs())
         };
         (0..).zip(rounds).map(end).collect()
@@ -125,19 +125,19 @@ mod tests {
 
     #[test]
     fn a_new_builder_posts_alone_only_once_the_ledger_would_expose_a_backup_that_lacks_it() {
-        let (mut mandate, start) = (Mandate::new(Duration::from_secs(600)), Instant::now());
+        let (mut lease, start) = (PostingLease::new(Duration::from_secs(600)), Instant::now());
         for stored_batches in [4, 4, 9] {
             let reply = leader(true).map(|reply| ReportReply { stored_batches, ..reply });
-            mandate.renew(&[reply], 0, start, 4);
+            lease.renew(&[reply], 0, start, 4);
         }
-        assert_eq!(mandate.settles_before(), 4);
+        assert_eq!(lease.settles_before(), 4);
         // A piece that appears during the silence may be a restored log's, or have come after its start.
-        assert_eq!([4, 5].map(|shown| mandate.renew(&[None], 0, start, shown)), [None; 2]);
-        assert_eq!(mandate.settles_before(), 4);
+        assert_eq!([4, 5].map(|shown| lease.renew(&[None], 0, start, shown)), [None; 2]);
+        assert_eq!(lease.settles_before(), 4);
 
-        mandate.renew(&[leader(true)], 0, start, 5);
-        assert_eq!(mandate.renew(&[None], 0, start, 5), Some(start + Duration::from_secs(600)));
-        assert_eq!(mandate.settles_before(), u64::MAX);
+        lease.renew(&[leader(true)], 0, start, 5);
+        assert_eq!(lease.renew(&[None], 0, start, 5), Some(start + Duration::from_secs(600)));
+        assert_eq!(lease.settles_before(), u64::MAX);
     }
 
     #[test]

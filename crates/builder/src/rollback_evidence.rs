@@ -1,4 +1,4 @@
-//! What a builder shows the sequencers of the batches that it has taken.
+//! The endorsed batches that a builder shows the sequencers, so that they notice if they have been rolled back.
 //!
 //! Sequencers that have gone back to a backup seal other batches in their place, and the builder then
 //! drops its own. Their outlines are kept, as they may be the only proof of that loss.
@@ -11,7 +11,7 @@ use veil_api::building::{EndorsedOutline, LANES};
 
 /// Clones share it.
 #[derive(Clone, Default)]
-pub struct Exhibits(Arc<Mutex<[Lane; LANES as usize]>>);
+pub struct RollbackEvidence(Arc<Mutex<[Lane; LANES as usize]>>);
 
 #[derive(Clone, Copy, Default)]
 struct Lane {
@@ -19,7 +19,7 @@ struct Lane {
     dropped: Option<EndorsedOutline>,
 }
 
-impl Exhibits {
+impl RollbackEvidence {
     /// The batch must continue the one before it in its lane, which it then stands for too.
     pub fn add(&self, batch: EndorsedOutline) {
         self.0.lock()[(batch.0.number % LANES) as usize].latest = Some(batch);
@@ -47,14 +47,15 @@ mod tests {
 
     #[test]
     fn the_batches_that_were_dropped_are_shown_beside_those_in_their_place() {
-        let (exhibits, signature) = (Exhibits::default(), borsh::from_slice(&[0; 64]).unwrap());
+        let (evidence, signature) =
+            (RollbackEvidence::default(), borsh::from_slice(&[0; 64]).unwrap());
         let add =
-            |number, height| exhibits.add((BatchOutline::new(number, height, 0, []), signature));
+            |number, height| evidence.add((BatchOutline::new(number, height, 0, []), signature));
         (0..4).for_each(|number| add(number, 5));
-        (0..2).for_each(|_| exhibits.restart());
+        (0..2).for_each(|_| evidence.restart());
         (0..3).for_each(|number| add(number, 8));
         let decode = |it: Bytes| borsh::from_slice::<EndorsedOutline>(&it).unwrap().0;
-        let shown = exhibits.encode().into_iter().map(decode).map(|it| (it.number, it.height));
+        let shown = evidence.encode().into_iter().map(decode).map(|it| (it.number, it.height));
         assert_eq!(Vec::from_iter(shown), [(2, 8), (2, 5), (1, 8), (3, 5)]);
     }
 }

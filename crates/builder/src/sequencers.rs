@@ -14,7 +14,7 @@ use veil_api::building::proto::{BuilderReport, ReportReply};
 use veil_api::building::{FeedStub, LEASE};
 use veil_rpc::{Directory, Identity, NodeUrl, Route};
 
-use crate::mandate::Mandate;
+use crate::posting_lease::PostingLease;
 
 const LEADER_INTERVAL: Duration = Duration::from_millis(100);
 const FOLLOWER_INTERVAL: Duration = Duration::from_millis(400);
@@ -30,7 +30,7 @@ pub struct Sequencers {
     own: Option<usize>,
     /// Each one's answer to the last report.
     heard: watch::Sender<Vec<Option<ReportReply>>>,
-    mandate: Mutex<Mandate>,
+    posting_lease: Mutex<PostingLease>,
     leads_until: watch::Sender<Option<Instant>>,
     settles_before: watch::Sender<u64>,
     /// The sequencers' last rebuild before this builder took its batches.
@@ -56,7 +56,7 @@ impl Sequencers {
             heard: watch::Sender::new(vec![None; directory.routes().len()]),
             directory,
             own,
-            mandate: Mutex::new(Mandate::new(deadline)),
+            posting_lease: Mutex::new(PostingLease::new(deadline)),
             leads_until: watch::Sender::new(None),
             settles_before: watch::Sender::new(0),
             rebuilt_at: AtomicU64::new(0),
@@ -68,7 +68,7 @@ impl Sequencers {
         self.leads_until.subscribe()
     }
 
-    /// See [`Mandate::settles_before`].
+    /// See [`PostingLease::settles_before`].
     pub fn settles_before(&self) -> watch::Receiver<u64> {
         self.settles_before.subscribe()
     }
@@ -149,8 +149,8 @@ impl Sequencers {
                     continue;
                 }
                 let until =
-                    self.mandate.lock().renew(&self.heard.borrow(), member, asked_at, shown);
-                self.settles_before.send_replace(self.mandate.lock().settles_before());
+                    self.posting_lease.lock().renew(&self.heard.borrow(), member, asked_at, shown);
+                self.settles_before.send_replace(self.posting_lease.lock().settles_before());
                 if self.leads_until.send_replace(until).is_some() != until.is_some() {
                     let posts = until.is_some();
                     tracing::info!(posts, "the lead among the builders has changed");

@@ -85,7 +85,7 @@ pub use mark::{Mark, RequestTag};
 pub use moment::{Moment, MomentKey};
 pub use move_causes::MoveCause;
 pub use names::{Exposure, Tag, order_id, place_again_id, trader_key};
-pub use order::Run;
+pub use order::RunFills;
 pub use permit::{Charge, Forbidden, MarketPermit, Meter, Permit};
 pub use pool::slot_for;
 pub use prices::PRICES_MAX;

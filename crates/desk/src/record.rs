@@ -13,7 +13,7 @@ use crate::call::{Effect, Failure, Fill, Outcome, Status, Summary, Traded};
 use crate::conference::Spend;
 use crate::names::Tag;
 use crate::notes::Kept;
-use crate::order::{Order, Run, uncount_fill};
+use crate::order::{Order, RunFills, uncount_fill};
 use crate::permit::{Charge, Meter};
 use crate::pool::Key;
 
@@ -71,7 +71,7 @@ pub enum Subject {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Fact {
     Order(Box<Past>),
-    Tag(Traded, Option<Run>),
+    Tag(Traded, Option<RunFills>),
     Call {
         request_tag: u32,
         outcome: Outcome,
@@ -91,7 +91,7 @@ pub enum Fact {
     Volume(u128),
     /// `None` once its order has ended with no fill.
     Charge(Option<Charge>),
-    Run(Run),
+    Run(RunFills),
     /// [`Self::Quoting`] for quotes that have traded, with the fills that each had had by then.
     Requoting {
         request_tag: u32,
@@ -127,7 +127,7 @@ pub struct Past {
     pub summary: Summary,
     pub(crate) request_tag: Option<u32>,
     pub(crate) generation: u32,
-    pub(crate) run: Option<Run>,
+    pub(crate) run: Option<RunFills>,
     /// When the log said so.
     pub seen: Time,
     /// `None` if it opened.
@@ -267,7 +267,7 @@ impl<R> Journal<R> {
     }
 
     /// The fills with this `tag` that no known order has taken.
-    pub fn found(&self, tag: Tag) -> (Traded, Option<Run>) {
+    pub fn found(&self, tag: Tag) -> (Traded, Option<RunFills>) {
         match self.get(Subject::Tag(tag)) {
             Some(Fact::Tag(traded, run)) => (traded, run),
             _ => (Traded::default(), None),
@@ -276,14 +276,14 @@ impl<R> Journal<R> {
 
     /// Makes `current` the run with this `salt`, and files the one that it was. An order's rows may
     /// stand on different notes, so their fills can be found in any order.
-    pub fn turn_to_run(&mut self, tag: Tag, current: &mut Option<Run>, salt: Salt) {
+    pub fn turn_to_run(&mut self, tag: Tag, current: &mut Option<RunFills>, salt: Salt) {
         let Some(run) = current.as_mut().filter(|run| !run.is_of(&salt)) else { return };
         if run.has_had_fills() {
             self.put(Subject::Run(tag, run.salt.0), Fact::Run(*run));
         }
         *run = match self.get(Subject::Run(tag, salt.0)) {
             Some(Fact::Run(filed)) => filed,
-            _ => Run::new(salt),
+            _ => RunFills::new(salt),
         };
     }
 

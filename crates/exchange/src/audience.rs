@@ -13,10 +13,10 @@ use veil_protocol::PublicKey;
 use veil_rpc::Unsent;
 
 #[derive(Default)]
-pub struct Audience(Mutex<HashMap<PublicKey, Vec<Seat>>>);
+pub struct Audience(Mutex<HashMap<PublicKey, Vec<Listener>>>);
 
 /// One trader on one stream.
-struct Seat {
+struct Listener {
     outbox: Arc<Outbox>,
     /// The trader's number on that stream.
     number: u32,
@@ -59,19 +59,26 @@ impl Audience {
         mandate: Option<Arc<Mandate>>,
     ) -> bool {
         let mut traders = self.0.lock();
-        let seats = traders.entry(trader).or_insert_with(|| Vec::with_capacity(1));
-        let is_new = !seats.iter().any(|seat| seat.is_on(outbox) && seat.mandate == mandate);
-        seats.extend(is_new.then(|| Seat { outbox: outbox.clone(), number, guard: None, mandate }));
+        let listeners = traders.entry(trader).or_insert_with(|| Vec::with_capacity(1));
+        let is_new =
+            !listeners.iter().any(|listener| listener.is_on(outbox) && listener.mandate == mandate);
+        listeners.extend(is_new.then(|| Listener {
+            outbox: outbox.clone(),
+            number,
+            guard: None,
+            mandate,
+        }));
         is_new
     }
 
     /// Returns the guard that only this stream kept present, if there is one.
     pub fn leave(&self, trader: &PublicKey, outbox: &Arc<Outbox>) -> Option<GuardId> {
         let mut traders = self.0.lock();
-        let seats = traders.get_mut(trader)?;
-        let left = seats.swap_remove(seats.iter().position(|seat| seat.is_on(outbox))?);
-        let is_kept = seats.iter().any(|seat| seat.guard == left.guard);
-        if seats.is_empty() {
+        let listeners = traders.get_mut(trader)?;
+        let left =
+            listeners.swap_remove(listeners.iter().position(|listener| listener.is_on(outbox))?);
+        let is_kept = listeners.iter().any(|listener| listener.guard == left.guard);
+        if listeners.is_empty() {
             traders.remove(trader);
         }
         left.guard.filter(|_| !is_kept)
@@ -79,26 +86,30 @@ impl Audience {
 
     pub fn note_guard(&self, trader: &PublicKey, outbox: &Arc<Outbox>, guard: GuardId) {
         let mut traders = self.0.lock();
-        let seats = traders.get_mut(trader).into_iter().flatten();
-        seats.filter(|seat| seat.is_on(outbox)).for_each(|seat| seat.guard = Some(guard));
+        let listeners = traders.get_mut(trader).into_iter().flatten();
+        listeners
+            .filter(|listener| listener.is_on(outbox))
+            .for_each(|listener| listener.guard = Some(guard));
     }
 
     /// `now` is the log's time. A later order may have the id of a mandate that has expired.
     pub fn tell(&self, messages: impl IntoIterator<Item = (PublicKey, FromExchange)>, now: Time) {
         let traders = self.0.lock();
         for (trader, message) in messages {
-            let Some(seats) = traders.get(&trader) else { continue };
-            for (seat, message) in seats.iter().zip(std::iter::repeat_n(message, seats.len())) {
+            let Some(listeners) = traders.get(&trader) else { continue };
+            for (listener, message) in
+                listeners.iter().zip(std::iter::repeat_n(message, listeners.len()))
+            {
                 let shows = |mandate: &Mandate| now < mandate.expiry && mandate.shows(&message);
-                if seat.mandate.as_deref().is_none_or(shows) {
-                    seat.outbox.push(Outgoing::Item(seat.number, message));
+                if listener.mandate.as_deref().is_none_or(shows) {
+                    listener.outbox.push(Outgoing::Item(listener.number, message));
                 }
             }
         }
     }
 }
 
-impl Seat {
+impl Listener {
     fn is_on(&self, outbox: &Arc<Outbox>) -> bool {
         Arc::ptr_eq(&self.outbox, outbox)
     }

@@ -27,40 +27,40 @@ pub(crate) struct Seat {
     pub size: usize,
 }
 
-pub(crate) struct Claim {
+pub(crate) struct DirectoryLock {
     pub seat: Seat,
     owner: String,
     /// The data directory and that of the growing files, each with its lock.
     dirs: [(PathBuf, File); 2],
 }
 
-impl Claim {
+impl DirectoryLock {
     pub fn new(config: &Config, group: &str, growing_dir: &Path) -> Result<Self, Error> {
         let (url, member, data_dir) = (config.own_url(), config.member, &config.data_dir);
         let (authority, role) = (url.authority().to_bytes(), url.role().to_string());
-        let mut claim = Self {
+        let mut locked = Self {
             owner: format!("{role} {member} of {group}"),
             seat: Seat { authority, role, member, size: config.members.len() },
             dirs: [lock(data_dir)?, lock(growing_dir)?],
         };
-        claim.is_marked(data_dir)?;
+        locked.is_marked(data_dir)?;
         let seat = match record::read::<Seat>(&data_dir.join(SEAT)) {
             Err(error) if is_damage(&error) => None,
             seat => seat?,
         };
-        claim.seat.size = seat.as_ref().map_or(claim.seat.size, |stored| stored.size);
-        if seat.is_some_and(|seat| seat != claim.seat) {
+        locked.seat.size = seat.as_ref().map_or(locked.seat.size, |stored| stored.size);
+        if seat.is_some_and(|seat| seat != locked.seat) {
             return Err(unknown_data(data_dir));
         }
-        let growing_is_marked = claim.is_marked(growing_dir)?;
+        let growing_is_marked = locked.is_marked(growing_dir)?;
         if !data_dir.join(LOG).exists() {
             // Releases up to 0.3.0 left no mark, and a new member would cut their files to nothing.
             if !growing_is_marked && holds_data(growing_dir)? {
                 return Err(unknown_data(growing_dir));
             }
-            claim.mark()?;
+            locked.mark()?;
         }
-        Ok(claim)
+        Ok(locked)
     }
 
     fn is_marked(&self, dir: &Path) -> Result<bool, Error> {

@@ -8,7 +8,7 @@ use std::time::SystemTime;
 use parking_lot::Mutex;
 use veil_disk::durable;
 
-use crate::claim::{Claim, LOG, SEAT, Seat};
+use crate::directory_lock::{DirectoryLock, LOG, SEAT, Seat};
 use crate::error::{damage, is_damage};
 use crate::files::{blocking, remove_tree};
 use crate::log::{Extent, Log};
@@ -38,7 +38,7 @@ pub(crate) enum Damage {
 
 pub(crate) struct Disk {
     dir: PathBuf,
-    claim: Claim,
+    lock: DirectoryLock,
     /// Whom an empty log names, until the other members have said who founded the group.
     founders: Seats,
     log_file_bytes: u64,
@@ -57,13 +57,13 @@ impl Disk {
     /// Takes the directory for this process, without reading it yet.
     pub fn lock(config: &Config, group: &str, machine: impl StateMachine) -> Result<Self, Error> {
         let (dir, growing_dir) = (config.data_dir.clone(), machine.growing_dir());
-        let claim = Claim::new(config, group, &growing_dir)?;
+        let lock = DirectoryLock::new(config, group, &growing_dir)?;
         let snapshots =
             Snapshots::new(dir.join("snapshots"), growing_dir, machine.self_checked_prefix());
         let era = Arc::new(Era::new(&dir));
         Ok(Self {
             dir,
-            claim,
+            lock,
             founders: config.founders(),
             log_file_bytes: config.tuning.log_file_bytes(),
             inspector: machine.inspector(),
@@ -98,7 +98,7 @@ impl Disk {
         };
         if seated {
             // The data may be a copy that was put back a moment ago, and is not on the disk yet.
-            let dirs = self.claim.dirs();
+            let dirs = self.lock.dirs();
             blocking(move || dirs.iter().try_for_each(|dir| durable::sync_file_system(dir)))
                 .await?;
         }
@@ -119,7 +119,7 @@ impl Disk {
             log.close().await;
             return damaged(Damage::State, error);
         }
-        self.claim.mark()?;
+        self.lock.mark()?;
         if seated && self.is_unused_lone_import(&log) {
             self.set_amended(true).await?;
         }
@@ -149,7 +149,7 @@ impl Disk {
 
     async fn load_snapshot(&self) -> io::Result<()> {
         let (snapshots, era, log) = (self.snapshots.clone(), self.era.clone(), self.dir.join(LOG));
-        let founding = Lineup::founding(Seats::first(self.claim.seat.size));
+        let founding = Lineup::founding(Seats::first(self.lock.seat.size));
         blocking(move || {
             era.load()?;
             if !log.exists() && snapshots.has_loose_files()? {
@@ -202,7 +202,7 @@ impl Disk {
     pub async fn discard(&self, damage: Damage) -> io::Result<()> {
         let (dir, snapshots, era) = (self.dir.clone(), self.snapshots.clone(), self.era.clone());
         let is_amended = dir.join(AMENDED).try_exists()?;
-        self.claim.mark()?;
+        self.lock.mark()?;
         blocking(move || discard_log(&dir)).await?;
         let is_restored = damage == Damage::Log
             && !is_amended
@@ -303,7 +303,7 @@ impl Disk {
     /// Records that the directory holds all that it should.
     pub async fn mark_whole(&self) -> io::Result<()> {
         self.log()?.sync().await?;
-        let (path, seat) = (self.dir.join(SEAT), record::encode(&self.claim.seat)?);
+        let (path, seat) = (self.dir.join(SEAT), record::encode(&self.lock.seat)?);
         blocking(move || durable::write(&path, &seat)).await
     }
 
@@ -358,7 +358,7 @@ impl Disk {
         if let Ok(log) = self.log() {
             log.close().await;
         }
-        self.claim.release();
+        self.lock.release();
     }
 }
 

@@ -31,7 +31,7 @@
 //! | Running a replica | `life` runs the tasks, `node` is what they share, `monitor` publishes who leads, and `timing` measures |
 //! | The way of a command | `proposal` queues it, `log` stores it, `append` sends it to followers, and `applier` hands it to `machine_thread` |
 //! | Calls between members | `peers` connects, `network` calls, `service` answers, and `wire` and `types` encode |
-//! | The data directory | `claim` locks it, and `disk` judges it. `record`, `files` and `old_keys` look after its files |
+//! | The data directory | `directory_lock` locks it, and `disk` judges it. `record`, `files` and `old_keys` look after its files |
 //! | Snapshots | `growth` says when one is due, `compaction` takes it, and `snapshot` stores, sends and checks it, with the caller's `inspector` |
 //! | Rejoining | `rejoin` decides when a starting member may take part, and lists which evidence catches which loss |
 //! | Changing members | `removal` judges the operator's order, `roster` spreads the news, `resizing` makes the log follow it, and `membership` counts majorities |
@@ -44,9 +44,9 @@
 mod amendment;
 mod append;
 mod applier;
-mod claim;
 mod compaction;
 mod config;
+mod directory_lock;
 mod disk;
 mod error;
 mod files;

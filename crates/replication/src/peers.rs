@@ -16,7 +16,7 @@ use crate::Config;
 use crate::rejoin::memo::Memo;
 use crate::rejoin::recollection::Recollection;
 use crate::rejoin::survey::{ANSWER_TIMEOUT, Report};
-use crate::rejoin::testimony::{Run, Testimony};
+use crate::rejoin::testimony::{RunId, Testimony};
 use crate::roster::{Roster, SETTLING_TIME, Stamp};
 use crate::types::Incarnation;
 use crate::wire::proto::replication_client::ReplicationClient;
@@ -111,7 +111,7 @@ impl Peer {
         Ok(self.survey().await?.0)
     }
 
-    /// Like [`report`](Self::report), but outwaits the time for which news of a move withholds it.
+    /// Like [`report`](Self::report), but waits out the time for which news of a move withholds it.
     pub async fn settled_report(&self) -> Option<Report> {
         // An amended member withholds it for good.
         for _ in 0..WITHHELD_REPORTS_MAX {
@@ -124,7 +124,7 @@ impl Peer {
     }
 
     /// Also returns [`SurveyReply::parted`].
-    pub async fn survey(&self) -> Result<(Report, Option<Run>), Status> {
+    pub async fn survey(&self) -> Result<(Report, Option<RunId>), Status> {
         let (report, parted) = self.swap_news().await?;
         let withheld = || Status::unavailable("a member has just moved or been amended");
         Ok((report.ok_or_else(withheld)?, parted))
@@ -145,7 +145,7 @@ impl Peer {
     }
 
     /// Both ends learn of the changes that the other knows of.
-    async fn swap_news(&self) -> Result<(Option<Report>, Option<Run>), Status> {
+    async fn swap_news(&self) -> Result<(Option<Report>, Option<RunId>), Status> {
         let SurveyReply { report, parted, roster, introduction, milestone, recollection } =
             self.call_survey().await?;
         self.roster.learn(roster).await?;

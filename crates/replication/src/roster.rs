@@ -18,7 +18,7 @@ use veil_rpc::{MEMBERS_MAX, Member, NodeUrl, Route, Stage};
 use crate::error::is_damage;
 use crate::files::blocking;
 use crate::membership::Seats;
-use crate::rejoin::testimony::Run;
+use crate::rejoin::testimony::RunId;
 use crate::{Config, Error, record};
 
 const FILE: &str = "members";
@@ -32,7 +32,7 @@ pub(crate) struct Roster {
     /// See [`Config::roster_copy`].
     copy: Option<PathBuf>,
     pub own: Caller,
-    pub run: Run,
+    pub run: RunId,
     /// Groups of one role, as two exchanges, have certificates that are alike.
     group: AsciiMetadataValue,
     /// One for each seat that a group can have.

@@ -11,7 +11,7 @@ use veil_rpc::Member;
 
 use crate::rejoin::recollection::Recollection;
 use crate::rejoin::survey::Report;
-use crate::rejoin::testimony::Run;
+use crate::rejoin::testimony::RunId;
 use crate::types::{
     Ballot, Command, Incarnation, Milestone, Payload, Position, Types, from_entry, to_entry,
 };
@@ -46,7 +46,7 @@ pub(crate) struct SurveyRequest {
     /// Who the caller takes the receiver to be, so that mismatched member lists are noticed.
     pub member: usize,
     pub roster: Vec<Member>,
-    pub run: Run,
+    pub run: RunId,
     pub introduction: Option<Incarnation>,
 }
 
@@ -55,7 +55,7 @@ pub(crate) struct SurveyReply {
     /// `None` just after the member has learned of a move, and while it is amended.
     pub report: Option<Report>,
     /// The run before the caller's, if this member saw that stop in order.
-    pub parted: Option<Run>,
+    pub parted: Option<RunId>,
     pub roster: Vec<Member>,
     pub introduction: Option<Incarnation>,
     pub milestone: Option<Milestone>,
@@ -74,9 +74,9 @@ pub(crate) struct Tail {
 /// Says that the caller stops in order.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub(crate) struct Part {
-    pub run: Run,
+    pub run: RunId,
     /// The runs that it has seen stop, and has never spoken for.
-    pub released: Vec<Run>,
+    pub released: Vec<RunId>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]

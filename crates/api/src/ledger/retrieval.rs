@@ -161,7 +161,7 @@ impl LedgerClient {
             let reply = timeout(BLEND_PATIENCE, replica.clone().get_blend(request.clone())).await;
             reply.map_err(|_| Status::unavailable("a replica does not answer"))?
         };
-        self.outwait_limit(ask).await
+        self.wait_out_limit(ask).await
     }
 }
 

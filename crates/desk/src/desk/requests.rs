@@ -99,7 +99,7 @@ impl Desk {
                 return self.see_horizon(era, Time(0));
             }
             // Its caller would go on to place orders that no timer covers.
-            Reply::Done if self.has_outwaited_timer(&errand) => {
+            Reply::Done if self.has_outlasted_timer(&errand) => {
                 let deadline = Some(self.clock.at(self.now) + self.calls.timer_span);
                 return self.run_errand(Ask::Timer { name: self.folder, deadline }, errand.callers);
             }
@@ -112,7 +112,7 @@ impl Desk {
     }
 
     /// Whether `errand` has set a timer that ran out while its call was held up.
-    fn has_outwaited_timer(&self, errand: &Errand) -> bool {
+    fn has_outlasted_timer(&self, errand: &Errand) -> bool {
         let Ask::Timer { deadline: Some(deadline), .. } = errand.signed.request.ask else {
             return false;
         };

@@ -44,7 +44,7 @@ pub(crate) struct Order {
     pub has_stood: bool,
     pub end: Option<End>,
     pub traded: Traded,
-    pub run: Option<Run>,
+    pub run: Option<RunFills>,
     /// Its owner wants it ended. The desk asks until the log says that it has.
     pub is_cancelled: bool,
     /// Why its id is being barred.
@@ -57,7 +57,7 @@ pub(crate) struct Order {
 
 /// The checked fills of one row.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub struct Run {
+pub struct RunFills {
     pub(crate) salt: Salt,
     traded: Traded,
 }
@@ -74,14 +74,19 @@ pub(crate) struct End {
 }
 
 /// Adds a fill to an order's totals. The caller has turned to its run, which has this `salt`.
-pub(crate) fn count_fill(traded: &mut Traded, latest: &mut Option<Run>, fill: &Fill, salt: Salt) {
+pub(crate) fn count_fill(
+    traded: &mut Traded,
+    latest: &mut Option<RunFills>,
+    fill: &Fill,
+    salt: Salt,
+) {
     let one = Traded { fills: 1, gave: fill.gave, got: fill.got, fees: fill.fee };
-    latest.get_or_insert(Run::new(salt)).traded.add(&one);
+    latest.get_or_insert(RunFills::new(salt)).traded.add(&one);
     traded.add(&one);
 }
 
 /// The caller has turned to the fill's run.
-pub(crate) fn uncount_fill(traded: &mut Traded, latest: &mut Option<Run>, fill: &Fill) {
+pub(crate) fn uncount_fill(traded: &mut Traded, latest: &mut Option<RunFills>, fill: &Fill) {
     for total in [traded].into_iter().chain(latest.as_mut().map(|run| &mut run.traded)) {
         total.fills = total.fills.saturating_sub(1);
         total.gave.amount = total.gave.amount.saturating_sub(fill.gave.amount);
@@ -90,7 +95,7 @@ pub(crate) fn uncount_fill(traded: &mut Traded, latest: &mut Option<Run>, fill: 
     }
 }
 
-impl Run {
+impl RunFills {
     pub(crate) fn new(salt: Salt) -> Self {
         Self { salt, traded: Traded::default() }
     }
@@ -281,7 +286,8 @@ impl Order {
 
     /// The checked fills of this generation's row.
     pub fn row_fills(&self) -> u32 {
-        let is_this_run = |run: &Run| self.row.as_ref().is_some_and(|row| row.salt == run.salt);
+        let is_this_run =
+            |run: &RunFills| self.row.as_ref().is_some_and(|row| row.salt == run.salt);
         self.run.filter(is_this_run).map_or(0, |run| run.traded.fills)
     }
 

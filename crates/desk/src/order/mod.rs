@@ -6,7 +6,7 @@ mod tickets;
 mod transitions;
 mod work;
 
-pub use facts::Run;
+pub use facts::RunFills;
 pub(crate) use facts::{Order, QUOTE_ROOM, count_fill, uncount_fill};
 pub(crate) use stating::{Offer, Statement, Stating};
 pub(crate) use tickets::{generation_of, give_and_get, plain_ticket, root_of};

@@ -37,20 +37,20 @@ pub(super) struct Signed {
     pub trade: Result<Submission, PurseError>,
 }
 
-struct Seat {
+struct Holder {
     purse: Purse,
     flights: HashMap<Ticket, Arc<Flight>>,
 }
 
 pub(super) struct Purses {
-    seats: Vec<Line<Seat>>,
+    holders: Vec<Line<Holder>>,
     pub rollup: Arc<Rollup>,
 }
 
 impl Purses {
     pub fn new(rollup: Arc<Rollup>, purses: Vec<Purse>) -> Self {
-        let seat = |purse| Line::new(Seat { purse, flights: HashMap::default() });
-        Self { seats: purses.into_iter().map(seat).collect(), rollup }
+        let holder = |purse| Line::new(Holder { purse, flights: HashMap::default() });
+        Self { holders: purses.into_iter().map(holder).collect(), rollup }
     }
 
     /// Signs a direct swap between two different traders.
@@ -59,17 +59,17 @@ impl Purses {
     pub async fn trade(&self, [maker, taker]: [Trader; 2], swap: Swap, expiry: Height) -> Signed {
         let flight = Flight::new(&[maker, taker]);
         let (rollup, making) = (self.rollup.clone(), flight.clone());
-        let offer = move |seat: &mut Seat| {
-            let offered = seat.purse.draft_offer(&rollup, swap, expiry);
-            seat.enter(making, 0, offered, |(ticket, _)| *ticket)
+        let offer = move |holder: &mut Holder| {
+            let offered = holder.purse.draft_offer(&rollup, swap, expiry);
+            holder.enter(making, 0, offered, |(ticket, _)| *ticket)
         };
         let (rollup, taking) = (self.rollup.clone(), flight.clone());
-        let accept = move |seat: &mut Seat| {
-            let accepted = seat.purse.draft_acceptance(&rollup, swap, expiry);
-            seat.enter(taking, 1, accepted, |acceptance| acceptance.ticket)
+        let accept = move |holder: &mut Holder| {
+            let accepted = holder.purse.draft_acceptance(&rollup, swap, expiry);
+            holder.enter(taking, 1, accepted, |acceptance| acceptance.ticket)
         };
         let ((mut moves, offered), (more_moves, accepted)) =
-            Line::run_both((self.seat(maker), offer), (self.seat(taker), accept)).await;
+            Line::run_both((self.holder(maker), offer), (self.holder(taker), accept)).await;
         moves.extend(more_moves);
 
         // In the purses' lines, this would cap the rate of the busiest traders, and so of the whole run.
@@ -83,10 +83,13 @@ impl Purses {
         let receipt = Arc::new(receipt);
         for (trader, ticket) in &flight.parts {
             let (ticket, receipt) = (*ticket.get().expect("it was sent"), receipt.clone());
-            let confirm = move |seat: &mut Seat| {
-                seat.purse.confirm(ticket, &receipt).map(|()| drop(seat.flights.remove(&ticket)))
+            let confirm = move |holder: &mut Holder| {
+                holder
+                    .purse
+                    .confirm(ticket, &receipt)
+                    .map(|()| drop(holder.flights.remove(&ticket)))
             };
-            self.seat(*trader).run(confirm).await?;
+            self.holder(*trader).run(confirm).await?;
         }
         Ok(())
     }
@@ -104,7 +107,9 @@ impl Purses {
             (0..flight.parts.len()).map(|part| (flight.clone(), part)).collect();
         while let Some((flight, part)) = parts.pop() {
             let trader = flight.parts[part].0;
-            for heir in self.seat(trader).run(move |seat| seat.take_out(&flight, part)).await? {
+            for heir in
+                self.holder(trader).run(move |holder| holder.take_out(&flight, part)).await?
+            {
                 let others = (0..heir.parts.len()).filter(|&part| heir.parts[part].0 != trader);
                 parts.extend(others.map(|part| (heir.clone(), part)));
                 if let Some(refusal) = unavailable {
@@ -116,12 +121,12 @@ impl Purses {
         Ok(())
     }
 
-    fn seat(&self, trader: Trader) -> &Line<Seat> {
-        &self.seats[trader as usize]
+    fn holder(&self, trader: Trader) -> &Line<Holder> {
+        &self.holders[trader as usize]
     }
 }
 
-impl Seat {
+impl Holder {
     /// Takes note of a leg of `flight` that the purse has drafted, and of the moves before it.
     fn enter<T>(
         &mut self,

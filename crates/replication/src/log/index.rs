@@ -35,8 +35,8 @@ pub(super) struct Index {
     end: u64,
 }
 
-/// Where a run of entries is to be had.
-pub(super) enum Run {
+/// Where a span of entries is to be had.
+pub(super) enum Span {
     Cached(Vec<(Position, Payload)>),
     Stored { file: u64, places: Vec<Range<u64>> },
 }
@@ -159,20 +159,22 @@ impl Index {
     }
 
     /// The first of `indexes`: as many as start within `bytes_max`, from one file or from memory.
-    pub fn run(&self, indexes: Range<u64>, bytes_max: u64) -> Run {
+    pub fn span(&self, indexes: Range<u64>, bytes_max: u64) -> Span {
         let kept = self.kept(indexes);
         if kept.is_empty() {
-            return Run::Cached(Vec::new());
+            return Span::Cached(Vec::new());
         }
         let (places, start) = (self.places.range(kept.clone()), self.places[kept.start].start);
         let places = places.take_while(|place| place.start - start < bytes_max);
         let stored = self.places.len() - self.cached.len();
         if let Some(first) = kept.start.checked_sub(stored) {
-            return Run::Cached(self.cached.range(first..).take(places.count()).cloned().collect());
+            return Span::Cached(
+                self.cached.range(first..).take(places.count()).cloned().collect(),
+            );
         }
         let later = self.files.partition_point(|file| *file <= start);
         let file_end = self.files.get(later).copied().unwrap_or(self.end);
         let places = places.take(stored - kept.start).take_while(|place| place.end <= file_end);
-        Run::Stored { file: self.files[later - 1], places: places.cloned().collect() }
+        Span::Stored { file: self.files[later - 1], places: places.cloned().collect() }
     }
 }

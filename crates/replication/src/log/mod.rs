@@ -33,7 +33,7 @@ use veil_host::Thread;
 
 use self::format::{CHUNKS, Record, file_path};
 pub(crate) use self::index::Extent;
-use self::index::{Index, Run};
+use self::index::{Index, Span};
 use self::recovery::recover;
 use self::ring::BLOCK_BYTES;
 use self::writer::{OnSynced, Step, Writer};
@@ -210,10 +210,10 @@ impl Log {
         indexes: Range<u64>,
         bytes_max: u64,
     ) -> io::Result<Vec<(Position, Payload)>> {
-        let run = self.0.state.lock().index.run(indexes, bytes_max);
+        let run = self.0.state.lock().index.span(indexes, bytes_max);
         match run {
-            Run::Cached(entries) => Ok(entries),
-            Run::Stored { file, places } => {
+            Span::Cached(entries) => Ok(entries),
+            Span::Stored { file, places } => {
                 let path = file_path(&self.0.dir, file);
                 blocking(move || read_stored(&path, file, &places).map_err(at(&path))).await
             }

@@ -142,7 +142,7 @@ async fn entries_that_have_left_memory_come_back_whole_and_a_read_is_limited_in_
     for entry in &all {
         log.append_synced(vec![entry.clone()]).await.unwrap();
     }
-    assert!(matches!(log.0.state.lock().index.run(0..60, 1), Run::Stored { .. }));
+    assert!(matches!(log.0.state.lock().index.span(0..60, 1), Span::Stored { .. }));
     log.limit_appends(u64::MAX);
     for start in [0, 30, 55] {
         let read = log.limited_get_log_entries(start as u64, 60).await.unwrap();

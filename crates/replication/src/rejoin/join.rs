@@ -10,7 +10,7 @@ use tonic::Status;
 use super::breaks::{majority_running_since, parted_since};
 use super::parting::Parting;
 use super::survey::{ANSWER_TIMEOUT, Condition, Floor, Report, decide, reign_of};
-use super::testimony::Run;
+use super::testimony::RunId;
 use super::{founding, going_back, resumption, tail};
 use crate::Error;
 use crate::applier::{Applier, Raft};
@@ -26,7 +26,7 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 pub const AMENDED: &str = "the operator, as its data was imported; start the other members on empty \
     directories, and run `veil cluster trust-disk` on this one. If they have later data, empty this one";
 
-type Answer = Result<(Report, Option<Run>), Status>;
+type Answer = Result<(Report, Option<RunId>), Status>;
 
 pub(crate) struct Join<'a> {
     node: &'a Node,

@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use veil_disk::durable::at;
 
 use super::last_known_membership::LastKnownMembership;
-use super::testimony::{Released, Run};
+use super::testimony::{Released, RunId};
 use crate::files::blocking;
 use crate::membership::Seats;
 use crate::types::{Ballot, Incarnation, Incarnations, Milestone, Position};
@@ -69,7 +69,7 @@ struct State {
 
 impl Memo {
     /// It must be [claimed](Self::claim) or [renounced](Self::renounce) before it is used.
-    pub fn new(config: &Config, group: &str, run: Run) -> Self {
+    pub fn new(config: &Config, group: &str, run: RunId) -> Self {
         let (member, fresh) = (config.member, Incarnation { id: run as u64, resumptions: 0 });
         // A copy of a whole cluster in another directory has a history of its own.
         let data_dir = std::path::absolute(&config.data_dir).unwrap_or_default();
@@ -216,7 +216,7 @@ impl Memo {
         self.state.lock().note.running_since
     }
 
-    pub fn note_released(&self, run: Run) -> io::Result<()> {
+    pub fn note_released(&self, run: RunId) -> io::Result<()> {
         self.change(|note| {
             if !note.released.contains(&(run as u64)) {
                 note.released.rotate_right(1);

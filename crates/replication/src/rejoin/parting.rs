@@ -17,7 +17,7 @@ use tokio::time::{sleep, timeout};
 use veil_rpc::Member;
 
 use super::survey::{Condition, Report};
-use super::testimony::Run;
+use super::testimony::RunId;
 use crate::files::blocking;
 use crate::membership::{Membership, Seats};
 use crate::node::Node;
@@ -34,7 +34,7 @@ const FULL_STOP_TIME: Duration = Duration::from_millis(300);
 /// What a member's disk says of its last orderly stop.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Parting {
-    pub run: Run,
+    pub run: RunId,
     pub witnesses: Seats,
     ballot: Ballot,
     last: Position,

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 const PARTINGS_KEPT: usize = 64;
 
 /// Names one start of a member.
-pub(crate) type Run = u128;
+pub(crate) type RunId = u128;
 
 /// The latest runs whose witnesses have stopped without speaking for them. Half of a run names it.
 pub(crate) type Released = [u64; 3];
@@ -14,12 +14,12 @@ pub(crate) type Released = [u64; 3];
 #[derive(Default)]
 pub(crate) struct Testimony {
     /// The latest first. A repeat of the call may come after a later run has parted too.
-    parted: VecDeque<Run>,
-    next: Option<Run>,
+    parted: VecDeque<RunId>,
+    next: Option<RunId>,
 }
 
 impl Testimony {
-    pub fn note_parting(&mut self, run: Run) {
+    pub fn note_parting(&mut self, run: RunId) {
         if !self.parted.contains(&run) {
             self.parted.truncate(PARTINGS_KEPT - 1);
             self.parted.push_front(run);
@@ -28,12 +28,12 @@ impl Testimony {
     }
 
     /// The run that stopped in order, if no other has asked since.
-    pub fn unasked(&self) -> Option<Run> {
+    pub fn unasked(&self) -> Option<RunId> {
         self.parted.front().copied().filter(|_| self.next.is_none())
     }
 
     /// The run that stopped in order, if `asker` is the first to ask since.
-    pub fn before(&mut self, asker: Run) -> Option<Run> {
+    pub fn before(&mut self, asker: RunId) -> Option<RunId> {
         let parted = self.parted.front().filter(|_| !self.parted.contains(&asker))?;
         (*self.next.get_or_insert(asker) == asker).then_some(*parted)
     }

@@ -12,14 +12,14 @@ use veil_api::building::proto::feed_server::{Feed, FeedServer};
 use veil_api::building::proto::{
     BuilderList, BuilderReport, FollowRequest, Nothing, Piece, ReportReply,
 };
-use veil_api::building::{EXHIBITS_MAX, EndorsedOutline, LANES};
+use veil_api::building::{EndorsedOutline, LANES, ROLLBACK_EVIDENCE_MAX};
 use veil_protocol::hash_of;
 use veil_replication::Leadership;
 use veil_rpc::{Role, require_role};
 
 use super::Builders;
 use crate::batch_reader::BatchReader;
-use crate::core::{Exhibit, Holding};
+use crate::core::{EndorsedBatch, Holding};
 use crate::receipt_signer::ReceiptSigner;
 
 /// A builder inside a sequencer has that one's certificate.
@@ -51,16 +51,16 @@ impl Service {
     }
 
     /// Those of the outlines that are genuine. A builder may be stolen, and a lost batch ends every order.
-    fn exhibits(&self, outlines: &[Bytes]) -> Arc<[Exhibit]> {
+    fn rollback_evidence(&self, outlines: &[Bytes]) -> Arc<[EndorsedBatch]> {
         let charter = self.signer.charter();
         let check = |encoded: &Bytes| {
             let (outline, endorsement) = borsh::from_slice::<EndorsedOutline>(encoded).ok()?;
             let (number, height) = (outline.number, outline.height);
             let own = self.batches.files.outline(number);
-            let exhibit = Exhibit { number, height, is_replaced: own.is_some() };
-            (own != Some(outline) && outline.is_endorsed(&charter, &endorsement)).then_some(exhibit)
+            let batch = EndorsedBatch { number, height, is_replaced: own.is_some() };
+            (own != Some(outline) && outline.is_endorsed(&charter, &endorsement)).then_some(batch)
         };
-        outlines.iter().take(EXHIBITS_MAX).filter_map(check).collect()
+        outlines.iter().take(ROLLBACK_EVIDENCE_MAX).filter_map(check).collect()
     }
 }
 
@@ -115,7 +115,7 @@ impl Feed for Service {
             name,
             built: built.transpose()?,
             misses_blocks: report.misses_blocks,
-            exhibits: self.exhibits(&report.exhibits),
+            rollback_evidence: self.rollback_evidence(&report.rollback_evidence),
         };
         self.builders.holdings.note(holding, std::time::Instant::now());
         let (place, upstream) = self.builders.place_of(report.builder);

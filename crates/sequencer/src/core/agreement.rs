@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use veil_protocol::{Height, RollupState, Unavailable};
 
-use super::messages::{Exhibit, Holding, Surroundings};
+use super::messages::{EndorsedBatch, Holding, Surroundings};
 use crate::ordering::{OrderingState, State};
 
 /// More than can pass while a tip is fresh, even at the shortest block time.
@@ -47,7 +47,8 @@ impl Agreement {
         let (superseded, cleared): (Vec<_>, Vec<_>) =
             holdings.partition(|holding| self.supersedes(holding, surroundings, ordering));
         self.has_superseded = !superseded.is_empty();
-        let shown = surroundings.holdings.iter().flatten().flat_map(|it| it.exhibits.iter());
+        let shown =
+            surroundings.holdings.iter().flatten().flat_map(|it| it.rollback_evidence.iter());
         self.lost_batch_height = shown.filter(|it| is_lost(it, ordering)).map(|it| it.height).max();
         self.cleared = cleared.into_iter().map(|holding| holding.builder).collect();
     }
@@ -130,7 +131,7 @@ impl Agreement {
 
 /// Whether the log has sealed another batch in the place of `shown`, or can no longer seal that one. So it
 /// never holds for a batch of this log, however far behind this replica is.
-fn is_lost(shown: &Exhibit, ordering: &OrderingState) -> bool {
+fn is_lost(shown: &EndorsedBatch, ordering: &OrderingState) -> bool {
     let State { open, height, .. } = ordering.state();
     let next_height = if open.actions.is_empty() { *height } else { open.height };
     let is_passed = shown.number >= open.number && shown.height < next_height;

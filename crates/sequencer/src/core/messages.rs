@@ -138,12 +138,12 @@ pub struct Holding {
     /// Whether the ledger lacks a final block that it has seen.
     pub misses_blocks: bool,
     /// The batches that it proves some log to have sealed.
-    pub exhibits: Arc<[Exhibit]>,
+    pub rollback_evidence: Arc<[EndorsedBatch]>,
 }
 
 /// A batch that the receipt key has endorsed.
 #[derive(Clone, Copy)]
-pub struct Exhibit {
+pub struct EndorsedBatch {
     pub number: u64,
     pub height: Height,
     /// This replica has stored another batch under that number.

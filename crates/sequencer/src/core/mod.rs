@@ -30,8 +30,8 @@ pub use self::calls::{AppliedEntry, Bulletin, Call, CallId, CallVerdict, Callers
 use self::leader::Leader;
 use self::messages::TableSummary;
 pub use self::messages::{
-    Decision, Exhibit, FinalBlocks, Holding, Input, KeyCheck, Output, Reply, Request, ShownReceipt,
-    StreamId, StreamStanding, Summary, Surroundings, Testimony,
+    Decision, EndorsedBatch, FinalBlocks, Holding, Input, KeyCheck, Output, Reply, Request,
+    ShownReceipt, StreamId, StreamStanding, Summary, Surroundings, Testimony,
 };
 pub use self::table::CREDIT_MAX;
 use self::table::LogClock;

@@ -15,7 +15,7 @@ use veil_disk::{checked, durable};
 use veil_protocol::{Encoded, Format};
 
 use super::checked_keys::ChecksumsHash;
-use super::index::{Index, Run, RunPlace, SHARDS};
+use super::index::{Index, RunPlace, SHARDS, SortedRun};
 use crate::Error;
 
 const FILE: &str = "checkpoint";
@@ -36,7 +36,7 @@ pub struct Manifest {
 pub struct Moment {
     checksums: ChecksumsHash,
     index_sweep: u64,
-    runs: Vec<Arc<Run>>,
+    runs: Vec<Arc<SortedRun>>,
     pub floor_max: u64,
     pub addition: Option<Box<dyn Addition>>,
 }
@@ -105,7 +105,7 @@ pub struct Checkpoints {
 struct Last {
     len: u64,
     /// Held so that their slots are not reused.
-    _runs: Vec<Arc<Run>>,
+    _runs: Vec<Arc<SortedRun>>,
 }
 
 impl Checkpoints {

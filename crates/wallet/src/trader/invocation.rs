@@ -1,6 +1,6 @@
 //! The files that mark a command about orders as interrupted, until its outcome has been told.
 //!
-//! The desk knows a call by its request id. A command without one takes the name of its [`Claim`], so
+//! The desk knows a call by its request id. A command without one takes the name of its [`OutcomeFile`], so
 //! a rerun has the same id. That name ends in its date.
 
 use std::time::SystemTime;
@@ -9,31 +9,33 @@ use veil_desk::Wish;
 use veil_protocol::{ChainId, hash_of};
 
 use super::dates::{at_millis, log_time};
-use crate::wallet::requests::intent::claim::{self, Claim, Standing, UNREPORTED, request_prefix};
+use crate::wallet::requests::intent::outcome_file::{
+    self, OutcomeFile, Standing, UNREPORTED, request_prefix,
+};
 use crate::{RequestId, Untold, Vault, VaultError, Verdict};
 
 const VERBS: [&str; 4] = ["buy", "sell", "replace", "cancel"];
 
 /// One run of a command.
-pub(super) struct Run {
+pub(super) struct Invocation {
     /// `None` if any will do.
     pub request_id: Option<String>,
     pub may_be_rerun: bool,
     /// When an interrupted run made the id up. A first run knows that its id is new, whatever any clock says.
     pub began: Option<SystemTime>,
-    claim: Option<Claim>,
+    file: Option<OutcomeFile>,
     is_named: bool,
 }
 
-impl Run {
+impl Invocation {
     /// A run that leaves no file.
-    pub fn unclaimed(id: Option<&RequestId>) -> Self {
+    pub fn without_file(id: Option<&RequestId>) -> Self {
         let request_id = id.map(|id| id.as_str().into());
         Self {
             request_id,
             may_be_rerun: id.is_some(),
             began: None,
-            claim: None,
+            file: None,
             is_named: id.is_some(),
         }
     }
@@ -54,32 +56,32 @@ impl Run {
             vault.save_unlocked(&subject, id)?;
         }
         let prefix = format!("{}{subject}-", prefix_of(verb, chain));
-        let run = |name: String, claim, is_rerun: bool| Self {
-            began: date_of_claim(&name).filter(|_| is_rerun && id.is_none()),
+        let run = |name: String, file, is_rerun: bool| Self {
+            began: date_in(&name).filter(|_| is_rerun && id.is_none()),
             request_id: Some(id.map_or(name, |id| id.as_str().into())),
             may_be_rerun: is_rerun || was_named,
-            claim: Some(claim),
+            file: Some(file),
             is_named: id.is_some(),
         };
-        for name in claim::names(vault.dir(), &prefix)? {
-            if let Standing::Abandoned(claim) = Claim::take(&vault.dir().join(&name))? {
-                return Ok(run(name, claim, true));
+        for name in outcome_file::names(vault.dir(), &prefix)? {
+            if let Standing::Abandoned(file) = OutcomeFile::take(&vault.dir().join(&name))? {
+                return Ok(run(name, file, true));
             }
         }
         let now = log_time(SystemTime::now()).millis();
         let name = format!("{prefix}{:032x}_{now}", rand::random::<u128>());
-        let claim = Claim::create(&vault.dir().join(&name))?;
-        Ok(run(name, claim, false))
+        let file = OutcomeFile::create(&vault.dir().join(&name))?;
+        Ok(run(name, file, false))
     }
 
     /// Returns what the caller must hold until it has shown the outcome.
     pub fn end(self, verdict: Verdict) -> Untold {
-        let mut claim = self.claim.filter(|_| verdict != Verdict::Unknown);
-        if let Some(claim) = claim.take_if(|_| self.is_named) {
+        let mut file = self.file.filter(|_| verdict != Verdict::Unknown);
+        if let Some(file) = file.take_if(|_| self.is_named) {
             // At worst it is listed as unfinished until it is run again.
-            let _ = claim.delete();
+            let _ = file.delete();
         }
-        Untold(claim)
+        Untold(file)
     }
 }
 
@@ -89,11 +91,11 @@ pub(crate) fn interrupted(
     chain: &ChainId,
 ) -> Result<Vec<(&'static str, Option<RequestId>)>, VaultError> {
     let mut found = Vec::new();
-    for name in claim::names(vault.dir(), UNREPORTED)? {
+    for name in outcome_file::names(vault.dir(), UNREPORTED)? {
         for verb in VERBS {
             let rest = name.strip_prefix(&prefix_of(verb, chain));
             if let Some((subject, _)) = rest.and_then(|rest| rest.rsplit_once('-'))
-                && let Standing::Abandoned(_) = Claim::take(&vault.dir().join(&name))?
+                && let Standing::Abandoned(_) = OutcomeFile::take(&vault.dir().join(&name))?
             {
                 found.push((verb, vault.load(subject)?));
             }
@@ -113,7 +115,7 @@ fn id_file(id: &RequestId) -> String {
 }
 
 /// Those of release 0.6.0 and earlier have none.
-fn date_of_claim(name: &str) -> Option<SystemTime> {
+fn date_in(name: &str) -> Option<SystemTime> {
     name.rsplit_once('_')?.1.parse().ok().map(at_millis)
 }
 

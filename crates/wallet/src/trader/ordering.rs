@@ -8,18 +8,18 @@ use veil_desk::{Effect, Failure, Outcome as Ending, Pricing, Status, Summary, Wi
 use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Side, Time};
 use veil_protocol::Seed;
 
-use super::claims::Run;
 use super::dates::{date_in, log_time};
 use super::error::TradeError;
 use super::handle::Trader;
+use super::invocation::Invocation;
 use super::messages::{Called, Question, Reply};
 use super::requests::{Cancel, OrderRequest, ReplaceRequest};
 use super::views::Order;
 use crate::mandate::Grant;
 use crate::{Cost, Error, Notice, Outcome, Phrase, RequestId, Verdict};
 
-/// A cancel waits this long for its claim, and then goes without one.
-const CLAIM_PATIENCE: Duration = Duration::from_millis(500);
+/// A cancel waits this long for its outcome file, and then goes without one.
+const OUTCOME_FILE_PATIENCE: Duration = Duration::from_millis(500);
 
 impl Trader {
     /// Places an order, and returns once it has filled, rests or has ended.
@@ -60,8 +60,8 @@ impl Trader {
             },
         };
         let wish = cancel.wish(order);
-        let begun = timeout(CLAIM_PATIENCE, self.begin("cancel", &wish, id)).await;
-        let run = begun.ok().and_then(Result::ok).unwrap_or_else(|| Run::unclaimed(id));
+        let begun = timeout(OUTCOME_FILE_PATIENCE, self.begin("cancel", &wish, id)).await;
+        let run = begun.ok().and_then(Result::ok).unwrap_or_else(|| Invocation::without_file(id));
         let cancel_as = async |request_id| match self.call(request_id, wish.clone()).await {
             Ok(called) => self.cancelled(called).await,
             Err(error) => undone(error, run.may_be_rerun),
@@ -300,9 +300,9 @@ impl Trader {
         verb: &'static str,
         wish: &Wish,
         id: Option<&RequestId>,
-    ) -> Result<Run, Error> {
+    ) -> Result<Invocation, Error> {
         if self.is_daemon() {
-            return Ok(Run::unclaimed(id));
+            return Ok(Invocation::without_file(id));
         }
         let vault = self.shared.vault.share();
         let chain = *self.rollup().chain();
@@ -310,7 +310,8 @@ impl Trader {
         let id = id.cloned();
         let (reply, run) = oneshot::channel();
         std::thread::spawn(move || {
-            if let Err(Ok(late)) = reply.send(Run::begin(&vault, &chain, verb, &wish, id.as_ref()))
+            if let Err(Ok(late)) =
+                reply.send(Invocation::begin(&vault, &chain, verb, &wish, id.as_ref()))
             {
                 let _ = late.end(Verdict::Failed).reported();
             }

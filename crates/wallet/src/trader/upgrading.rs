@@ -9,9 +9,9 @@ use veil_desk::{
 use veil_market::{Decline, ExchangeId, Side, Time};
 use veil_protocol::Slot;
 
-use super::claims::Run;
 use super::error::TradeError;
 use super::handle::Trader;
+use super::invocation::Invocation;
 use super::listing;
 use super::messages::{Present, Question, ask};
 use super::requests::{Cancel, OrderName, OrderRequest, ReplaceRequest};
@@ -100,7 +100,7 @@ impl Trader {
         Ok(traded)
     }
 
-    /// Gives a command without a request id the claim by which its rerun finds the outcome.
+    /// Gives a command without a request id the outcome file by which its rerun finds the outcome.
     fn call_of(&self, outcome: OldOutcome) -> Result<(String, Wish, Ending), Error> {
         let id = outcome.id.clone();
         let (wish, ending) = outcome.into_call();
@@ -111,10 +111,12 @@ impl Trader {
             _ => "cancel",
         };
         let run = match id {
-            Some(id) => Run::unclaimed(Some(&id)),
-            None => Run::begin(&self.shared.vault, self.rollup().chain(), verb, &wish, None)?,
+            Some(id) => Invocation::without_file(Some(&id)),
+            None => {
+                Invocation::begin(&self.shared.vault, self.rollup().chain(), verb, &wish, None)?
+            }
         };
-        Ok((run.request_id.expect("it has an id or a claim"), wish, ending))
+        Ok((run.request_id.expect("it has an id or an outcome file"), wish, ending))
     }
 
     /// Signs anew what was left of each order that the upgrade ended, for the time that it had left.

@@ -7,7 +7,7 @@ use veil_desk::{Fill, Pricing, Status, Summary};
 use veil_market::{Cause, ExchangeId, LimitOrder, Market, OrderId, Pair, Prices, Rate, Side, Time};
 use veil_protocol::{Height, Nullifier, Receipt};
 
-use super::claims::is_made_up;
+use super::invocation::is_made_up;
 use crate::Rollup;
 
 /// An order or a quote, and how far it has come.

@@ -16,7 +16,7 @@ use tokio::io::{AsyncBufRead, AsyncRead, BufReader, ReadBuf};
 use tokio::net::tcp::OwnedReadHalf;
 use tokio::time::{Interval, MissedTickBehavior, interval};
 
-use super::seats::Seat;
+use super::connection_quotas::CountedConnection;
 
 /// How often an idle socket is seen to be empty.
 pub const LOOK_PERIOD: Duration = Duration::from_millis(100);
@@ -42,7 +42,7 @@ pub struct Reader {
     counts: VecDeque<(u64, Instant)>,
     unread: Arc<Mutex<Unread>>,
     /// It is given up with the socket, which a feed keeps after its request is over.
-    _seat: Arc<OnceLock<Seat>>,
+    _counted: Arc<OnceLock<CountedConnection>>,
 }
 
 /// Dates the request whose head its [`Reader`] has just given out.
@@ -63,7 +63,11 @@ struct Unread {
 }
 
 /// Nothing had reached the socket at `empty_at`.
-pub fn watch(half: OwnedReadHalf, empty_at: Instant, seat: Arc<OnceLock<Seat>>) -> (Reader, Dater) {
+pub fn watch(
+    half: OwnedReadHalf,
+    empty_at: Instant,
+    counted: Arc<OnceLock<CountedConnection>>,
+) -> (Reader, Dater) {
     let socket = half.as_ref().as_raw_fd();
     let unread = Arc::new(Mutex::new(Unread { since: empty_at, bytes: 0, chunks: 0 }));
     let mut looks = interval(LOOK_PERIOD);
@@ -75,7 +79,7 @@ pub fn watch(half: OwnedReadHalf, empty_at: Instant, seat: Arc<OnceLock<Seat>>) 
         looks,
         empty_at,
         unread: unread.clone(),
-        _seat: seat,
+        _counted: counted,
     };
     let last = Arrival { earliest: empty_at, latest: empty_at };
     (reader, Dater { socket, unread, last })

@@ -24,8 +24,8 @@ use veil_wallet::trader::Trader;
 use veil_wallet::{Daemon, Error};
 
 use super::arrivals::{self, Arrival, LOOK_PERIOD, last_heard};
+use super::connection_quotas::{ConnectionQuotas, CountedConnection};
 use super::limits::Limited;
-use super::seats::{Seat, Seats};
 use super::sessions::{Session, Sessions};
 
 /// Well under the usual limit of 1,024 open files. Past it, the oldest is closed.
@@ -39,8 +39,8 @@ pub struct Caller {
     connected: Instant,
     /// When the request reached this machine.
     arrived: Arrival,
-    seats: Seats,
-    seat: Arc<OnceLock<Seat>>,
+    quotas: ConnectionQuotas,
+    counted: Arc<OnceLock<CountedConnection>>,
     has_token: Arc<AtomicBool>,
     socket: RawFd,
     sessions: Sessions,
@@ -53,7 +53,7 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
     let (mut connections, routes) = (JoinSet::new(), TowerToHyperService::new(routes));
     let mut strangers = VecDeque::<(Caller, Instant, AbortHandle)>::new();
     let sessions = Sessions::default();
-    let seats = Seats::default();
+    let quotas = ConnectionQuotas::default();
     let mut empty_at = Instant::now();
     loop {
         while connections.try_join_next().is_some() {}
@@ -77,11 +77,11 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
         let socket = stream.as_raw_fd();
         let connected = last_heard(socket);
         let (has_token, sessions) = (Arc::default(), sessions.clone());
-        let (seats, seat) = (seats.clone(), Arc::default());
+        let (quotas, counted) = (quotas.clone(), Arc::default());
         let arrived = Arrival { earliest: connected, latest: connected };
-        let caller = Caller { connected, arrived, seats, seat, has_token, socket, sessions };
+        let caller = Caller { connected, arrived, quotas, counted, has_token, socket, sessions };
         let (reader, writer) = stream.into_split();
-        let (reader, dater) = arrivals::watch(reader, empty_at, caller.seat.clone());
+        let (reader, dater) = arrivals::watch(reader, empty_at, caller.counted.clone());
         let stream = tokio::io::join(reader, writer);
         let (routes, its, dater) = (routes.clone(), caller.clone(), RefCell::new(dater));
         let service = service_fn(move |mut request: hyper::Request<Incoming>| {
@@ -104,10 +104,13 @@ impl Caller {
         self.sessions.open(daemon, self.socket, headers).await
     }
 
-    /// Whether this connection has, or gets, one of the seats of a `limited` token.
-    pub fn take_seat(&self, limited: &Limited) -> bool {
-        self.seat.get().is_some()
-            || self.seats.take(limited.permit.id).is_some_and(|seat| self.seat.set(seat).is_ok())
+    /// Whether this connection counts, or can be counted, within the quota of a `limited` token.
+    pub fn fits_quota(&self, limited: &Limited) -> bool {
+        self.counted.get().is_some()
+            || self
+                .quotas
+                .take(limited.permit.id)
+                .is_some_and(|counted| self.counted.set(counted).is_ok())
     }
 
     pub fn note_token(&self) {

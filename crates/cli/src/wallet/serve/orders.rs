@@ -113,7 +113,7 @@ pub async fn place(
     let exchange = usual.unless(call.exchange.as_deref())?;
     let side = call.side.into();
     let request = call.into_terms()?.request(&trader.rollup(), side, exchange)?;
-    daemon.outwait_the_dead().await;
+    daemon.wait_for_disconnected_clients().await;
     answer(trading::place(&trader, request, Some(&id)).await)
 }
 
@@ -131,7 +131,7 @@ pub async fn replace(
     let trader = trader.first_sent(first_sent(call.first_sent.as_deref())?);
     let name = call.id.parse().map_err(anyhow::Error::msg)?;
     let change = Change { price: call.price, amount: call.amount };
-    daemon.outwait_the_dead().await;
+    daemon.wait_for_disconnected_clients().await;
     answer(trading::replace(&trader, &name, &change, Some(&id)).await)
 }
 

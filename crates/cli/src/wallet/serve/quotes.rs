@@ -162,7 +162,7 @@ pub async fn set(
         changes.push(Requote { name, quote: quote.ok() });
     }
     let names: Vec<_> = changes.iter().map(|change| change.name.clone()).collect();
-    daemon.outwait_the_dead().await;
+    daemon.wait_for_disconnected_clients().await;
     let mut quoted = trader.requote(&id, changes).await?;
     for (index, cause) in unreadable {
         quoted.results[index] =

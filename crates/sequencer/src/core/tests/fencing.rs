@@ -24,7 +24,7 @@ impl World {
             name: Some([it; 32]),
             built: None,
             misses_blocks: false,
-            exhibits: Arc::default(),
+            rollback_evidence: Arc::default(),
         };
         self.surroundings.holdings = Some(builders.iter().map(empty).collect());
         self.wait(TICK);

@@ -246,7 +246,7 @@ fn holding(builder: u64, built: &RollupState) -> Holding {
         name: None,
         built: Some(built.clone().into()),
         misses_blocks: false,
-        exhibits: Arc::default(),
+        rollback_evidence: Arc::default(),
     }
 }
 

@@ -13,7 +13,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 
-pub use self::run::{Run, RunPlace, Space};
+pub use self::run::{RunPlace, SortedRun, Space};
 pub use self::search::Entry;
 use self::search::Probe;
 pub use self::shard::Shard;
@@ -58,7 +58,7 @@ impl Index {
             return Err(Error::damaged_cache(file.path()));
         }
         let (space, from) = (Space::new(file, &places), covers().min().unwrap_or(0));
-        let runs = places.into_par_iter().map(|place| Run::open(&space, place));
+        let runs = places.into_par_iter().map(|place| SortedRun::open(&space, place));
         let runs = runs.collect::<Result<Vec<_>, _>>()?;
 
         let recent: Vec<Mutex<Vec<_>>> = runs.iter().map(|_| Mutex::default()).collect();
@@ -81,7 +81,7 @@ impl Index {
         Ok(Self::new(keys, space, shards.collect()))
     }
 
-    pub fn run(&self, shard: usize) -> Arc<Run> {
+    pub fn run(&self, shard: usize) -> Arc<SortedRun> {
         self.shards[shard].load().run.clone()
     }
 

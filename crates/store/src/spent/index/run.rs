@@ -46,7 +46,7 @@ pub struct RunPlace {
     slots: Vec<u32>,
 }
 
-pub struct Run {
+pub struct SortedRun {
     space: Arc<Space>,
     pub place: RunPlace,
     first_tags: Vec<u32>,
@@ -98,7 +98,7 @@ impl RunPlace {
     }
 }
 
-impl Run {
+impl SortedRun {
     pub fn write(space: &Arc<Space>, sorted: &[Entry], covers: u64) -> io::Result<Self> {
         let mut pages: Vec<Page> = sorted.chunks(PAGE_ENTRIES).map(encode).collect();
         let first_tags: Vec<_> = sorted.iter().step_by(PAGE_ENTRIES).map(|it| it.tag).collect();
@@ -235,7 +235,7 @@ impl Run {
 }
 
 /// Readers and the last checkpoint hold a run for as long as they need its slots.
-impl Drop for Run {
+impl Drop for SortedRun {
     fn drop(&mut self) {
         self.space.slots.lock().free.extend(self.place.slots.iter().rev());
     }

@@ -6,7 +6,7 @@ use std::hint::black_box;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 
-use super::run::{Run, Space};
+use super::run::{SortedRun, Space};
 use super::search::{Entry, Probe, TAGS, touch};
 use crate::Error;
 
@@ -21,7 +21,7 @@ const UNCOVERED_KEYS_MAX: u64 = 1 << 22;
 pub type Packed = u64;
 
 pub struct Shard {
-    pub run: Arc<Run>,
+    pub run: Arc<SortedRun>,
     /// Sorted.
     recent: Vec<Packed>,
     /// In the order of insertion.
@@ -29,12 +29,12 @@ pub struct Shard {
     latest_len: AtomicUsize,
 }
 
-pub fn pack(run: &Run, entry: Entry) -> Packed {
+pub fn pack(run: &SortedRun, entry: Entry) -> Packed {
     let past = u32::try_from(entry.position - run.place.covers).expect("a run is merged each lap");
     u64::from(entry.tag) << 32 | u64::from(past)
 }
 
-fn unpack(run: &Run, packed: Packed) -> Entry {
+fn unpack(run: &SortedRun, packed: Packed) -> Entry {
     Entry { tag: (packed >> 32) as u32, position: run.place.covers + u64::from(packed as u32) }
 }
 
@@ -43,7 +43,7 @@ fn is_worth_a_run(entries: usize, uncovered_keys: u64) -> bool {
 }
 
 impl Shard {
-    pub fn new(run: Arc<Run>, mut recent: Vec<Packed>) -> Self {
+    pub fn new(run: Arc<SortedRun>, mut recent: Vec<Packed>) -> Self {
         // The stable sort finds the stretches that are sorted already, and merges them in one pass.
         recent.sort();
         Self { run, recent, latest: Default::default(), latest_len: AtomicUsize::new(0) }
@@ -52,9 +52,9 @@ impl Shard {
     /// A shard with the `sorted` entries that it has among the first `count` keys.
     pub fn create(space: &Arc<Space>, sorted: &[Entry], count: u64) -> Result<Self, Error> {
         if is_worth_a_run(sorted.len(), count) {
-            return Ok(Self::new(Arc::new(Run::write(space, sorted, count)?), Vec::new()));
+            return Ok(Self::new(Arc::new(SortedRun::write(space, sorted, count)?), Vec::new()));
         }
-        let empty = Arc::new(Run::write(space, &[], 0)?);
+        let empty = Arc::new(SortedRun::write(space, &[], 0)?);
         let recent = sorted.iter().map(|entry| pack(&empty, *entry)).collect();
         Ok(Self::new(empty, recent))
     }
@@ -71,7 +71,7 @@ impl Shard {
         self.run.touch_table(tag);
     }
 
-    /// `prepared` is as for [`Run::search`].
+    /// `prepared` is as for [`SortedRun::search`].
     pub fn probe(&self, tag: u32, prepared: Vec<u8>) -> Result<Probe, Error> {
         let mut probe = Probe::default();
         self.latest().for_each(|packed| probe.see(unpack(&self.run, packed), tag));
@@ -103,7 +103,7 @@ impl Shard {
         let mut entries = self.run.entries()?;
         entries.extend(settled);
         entries.sort_by_key(|entry| entry.tag);
-        let run = Arc::new(Run::write(space, &entries, floor)?);
+        let run = Arc::new(SortedRun::write(space, &entries, floor)?);
         let recent = later.into_iter().map(|entry| pack(&run, entry)).collect();
         Ok(Some(Self::new(run, recent)))
     }

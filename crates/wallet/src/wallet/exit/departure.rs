@@ -50,7 +50,7 @@ impl Wallet {
         let (block_time, started) = (self.rollup().genesis().block_time(), Instant::now());
         let patience = WITHDRAWING_PATIENCE.max(block_time * DEADLINE_BLOCKS);
         let mut hidings = 0;
-        let Ok(view) = timeout(patience, self.outwait_refusals(&mut hidings)).await else {
+        let Ok(view) = timeout(patience, self.wait_out_refusals(&mut hidings)).await else {
             return if hidings > WAITS_MAX { Err(Error::TradedElsewhere) } else { Ok(None) };
         };
         let mut view = view?;
@@ -76,7 +76,7 @@ impl Wallet {
     }
 
     /// Showing notes to everyone cannot be undone, so a refusal that passes is no reason for it.
-    async fn outwait_refusals(&mut self, hidings: &mut usize) -> Result<View, Error> {
+    async fn wait_out_refusals(&mut self, hidings: &mut usize) -> Result<View, Error> {
         let mut down_since: Option<Instant> = None;
         loop {
             let paid =
@@ -183,7 +183,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn load_is_outwaited_and_an_outage_or_silence_only_briefly() {
+    fn load_is_waited_out_and_an_outage_or_silence_only_briefly() {
         let refused =
             |cause: Unavailable| Error::Refused(cause.retry_after(Duration::from_secs(1)));
         let tries = |error| [0, 30].map(|seconds| may_pass(&error, Duration::from_secs(seconds)));

@@ -15,7 +15,7 @@ use super::orders::{self, Ending, Limit, OrderRequest, OrderState};
 use crate::wallet::history::entries;
 use crate::wallet::history::entries::{History, UndatedEntry};
 use crate::wallet::payments::flight::withdrawal_in;
-use crate::wallet::requests::intent::claim::{self, Claim};
+use crate::wallet::requests::intent::outcome_file::{self, OutcomeFile};
 use crate::wallet::requests::intent::unreported_name;
 use crate::wallet::state::{OpenOffer, Sending, state_file};
 use crate::wallet::{self, Amount, state};
@@ -87,14 +87,14 @@ pub(super) fn migrate(
     let mut state = fourth::State { history: first.history.migrated(), ..Default::default() };
     let adopt = |intents: &mut Vec<Intent>, verb, request: Request| {
         let name = unreported_name(verb, intents.len() as u64, rollup);
-        Claim::create(&vault.dir().join(&name))?;
+        OutcomeFile::create(&vault.dir().join(&name))?;
         intents.push(Intent::new(name, request));
         Ok::<_, VaultError>(intents.len() - 1)
     };
-    for name in claim::names(vault.dir(), &(state_file(rollup) + "-withdrawal-"))? {
+    for name in outcome_file::names(vault.dir(), &(state_file(rollup) + "-withdrawal-"))? {
         let (flight, receipts): (Flight, Vec<Receipt>) = vault.require(&name)?;
         if let Some(request) = flight.request.filter(|_| first.flight.as_ref() != Some(&flight)) {
-            // The old file goes on as the claim, so it is deleted once the outcome is reported.
+            // The old file goes on as the outcome file, so it is deleted once the outcome is reported.
             let mut intent = Intent::new(name, request.into());
             let payments = receipts.into_iter().zip(flight.actions.iter().map(withdrawal_in));
             intent.progress.payments = payments.filter(|(_, payment)| payment.is_some()).collect();

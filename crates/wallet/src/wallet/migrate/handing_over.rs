@@ -22,7 +22,7 @@ use crate::wallet::connection::OPERATOR_PATIENCE;
 use crate::wallet::desk_link::conferring::{deposited, spent};
 use crate::wallet::history::listing::Label;
 use crate::wallet::notes::exposure::Exposure;
-use crate::wallet::requests::intent::claim;
+use crate::wallet::requests::intent::outcome_file;
 use crate::wallet::state::{State, chain_tag, state_file};
 use crate::wallet::view::View;
 use crate::wallet::{Error, Wallet};
@@ -124,7 +124,8 @@ impl Wallet {
             self.trader.import(Imported { fills: part.to_vec(), ..Imported::default() }).await?;
         }
 
-        let mut files = claim::names(self.vault.dir(), "request-").map_err(VaultError::from)?;
+        let mut files =
+            outcome_file::names(self.vault.dir(), "request-").map_err(VaultError::from)?;
         files.retain(|name| name.ends_with(&chain_tag(self.rollup())));
         for part in files.chunks(PART) {
             let mut outcomes = Vec::new();

@@ -1,6 +1,6 @@
 //! Stopping a withdrawal that an earlier release has sent under the same request id, and that is still on its way.
 //!
-//! It spends no earmark, so only a spend of its note stops it, and that can be any note that could pay. No earlier
+//! It spends no request note, so only a spend of its note stops it, and that can be any note that could pay. No earlier
 //! release can use a chain that has the sixth rules, so this ends once all that was signed before those has expired.
 
 use veil_protocol::{DEADLINE_BLOCKS, Height, RulesVersion};
@@ -30,7 +30,7 @@ impl Wallet {
         if !self.may_be_of_earlier_release(view.height()) {
             return Ok(());
         }
-        let Some(earmark) = self.earmark(view).await?.filter(|it| !it.is_made()) else {
+        let Some(request_note) = self.request_note(view).await?.filter(|it| !it.is_made()) else {
             return Ok(());
         };
         let (rollup, soon) = (self.connection.rollup.clone(), self.action_expiry(view));
@@ -46,7 +46,7 @@ impl Wallet {
             // Tried with the payment, so that no fee is paid for a withdrawal that cannot follow.
             let moves = wallet.plan(&notes, |purse| {
                 let moves = purse.hard_cancel_all(&rollup, &older, soon)?;
-                earmark.sign(request, purse, &rollup, soon).map(|_| moves)
+                request_note.sign(request, purse, &rollup, soon).map(|_| moves)
             })?;
             let spent = spent_by(&moves);
             Ok((moves, spent))

@@ -62,7 +62,7 @@ impl Wallet {
         // Another folder may have paid the same request meanwhile, so these are only looked for.
         let intent = flight.intent.clone();
         let unsafe_to_send =
-            flight.actions.extract_if(.., |it| self.lacks_earmark(intent.as_ref(), it));
+            flight.actions.extract_if(.., |it| self.lacks_request_note(intent.as_ref(), it));
         for action in Vec::from_iter(unsafe_to_send) {
             self.doubt(&flight, &action);
         }

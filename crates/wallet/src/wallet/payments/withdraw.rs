@@ -8,7 +8,7 @@ use super::flight::{explain_own, withdrawal_in};
 use crate::planner::Need;
 use crate::wallet::desk_link::borrowing::spent_by;
 use crate::wallet::notes::spendable::Notes;
-use crate::wallet::requests::request_note::Earmark;
+use crate::wallet::requests::request_note::RequestNote;
 use crate::wallet::state::Reservation;
 use crate::wallet::sync::awaiting::{DISTANCE_BLOCKS, Goal, SEALING_BLOCKS};
 use crate::wallet::view::View;
@@ -17,7 +17,7 @@ use crate::{Outgoing, OwnedNote, Purse, Rollup, totals};
 
 /// A withdrawal that is killed holds its notes for this long, or for as long as it could have waited.
 const RESERVED_FOR: Duration = Duration::from_secs(40);
-/// A folder can lose the race for the earmark, and then that for the withdrawal.
+/// A folder can lose the race for the request note, and then that for the withdrawal.
 const RACES_MAX: usize = 2;
 
 enum Step {
@@ -70,10 +70,10 @@ impl Wallet {
         }
         while self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
-            let earmark = self.earmark(&view).await?;
+            let request_note = self.request_note(&view).await?;
             let plan = |wallet: &Self, view: &View, notes| {
                 let step =
-                    wallet.plan_withdrawal(view, notes, &chosen, request, earmark.as_ref())?;
+                    wallet.plan_withdrawal(view, notes, &chosen, request, request_note.as_ref())?;
                 let (Step::Pay(actions) | Step::Hide(actions, _)) = &step;
                 let spent = spent_by(actions);
                 Ok((step, spent))
@@ -217,12 +217,12 @@ impl Wallet {
         mut notes: Notes,
         chosen: &[Nullifier],
         request: WithdrawRequest,
-        earmark: Option<&Earmark>,
+        request_note: Option<&RequestNote>,
     ) -> Result<Step, Error> {
         let (rollup, soon) = (self.rollup(), self.action_expiry(view));
         let is_shown = |note: &Nullifier| self.state.exposures.is_shown(note);
-        let sign = |purse: &mut Purse| match earmark {
-            Some(earmark) => earmark.sign(&request, purse, rollup, soon),
+        let sign = |purse: &mut Purse| match request_note {
+            Some(request_note) => request_note.sign(&request, purse, rollup, soon),
             None => request.sign(purse, rollup, None, soon),
         };
         let sign_on = |is_wanted: &dyn Fn(&Nullifier) -> bool| {
@@ -249,8 +249,8 @@ impl Wallet {
         if shown.iter().any(|note| offered.contains(note)) {
             self.warn(Notice::SpendsOfferedNote);
         }
-        // A note of its own leaves the rest of the funds free during the wait. An earmark is one.
-        if let (Amount::Units(units), None) = (request.amount, earmark) {
+        // A note of its own leaves the rest of the funds free during the wait. A request note is one.
+        if let (Amount::Units(units), None) = (request.amount, request_note) {
             let need = Need { give: Some((request.asset, units)), get: None, fee: rollup.fee() };
             let seen = Vec::from_iter(view.notes().map(OwnedNote::nullifier).filter(is_shown));
             let split =

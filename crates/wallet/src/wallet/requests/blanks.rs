@@ -2,7 +2,7 @@
 //!
 //! The operator takes only one move into such a *blank*, and shows it to every folder of the phrase.
 //! That move makes the request's note. Release 0.6.0 also made moves that bring no funds, each of which
-//! *bars* a request that it refused. Its owner was told to take a new id, so no folder may carry that out.
+//! is the *tombstone* of a request that it refused. Its owner was told to take a new id, so no folder may carry that out.
 
 use veil_api::gateway::Spend;
 use veil_api::ledger::ScanLeg;
@@ -31,7 +31,7 @@ pub(crate) struct PromisedLeg {
 }
 
 impl Wallet {
-    /// The move into `blank`, if there is one. Fails with [`Error::RefusedElsewhere`] if it is a bar.
+    /// The move into `blank`, if there is one. Fails with [`Error::RefusedElsewhere`] if it is a tombstone.
     pub(crate) async fn split_into(&self, blank: Blank) -> Result<Option<Split>, Error> {
         let notes = notes_of(blank);
         let Some(PromisedLeg { promise, leg, .. }) = self.leg_spending(&notes).await? else {

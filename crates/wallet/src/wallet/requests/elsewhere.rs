@@ -169,7 +169,7 @@ impl Wallet {
         found.is_final || receipted.any(|held| !held.disowned && held.legs.contains(&found.leg))
     }
 
-    /// Whether the operator has given up both `found` and its earmark, which no move could then spend.
+    /// Whether the operator has given up both `found` and its request note, which no move could then spend.
     /// It can settle only after the move into its blank, so the blank decides.
     fn is_unmade(&self, view: &View, found: &WithdrawnElsewhere) -> bool {
         let note = Nullifier::of_key(&found.leg.key);
@@ -193,8 +193,8 @@ impl Wallet {
         let (mut doubts, mut landed) = (Vec::new(), Vec::new());
         let tagged = self.state.elsewhere.withdrawals.values().filter(|it| Some(it.tag) == tag);
         let mut tagged = Vec::from_iter(tagged.filter(|it| !self.is_unmade(view, it)));
-        // Two ids can have one tag, but not one earmark.
-        if !tagged.is_empty() && view.operator.is_ok() && self.has_made_no_earmark().await? {
+        // Two ids can have one tag, but not one request note.
+        if !tagged.is_empty() && view.operator.is_ok() && self.has_made_no_request_note().await? {
             tagged.retain(|it| self.may_be_of_earlier_release(it.height));
         }
         for found in tagged {

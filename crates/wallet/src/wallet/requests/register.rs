@@ -26,7 +26,7 @@ pub(crate) enum Decision {
     /// It begins a try.
     Pay(Vec<Part>),
     /// Release 0.6.0 refused the request, and told its owner to take a new id.
-    Bar,
+    Tombstone,
     /// The next nonce for this account's part, or `None` if that is never to be paid.
     Renew(AccountId, Option<u64>),
 }
@@ -93,8 +93,8 @@ impl Register {
         if let Some(Decision::Pay(parts)) = self.decisions.first() { parts } else { &[] }
     }
 
-    pub fn is_barred(&self) -> bool {
-        matches!(self.decisions.first(), Some(Decision::Bar))
+    pub fn has_tombstone(&self) -> bool {
+        matches!(self.decisions.first(), Some(Decision::Tombstone))
     }
 
     /// The only nonce with which `part` can still be paid.

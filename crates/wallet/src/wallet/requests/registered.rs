@@ -39,7 +39,7 @@ impl Wallet {
         if search.found.iter().any(|((sent, _), _)| part_for(&register, sent).is_none()) {
             return self.adopt_transactions(search.found);
         }
-        if register.is_barred() {
+        if register.has_tombstone() {
             return Err(Error::RefusedElsewhere);
         }
         // Another folder has given the try up meanwhile, and may have begun one from other accounts.

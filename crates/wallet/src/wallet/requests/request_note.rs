@@ -1,7 +1,7 @@
 //! The one note from which any folder of the phrase pays a withdrawal that has a request id.
 //!
-//! That *earmark* is made by a move into a [blank](super::blanks) of the id. So all of the request's
-//! withdrawals spend one note, and only one can settle. If anything else spends the earmark, the id's
+//! That *request note* is made by a move into a [blank](super::blanks) of the id. So all of the request's
+//! withdrawals spend one note, and only one can settle. If anything else spends the request note, the id's
 //! next blank takes over.
 
 use veil_desk::RequestTag;
@@ -21,7 +21,7 @@ use crate::{Activity, BadAnswer, Mark, Outgoing, OwnedNote, Purse, PurseError, R
 const EARLY_BLANKS: usize = 8;
 
 /// Where a request stands that no folder has paid.
-pub(crate) struct Earmark {
+pub(crate) struct RequestNote {
     /// The note, if it has been made and is unspent.
     note: Option<OwnedNote>,
     /// A counterparty has seen that note, so it must make way for another.
@@ -32,7 +32,7 @@ pub(crate) struct Earmark {
 
 impl Wallet {
     /// That of the running request, if it has an id.
-    pub(crate) async fn earmark(&mut self, view: &View) -> Result<Option<Earmark>, Error> {
+    pub(crate) async fn request_note(&mut self, view: &View) -> Result<Option<RequestNote>, Error> {
         let Some((id, tag)) = self.intent().id.clone().zip(self.request_tag()) else {
             return Ok(None);
         };
@@ -41,24 +41,24 @@ impl Wallet {
             next_blank = self.blank_after(&next_blank);
             if view.holds(&split.note.nullifier()) {
                 let is_shown = self.state.exposures.is_shown(&split.note.nullifier());
-                return Ok(Some(Earmark { note: Some(split.note), is_shown, next_blank, tag }));
+                return Ok(Some(RequestNote { note: Some(split.note), is_shown, next_blank, tag }));
             }
             self.require_spent_otherwise(&split, tag).await?;
         }
-        Ok(Some(Earmark { note: None, is_shown: false, next_blank, tag }))
+        Ok(Some(RequestNote { note: None, is_shown: false, next_blank, tag }))
     }
 
     /// Whether the gateway shows the running request's first blank unspent. If that is false, the
     /// operator refuses a second move into it.
-    pub(super) async fn has_made_no_earmark(&self) -> Result<bool, Error> {
+    pub(super) async fn has_made_no_request_note(&self) -> Result<bool, Error> {
         let Some(id) = &self.intent().id else { return Ok(true) };
         let spends = self.connection.look_up(&notes_of(self.first_blank(id))).await?;
         Ok(spends.iter().all(Option::is_none))
     }
 
-    /// Whether `action` would be the first payment for the request id of `intent`, and spends no earmark.
+    /// Whether `action` would be the first payment for the request id of `intent`, and spends no request note.
     /// Release 0.5.0 signed such withdrawals, and they conflict with no other folder's.
-    pub(crate) fn lacks_earmark(&self, intent: Option<&String>, action: &Submission) -> bool {
+    pub(crate) fn lacks_request_note(&self, intent: Option<&String>, action: &Submission) -> bool {
         let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent);
         let id = intent
             .filter(|it| it.payments.is_empty() && matches!(it.request, Request::Withdraw(_)));
@@ -71,13 +71,13 @@ impl Wallet {
         origins.all(|origin| leg.signed.order.head.origin != NoteOrigin::Plain(origin))
     }
 
-    /// Ends the doubts about the running request's withdrawals whose earmark a rebuild has given up, and
+    /// Ends the doubts about the running request's withdrawals whose request note a rebuild has given up, and
     /// which no move could therefore make void. They can settle only after the move into their blank.
     pub(crate) fn drop_unmade_withdrawals(&mut self, view: &View) {
         let Some(id) = &self.intent().id else { return };
-        // Only a request with an earmark of its own has no withdrawal of release 0.5.0 in doubt.
-        let earmarked = self.moves_since(&self.early_blanks(id)).first();
-        if earmarked.is_none_or(|it| !matches!(self.stands(it), Ok(false))) {
+        // Only a request with a request note of its own has no withdrawal of release 0.5.0 in doubt.
+        let made = self.moves_since(&self.early_blanks(id)).first();
+        if made.is_none_or(|it| !matches!(self.stands(it), Ok(false))) {
             return;
         }
         let (name, landed) = (self.running_name().cloned(), &self.state.landed);
@@ -131,12 +131,12 @@ impl Wallet {
     }
 }
 
-impl Earmark {
+impl RequestNote {
     pub fn is_made(&self) -> bool {
         self.note.is_some()
     }
 
-    /// [`WithdrawRequest::sign`], whose first withdrawal spends the earmark. That must be sent only when
+    /// [`WithdrawRequest::sign`], whose first withdrawal spends the request note. That must be sent only when
     /// all moves before it have receipts, and any further withdrawal only when it has its own.
     pub fn sign(
         &self,
@@ -173,7 +173,7 @@ impl Earmark {
         Ok(actions)
     }
 
-    /// Signs the moves that spend the present earmark, if there is one, and make the next.
+    /// Signs the moves that spend the present request note, if there is one, and make the next.
     fn make_note(
         &self,
         request: &WithdrawRequest,
@@ -217,26 +217,26 @@ mod tests {
     use crate::wallet::payments::flight::withdrawal_in;
 
     /// What each withdrawal pays out of notes with these fee tokens and amounts of asset 1. With
-    /// `is_made`, the first note is an earmark that an earlier run has left.
+    /// `is_made`, the first note is a request note that an earlier run has left.
     fn paid(notes: &[(u64, u64)], is_made: bool, asset: Asset, amount: Amount) -> Vec<u64> {
         let mut operator = Operator::new();
         let deposit = |&(fees, amount)| operator.deposit(&seed(1), fees, &[(1, amount)]);
         let notes = Vec::from_iter(notes.iter().map(deposit));
         let note = is_made.then(|| notes[0].clone());
-        let earmark = Earmark { note, is_shown: false, next_blank: [1; 32], tag: [2; 5] };
+        let request_note = RequestNote { note, is_shown: false, next_blank: [1; 32], tag: [2; 5] };
         let request = WithdrawRequest { asset, amount, payee: seed(1).account_key().public() };
         let mut purse = Purse::new(seed(1), notes);
-        let actions = earmark.sign(&request, &mut purse, &operator.rollup, EXPIRY).unwrap();
+        let actions = request_note.sign(&request, &mut purse, &operator.rollup, EXPIRY).unwrap();
         let paid = actions.iter().filter_map(|action| withdrawal_in(&action.submission));
         let paid = paid.map(|withdrawal| withdrawal.amount).collect();
         let first_spends = |note: &OwnedNote| actions[0].spends.contains(&note.nullifier());
-        assert!(earmark.note.as_ref().is_none_or(first_spends));
+        assert!(request_note.note.as_ref().is_none_or(first_spends));
         operator.settle(&mut purse, actions);
         paid
     }
 
     #[test]
-    fn an_earmark_that_is_left_pays_or_is_spent_before_any_other_note() {
+    fn a_request_note_that_is_left_pays_or_is_spent_before_any_other_note() {
         let notes = [(24, 7), (1000, 50)];
         assert_eq!(paid(&notes, true, Asset(1), Amount::Units(7)), [7]);
         assert_eq!(paid(&notes, true, Asset(1), Amount::Units(8)), [8]);

@@ -15,7 +15,7 @@ use crate::wallet::state::Landmark;
 use crate::wallet::view::View;
 use crate::wallet::{Error, Notice, Wallet};
 
-/// A command that fails without the operator can afford to outwait several hung gateways.
+/// A command that fails without the operator can afford to wait out several hung gateways.
 pub(crate) const PATIENCE_TO_ACT: Duration = Duration::from_secs(12);
 
 const STATUS_AGE_MAX: Duration = Duration::from_secs(5);

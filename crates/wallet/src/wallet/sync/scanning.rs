@@ -63,7 +63,7 @@ impl Wallet {
     pub(crate) async fn bear_out_scan(&mut self) -> Result<(), Error> {
         let scanned = self.settled.cursor().batch;
         while self.state.unconfirmed.first().is_some_and(|skipped| skipped.from < scanned) {
-            if !self.outwait_attestations().await? {
+            if !self.wait_out_attestations().await? {
                 self.distrust_attestations();
             }
             self.sync_with_ledger().await?;
@@ -73,7 +73,7 @@ impl Wallet {
 
     /// Waits for the ledger to confirm what the operator has attested, if that saves a long search.
     /// Returns whether it did.
-    async fn outwait_attestations(&mut self) -> Result<bool, Error> {
+    async fn wait_out_attestations(&mut self) -> Result<bool, Error> {
         let Some(&Unconfirmed { from, attestation, deadline }) = self.state.unconfirmed.first()
         else {
             return Ok(false);

@@ -47,8 +47,8 @@ fn a_cut_off_builder_that_is_newer_than_a_backup_breaks_no_later_receipt() {
         assert_eq!(backup.placed(), 1);
 
         let lost = RollupState { nullifiers: lost.nullifiers + 1, ..lost };
-        let exhibits = [Exhibit { number: 1, height: 5, is_replaced: true }].into();
-        let holding = Holding { exhibits, ..holding(3, &lost) };
+        let rollback_evidence = [EndorsedBatch { number: 1, height: 5, is_replaced: true }].into();
+        let holding = Holding { rollback_evidence, ..holding(3, &lost) };
         backup.surroundings.holdings.as_mut().unwrap().push(holding);
         for _ in 0..180 {
             backup.surroundings.ledger.as_mut().unwrap().asked_at = backup.now;
@@ -78,12 +78,17 @@ fn a_builder_that_may_only_be_ahead_of_a_slow_leader_proves_no_loss() {
 }
 
 /// Whether a leader notices a loss when a builder shows this. Its batch 1 is open at height 5, and its log then reaches `height`.
-fn notices(built: Option<RollupState>, exhibits: &[Exhibit], height: Height) -> bool {
+fn notices(
+    built: Option<RollupState>,
+    rollback_evidence: &[EndorsedBatch],
+    height: Height,
+) -> bool {
     let (mut world, chain) = World::settled();
     world.send(0, 0, &chain);
     world.commit();
-    let (built, exhibits) = (built.map(Arc::new), exhibits.into());
-    let holding = Holding { builder: 3, name: None, built, misses_blocks: false, exhibits };
+    let (built, rollback_evidence) = (built.map(Arc::new), rollback_evidence.into());
+    let holding =
+        Holding { builder: 3, name: None, built, misses_blocks: false, rollback_evidence };
     world.surroundings.holdings.as_mut().unwrap().push(holding);
     world.step(Input::Committed(Command::Chore(Chore::Seal { batch: 1 })));
     world.reach(height, |_| ());
@@ -93,7 +98,7 @@ fn notices(built: Option<RollupState>, exhibits: &[Exhibit], height: Height) -> 
 
 #[test]
 fn a_builder_that_has_dropped_a_lost_batch_still_proves_the_loss() {
-    let shown = |number, height, is_replaced| [Exhibit { number, height, is_replaced }];
+    let shown = |number, height, is_replaced| [EndorsedBatch { number, height, is_replaced }];
     assert!(notices(None, &shown(1, 5, true), 5));
     // The log has yet to seal as many, and could do so until its height has moved on.
     assert!(!notices(None, &shown(4, 5, false), 5));

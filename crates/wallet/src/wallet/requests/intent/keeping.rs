@@ -2,7 +2,7 @@
 
 use veil_protocol::{ChainId, hash_of};
 
-use super::claim::{self, Claim, Standing, UNREPORTED, request_prefix};
+use super::outcome_file::{self, OutcomeFile, Standing, UNREPORTED, request_prefix};
 use super::presence::{self, Presence};
 use super::{Command, Intent, Request, RequestId, Running, used};
 use crate::wallet::state::chain_tag;
@@ -47,18 +47,18 @@ impl Wallet {
     }
 
     /// Makes the intent for `command` the running one: an earlier run's, or else a new one.
-    pub(super) fn take_up(&mut self, command: Command) -> Result<Option<Claim>, Error> {
+    pub(super) fn take_up(&mut self, command: Command) -> Result<Option<OutcomeFile>, Error> {
         let Command { request, id, wait } = command;
-        let (name, claim, repeated) = match &id {
+        let (name, file, repeated) = match &id {
             Some(id) => (self.request_name(id), None, self.intent_of(id)?.is_some()),
             None => match self.abandoned(&request)? {
-                Some((name, claim)) => (name, Some(claim), true),
+                Some((name, file)) => (name, Some(file), true),
                 None => {
                     let terms = u64::from(terms_tag(&self.vault, &request)) << 32;
                     let number = terms | u64::from(rand::random::<u32>());
                     let name = unreported_name(request.verb(), number, self.rollup());
-                    let claim = Claim::create(&self.vault.dir().join(&name));
-                    (name, Some(claim.map_err(VaultError::from)?), false)
+                    let file = OutcomeFile::create(&self.vault.dir().join(&name));
+                    (name, Some(file.map_err(VaultError::from)?), false)
                 }
             },
         };
@@ -82,7 +82,7 @@ impl Wallet {
         if !self.is_repeat(&request, self.intent()) {
             self.intent_mut().request = request;
         }
-        Ok(claim)
+        Ok(file)
     }
 
     /// Brings the running intent back from its own file, if it has been put away there.
@@ -149,13 +149,13 @@ impl Wallet {
         }
         used::begin_list(self.vault.dir())?;
         Presence::sweep(self.vault.dir());
-        // A command that died before its first save left only its claim.
-        let mut names = claim::names(self.vault.dir(), UNREPORTED)?;
+        // A command that died before its first save left only its outcome file.
+        let mut names = outcome_file::names(self.vault.dir(), UNREPORTED)?;
         names.retain(|name| name.ends_with(&chain_tag(self.rollup())));
         names.retain(|name| self.state.intents.iter().all(|intent| intent.name != *name));
         for name in names {
-            if let Standing::Abandoned(claim) = Claim::take(&self.vault.dir().join(name))? {
-                claim.delete()?;
+            if let Standing::Abandoned(file) = OutcomeFile::take(&self.vault.dir().join(name))? {
+                file.delete()?;
             }
         }
         Ok(())
@@ -175,7 +175,7 @@ impl Wallet {
 
     /// Whether a live command is carrying `intent` out.
     pub(crate) fn is_being_run(&self, intent: &Intent) -> bool {
-        claim::is_held(&match intent.id {
+        outcome_file::is_held(&match intent.id {
             Some(_) => presence::path(self.vault.dir(), &intent.name),
             None => self.vault.dir().join(&intent.name),
         })
@@ -218,9 +218,9 @@ impl Wallet {
                 .map(|_| is_still);
         }
         let is_void = !self.is_awaited(intent) && !self.has_acted(intent);
-        match Claim::take(&self.vault.dir().join(&intent.name))? {
+        match OutcomeFile::take(&self.vault.dir().join(&intent.name))? {
             Standing::Gone => Ok(true),
-            Standing::Abandoned(claim) if is_void => Ok(claim.delete().map(|()| true)?),
+            Standing::Abandoned(file) if is_void => Ok(file.delete().map(|()| true)?),
             Standing::Abandoned(_) | Standing::Held => Ok(false),
         }
     }
@@ -233,11 +233,13 @@ impl Wallet {
             || (request.repeats(&intent.request, self.account()) && has_begun())
     }
 
-    fn abandoned(&self, request: &Request) -> Result<Option<(String, Claim)>, VaultError> {
+    fn abandoned(&self, request: &Request) -> Result<Option<(String, OutcomeFile)>, VaultError> {
         let equal = |intent: &&Intent| intent.id.is_none() && self.is_repeat(request, intent);
         for intent in self.state.intents.iter().filter(equal) {
-            if let Standing::Abandoned(claim) = Claim::take(&self.vault.dir().join(&intent.name))? {
-                return Ok(Some((intent.name.clone(), claim)));
+            if let Standing::Abandoned(file) =
+                OutcomeFile::take(&self.vault.dir().join(&intent.name))?
+            {
+                return Ok(Some((intent.name.clone(), file)));
             }
         }
         Ok(None)

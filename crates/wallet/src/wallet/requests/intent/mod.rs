@@ -6,9 +6,9 @@
 //! first run and a rerun are the same code. Only an effect concludes an intent, so a rerun of one that
 //! failed tries again.
 
-pub(crate) mod claim;
 mod keeping;
 mod outcome;
+pub(crate) mod outcome_file;
 mod presence;
 mod reopening;
 mod request;
@@ -32,7 +32,7 @@ use crate::{Offer, Totals};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Intent {
-    /// Of its file: the claim, or with an id the place where it is kept for ever.
+    /// That of its outcome file, or with an id the place where it is kept for ever.
     pub name: String,
     pub id: Option<RequestId>,
     pub request: Request,

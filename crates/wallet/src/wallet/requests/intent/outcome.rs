@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::OrderId;
 use veil_protocol::{AccountId, Receipt, Withdrawal};
 
-use super::claim::Claim;
+use super::outcome_file::OutcomeFile;
 use crate::wallet::Error;
 use crate::{Invoice, Offer, Totals};
 
@@ -33,7 +33,7 @@ pub struct Outcome<E = Effect> {
 
 /// An outcome that nobody has been told yet. If it is dropped, the same request counts as a rerun.
 #[derive(Default)]
-pub struct Untold(pub(crate) Option<Claim>);
+pub struct Untold(pub(crate) Option<OutcomeFile>);
 
 /// Whether a command took effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize)]
@@ -121,7 +121,7 @@ impl Untold {
     /// is killed before it calls [`Self::reported`].
     pub fn print(&self, text: &str) -> io::Result<()> {
         match &self.0 {
-            Some(claim) => claim.print(text),
+            Some(file) => file.print(text),
             None => io::stdout().write_all(text.as_bytes()),
         }
     }
@@ -129,7 +129,7 @@ impl Untold {
     /// Call it when the outcome has been shown or stored. The same request is then a new one, unless
     /// the verdict was [`Verdict::Unknown`].
     pub fn reported(self) -> io::Result<()> {
-        self.0.map_or(Ok(()), Claim::delete)
+        self.0.map_or(Ok(()), OutcomeFile::delete)
     }
 }
 

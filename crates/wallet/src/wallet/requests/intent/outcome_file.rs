@@ -16,21 +16,21 @@ use super::request::RequestId;
 pub const UNREPORTED: &str = "unreported-";
 
 /// The lock on such a file.
-pub struct Claim {
+pub struct OutcomeFile {
     path: PathBuf,
     file: File,
 }
 
 pub enum Standing {
     /// No live command had it, and now the caller does.
-    Abandoned(Claim),
+    Abandoned(OutcomeFile),
     /// A live command has it.
     Held,
     /// The outcome has been reported.
     Gone,
 }
 
-impl Claim {
+impl OutcomeFile {
     pub fn create(path: &Path) -> io::Result<Self> {
         durable::write(path, &[])?;
         let file = File::open(path).map_err(durable::at(path))?;
@@ -63,7 +63,7 @@ impl Claim {
     }
 }
 
-impl Drop for Claim {
+impl Drop for OutcomeFile {
     /// Closing is not enough while another thread is starting a process, which shares the descriptor.
     fn drop(&mut self) {
         let _ = self.file.unlock();

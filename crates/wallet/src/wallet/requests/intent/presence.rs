@@ -1,12 +1,12 @@
 //! A file that shows that a command with a request id is still running, so that nobody calls it interrupted.
 //!
-//! Several processes may run one id, and each holds a shared lock. A command without an id has its claim.
+//! Several processes may run one id, and each holds a shared lock. A command without an id has its outcome file.
 
 use std::fs::{self, File, OpenOptions};
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use super::claim;
+use super::outcome_file;
 
 const PREFIX: &str = "running-";
 
@@ -21,9 +21,11 @@ impl Presence {
 
     /// Deletes the files of the commands that have ended. It needs the directory's lock too.
     pub fn sweep(dir: &Path) {
-        let paths =
-            claim::names(dir, PREFIX).unwrap_or_default().into_iter().map(|name| dir.join(name));
-        for path in paths.filter(|path| !claim::is_held(path)) {
+        let paths = outcome_file::names(dir, PREFIX)
+            .unwrap_or_default()
+            .into_iter()
+            .map(|name| dir.join(name));
+        for path in paths.filter(|path| !outcome_file::is_held(path)) {
             let _ = fs::remove_file(path);
         }
     }

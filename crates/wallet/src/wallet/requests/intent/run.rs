@@ -1,6 +1,6 @@
 //! Carrying a command out, and judging how it ended.
 
-use super::claim::Claim;
+use super::outcome_file::OutcomeFile;
 use super::presence::Presence;
 use super::{
     Command, Effect, Exited, Intent, Outcome, Request, SavedRefusal, Untold, Verdict, Withdrawn,
@@ -21,8 +21,8 @@ impl Wallet {
         if let Err(refusal) = self.require_phrase() {
             return Outcome::undone(refusal, Verdict::Failed);
         }
-        let claim = match self.begin(command).await {
-            Ok(claim) => claim,
+        let file = match self.begin(command).await {
+            Ok(file) => file,
             Err(error) => {
                 let is_rerun = !matches!(error, Error::OtherTerms)
                     && may_have_run(self.vault.dir(), verb, id.as_ref());
@@ -47,10 +47,10 @@ impl Wallet {
             Presence::sweep(self.vault.dir());
         }
         self.running = None;
-        Outcome { untold: Untold(claim.filter(|_| outcome.verdict != Verdict::Unknown)), ..outcome }
+        Outcome { untold: Untold(file.filter(|_| outcome.verdict != Verdict::Unknown)), ..outcome }
     }
 
-    async fn begin(&mut self, command: Command) -> Result<Option<Claim>, Error> {
+    async fn begin(&mut self, command: Command) -> Result<Option<OutcomeFile>, Error> {
         self.take_directory().await?;
         // A desk that does not answer must not hold a command up.
         if let Some(id) = &command.id

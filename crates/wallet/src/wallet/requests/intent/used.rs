@@ -9,7 +9,7 @@ use std::path::Path;
 
 use veil_disk::durable;
 
-use super::claim::{self, UNREPORTED, request_prefix};
+use super::outcome_file::{self, UNREPORTED, request_prefix};
 use super::request::RequestId;
 
 const LIST: &str = "used-requests";
@@ -18,7 +18,8 @@ const LIST: &str = "used-requests";
 /// `dir` must then not say that it has had no effect.
 pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
     let prefix = id.map_or_else(|| format!("{UNREPORTED}{verb}-"), request_prefix);
-    let has_file = || Ok(!claim::names(dir, &prefix)?.is_empty() || is_listed(dir, &prefix)?);
+    let has_file =
+        || Ok(!outcome_file::names(dir, &prefix)?.is_empty() || is_listed(dir, &prefix)?);
     has_file().unwrap_or_else(|error: io::Error| error.kind() != io::ErrorKind::NotFound)
 }
 
@@ -35,7 +36,7 @@ pub fn is_listed(dir: &Path, prefix: &str) -> io::Result<bool> {
 /// Makes the list from the files if there is none, as in a folder of an earlier release.
 pub fn begin_list(dir: &Path) -> io::Result<()> {
     let path = dir.join(LIST);
-    let names = if fs::exists(&path)? { Vec::new() } else { claim::names(dir, "request-")? };
+    let names = if fs::exists(&path)? { Vec::new() } else { outcome_file::names(dir, "request-")? };
     if names.is_empty() { Ok(()) } else { durable::write(&path, names.join("\n").as_bytes()) }
 }
 

@@ -1,5 +1,6 @@
 //! A JSON document that has travelled in a message.
 
+use encoding_rs::Encoding;
 use mail_parser::decoders::html::html_to_text;
 use mail_parser::{MessageParser, MimeHeaders, PartType};
 use serde::de::DeserializeOwned;
@@ -29,22 +30,54 @@ fn first_field(text: &str) -> Option<usize> {
     FIELDS.iter().filter_map(|field| text.find(&format!("\"{field}\":"))).min()
 }
 
-/// For a saved mail, that is every part, as a mail program may show any of them.
-fn text_of(bytes: &[u8], nesting: usize) -> Option<String> {
-    let mail = MessageParser::default().parse(bytes).filter(|mail| mail.content_type().is_some());
-    mail.map_or_else(|| Some(decoded(bytes)), |mail| text_of_parts(&mail, nesting))
+/// For saved mails, that is every part of each, as a mail program may show any of them.
+fn text_of(file: &[u8], nesting: usize) -> Option<String> {
+    let recoded = Encoding::for_bom(file).map(|_| decoded(file));
+    let text_of_mail = |bytes| match MessageParser::default().parse(bytes) {
+        Some(mail) if mail.content_type().is_some() => text_of_parts(&mail, nesting),
+        _ => Some(decoded(bytes)),
+    };
+    mails_in(recoded.as_ref().map_or(file, String::as_bytes)).into_iter().map(text_of_mail).collect()
+}
+
+/// A thread is saved as an mbox, in which each mail begins with a line that has `From` and a time.
+fn mails_in(file: &[u8]) -> Vec<&[u8]> {
+    let is_time = |it: &[u8]| matches!(it, [b':', _, _, b':', b'0'..=b'9']);
+    let begins_mail = |line: &[u8]| line.starts_with(b"From ") && line.windows(5).any(is_time);
+    let (mut mails, mut start, mut end) = (Vec::new(), 0, 0);
+    for line in file.split_inclusive(|byte| *byte == b'\n') {
+        if file.starts_with(b"From ") && begins_mail(line) {
+            mails.push(&file[start..end]);
+            start = end;
+        }
+        end += line.len();
+    }
+    mails.push(&file[start..]);
+    mails
 }
 
 fn text_of_parts(mail: &mail_parser::Message, nesting: usize) -> Option<String> {
     let nesting = nesting.checked_sub(1)?;
     let texts = mail.parts.iter().map(|part| match &part.body {
-        PartType::Html(html) => Some(html_to_text(html)),
+        PartType::Html(html) => Some(without_tags(html)),
+        PartType::Text(file) if part.attachment_name().is_some() => {
+            text_of(file.as_bytes(), nesting)
+        }
         PartType::Text(text) => Some(decoded(text.as_bytes())),
         PartType::Binary(file) | PartType::InlineBinary(file) => text_of(file, nesting),
         PartType::Message(forwarded) => text_of_parts(forwarded, nesting),
         PartType::Multipart(_) => Some(String::new()),
     });
     texts.collect()
+}
+
+/// Mail programs differ on where a head or a comment ends. So each tag is renamed, and then hides no text.
+fn without_tags(html: &str) -> String {
+    let is_tag = |rest: &str| rest.starts_with(|c: char| c.is_ascii_alphabetic() || "/!?".contains(c));
+    let mut pieces = html.split('<');
+    let mut plain = String::from_iter(pieces.next());
+    plain.extend(pieces.flat_map(|rest| [if is_tag(rest) { "<x" } else { "&lt;" }, rest]));
+    html_to_text(&plain)
 }
 
 fn decoded(bytes: &[u8]) -> String {

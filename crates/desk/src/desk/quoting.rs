@@ -40,10 +40,7 @@ impl Desk {
         let only_cancels =
             changes.iter().all(|(_, quote)| quote.is_none()) && self.calls.undecided.is_empty();
         let moment = self.moment_to_decide().filter(|_| !self.must_wait(None));
-        let waiting = self.settings_awaiting_payment(call, changes);
-        // A quote that stands may have to move before the others can.
-        let holds_all = waiting.iter().any(|part| self.named_quote(&changes[*part].0).is_some());
-        if (moment.is_none() && !only_cancels) || holds_all {
+        if moment.is_none() && !only_cancels {
             self.cancel_ahead(call, changes);
             return false;
         }
@@ -52,9 +49,8 @@ impl Desk {
             self.shape(call.id, Shape::Quotes, changes.len());
             begun = vec![None; changes.len()];
         }
-        // A side that has run out of funds must not hold up the prices of the others.
-        let is_due = |part: &usize| begun[*part].is_none() && !waiting.contains(part);
-        let mut due = Vec::from_iter(changes.iter().enumerate().filter(|(part, _)| is_due(part)));
+        let mut due = Vec::from_iter(changes.iter().enumerate());
+        due.retain(|(part, _)| begun[*part].is_none());
         if changes.is_empty() {
             self.conclude(call.id);
         }
@@ -62,7 +58,15 @@ impl Desk {
         due.sort_by_key(|(_, (name, quote))| {
             quote.is_some_and(|quote| !self.backs_away(name, &quote))
         });
-        for (part, (name, quote)) in due.iter().copied() {
+        let (mut has_changed, mut holds_rest) = (false, false);
+        for (part, (name, quote)) in due {
+            // What a setting lacks depends on the changes before it, which can free funds or take them.
+            if quote.is_some_and(|quote| holds_rest || self.awaits_payment(call, name, &quote)) {
+                // A quote that stands may have to move before the next can. A sold-out side holds up none.
+                holds_rest |= self.named_quote(name).is_some();
+                continue;
+            }
+            has_changed = true;
             if !self.is_latest_change(name, call.arrived) {
                 let change = (self.quotes.get(name).copied(), quote.map(|_| Failure::Cancelled));
                 self.await_successor(call.id, part, begun[part].insert(change).clone());
@@ -91,11 +95,11 @@ impl Desk {
             }
         }
         let Some(pending) = self.calls.pending.get_mut(&call.id) else { return true };
-        pending.has_changed_ahead |= !due.is_empty();
+        pending.has_changed_ahead |= has_changed;
         let is_decided = begun.iter().all(Option::is_some);
-        if let Some((id, request_tag)) = pending.name.filter(|_| is_decided || !due.is_empty()) {
+        if let Some((id, request_tag)) = pending.name.filter(|_| is_decided || has_changed) {
             let as_it_stands =
-                |it: &Option<_>| it.clone().unwrap_or((None, Some(Failure::NoFunds)));
+                |it: &Option<_>| it.clone().unwrap_or((None, Some(Failure::Deadline)));
             let begun = Vec::from_iter(begun.iter().map(as_it_stands));
             let orders = begun.iter().map(|(id, _)| id.and_then(|id| self.orders.get(id)));
             let fills = orders.map(|order| order.map_or(0, |order| order.traded.fills)).collect();
@@ -202,24 +206,12 @@ impl Desk {
         self.shortfall(&Need { funds, fees: 0, room: None }, freed)
     }
 
-    /// The numbers of those `changes` that lack funds, which may have arrived unseen.
-    fn settings_awaiting_payment(
-        &mut self,
-        call: &Call,
-        changes: &[(String, Option<Quote>)],
-    ) -> Vec<usize> {
-        if self.payments.read.is_none() || self.now >= call.arrived + PAYMENT_PATIENCE {
-            return Vec::new();
-        }
-        let is_short = |part: &usize| {
-            let (name, quote) = &changes[*part];
-            quote
-                .is_some_and(|it| self.shortfall_of_quote(name, &self.terms_to_sign(&it)).is_some())
-        };
-        let begun = &self.calls.pending[&call.id].begun;
-        let open = (0..changes.len()).filter(|part| begun.get(*part).is_none_or(Option::is_none));
-        let short = Vec::from_iter(open.filter(is_short));
-        if !short.is_empty() && self.may_have_been_paid(call.id) { short } else { Vec::new() }
+    /// Whether the setting lacks funds that may have arrived unseen.
+    fn awaits_payment(&mut self, call: &Call, name: &str, quote: &Quote) -> bool {
+        self.payments.read.is_some()
+            && self.now < call.arrived + PAYMENT_PATIENCE
+            && self.shortfall_of_quote(name, &self.terms_to_sign(quote)).is_some()
+            && self.may_have_been_paid(call.id)
     }
 
     fn set_quote(

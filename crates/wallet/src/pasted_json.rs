@@ -37,7 +37,10 @@ fn text_of(file: &[u8], nesting: usize) -> Option<String> {
         Some(mail) if mail.content_type().is_some() => text_of_parts(&mail, nesting),
         _ => Some(decoded(bytes)),
     };
-    mails_in(recoded.as_ref().map_or(file, String::as_bytes)).into_iter().map(text_of_mail).collect()
+    mails_in(recoded.as_ref().map_or(file, String::as_bytes))
+        .into_iter()
+        .map(text_of_mail)
+        .collect()
 }
 
 /// A thread is saved as an mbox, in which each mail begins with a line that has `From` and a time.
@@ -73,7 +76,8 @@ fn text_of_parts(mail: &mail_parser::Message, nesting: usize) -> Option<String> 
 
 /// Mail programs differ on where a head or a comment ends. So each tag is renamed, and then hides no text.
 fn without_tags(html: &str) -> String {
-    let is_tag = |rest: &str| rest.starts_with(|c: char| c.is_ascii_alphabetic() || "/!?".contains(c));
+    let is_tag =
+        |rest: &str| rest.starts_with(|c: char| c.is_ascii_alphabetic() || "/!?".contains(c));
     let mut pieces = html.split('<');
     let mut plain = String::from_iter(pieces.next());
     plain.extend(pieces.flat_map(|rest| [if is_tag(rest) { "<x" } else { "&lt;" }, rest]));

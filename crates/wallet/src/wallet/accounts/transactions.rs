@@ -161,7 +161,9 @@ impl Wallet {
         let (place, sender) = (self.place_of(displaced), displaced.sender());
         let sending = &self.state.transactions[place];
         let is_overtaken = sending.is_overtaken(view);
-        let wanted = sending.refusal.is_none().then(|| self.next_nonce(sender, account));
+        let (free, lacks_gas) =
+            (self.next_nonce(sender, account), self.lacks_gas(displaced, account));
+        let wanted = sending.refusal.is_none().then_some(free + u64::from(lacks_gas));
         let nonce = match self.renewed_nonce(displaced, wanted).await {
             // A busy ledger must not stop other commands. The next look tries again.
             Err(Error::Undecided(_)) => return Ok(()),
@@ -173,10 +175,24 @@ impl Wallet {
             _ if is_overtaken => self.void_call(&sending, Refusal::DuplicateExit),
             None => self.drop_transaction(&sending, sending.refusal.clone().unwrap_or(GIVEN_UP)),
             Some(nonce) => {
+                if lacks_gas && nonce > free {
+                    self.enqueue(view, (sender, free), &Call::Faucet(Vec::new()), None, 0);
+                }
                 self.enqueue(view, (sender, nonce), displaced.call(), sending.intent, sending.part);
             }
         }
         Ok(())
+    }
+
+    /// Whether a fresh account's `payment` needs a faucet call, as a floor has ended another folder's.
+    fn lacks_gas(&self, payment: &Transaction, account: &AccountStatus) -> bool {
+        let (sender, call) = (payment.sender(), payment.call());
+        let paid = funds_of(call).get(&Asset::FEE).map_or(0, |units| *units);
+        let needed = paid.saturating_add(cost_of(call, &self.connection.limits).into());
+        matches!(call, Call::Transfer { .. } | Call::Deposit(_))
+            && sender != self.account()
+            && self.next_nonce(sender, account) == account.next_nonce
+            && account.balance(Asset::FEE) < needed
     }
 
     fn place_of(&self, own: &Transaction) -> usize {

@@ -13,8 +13,6 @@ import { assetsOf, decimal, funds, sentence } from "./format.js";
 export const ADVICE = {
   insufficient_funds: "Lower the amount, or deposit more.",
   insufficient_fee: "Deposit some FEE.",
-  too_old: "Nothing is open or has traded. Send the order again, and check this device's clock if that fails too.",
-  clock_ahead: "Set this device's clock right.",
   insufficient_ledger_funds: "Lower the amount, or pay more into the ledger account.",
   funds_locked: "Lower the amount, or cancel an open order.",
   fee_locked: "Deposit more FEE, or cancel an open order.",

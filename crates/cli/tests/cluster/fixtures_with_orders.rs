@@ -83,7 +83,9 @@ fn the_invoices_token_fills_and_mandate_carry_on_where_they_stopped() {
         dave.json("pay invoice.json");
         await_funds(&erin, "12 USDC, 1 BTC");
         await_funds(&dave, "488 USDC, 3 BTC");
-        assert_eq!(dave.json("token list")["tokens"][0]["markets"][0]["volume_used"], "1.5");
+        // The upgrade ends the token's order of 0.5.0, which had not traded.
+        let used = if release == "0.5.0" { "0" } else { "1.5" };
+        assert_eq!(dave.json("token list")["tokens"][0]["markets"][0]["volume_used"], used);
 
         // Erin's quote has ended with its lease, and a new daemon cancels Dave's.
         let daemon = Daemon::start(&dave, "");

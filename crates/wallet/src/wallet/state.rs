@@ -9,17 +9,15 @@ use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
 use veil_desk::{RequestTag, Sighting};
 use veil_protocol::Height;
-use veil_protocol::Receipt;
 use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
 use veil_protocol::{Fee, Submission};
 
-use super::exit::leaving::Leaving;
-use super::exit::signed::Signatures;
+use super::exit::state::ExitState;
 use super::history::entries::{History, Receipted};
 use super::migrate::remains::Remains;
 use super::notes::exposure::Exposures;
 use super::requests::intent::Intent;
-use crate::{Invoice, Offer, OwnedNote, Rollup};
+use crate::{Invoice, Offer, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
@@ -41,10 +39,7 @@ pub(crate) struct State {
     pub invoices: Vec<Invoice>,
     pub exposures: Exposures,
     pub intents: Vec<Intent>,
-    pub signatures: Signatures,
-    pub leaving: Option<Leaving>,
-    /// Broken receipts whose compensation has not been collected.
-    pub grievances: Vec<Grievance>,
+    pub exit: ExitState,
     /// Payments that a gateway has refused, and that could still settle.
     pub doubts: Vec<Doubt>,
     pub reservations: Vec<Reservation>,
@@ -158,14 +153,6 @@ pub(crate) struct Reservation {
     pub notes: Vec<Nullifier>,
     /// In Unix seconds.
     pub made_at: u64,
-}
-
-/// A receipt that can be challenged.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Grievance {
-    pub receipt: Receipt,
-    /// The owner's notes that it spends. Only their keys can claim its compensation.
-    pub spent: Vec<OwnedNote>,
 }
 
 /// A final withdrawal to a fresh account.

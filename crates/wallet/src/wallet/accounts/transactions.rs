@@ -316,7 +316,7 @@ impl Wallet {
         let was_done = intent.is_none_or(|intent| intent.conclusion.is_some());
         self.void_call(sending, refusal.clone());
         if matches!(sending.transaction.call(), Call::Revoke(_)) {
-            self.state.signatures.doubt_revocations();
+            self.state.exit.signatures.doubt_revocations();
         }
         if was_done {
             for note in self.notes_of(sending) {

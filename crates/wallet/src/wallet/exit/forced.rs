@@ -59,7 +59,7 @@ impl Wallet {
             }
             let exited = self.exited(&view).await?;
             if exited.finished {
-                self.state.leaving = None;
+                self.state.exit.leaving = None;
             }
             if exited.finished || !until_empty {
                 return Ok(exited);
@@ -108,8 +108,11 @@ impl Wallet {
             let demanded = opened.iter().map(|(_, note)| note).chain(&revoked);
             let demanded =
                 Vec::from_iter(demanded.filter(|note| !view.is_parked(&note.nullifier())));
-            let unmade =
-                self.state.signatures.adopt(&self.seed, &self.connection.rollup, &view.unmade_legs);
+            let unmade = self.state.exit.signatures.adopt(
+                &self.seed,
+                &self.connection.rollup,
+                &view.unmade_legs,
+            );
             let closures = self.closures(demanded.iter().map(|note| &note.keys).chain(&unmade));
             let ahead =
                 self.keys_ahead(view, demanded.into_iter().filter(|note| note.place().is_none()))?;
@@ -131,11 +134,11 @@ impl Wallet {
         }
         if is_demand {
             let expiry = self.rollup().expiry(view.height(), SHORT_LIFETIME);
-            self.state.leaving.get_or_insert_default().prod_after(expiry);
+            self.state.exit.leaving.get_or_insert_default().prod_after(expiry);
         }
         let sent = self.transact_with_gas(view, calls).await;
-        sent.inspect_err(|_| self.state.signatures.doubt_revocations())?;
-        self.state.leaving.iter_mut().for_each(|leaving| leaving.prodded(view.height()));
+        sent.inspect_err(|_| self.state.exit.signatures.doubt_revocations())?;
+        self.state.exit.leaving.iter_mut().for_each(|leaving| leaving.prodded(view.height()));
         Ok(())
     }
 
@@ -190,7 +193,7 @@ impl Wallet {
         demanded: impl Iterator<Item = &'a OwnedNote>,
     ) -> Result<Vec<NoteKeys>, Error> {
         // A chain that was signed elsewhere has outrun an earlier round. Its length is unknown.
-        let mut chained = Vec::from_iter(demanded.filter(|_| self.state.leaving.is_some()));
+        let mut chained = Vec::from_iter(demanded.filter(|_| self.state.exit.leaving.is_some()));
         if self.rollup().takes_orders() && !chained.is_empty() {
             // Nobody signs chains any more, so a note that a move made has only a standing order.
             let fills = self.own_trades_since(0, chained.iter().map(|note| note.origin))?;
@@ -203,16 +206,21 @@ impl Wallet {
                 _ => continue,
             };
             let salt = mark.link_salt(&self.seed, &note.key());
-            self.state.signatures.add_chain(note.key(), salt, (LINKS_MAX, mark), view.height());
+            self.state.exit.signatures.add_chain(
+                note.key(),
+                salt,
+                (LINKS_MAX, mark),
+                view.height(),
+            );
         }
         let rollup = &self.connection.rollup;
-        Ok(self.state.signatures.take_successors(&self.seed, rollup, ROUND_REVOCATIONS))
+        Ok(self.state.exit.signatures.take_successors(&self.seed, rollup, ROUND_REVOCATIONS))
     }
 
     /// A deposit that still waits counts as funds, because an order can be signed on it too.
     fn is_time_to_prod(&self, view: &View) -> bool {
         let has_funds = self.settled.notes().next().is_some() || view.notes().next().is_some();
-        has_funds && self.state.leaving.as_ref().is_some_and(|it| it.owes_prod(view.height()))
+        has_funds && self.state.exit.leaving.as_ref().is_some_and(|it| it.owes_prod(view.height()))
     }
 
     /// One for each line that the notes with these `keys` are on or could begin. Nothing on the ledger shows which of them

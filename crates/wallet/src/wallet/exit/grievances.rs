@@ -7,8 +7,8 @@ use veil_chain::{Refusal, full_compensation};
 use veil_protocol::{Height, Nullifier, Receipt};
 
 use super::claimants::Claimant;
+use super::state::Grievance;
 use crate::wallet::history::entries::Receipted;
-use crate::wallet::state::Grievance;
 use crate::wallet::{Error, Wallet};
 
 /// What came of a challenge.
@@ -39,13 +39,16 @@ impl Wallet {
 
         self.take_directory().await?;
         let full = full_compensation(&self.rollup().genesis().ledger);
-        self.state.grievances.retain(|it| !results.iter().any(|result| it.is_met(result, full)));
+        self.state
+            .exit
+            .grievances
+            .retain(|it| !results.iter().any(|result| it.is_met(result, full)));
         self.save().map(|()| results)
     }
 
     /// Records that `held` will never settle.
     pub(crate) fn note_broken(&mut self, held: Receipted) {
-        self.state.grievances.push(Grievance::of(&held));
+        self.state.exit.grievances.push(Grievance::of(&held));
         self.state.history.broken(&held);
     }
 
@@ -62,7 +65,7 @@ impl Wallet {
         };
         let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
         let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
-        Ok(distinct(self.state.grievances.iter().cloned().chain(due)))
+        Ok(distinct(self.state.exit.grievances.iter().cloned().chain(due)))
     }
 
     /// The `broken` receipts are all that the wallet knows of.

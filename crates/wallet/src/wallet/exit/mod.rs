@@ -31,3 +31,4 @@ pub(crate) mod grievances;
 pub(crate) mod leaving;
 mod openings;
 pub(crate) mod signed;
+pub(crate) mod state;

@@ -11,11 +11,12 @@ use super::orders::Tracked;
 use super::remains::Remains;
 use crate::wallet::exit::leaving::Leaving;
 use crate::wallet::exit::signed::Signatures;
+use crate::wallet::exit::state::ExitState;
+use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries::{History, Receipted};
 use crate::wallet::notes::exposure::Exposures;
 use crate::wallet::state::{
-    self, Doubt, Elsewhere, Flight, Grievance, Landmark, OpenOffer, Payout, Reservation, Sending,
-    Unconfirmed,
+    self, Doubt, Elsewhere, Flight, Landmark, OpenOffer, Payout, Reservation, Sending, Unconfirmed,
 };
 use crate::{Cursor, Found, UnpaidKeys};
 
@@ -70,9 +71,7 @@ impl From<State> for state::State {
             transactions: old.transactions,
             offers: old.offers,
             exposures: old.exposures,
-            signatures: old.signatures,
-            leaving: old.leaving,
-            grievances: old.grievances,
+            exit: ExitState::new(old.signatures, old.leaving, old.grievances),
             doubts: old.doubts,
             reservations: old.reservations,
             payouts: old.payouts,

@@ -9,10 +9,11 @@ use super::intent::Intent;
 use super::orders::Tracked;
 use crate::wallet::exit::leaving::Leaving;
 use crate::wallet::exit::signed::Signatures;
+use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries;
 use crate::wallet::history::entries::{History, UndatedEntry};
 use crate::wallet::notes::exposure::Exposures;
-use crate::wallet::state::{Flight, Grievance, Landmark, OpenOffer, Sending, Unconfirmed};
+use crate::wallet::state::{Flight, Landmark, OpenOffer, Sending, Unconfirmed};
 use crate::{Event, OwnedNote};
 
 #[derive(BorshDeserialize)]

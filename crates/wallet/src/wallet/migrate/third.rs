@@ -9,12 +9,11 @@ use super::orders::Tracked;
 use super::second;
 use crate::wallet::exit::leaving::Leaving;
 use crate::wallet::exit::signed::Signatures;
+use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries;
 use crate::wallet::history::entries::{History, UnsignedEntry};
 use crate::wallet::notes::exposure::Exposures;
-use crate::wallet::state::{
-    Doubt, Flight, Grievance, Landmark, OpenOffer, Reservation, Sending, Unconfirmed,
-};
+use crate::wallet::state::{Doubt, Flight, Landmark, OpenOffer, Reservation, Sending, Unconfirmed};
 use crate::wallet::{OrderTag, state};
 
 #[derive(BorshDeserialize)]

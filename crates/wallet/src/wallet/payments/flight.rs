@@ -43,7 +43,7 @@ impl Wallet {
         let (fee, intent) = (self.rollup().flat_fee(), self.running_name().cloned());
         for envelope in actions.iter().flat_map(Submission::legs) {
             if let Envelope::Open(leg) = envelope {
-                self.state.signatures.add_order(&leg.signed.order);
+                self.state.exit.signatures.add_order(&leg.signed.order);
             }
         }
         let flight = Flight { actions, fee, intent };

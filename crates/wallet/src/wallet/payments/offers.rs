@@ -180,7 +180,7 @@ impl Wallet {
         let salt = drafted.leg.salt();
         let timing = drafted.timing.map(|timing| Timing { until, ..timing });
         let offer = Offer { timing, ..drafted }.seal(rollup)?;
-        self.state.signatures.add_leg(key, salt, expiry);
+        self.state.exit.signatures.add_leg(key, salt, expiry);
         self.loans.open();
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });
         Ok(offer)

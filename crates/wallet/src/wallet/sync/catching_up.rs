@@ -186,7 +186,7 @@ impl Wallet {
             self.recheck(&ledger.finalized).await?;
             self.mend_watched_accounts()?;
             self.break_receipts(&ledger.finalized);
-            self.state.signatures.expire(ledger.finalized.rollup.height);
+            self.state.exit.signatures.expire(ledger.finalized.rollup.height);
             if asked.elapsed() < STATUS_AGE_MAX {
                 break;
             }
@@ -296,7 +296,7 @@ impl Wallet {
     /// Learns who knows of the successors of some own legs, and what may be signed on those.
     pub(crate) fn witness(&mut self, trail: Vec<Succession>) {
         for step in trail {
-            self.state.signatures.climb(&self.seed, &self.connection.rollup, &step.leg);
+            self.state.exit.signatures.climb(&self.seed, &self.connection.rollup, &step.leg);
             self.state.exposures.follow(&self.seed, &step);
         }
     }

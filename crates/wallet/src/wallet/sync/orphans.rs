@@ -9,9 +9,9 @@ use veil_protocol::{Nullifier, Receipt};
 
 use super::receipts::keeps;
 use crate::Scanner;
+use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries::{Receipted, Spent};
 use crate::wallet::loading::first_checkpoint;
-use crate::wallet::state::Grievance;
 use crate::wallet::{Error, Wallet};
 
 /// The desk's actions are read backwards, so many at a time.
@@ -21,7 +21,7 @@ impl Wallet {
     /// Keeps as disowned each of the desk's `unplaced` actions that builds on a broken or disowned one.
     pub(crate) async fn adopt_orphans(&mut self, mut unplaced: Vec<&Spend>) -> Result<(), Error> {
         let disowned = self.state.receipted.iter().filter(|held| held.disowned).map(Grievance::of);
-        let undone = Vec::from_iter(self.state.grievances.iter().cloned().chain(disowned));
+        let undone = Vec::from_iter(self.state.exit.grievances().iter().cloned().chain(disowned));
         let Some(first) = undone.iter().map(|it| it.receipt.promise.batch).min() else {
             return Ok(());
         };

@@ -290,7 +290,7 @@ impl Wallet {
         self.sight_settled(excerpt, &events);
         self.state.history.mend(&trail);
         self.note_landed(&trail);
-        let (rollup, signatures) = (&self.connection.rollup, &mut self.state.signatures);
+        let (rollup, signatures) = (&self.connection.rollup, &mut self.state.exit.signatures);
         trail.iter().for_each(|step| signatures.follow(&self.seed, rollup, &step.leg));
         let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));
         exits.for_each(|exit| signatures.forget(&exit.id));

@@ -7,11 +7,12 @@ use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
 use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
-use veil_desk::{RequestTag, Sighting};
+use veil_desk::RequestTag;
 use veil_protocol::Height;
 use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
 use veil_protocol::{Fee, Submission};
 
+use super::desk_link::state::DeskState;
 use super::exit::state::ExitState;
 use super::history::entries::{History, Receipted};
 use super::migrate::remains::Remains;
@@ -50,10 +51,7 @@ pub(crate) struct State {
     /// What the legs of the flight and the doubts have made in final batches.
     pub landed: Vec<Commitment>,
     pub elsewhere: Elsewhere,
-    /// What the desk has yet to be told, oldest first.
-    pub sightings: Vec<Sighting>,
-    /// The number of the last of the desk's spends that is in the history or among the receipts.
-    pub spends_taken: u64,
+    pub desk: DeskState,
     /// What an earlier release has left of its orders, until the desk has taken that over.
     pub remains: Option<Remains>,
 }
@@ -177,15 +175,4 @@ pub(crate) struct Unconfirmed {
     pub(super) attestation: Attestation,
     /// An honest operator has settled the attested batches by this height.
     pub deadline: Height,
-}
-
-/// What the wallet remembers between briefings of the desk, and does not save.
-#[derive(Default)]
-pub(crate) struct Conference {
-    /// These three are as in the latest view.
-    pub exiting: Vec<Nullifier>,
-    pub operators_clock: Option<u64>,
-    pub is_frozen: bool,
-    /// Whether the desk has finished a search since the wallet was opened.
-    pub has_searched: bool,
 }

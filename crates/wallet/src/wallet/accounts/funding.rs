@@ -136,9 +136,7 @@ impl Wallet {
             return Ok(());
         }
         self.wait_for(Goal::TakenIn(queued.clone())).await?;
-        self.state
-            .sightings
-            .extend(queued.iter().map(crate::wallet::desk_link::conferring::deposited));
+        self.state.desk.sight(queued.iter().map(crate::wallet::desk_link::conferring::deposited));
         self.keep_desk_posted().await;
         Ok(())
     }

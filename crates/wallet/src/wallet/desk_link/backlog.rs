@@ -18,15 +18,15 @@ use crate::wallet::{Error, Wallet};
 impl Wallet {
     /// Reads the desk's actions that a scan up to `finalized` should find.
     pub(crate) async fn expect_spends(&mut self, finalized: &Header) {
-        let mut after = self.state.spends_taken;
-        self.backlog.begin_scan();
+        let mut after = self.state.desk.spends_taken;
+        self.desk_link.backlog.begin_scan();
         while let Ok(page) = self.trader.spends(after).await {
             after = page.last().map_or(after, |spend| spend.sequence);
             let is_expected = |spend: &Spend| {
                 spend.receipt.as_ref().is_some_and(|receipt| is_due(receipt, &finalized.rollup))
             };
             let due = page.into_iter().filter(is_expected);
-            if !self.backlog.expect(due) {
+            if !self.desk_link.backlog.expect(due) {
                 return;
             }
         }
@@ -34,13 +34,14 @@ impl Wallet {
 
     /// Adds what the desk knows to an `entry` of `excerpt`, if that keeps the desk's receipt.
     pub(crate) fn with_expected(&mut self, entry: Entry, excerpt: &Excerpt) -> Entry {
-        let spend = self.backlog.take_expected(&entry.event.id);
+        let spend = self.desk_link.backlog.take_expected(&entry.event.id);
         let is_kept =
             |spend: &Spend| spend.receipt.as_ref().is_some_and(|receipt| keeps(excerpt, receipt));
         let Some(Spend { sequence, receipt, order, time, .. }) = spend.filter(is_kept) else {
             return entry;
         };
-        self.state.spends_taken = self.backlog.mark_found(sequence, self.state.spends_taken);
+        self.state.desk.spends_taken =
+            self.desk_link.backlog.mark_found(sequence, self.state.desk.spends_taken);
         let order = match (order, entry.event.activity) {
             (Some((id, market)), Activity::Trade(swap)) => {
                 let usual = || self.rollup().usual_market([swap.give.asset, swap.get.asset]);
@@ -55,7 +56,7 @@ impl Wallet {
     /// know the latest, since only a wallet that has taken a receipt finds out that it is disowned.
     pub(crate) async fn has_long_backlog(&self, view: &View) -> Result<bool, Error> {
         let last = self.trader.pulse().await?.last_spend;
-        let untaken = last.saturating_sub(self.state.spends_taken);
+        let untaken = last.saturating_sub(self.state.desk.spends_taken);
         if untaken == 0
             || untaken + (self.state.receipted.len() as u64) <= self.connection.unsettled_max
             || view.ledger.finalized.frozen

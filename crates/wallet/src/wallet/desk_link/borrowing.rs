@@ -77,7 +77,7 @@ impl Wallet {
         }
         // The desk would wait for the notes that this command has borrowed so far.
         self.give_back().await;
-        self.loans.open();
+        self.desk_link.loans.open();
         let fees = FEES_WANTED * self.rollup().fee() + allowance;
         let lent = match self.call_desk(Wish::Borrow { loan: LoanId::BRIEF, funds, fees }).await? {
             Outcome::Done(Effect::Lent(name)) => Some(Nullifier::of_key(&name)),
@@ -86,7 +86,7 @@ impl Wallet {
             ) => None,
             _ => return Err(Error::NotFreed),
         };
-        self.loans.add(lent.as_slice());
+        self.desk_link.loans.add(lent.as_slice());
         self.confer(view, Duration::ZERO).await;
         Ok(lent)
     }
@@ -111,7 +111,7 @@ impl Wallet {
     /// Returns whether no order has taken or spent any of `notes`.
     async fn borrow(&mut self, view: &mut View, mut notes: Vec<Nullifier>) -> bool {
         notes.retain(|note| view.holds(note));
-        self.loans.add(&notes);
+        self.desk_link.loans.add(&notes);
         self.confer(view, Duration::ZERO).await;
         notes.iter().all(|note| view.holds(note) && !view.is_in_use(note))
     }

@@ -30,9 +30,9 @@ impl Wallet {
     /// zero, the desk first searches for what other devices have done.
     pub(crate) async fn confer(&mut self, view: &mut View, patience: Duration) {
         let exiting = view.notes().filter(|note| self.is_exiting(view, note));
-        self.conference.exiting = exiting.map(OwnedNote::nullifier).collect();
-        self.conference.operators_clock = view.now();
-        self.conference.is_frozen = view.ledger.finalized.frozen && !view.is_behind;
+        self.desk_link.exiting = exiting.map(OwnedNote::nullifier).collect();
+        self.desk_link.operators_clock = view.now();
+        self.desk_link.is_frozen = view.ledger.finalized.frozen && !view.is_behind;
         // An earlier release's fills must have their numbers before the desk finds any.
         if self.state.remains.is_some() {
             return;
@@ -40,7 +40,7 @@ impl Wallet {
         if !patience.is_zero() {
             let Some(found) = self.brief_for(view, patience).await else { return };
             view.knows_orders |= found.has_searched;
-            self.conference.has_searched |= found.has_searched;
+            self.desk_link.has_searched |= found.has_searched;
             // A note that the search's spends leave over must not pass for one that the desk has just made.
             view.knows_orders &= self.take_spends(view).await.is_ok();
         }
@@ -79,7 +79,7 @@ impl Wallet {
 
     /// Frees the notes that the running command has borrowed, but for those that it keeps.
     pub(crate) async fn give_back(&mut self) {
-        if self.loans.close() {
+        if self.desk_link.loans.close() {
             self.keep_desk_posted().await;
         }
     }
@@ -94,7 +94,7 @@ impl Wallet {
 
     /// Keeps a long scan's sightings from piling up in the state.
     pub(crate) async fn pass_sightings_on(&mut self) {
-        if self.state.sightings.len() >= SIGHTINGS_MAX
+        if self.state.desk.sightings.len() >= SIGHTINGS_MAX
             && !self.is_scratch
             && self.state.remains.is_none()
         {
@@ -121,18 +121,18 @@ impl Wallet {
                     }
                 }),
             };
-            self.state.sightings.extend(sighting);
+            self.state.desk.sightings.extend(sighting);
         }
         let exits = events
             .iter()
             .filter(|event| matches!(event.activity, Activity::Exit(_) | Activity::Foreign(_)));
-        self.state.sightings.extend(exits.map(|exit| Sighting::Exited(exit.id)));
+        self.state.desk.sightings.extend(exits.map(|exit| Sighting::Exited(exit.id)));
     }
 
     /// Notes for the desk that the action with these legs is undone, unless it has another receipt that stands.
     pub(crate) fn sight_broken(&mut self, legs: &[ScanLeg]) {
         if !self.state.receipted.iter().any(|held| !held.disowned && held.legs == legs) {
-            self.state.sightings.push(Sighting::Broken(legs.iter().map(posted).collect()));
+            self.state.desk.sightings.push(Sighting::Broken(legs.iter().map(posted).collect()));
         }
     }
 
@@ -144,7 +144,7 @@ impl Wallet {
             let are_live = ask(self.connection.gateway()?.are_live(&opened)).await?;
             let (live, absent): (Vec<_>, Vec<_>) =
                 queued.into_iter().zip(are_live).partition(|(_, is_live)| *is_live);
-            self.state.sightings.extend(live.into_iter().map(|(note, _)| deposited(note)));
+            self.state.desk.sightings.extend(live.into_iter().map(|(note, _)| deposited(note)));
             view.absent_deposits = absent.iter().map(|(note, _)| note.nullifier()).collect();
         }
         Ok(())
@@ -155,21 +155,21 @@ impl Wallet {
         // A desk that follows new notes by itself gets their fills' receipts, which no scan has.
         let is_found = |sighting: &&Sighting| matches!(sighting, Sighting::Found(..));
         let mut sightings = Vec::from_iter(
-            self.state.sightings.iter().filter(is_found).take(SIGHTINGS_MAX).cloned(),
+            self.state.desk.sightings.iter().filter(is_found).take(SIGHTINGS_MAX).cloned(),
         );
         let mut told =
-            if sightings.len() == self.state.sightings.len() { sightings.len() } else { 0 };
+            if sightings.len() == self.state.desk.sightings.len() { sightings.len() } else { 0 };
         let mut has_searched = false;
         loop {
-            let is_last = told == self.state.sightings.len();
-            let is_frozen = self.conference.is_frozen && is_last;
+            let is_last = told == self.state.desk.sightings.len();
+            let is_frozen = self.desk_link.is_frozen && is_last;
             let holdings = self
                 .trader
                 .confer(Briefing { sightings, is_frozen, ..self.briefing() }, patience)
                 .await?;
             has_searched |= holdings.has_searched;
-            self.state.sightings.drain(..told);
-            if self.state.sightings.is_empty() {
+            self.state.desk.sightings.drain(..told);
+            if self.state.desk.sightings.is_empty() {
                 return Ok(Holdings { has_searched, ..holdings });
             }
             if patience.is_zero()
@@ -181,8 +181,8 @@ impl Wallet {
                 sightings = Vec::new();
                 continue;
             }
-            told = self.state.sightings.len().min(SIGHTINGS_MAX);
-            sightings = self.state.sightings[..told].to_vec();
+            told = self.state.desk.sightings.len().min(SIGHTINGS_MAX);
+            sightings = self.state.desk.sightings[..told].to_vec();
             patience = Duration::ZERO;
         }
     }
@@ -191,7 +191,7 @@ impl Wallet {
     fn has_missed_a_spend(&self, holdings: &Holdings) -> bool {
         let in_use = holdings.notes.iter().filter(|note| note.is_in_use);
         let in_use = HashSet::<_>::from_iter(in_use.map(|note| note.nullifier));
-        self.state.sightings.iter().any(|sighting| match sighting {
+        self.state.desk.sightings.iter().any(|sighting| match sighting {
             Sighting::Spent(legs, None) | Sighting::Settled(legs, _) => {
                 legs.iter().any(|leg| in_use.contains(&leg.nullifier()))
             }
@@ -202,12 +202,12 @@ impl Wallet {
     /// One with no sightings.
     fn briefing(&self) -> Briefing {
         let offered =
-            self.offers_open_at(self.conference.operators_clock).map(|offer| offer.nullifier);
-        let exiting = self.conference.exiting.iter().copied();
+            self.offers_open_at(self.desk_link.operators_clock).map(|offer| offer.nullifier);
+        let exiting = self.desk_link.exiting.iter().copied();
         Briefing {
             sightings: Vec::new(),
             is_frozen: false,
-            borrowed: self.loans.notes().to_vec(),
+            borrowed: self.desk_link.loans.notes().to_vec(),
             kept: offered.chain(self.reserved_notes()).chain(exiting).collect(),
             spared: self.state.exposures.offered_elsewhere().collect(),
         }
@@ -222,21 +222,21 @@ impl Wallet {
         let last_now = self.trader.pulse().await?.last_spend;
         let settled = view.ledger.finalized.rollup.clone();
         let mut early = Vec::new();
-        while self.state.spends_taken < last_now {
-            let mut spends = self.trader.spends(self.state.spends_taken).await?;
+        while self.state.desk.spends_taken < last_now {
+            let mut spends = self.trader.spends(self.state.desk.spends_taken).await?;
             let is_unsettled = |spend: &Spend| {
                 spend
                     .receipt
                     .as_ref()
                     .is_some_and(|receipt| !receipt.promise.is_passed_by(&settled))
             };
-            if self.backlog.is_left_out
+            if self.desk_link.backlog.is_left_out
                 && let Some(first) = spends.iter().position(is_unsettled)
             {
                 spends.truncate(first);
             }
             let Some(last) = spends.last().map(|spend| spend.sequence) else { return Ok(()) };
-            self.backlog.pass_over_found(&mut spends);
+            self.desk_link.backlog.pass_over_found(&mut spends);
             // The desk may come to a merge by one of its notes before it has found the other.
             // That and all that follows from it must wait, even for a later page.
             spends.append(&mut early);
@@ -263,7 +263,7 @@ impl Wallet {
             self.label_fills(
                 &spends.iter().map(|spend| (spend.legs[0].nullifier(), label(spend))).collect(),
             );
-            self.state.spends_taken = last;
+            self.state.desk.spends_taken = last;
             if !view.is_behind {
                 self.break_receipts(&view.ledger.finalized);
             }

@@ -22,5 +22,6 @@
 mod backlog;
 pub(crate) mod borrowing;
 pub(crate) mod conferring;
-pub(crate) mod expected;
-pub(crate) mod loans;
+mod expected;
+mod loans;
+pub(crate) mod state;

@@ -81,7 +81,7 @@ impl Wallet {
         let spent = HashSet::<_>::from_iter(legs.map(|leg| leg.key));
         let deposits =
             view.notes().filter(|note| view.is_queued(note) && spent.contains(&note.key()));
-        self.state.sightings.splice(..0, deposits.map(deposited));
+        self.state.desk.sight_first(deposits.map(deposited));
     }
 
     /// Takes the receipts that only an earlier release's daemon had.

@@ -28,6 +28,7 @@ pub(crate) mod traded_orders;
 mod unnumbered;
 mod withdrawals;
 
+use super::desk_link::state::DeskState;
 use super::requests::intent::Intent;
 use super::state::State;
 use super::{Error, Wallet};
@@ -57,7 +58,7 @@ pub(super) fn migrate(
     };
     let checkpoint = Checkpoint::from(checkpoint);
     let mut state = State::from(state);
-    state.sightings = handing_over::sightings_of(&checkpoint, &state);
+    state.desk = DeskState::new(handing_over::sightings_of(&checkpoint, &state), 0);
     Ok((checkpoint, state))
 }
 

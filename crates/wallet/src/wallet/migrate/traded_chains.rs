@@ -38,7 +38,7 @@ impl Wallet {
             next_links.extend(successors.map(|keys| (keys.key(), tag)));
             fills.entry(tag).or_default().push((entry.event.id, swap, entry.receipt));
         }
-        let is_whole = (view.is_followed || self.backlog.is_left_out) && !view.is_behind;
+        let is_whole = (view.is_followed || self.desk_link.backlog.is_left_out) && !view.is_behind;
         Ok(TradedOrders::save(&self.vault, self.rollup(), &fills, is_whole)?)
     }
 }

@@ -48,7 +48,7 @@ impl Wallet {
     }
 
     pub(crate) fn spends_taken(&self) -> u64 {
-        self.state.spends_taken
+        self.state.desk.spends_taken()
     }
 }
 

@@ -181,7 +181,7 @@ impl Wallet {
         let timing = drafted.timing.map(|timing| Timing { until, ..timing });
         let offer = Offer { timing, ..drafted }.seal(rollup)?;
         self.state.exit.signatures.add_leg(key, salt, expiry);
-        self.loans.open();
+        self.desk_link.loans.open();
         self.state.offers.push(OpenOffer { offer: offer.clone(), until });
         Ok(offer)
     }

@@ -185,7 +185,7 @@ impl Wallet {
         self.state.reservations.push(reservation);
         self.give_back().await;
         let waited = self.wait_for(Goal::Distance(batch)).await;
-        self.loans.open();
+        self.desk_link.loans.open();
         let rollup = &self.connection.rollup;
         self.state.reservations.retain(|it| it.intent != intent && it.holds(rollup));
         waited?;

@@ -42,7 +42,7 @@ impl Wallet {
         self.running = None;
         self.take_directory().await?;
         // A desk that keeps running searches by itself.
-        let has_searched = self.conference.has_searched || self.trader.is_daemon();
+        let has_searched = self.desk_link.has_searched() || self.trader.is_daemon();
         let search = if has_searched { Duration::ZERO } else { OPERATOR_PATIENCE };
         let view = self.sync_within(OPERATOR_PATIENCE, search, Unsettled::MayWait).await?;
         self.hand_over_remains(&view).await?;
@@ -127,7 +127,7 @@ impl Wallet {
         {
             view.operator = Err(error);
         }
-        self.backlog.is_left_out =
+        self.desk_link.backlog.is_left_out =
             unsettled == Unsettled::MayWait && self.has_long_backlog(&view).await.unwrap_or(false);
         self.sight_old_deposits(&view);
         self.apply_receipts(&mut view);
@@ -169,7 +169,7 @@ impl Wallet {
             self.confer(view, search).await;
             view.knows_orders |= search.is_zero();
         }
-        if !self.backlog.is_left_out {
+        if !self.desk_link.backlog.is_left_out {
             self.follow_operator(view).await?;
         }
         self.look_doubts_up(view).await
@@ -231,7 +231,7 @@ impl Wallet {
         }
         let claimed = |_, event: Event| {
             self.state.history.claimed(event);
-            self.state.sightings.push(Sighting::Exited(event.id));
+            self.state.desk.sight([Sighting::Exited(event.id)]);
         };
         self.settled.close_claims(&self.connection.ledger, claimed).await?;
         let (frozen, is_behind) = (ledger.finalized.frozen, self.unread(&ledger) > 0);

@@ -44,7 +44,7 @@ impl Wallet {
             self.state.receipted.retain(|held| held.receipt != receipt);
             sightings.push(last.sighting());
             self.state.receipted.push(last);
-            self.state.sightings.extend(sightings);
+            self.state.desk.sight(sightings);
         }
         Ok(news)
     }
@@ -209,7 +209,7 @@ impl Wallet {
         for (held, disowned) in self.state.receipted.iter_mut().zip(verdicts) {
             match (std::mem::replace(&mut held.disowned, disowned), disowned) {
                 (false, true) => denied.push(held.legs.clone()),
-                (true, false) => self.state.sightings.push(held.sighting()),
+                (true, false) => self.state.desk.sight([held.sighting()]),
                 _ => {}
             }
         }
@@ -371,7 +371,8 @@ impl Wallet {
 
     /// Whether the folder's own desk trades too fast to be caught up with.
     async fn is_outpaced_by_desk(&self) -> bool {
-        let is_ahead = |pulse: Pulse| pulse.last_spend > self.state.spends_taken + DESK_LEAD_MAX;
+        let is_ahead =
+            |pulse: Pulse| pulse.last_spend > self.state.desk.spends_taken() + DESK_LEAD_MAX;
         self.trader.pulse().await.is_ok_and(is_ahead)
     }
 

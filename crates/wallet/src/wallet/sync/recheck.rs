@@ -98,8 +98,8 @@ impl Wallet {
         let (name, settled) = (state_file(self.rollup()), truth.state.history.recent);
         let claimed = self.state.history.resettle(&self.vault, &name, from, settled)?;
         let invented = self.settled.nullifiers().filter(|note| !truth.settled.holds(note));
-        self.state.sightings.extend(truth.state.sightings);
-        self.state.sightings.extend(invented.chain(claimed.clone()).map(Sighting::Exited));
+        self.state.desk.sight(truth.state.desk.into_sightings());
+        self.state.desk.sight(invented.chain(claimed.clone()).map(Sighting::Exited));
         self.settled = truth.settled;
         for note in &claimed {
             self.settled.forget(note);

@@ -127,7 +127,7 @@ impl Wallet {
         let due =
             self.state.receipted.iter().filter(|held| is_due(&held.receipt, &finalized.rollup));
         if self.connection.gateway().is_err()
-            || is_busy(due.count() + self.backlog.expected(), unread_bytes)
+            || is_busy(due.count() + self.desk_link.backlog.expected(), unread_bytes)
         {
             return Ok(false);
         }

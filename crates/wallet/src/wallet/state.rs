@@ -3,9 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::guide::Attestation;
 use veil_api::ledger::ScanLeg;
-use veil_chain::Hash;
 use veil_chain::{Movement, Refusal, Transaction};
 use veil_desk::RequestTag;
 use veil_protocol::Height;
@@ -14,22 +12,18 @@ use veil_protocol::{Fee, Submission};
 
 use super::desk_link::state::DeskState;
 use super::exit::state::ExitState;
-use super::history::entries::{History, Receipted};
+use super::history::entries::History;
 use super::migrate::remains::Remains;
 use super::notes::exposure::Exposures;
 use super::requests::intent::Intent;
+use super::sync::state::SyncState;
 use crate::{Invoice, Offer, Rollup};
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
 #[derive(Default, BorshSerialize, BorshDeserialize)]
 pub(crate) struct State {
     pub history: History,
-    /// The last final block seen. A ledger without it has gone back.
-    pub landmark: Option<Landmark>,
-    /// Oldest first.
-    pub unconfirmed: Vec<Unconfirmed>,
-    /// Actions with a receipt that the scan has not reached. Each comes after those it builds on.
-    pub receipted: Vec<Receipted>,
+    pub sync: SyncState,
     /// Actions that may have been sent, and have no answer yet.
     pub flight: Option<Flight>,
     /// Ledger transactions whose nonces are not final, each account's in order. A reorg may drop them.
@@ -92,13 +86,6 @@ pub(super) fn state_file(rollup: &Rollup) -> String {
 /// An empty file that shows that the state has been saved, so that its loss is noticed.
 pub(super) fn used_file(rollup: &Rollup) -> String {
     format!("used-{}", chain_tag(rollup))
-}
-
-/// A final block.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Landmark {
-    pub(super) height: Height,
-    pub(super) hash: Hash,
 }
 
 /// Actions that may have been sent, in order.
@@ -166,13 +153,4 @@ pub(crate) struct Payout {
     pub watched_from: u64,
     /// What else an unused account has been paid up to that block.
     pub received: Vec<Movement>,
-}
-
-/// What the wallet took on the operator's word when it skipped the batches from `from` on.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Unconfirmed {
-    pub(super) from: u64,
-    pub(super) attestation: Attestation,
-    /// An honest operator has settled the attested batches by this height.
-    pub deadline: Height,
 }

@@ -71,7 +71,7 @@ impl Wallet {
 
     /// Also the unused ones, and those that withdrawals with receipts are about to pay.
     pub(crate) fn all_accounts(&self) -> impl Iterator<Item = AccountId> {
-        let coming = self.state.receipted.iter().filter_map(|held| {
+        let coming = self.state.sync.receipted().iter().filter_map(|held| {
             let payee = held.withdrawal?.payee;
             is_payout(&self.seed, self.rollup().chain(), held.own_leg()?, &payee).then_some(payee)
         });

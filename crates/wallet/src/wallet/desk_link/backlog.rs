@@ -58,7 +58,7 @@ impl Wallet {
         let last = self.trader.pulse().await?.last_spend;
         let untaken = last.saturating_sub(self.state.desk.spends_taken);
         if untaken == 0
-            || untaken + (self.state.receipted.len() as u64) <= self.connection.unsettled_max
+            || untaken + (self.state.sync.receipted().len() as u64) <= self.connection.unsettled_max
             || view.ledger.finalized.frozen
         {
             return Ok(false);

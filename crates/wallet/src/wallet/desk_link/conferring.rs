@@ -131,7 +131,7 @@ impl Wallet {
 
     /// Notes for the desk that the action with these legs is undone, unless it has another receipt that stands.
     pub(crate) fn sight_broken(&mut self, legs: &[ScanLeg]) {
-        if !self.state.receipted.iter().any(|held| !held.disowned && held.legs == legs) {
+        if !self.state.sync.receipted().iter().any(|held| !held.disowned && held.legs == legs) {
             self.state.desk.sightings.push(Sighting::Broken(legs.iter().map(posted).collect()));
         }
     }
@@ -215,7 +215,7 @@ impl Wallet {
 
     /// Adds to `view` and to the history what the desk has followed since the last time.
     async fn take_spends(&mut self, view: &mut View) -> Result<(), Error> {
-        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let standing = self.state.sync.standing();
         let held =
             HashSet::<_>::from_iter(standing.map(|held| held.receipt.promise.legs[0].commitment));
         // A busy desk always has more.

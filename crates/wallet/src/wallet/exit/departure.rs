@@ -54,7 +54,8 @@ impl Wallet {
             return if hidings > WAITS_MAX { Err(Error::TradedElsewhere) } else { Ok(None) };
         };
         let mut view = view?;
-        let deadline = self.state.receipted.iter().map(|held| held.receipt.promise.deadline).min();
+        let deadline =
+            self.state.sync.receipted().iter().map(|held| held.receipt.promise.deadline).min();
         // The operator chooses a receipt's deadline, and when to give it. Neither may put the demands off.
         let overrun = started.elapsed().saturating_sub(WITHDRAWING_PATIENCE);
         let blocks = DEADLINE_BLOCKS.saturating_sub(overrun.div_duration_f64(block_time) as Height);
@@ -70,7 +71,7 @@ impl Wallet {
     }
 
     fn may_settle_in_time(&self, view: &View, deadline: Option<Height>) -> bool {
-        !self.state.receipted.is_empty()
+        !self.state.sync.receipted().is_empty()
             && Some(view.height()) <= deadline
             && !view.ledger.head.frozen
     }

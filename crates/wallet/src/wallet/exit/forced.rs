@@ -74,7 +74,7 @@ impl Wallet {
     /// Catches up until nothing rests on the operator's word.
     async fn sync_to_leave(&mut self) -> Result<View, Error> {
         let mut view = self.sync_every_note().await?;
-        if !self.state.unconfirmed.is_empty() {
+        if self.state.sync.has_unconfirmed() {
             self.bear_out_scan().await?;
             view = self.sync_every_note().await?;
         }
@@ -147,8 +147,8 @@ impl Wallet {
         let frozen = view.ledger.finalized.frozen;
         let demanded = self.intent().moved();
         // A receipted withdrawal of everything empties the view, and may still never settle.
-        let settled_out =
-            frozen || (self.settled.notes().next().is_none() && self.state.receipted.is_empty());
+        let settled_out = frozen
+            || (self.settled.notes().next().is_none() && self.state.sync.receipted().is_empty());
         let accounts = self.accounts_ahead(view).await?;
         let finished = settled_out && view.notes().next().is_none() && accounts.arriving.is_empty();
         let account = accounts.staying();

@@ -64,7 +64,7 @@ impl Wallet {
             view => view?,
         };
         let is_due = |held: &&Receipted| held.disowned || view.is_overdue(&held.receipt);
-        let due = self.state.receipted.iter().filter(is_due).map(Grievance::of);
+        let due = self.state.sync.receipted().iter().filter(is_due).map(Grievance::of);
         Ok(distinct(self.state.exit.grievances.iter().cloned().chain(due)))
     }
 

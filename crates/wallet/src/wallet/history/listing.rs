@@ -44,7 +44,7 @@ impl Wallet {
 
     /// The entries that come after the history's own, as their status may still change.
     pub(super) fn open_entries(&self, view: &View) -> Vec<Entry> {
-        let receipted = self.state.receipted.iter().map(|held| {
+        let receipted = self.state.sync.receipted().iter().map(|held| {
             let status = match held.disowned {
                 true => Status::Broken,
                 false if view.is_overdue(&held.receipt) => Status::Overdue,
@@ -57,7 +57,7 @@ impl Wallet {
             Entry { signed, ..Entry::promised(held, status) }
         });
         // The exit of a note that a receipt has spent will pay nothing.
-        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let standing = self.state.sync.standing();
         let legs = standing.flat_map(|held| &held.receipt.promise.legs);
         let spent: HashSet<_> = legs.map(|leg| leg.nullifier).collect();
         let queued =
@@ -114,14 +114,12 @@ impl Wallet {
 
     /// Gives trades their orders and times, by the notes that they spent.
     pub(crate) fn label_fills(&mut self, fills: &BTreeMap<Nullifier, Label>) {
-        let State { receipted, history, .. } = &mut self.state;
-        let receipted =
-            receipted.iter_mut().map(|held| (held.event, &mut held.order, &mut held.unix_ms));
+        let State { sync, history, .. } = &mut self.state;
         let closed = history
             .recent
             .iter_mut()
             .map(|entry| (entry.event, &mut entry.order, &mut entry.unix_ms));
-        for (event, order, unix_ms) in receipted.chain(closed) {
+        for (event, order, unix_ms) in sync.labels_mut().chain(closed) {
             let (Some(fill), Activity::Trade(swap)) = (fills.get(&event.id), event.activity) else {
                 continue;
             };
@@ -158,7 +156,7 @@ impl Wallet {
         let closed =
             self.find_closed(|it| it.batch < Some(batch), |it| notes.contains(&it.event.id))?;
         let settled = closed.iter().filter(|entry| entry.block.is_some()).map(|it| &it.event);
-        let receipted = self.state.receipted.iter().filter(|held| !held.disowned);
+        let receipted = self.state.sync.standing();
         Ok(settled.chain(receipted.map(|held| &held.event)).copied().collect())
     }
 

@@ -16,8 +16,10 @@ use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries::{History, Receipted};
 use crate::wallet::notes::exposure::Exposures;
 use crate::wallet::state::{
-    self, Doubt, Elsewhere, Flight, Landmark, OpenOffer, Payout, Reservation, Sending, Unconfirmed,
+    self, Doubt, Elsewhere, Flight, OpenOffer, Payout, Reservation, Sending,
 };
+use crate::wallet::sync::state::SyncState;
+use crate::wallet::sync::state::{Landmark, Unconfirmed};
 use crate::{Cursor, Found, UnpaidKeys};
 
 #[derive(BorshDeserialize)]
@@ -64,9 +66,7 @@ impl From<State> for state::State {
     fn from(old: State) -> Self {
         Self {
             history: old.history,
-            landmark: old.landmark,
-            unconfirmed: old.unconfirmed,
-            receipted: old.receipted,
+            sync: SyncState::new(old.landmark, old.unconfirmed, old.receipted),
             flight: old.flight,
             transactions: old.transactions,
             offers: old.offers,

@@ -41,7 +41,7 @@ pub(super) fn sightings_of(checkpoint: &Checkpoint, state: &State) -> Vec<Sighti
         };
         Sighting::Found(found.note.held_note().into(), exposure)
     });
-    let standing = state.receipted.iter().filter(|held| !held.disowned);
+    let standing = state.sync.standing();
     settled.chain(standing.map(|held| spent(&held.legs, Some(&held.receipt)))).collect()
 }
 
@@ -77,7 +77,7 @@ impl Wallet {
         if self.state.remains.is_none() {
             return;
         }
-        let legs = self.state.receipted.iter().flat_map(|held| &held.legs);
+        let legs = self.state.sync.receipted().iter().flat_map(|held| &held.legs);
         let spent = HashSet::<_>::from_iter(legs.map(|leg| leg.key));
         let deposits =
             view.notes().filter(|note| view.is_queued(note) && spent.contains(&note.key()));
@@ -180,7 +180,8 @@ impl Wallet {
         for order in orders.iter_mut().filter(|order| order.state.is_open()) {
             for note in links_of(order) {
                 if let Some(swap) = trades.get(&note) {
-                    let held = self.state.receipted.iter().find(|held| held.event.id == note);
+                    let held =
+                        self.state.sync.receipted().iter().find(|held| held.event.id == note);
                     order.count_fill(note, *swap, held.map(|held| &held.receipt));
                     labels.insert(
                         note,

@@ -13,7 +13,8 @@ use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries;
 use crate::wallet::history::entries::{History, UndatedEntry};
 use crate::wallet::notes::exposure::Exposures;
-use crate::wallet::state::{Flight, Landmark, OpenOffer, Sending, Unconfirmed};
+use crate::wallet::state::{Flight, OpenOffer, Sending};
+use crate::wallet::sync::state::{Landmark, Unconfirmed};
 use crate::{Event, OwnedNote};
 
 #[derive(BorshDeserialize)]

@@ -13,7 +13,8 @@ use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries;
 use crate::wallet::history::entries::{History, UnsignedEntry};
 use crate::wallet::notes::exposure::Exposures;
-use crate::wallet::state::{Doubt, Flight, Landmark, OpenOffer, Reservation, Sending, Unconfirmed};
+use crate::wallet::state::{Doubt, Flight, OpenOffer, Reservation, Sending};
+use crate::wallet::sync::state::{Landmark, Unconfirmed};
 use crate::wallet::{OrderTag, state};
 
 #[derive(BorshDeserialize)]

@@ -19,7 +19,7 @@ impl Wallet {
         let is_of_chain =
             |entry: &Entry| entry.link.is_some_and(|link| chain_mark(&self.seed, link).is_some());
         let settled = self.find_closed(|_| false, is_of_chain)?;
-        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let standing = self.state.sync.standing();
         let receipted = standing.map(|held| Entry {
             link: held.own_leg().map(Link::of),
             ..Entry::promised(held, Status::Receipted)

@@ -24,7 +24,7 @@ impl Wallet {
             BTreeMap::from_iter(fills.iter().map(|old| (old.fill.spent, old.voids.is_none())));
         let is_numbered = |event: &Event| stands.get(&event.id) == Some(&true);
         let mut entries = self.settled_unnumbered(is_numbered, finalized).await?;
-        let receipted = self.state.receipted.iter().filter(|held| {
+        let receipted = self.state.sync.receipted().iter().filter(|held| {
             !held.disowned
                 && !is_numbered(&held.event)
                 && held

@@ -74,7 +74,7 @@ impl Wallet {
         let total = totals(view.notes());
         let withdrawing = totals(&notes.withdrawing);
         let unlent = less(&less(&less(&total, &in_offers), &exiting), &withdrawing);
-        let standing = self.state.receipted.iter().filter(|held| !held.disowned);
+        let standing = self.state.sync.standing();
         let paid = standing.filter_map(|held| held.withdrawal);
         let mut paying_out = Totals::new();
         add(&mut paying_out, paid.map(|paid| (paid.asset, paid.amount.into())));
@@ -108,7 +108,7 @@ impl Wallet {
                 && view.knows_orders
                 && !view.is_behind
                 && accounts.is_exact
-                && self.state.unconfirmed.is_empty(),
+                && !self.state.sync.has_unconfirmed(),
         })
     }
 }

@@ -111,7 +111,7 @@ impl Wallet {
     /// Ends each doubt that a receipt decides. If it is the payment's own, its intent gets it.
     pub(crate) async fn look_doubts_up(&mut self, view: &mut View) -> Result<(), Error> {
         for doubt in self.state.doubts.clone() {
-            let held = self.state.receipted.iter().filter(|held| !held.disowned);
+            let held = self.state.sync.standing();
             let mut receipt =
                 held.map(|held| &held.receipt).find(|it| doubt.is_decided_by(it)).cloned();
             if receipt.is_none() {
@@ -153,7 +153,7 @@ impl Wallet {
                     spend.event.activity,
                     Activity::Trade(_) | Activity::Paid(_) | Activity::Withdrawal(_)
                 ),
-                None => view.has_passed(doubt.expiry) && self.state.unconfirmed.is_empty(),
+                None => view.has_passed(doubt.expiry) && !self.state.sync.has_unconfirmed(),
             };
             self.state.doubts.retain(|other| !is_void || *other != doubt);
         }

@@ -31,7 +31,8 @@ impl Wallet {
     /// spend must be final, as a receipt can be broken.
     pub(crate) fn forget_ended_offers(&mut self, view: &View) {
         let may_hold = |note: &Nullifier| {
-            let mut legs = self.state.receipted.iter().flat_map(|held| &held.receipt.promise.legs);
+            let mut legs =
+                self.state.sync.receipted().iter().flat_map(|held| &held.receipt.promise.legs);
             view.holds(note) || legs.any(|leg| leg.nullifier == *note)
         };
         let may_be_taken =

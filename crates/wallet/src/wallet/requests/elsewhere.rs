@@ -165,7 +165,7 @@ impl Wallet {
     }
 
     fn is_standing(&self, found: &WithdrawnElsewhere) -> bool {
-        let mut receipted = self.state.receipted.iter();
+        let mut receipted = self.state.sync.receipted().iter();
         found.is_final || receipted.any(|held| !held.disowned && held.legs.contains(&found.leg))
     }
 
@@ -174,7 +174,7 @@ impl Wallet {
     fn is_unmade(&self, view: &View, found: &WithdrawnElsewhere) -> bool {
         let note = Nullifier::of_key(&found.leg.key);
         let (mut held, mut closed) =
-            (self.state.receipted.iter(), self.state.history.recent().iter());
+            (self.state.sync.receipted().iter(), self.state.history.recent().iter());
         let is_given_up = held.any(|it| it.disowned && it.legs.contains(&found.leg))
             || closed.any(|it| it.status == Status::Broken && it.event.id == note);
         is_given_up && !self.is_standing(found) && !view.holds(&note)
@@ -224,7 +224,7 @@ impl Wallet {
     /// Takes note of a withdrawal in a final batch, before its receipt is closed.
     pub(crate) fn note_final_withdrawal(&mut self, leg: ScanLeg, paid: Withdrawal, height: Height) {
         let known = self.state.elsewhere.withdrawals.get(&Nullifier::of_key(&leg.key));
-        let is_own = self.state.receipted.iter().any(|held| held.legs.contains(&leg))
+        let is_own = self.state.sync.receipted().iter().any(|held| held.legs.contains(&leg))
             && known.is_none_or(|known| known.leg != leg);
         if !is_own {
             self.note_withdrawn_elsewhere(leg, paid, height, true);

@@ -8,10 +8,10 @@ use veil_api::ledger::LedgerStatus;
 use veil_chain::Header;
 use veil_desk::Sighting;
 
+use super::state::Landmark;
 use crate::Event;
 use crate::recovery::{Succession, add_unsettled};
 use crate::wallet::connection::OPERATOR_PATIENCE;
-use crate::wallet::state::Landmark;
 use crate::wallet::view::View;
 use crate::wallet::{Error, Notice, Wallet};
 
@@ -81,9 +81,9 @@ impl Wallet {
         let can_claim = |note| view.is_parked(&note) && !self.is_being_opened(&note);
         notices.extend(view.notes().any(|it| can_claim(it.nullifier())).then_some(Notice::Parked));
         notices.extend(view.is_behind.then_some(Notice::Outpaced));
-        notices.extend((!self.state.unconfirmed.is_empty()).then_some(Notice::Unconfirmed));
+        notices.extend((!self.state.sync.unconfirmed.is_empty()).then_some(Notice::Unconfirmed));
         notices.extend(self.unfinished().iter().map(|command| Notice::Unfinished(command.verb)));
-        let mut receipts = self.state.receipted.iter().map(|receipted| &receipted.receipt);
+        let mut receipts = self.state.sync.receipted.iter().map(|receipted| &receipted.receipt);
         let late = receipts.find(|receipt| view.is_overdue(receipt));
         notices.extend(late.map(|receipt| Notice::Overdue(receipt.promise.deadline)));
         notices.into_iter().for_each(|notice| self.connection.notify(notice));
@@ -274,7 +274,7 @@ impl Wallet {
 
     /// Fails if the ledger has lost blocks that the wallet saw as final, as after going back to a backup.
     async fn check_landmark(&mut self, finalized: &Header) -> Result<(), Error> {
-        let is_there = match self.state.landmark {
+        let is_there = match self.state.sync.landmark {
             Some(Landmark { height, hash }) if height == finalized.height => {
                 hash == finalized.hash()
             }
@@ -289,7 +289,7 @@ impl Wallet {
         if has_forgotten {
             return Err(Error::LedgerForgot);
         }
-        self.state.landmark = Some(Landmark::of(finalized));
+        self.state.sync.landmark = Some(Landmark::of(finalized));
         Ok(())
     }
 

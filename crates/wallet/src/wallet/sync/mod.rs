@@ -31,3 +31,4 @@ mod past_receipts;
 pub(crate) mod receipts;
 mod recheck;
 mod scanning;
+pub(crate) mod state;

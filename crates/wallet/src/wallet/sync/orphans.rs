@@ -20,7 +20,8 @@ const SPENDS_A_PAGE: u64 = 1024;
 impl Wallet {
     /// Keeps as disowned each of the desk's `unplaced` actions that builds on a broken or disowned one.
     pub(crate) async fn adopt_orphans(&mut self, mut unplaced: Vec<&Spend>) -> Result<(), Error> {
-        let disowned = self.state.receipted.iter().filter(|held| held.disowned).map(Grievance::of);
+        let disowned =
+            self.state.sync.receipted.iter().filter(|held| held.disowned).map(Grievance::of);
         let undone = Vec::from_iter(self.state.exit.grievances().iter().cloned().chain(disowned));
         let Some(first) = undone.iter().map(|it| it.receipt.promise.batch).min() else {
             return Ok(());
@@ -53,7 +54,7 @@ impl Wallet {
                 let (disowned, order, unix_ms) = (true, None, None);
                 let held =
                     Receipted { receipt, event, legs, withdrawal, spent, disowned, order, unix_ms };
-                self.state.receipted.push(held);
+                self.state.sync.receipted.push(held);
             }
         }
         Ok(())
@@ -64,7 +65,7 @@ impl Wallet {
     pub(crate) async fn unkept_receipts(&self) -> Result<Vec<Receipt>, Error> {
         let closed = self.find_closed(|_| false, |entry| entry.receipt.is_some())?;
         let closed = closed.into_iter().filter_map(|entry| entry.receipt);
-        let open = self.state.receipted.iter().map(|held| held.receipt.clone());
+        let open = self.state.sync.receipted.iter().map(|held| held.receipt.clone());
         let untaken = self.spends_since(self.settled.cursor().batch).await?;
         let mut by_height = BTreeMap::<_, HashMap<_, _>>::new();
         for receipt in closed.chain(open).chain(untaken.into_iter().filter_map(|it| it.receipt)) {

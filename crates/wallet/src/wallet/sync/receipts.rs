@@ -40,10 +40,10 @@ impl Wallet {
         let mut sightings =
             Vec::from_iter(notes.filter(|note| view.is_queued(note)).map(deposited));
         let news = self.record_new(view, receipt.clone(), legs, withdrawal).await?;
-        if let Some(last) = news.and_then(|_| self.state.receipted.pop()) {
-            self.state.receipted.retain(|held| held.receipt != receipt);
+        if let Some(last) = news.and_then(|_| self.state.sync.receipted.pop()) {
+            self.state.sync.receipted.retain(|held| held.receipt != receipt);
             sightings.push(last.sighting());
-            self.state.receipted.push(last);
+            self.state.sync.receipted.push(last);
             self.state.desk.sight(sightings);
         }
         Ok(news)
@@ -151,7 +151,7 @@ impl Wallet {
                 let spent = Spent::new(&spent);
                 let held =
                     Receipted { receipt, event, legs, withdrawal, spent, disowned, order, unix_ms };
-                self.state.receipted.push(held);
+                self.state.sync.receipted.push(held);
             }
             None => self.state.history.attach(&receipt, None, None),
         }
@@ -173,7 +173,7 @@ impl Wallet {
     /// Lays the saved receipts over the settled notes. A daemon leaves thousands of trades in a row
     /// on one note, and only the last of those needs working out.
     pub(crate) fn apply_receipts(&mut self, view: &mut View) {
-        let receipted = std::mem::take(&mut self.state.receipted);
+        let receipted = std::mem::take(&mut self.state.sync.receipted);
         let standing = || receipted.iter().filter(|held| !held.disowned);
         let parent = |held: &Receipted| {
             let is_plain = matches!(held.event.activity, Activity::Trade(_));
@@ -193,20 +193,20 @@ impl Wallet {
             }
             self.apply(view, &held.legs, held.withdrawal.as_ref());
         }
-        self.state.receipted = receipted;
+        self.state.sync.receipted = receipted;
     }
 
     /// Asks whether the operator still knows the actions that it gave receipts for.
     pub(super) async fn find_disowned_receipts(&mut self, view: &View) -> Result<(), Error> {
         // The operator's log only grows, so the latest receipt speaks for the others.
-        let Some(last) = self.state.receipted.len().checked_sub(1) else { return Ok(()) };
-        let is_doubted = self.state.receipted.iter().any(|held| held.disowned);
+        let Some(last) = self.state.sync.receipted.len().checked_sub(1) else { return Ok(()) };
+        let is_doubted = self.state.sync.receipted.iter().any(|held| held.disowned);
         if !is_doubted && !self.are_disowned(last).await?[0] {
             return Ok(());
         }
         let verdicts = self.are_disowned(0).await?;
         let mut denied = Vec::new();
-        for (held, disowned) in self.state.receipted.iter_mut().zip(verdicts) {
+        for (held, disowned) in self.state.sync.receipted.iter_mut().zip(verdicts) {
             match (std::mem::replace(&mut held.disowned, disowned), disowned) {
                 (false, true) => denied.push(held.legs.clone()),
                 (true, false) => self.state.desk.sight([held.sighting()]),
@@ -214,11 +214,11 @@ impl Wallet {
             }
         }
         denied.iter().for_each(|legs| self.sight_broken(legs));
-        if self.state.receipted.iter().any(|held| held.disowned) {
+        if self.state.sync.receipted.iter().any(|held| held.disowned) {
             self.warn(Notice::Disowned);
         }
         let is_lost = |held: &mut Receipted| held.disowned && view.is_overdue(&held.receipt);
-        for held in Vec::from_iter(self.state.receipted.extract_if(.., is_lost)) {
+        for held in Vec::from_iter(self.state.sync.receipted.extract_if(.., is_lost)) {
             self.note_broken(held);
         }
         Ok(())
@@ -232,7 +232,8 @@ impl Wallet {
         let broken =
             self.find_closed(|it| it.batch < Some(earliest), |it| it.status == Status::Broken)?;
         let broken = Vec::from_iter(broken.iter().flat_map(|entry| &entry.receipt));
-        let held = |disowned| self.state.receipted.iter().filter(move |it| it.disowned == disowned);
+        let held =
+            |disowned| self.state.sync.receipted.iter().filter(move |it| it.disowned == disowned);
         for receipt in receipts {
             // The operator may have given the same action another receipt, in another place.
             let made = |it: &Receipt| it.promise.legs.first().map(|leg| leg.commitment);
@@ -289,7 +290,7 @@ impl Wallet {
         let is_due = |held: &mut Receipted| {
             held.receipt.promise.legs.iter().any(|leg| spent.contains(&leg.nullifier))
         };
-        let due = self.state.receipted.extract_if(.., is_due);
+        let due = self.state.sync.receipted.extract_if(.., is_due);
         for held in Vec::from_iter(due) {
             if keeps(batch, &held.receipt) {
                 self.state.history.attach(&held.receipt, held.order, held.unix_ms);
@@ -308,7 +309,7 @@ impl Wallet {
     pub(crate) fn break_receipts(&mut self, scanned: &Header) {
         let is_broken =
             |held: &mut Receipted| scanned.frozen || is_due(&held.receipt, &scanned.rollup);
-        for held in Vec::from_iter(self.state.receipted.extract_if(.., is_broken)) {
+        for held in Vec::from_iter(self.state.sync.receipted.extract_if(.., is_broken)) {
             self.sight_broken(&held.legs);
             self.note_broken(held);
             self.warn(Notice::Broken);
@@ -391,7 +392,7 @@ impl Wallet {
 
     /// For each saved receipt from number `first` on, whether the operator has no such action.
     async fn are_disowned(&self, first: usize) -> Result<Vec<bool>, Error> {
-        let held = &self.state.receipted[first..];
+        let held = &self.state.sync.receipted[first..];
         let spent: Vec<_> = held.iter().map(|held| held.event.id).collect();
         let spends = self.connection.look_up(&spent).await?;
         let is_other = |(held, spend): (&Receipted, Option<Spend>)| match spend {

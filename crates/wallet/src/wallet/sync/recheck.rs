@@ -104,8 +104,8 @@ impl Wallet {
         for note in &claimed {
             self.settled.forget(note);
         }
-        self.state.unconfirmed.retain(|skipped| skipped.from < from);
-        self.state.unconfirmed.extend(truth.state.unconfirmed);
+        self.state.sync.unconfirmed.retain(|skipped| skipped.from < from);
+        self.state.sync.unconfirmed.extend(truth.state.sync.unconfirmed);
         Ok(())
     }
 

@@ -16,12 +16,13 @@ use veil_protocol::{DEADLINE_BLOCKS, Nullifier};
 
 use super::awaiting::Goal;
 use super::receipts::{is_due, keeps};
+use super::state::Unconfirmed;
 use crate::recovery::Succession;
 use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
 use crate::recovery::unseen::{Retrieved, SPAN_BATCHES_MAX, SPAN_BATCHES_MIN, retrieve};
 use crate::wallet::connection::OPERATOR_PATIENCE;
 use crate::wallet::history::entries::{self, Entry, Link};
-use crate::wallet::state::{Payout, Unconfirmed};
+use crate::wallet::state::Payout;
 use crate::wallet::{Error, Notice, Wallet};
 use crate::{Activity, BadAnswer, Cursor};
 
@@ -55,14 +56,14 @@ impl Wallet {
 
     /// Has the next scan search the ledger for all that rests on the operator's word. Returns whether anything does.
     pub(crate) fn distrust_attestations(&mut self) -> bool {
-        self.state.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.deadline = 0);
-        !self.state.unconfirmed.is_empty()
+        self.state.sync.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.deadline = 0);
+        !self.state.sync.unconfirmed.is_empty()
     }
 
     /// Returns once no batch that has been scanned so far rests on the operator's word.
     pub(crate) async fn bear_out_scan(&mut self) -> Result<(), Error> {
         let scanned = self.settled.cursor().batch;
-        while self.state.unconfirmed.first().is_some_and(|skipped| skipped.from < scanned) {
+        while self.state.sync.unconfirmed.first().is_some_and(|skipped| skipped.from < scanned) {
             if !self.wait_out_attestations().await? {
                 self.distrust_attestations();
             }
@@ -74,7 +75,8 @@ impl Wallet {
     /// Waits for the ledger to confirm what the operator has attested, if that saves a long search.
     /// Returns whether it did.
     async fn wait_out_attestations(&mut self) -> Result<bool, Error> {
-        let Some(&Unconfirmed { from, attestation, deadline }) = self.state.unconfirmed.first()
+        let Some(&Unconfirmed { from, attestation, deadline }) =
+            self.state.sync.unconfirmed.first()
         else {
             return Ok(false);
         };
@@ -92,7 +94,7 @@ impl Wallet {
     /// Searches the ledger again wherever the operator's word has not come true. Returns whether it all has.
     async fn confirm_attestations(&mut self, finalized: &Header) -> Result<bool, Error> {
         while let Some(&Unconfirmed { from, attestation, deadline }) =
-            self.state.unconfirmed.first()
+            self.state.sync.unconfirmed.first()
         {
             let batches = attestation.batches;
             let truth = match batches <= finalized.rollup.batches {
@@ -101,7 +103,7 @@ impl Wallet {
             };
             match truth.map(|summary| summary.attestation(batches) == attestation) {
                 Some(true) => {
-                    self.state.unconfirmed.remove(0);
+                    self.state.sync.unconfirmed.remove(0);
                     continue;
                 }
                 Some(false) => self.warn(Notice::Distrusted(BadAnswer::HiddenSpend)),
@@ -109,7 +111,7 @@ impl Wallet {
                 None => {}
             }
             self.search_ledger(from..self.settled.cursor().batch).await?;
-            self.state.unconfirmed.clear();
+            self.state.sync.unconfirmed.clear();
             return Ok(false);
         }
         Ok(true)
@@ -124,8 +126,12 @@ impl Wallet {
     ) -> Result<bool, Error> {
         let (Cursor { batch: from, inbox }, batches) =
             (self.settled.cursor(), finalized.rollup.batches);
-        let due =
-            self.state.receipted.iter().filter(|held| is_due(&held.receipt, &finalized.rollup));
+        let due = self
+            .state
+            .sync
+            .receipted
+            .iter()
+            .filter(|held| is_due(&held.receipt, &finalized.rollup));
         if self.connection.gateway().is_err()
             || is_busy(due.count() + self.desk_link.backlog.expected(), unread_bytes)
         {
@@ -168,7 +174,7 @@ impl Wallet {
         let deadline = finalized.height + 2 * DEADLINE_BLOCKS;
         let unconfirmed =
             attestations.into_iter().map(|attestation| Unconfirmed { from, attestation, deadline });
-        self.state.unconfirmed.extend(unconfirmed);
+        self.state.sync.unconfirmed.extend(unconfirmed);
         Ok(true)
     }
 
@@ -184,7 +190,7 @@ impl Wallet {
         };
         let excerpts = inquiry.follow(&self.settled, deposits, more).await?;
         // Only the ledger may say that a receipt is broken.
-        let receipts = self.state.receipted.iter().map(|held| &held.receipt);
+        let receipts = self.state.sync.receipted.iter().map(|held| &held.receipt);
         let mut due = receipts.filter(|receipt| is_due(receipt, &finalized.rollup));
         if !due.all(|receipt| excerpts.iter().any(|excerpt| keeps(excerpt, receipt))) {
             return Err(Unguided::Silent);

@@ -192,7 +192,7 @@ impl Wallet {
             Effect::Deposited(_) => self.await_usable_deposits().await,
             Effect::Withdrew(withdrawn) => {
                 for receipt in &withdrawn.receipts {
-                    while self.state.receipted.iter().any(|held| held.receipt == *receipt) {
+                    while self.state.sync.receipted().iter().any(|held| held.receipt == *receipt) {
                         let scanned = self.settled.cursor().batch;
                         self.wait_for(Goal::Settled(receipt.clone(), scanned)).await?;
                         self.sync_with_ledger().await?;

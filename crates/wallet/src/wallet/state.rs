@@ -1,73 +1,61 @@
-//! What a wallet saves, beside the checkpoint of its scan. Each part has its rules in a file of its own.
+//! What a wallet saves, beside the checkpoint of its scan. Each group of modules owns one part.
 
-use std::collections::BTreeMap;
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_api::ledger::ScanLeg;
-use veil_chain::{Movement, Refusal, Transaction};
-use veil_desk::RequestTag;
-use veil_protocol::Height;
-use veil_protocol::{AccountId, Commitment, Nullifier, Withdrawal};
-use veil_protocol::{Fee, Submission};
 
+use super::accounts::state::AccountsState;
 use super::desk_link::state::DeskState;
 use super::exit::state::ExitState;
 use super::history::entries::History;
 use super::migrate::remains::Remains;
 use super::notes::exposure::Exposures;
-use super::requests::intent::Intent;
+use super::payments::state::PaymentsState;
+use super::requests::state::RequestsState;
 use super::sync::state::SyncState;
-use crate::{Invoice, Offer, Rollup};
+use crate::Rollup;
 
 /// What is saved beside the scan's checkpoint, in one file, so that the two always agree.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Default)]
 pub(crate) struct State {
     pub history: History,
     pub sync: SyncState,
-    /// Actions that may have been sent, and have no answer yet.
-    pub flight: Option<Flight>,
-    /// Ledger transactions whose nonces are not final, each account's in order. A reorg may drop them.
-    pub transactions: Vec<Sending>,
-    /// Offers whose notes are unspent, until the block at which they expire.
-    pub offers: Vec<OpenOffer>,
-    /// The latest invoice that this directory has issued under each key, until a final batch spends that.
-    pub invoices: Vec<Invoice>,
-    pub exposures: Exposures,
-    pub intents: Vec<Intent>,
-    pub exit: ExitState,
-    /// Payments that a gateway has refused, and that could still settle.
-    pub doubts: Vec<Doubt>,
-    pub reservations: Vec<Reservation>,
-    /// Oldest first.
-    pub payouts: Vec<Payout>,
-    /// Final deposits and exits that wait in the inbox.
-    pub queued: Vec<Sending>,
-    /// What the legs of the flight and the doubts have made in final batches.
-    pub landed: Vec<Commitment>,
-    pub elsewhere: Elsewhere,
     pub desk: DeskState,
+    pub exposures: Exposures,
+    pub accounts: AccountsState,
+    pub payments: PaymentsState,
+    pub requests: RequestsState,
+    pub exit: ExitState,
     /// What an earlier release has left of its orders, until the desk has taken that over.
     pub remains: Option<Remains>,
 }
 
-/// What other folders of the phrase have paid, perhaps under request ids.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Elsewhere {
-    /// For each account, the first nonce that is neither this folder's nor listed, and a block before it.
-    pub reviewed: BTreeMap<AccountId, (u64, Height)>,
-    /// The final ones, with their blocks.
-    pub transactions: Vec<(Height, Transaction)>,
-    pub withdrawals: BTreeMap<Nullifier, WithdrawnElsewhere>,
+/// The file is older than the groups, so it interleaves some of their fields. Its order must never change.
+impl BorshSerialize for State {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        let Self { history, sync, desk, exposures, accounts, payments, requests, exit, remains } =
+            self;
+        let (transactions, payouts, queued) = accounts.parts();
+        let (flight, offers, invoices, doubts, reservations, landed) = payments.parts();
+        let (intents, elsewhere) = requests.parts();
+        (history, sync, flight, transactions, offers, invoices).serialize(writer)?;
+        (exposures, intents, exit, doubts, reservations, payouts).serialize(writer)?;
+        (queued, landed, elsewhere, desk, remains).serialize(writer)
+    }
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct WithdrawnElsewhere {
-    pub tag: RequestTag,
-    pub leg: ScanLeg,
-    pub withdrawal: Withdrawal,
-    /// That of its batch.
-    pub height: Height,
-    pub is_final: bool,
+impl BorshDeserialize for State {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (history, sync, flight, transactions, offers, invoices) =
+            <_>::deserialize_reader(reader)?;
+        let (exposures, intents, exit, doubts, reservations, payouts) =
+            <_>::deserialize_reader(reader)?;
+        let (queued, landed, elsewhere, desk, remains) = <_>::deserialize_reader(reader)?;
+        let accounts = AccountsState::new(transactions, payouts, queued);
+        let payments = PaymentsState::new(flight, offers, invoices, doubts, reservations, landed);
+        let requests = RequestsState::new(intents, elsewhere);
+        Ok(Self { history, sync, desk, exposures, accounts, payments, requests, exit, remains })
+    }
 }
 
 /// One directory can serve several chains.
@@ -88,69 +76,54 @@ pub(super) fn used_file(rollup: &Rollup) -> String {
     format!("used-{}", chain_tag(rollup))
 }
 
-/// Actions that may have been sent, in order.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Flight {
-    pub actions: Vec<Submission>,
-    /// The flat fee that they were signed for.
-    pub fee: Fee,
-    pub intent: Option<String>,
-}
+#[cfg(test)]
+mod tests {
+    use veil_desk::Sighting;
+    use veil_protocol::{Commitment, Nullifier};
 
-/// An offer that this directory made.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct OpenOffer {
-    pub offer: Offer,
-    /// The Unix second after which the operator refuses it.
-    pub until: Option<u64>,
-}
+    use super::*;
+    use crate::Invoice;
+    use crate::wallet::accounts::state::{Payout, Sending};
+    use crate::wallet::exit::leaving::Leaving;
+    use crate::wallet::exit::signed::Signatures;
+    use crate::wallet::exit::state::Grievance;
+    use crate::wallet::history::entries::Receipted;
+    use crate::wallet::payments::state::{Doubt, Flight, OpenOffer, Reservation};
+    use crate::wallet::requests::intent::Intent;
+    use crate::wallet::requests::state::Elsewhere;
+    use crate::wallet::sync::state::{Landmark, Unconfirmed};
 
-/// A trade or a withdrawal that was sent and got no receipt.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Doubt {
-    pub intent: Option<String>,
-    pub leg: ScanLeg,
-    pub withdrawal: Option<Withdrawal>,
-    /// The note of the offer that it takes.
-    pub counterparty: Option<Nullifier>,
-    pub expiry: Height,
-}
+    /// The value whose bytes are all zero.
+    fn zero<T: BorshDeserialize>() -> T {
+        T::deserialize_reader(&mut io::repeat(0)).unwrap()
+    }
 
-/// A transaction whose nonce is not final.
-#[derive(borsh::BorshSerialize, borsh::BorshDeserialize)]
-pub(crate) struct Sending {
-    pub transaction: Transaction,
-    pub intent: Option<String>,
-    /// Its place among the intent's calls.
-    pub part: usize,
-    pub signed_at: Height,
-    /// Once it has one, it is never sent again.
-    pub refusal: Option<Refusal>,
-    /// Whether it was in a block when the ledger was last asked.
-    #[borsh(skip)]
-    pub included: bool,
-}
+    fn list<T: BorshDeserialize>(length: usize) -> Vec<T> {
+        std::iter::repeat_with(zero).take(length).collect()
+    }
 
-/// Notes that other commands must leave alone while a withdrawal waits.
-#[derive(BorshSerialize, BorshDeserialize)]
-pub(crate) struct Reservation {
-    pub intent: String,
-    pub notes: Vec<Nullifier>,
-    /// In Unix seconds.
-    pub made_at: u64,
-}
-
-/// A final withdrawal to a fresh account.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Payout {
-    pub note: Nullifier,
-    pub withdrawal: Withdrawal,
-    /// The block that paid it.
-    pub block: Height,
-    /// The account has sent nothing up to this block. `None` once it may have.
-    pub unused_to: Option<Height>,
-    /// Where the scan has got to with the account's deposits.
-    pub watched_from: u64,
-    /// What else an unused account has been paid up to that block.
-    pub received: Vec<Movement>,
+    #[test]
+    fn the_state_has_the_layout_of_release_0_6_0() {
+        // Each list has a length of its own, so that no two can change places unnoticed.
+        let saved = borsh::to_vec(&(
+            (History::default(), Some(zero::<Landmark>())),
+            (list::<Unconfirmed>(1), list::<Receipted>(2), Some(zero::<Flight>())),
+            (list::<Sending>(3), list::<OpenOffer>(4), list::<Invoice>(5)),
+            (Exposures::default(), list::<Intent>(6), Signatures::default()),
+            (Some(Leaving::default()), list::<Grievance>(7), list::<Doubt>(8)),
+            (list::<Reservation>(9), list::<Payout>(10), list::<Sending>(11)),
+            (list::<Commitment>(12), Elsewhere::default()),
+            (vec![Sighting::Exited(Nullifier::MIN)], 13_u64, None::<Remains>),
+        ))
+        .unwrap();
+        let state: State = borsh::from_slice(&saved).unwrap();
+        let (transactions, payouts, queued) = state.accounts.parts();
+        let (_, offers, invoices, doubts, reservations, landed) = state.payments.parts();
+        assert_eq!([transactions.len(), payouts.len(), queued.len()], [3, 10, 11]);
+        assert_eq!([offers.len(), invoices.len(), doubts.len()], [4, 5, 8]);
+        assert_eq!([reservations.len(), landed.len()], [9, 12]);
+        assert_eq!([state.sync.receipted().len(), state.exit.grievances().len()], [2, 7]);
+        assert_eq!((state.requests.parts().0.len(), state.desk.spends_taken()), (6, 13));
+        assert_eq!(borsh::to_vec(&state).unwrap(), saved);
+    }
 }

@@ -6,12 +6,12 @@ use veil_api::ledger::Settings;
 use veil_chain::{Call, DEPOSIT_NOTES_MAX, Limits, NewNote, gas};
 use veil_protocol::{Asset, Balances, Digest, Lock, SLOTS, Slot};
 
+use super::state::Sending;
 use super::transactions::{CALL_OVERHEAD_BYTES, cost_of, deposit_call, funds_of};
 use crate::Totals;
 use crate::note::add;
 use crate::planner::deposit_layout_within;
 use crate::wallet::requests::register::GIVEN_UP;
-use crate::wallet::state::Sending;
 use crate::wallet::sync::awaiting::Goal;
 use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Wallet, WithdrawRequest};
@@ -117,7 +117,7 @@ impl Wallet {
     /// Returns when every deposit so far can be traded, or has come to nothing.
     pub async fn await_usable_deposits(&mut self) -> Result<(), Error> {
         let mut view = self.sync_with_ledger().await?;
-        if self.state.transactions.iter().any(Sending::is_deposit) {
+        if self.state.accounts.transactions.iter().any(Sending::is_deposit) {
             view = self.await_final_transactions().await?;
         }
         // Those of other devices.

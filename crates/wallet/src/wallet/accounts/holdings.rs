@@ -44,7 +44,7 @@ impl Wallet {
         let held = accounts.into_iter().map(|status| Totals::from_iter(status.balances));
         let mut each = Vec::from_iter(named.into_iter().zip(held).map(AccountAhead::holding));
         let mut is_exact = true;
-        for payout in self.state.payouts.iter().filter(|it| it.is_unused()) {
+        for payout in self.state.accounts.payouts.iter().filter(|it| it.is_unused()) {
             let unfinal = dealings.iter().flat_map(|dealings| &dealings.payments);
             let unfinal = unfinal.filter(|payment| payment.account == payout.account()).cloned();
             let mut held = Totals::new();
@@ -57,7 +57,7 @@ impl Wallet {
         }
         let mut accounts = Accounts { each, arriving: Totals::new(), last_deposit: None, is_exact };
         later.iter().for_each(|movement| accounts.bring_into_step(movement, view));
-        let waiting = self.state.transactions.iter().zip(included);
+        let waiting = self.state.accounts.transactions.iter().zip(included);
         for (sending, _) in waiting.filter(|(it, included)| !included && it.refusal.is_none()) {
             let call = sending.transaction.call();
             if sending.is_deposit() {
@@ -79,7 +79,11 @@ impl Wallet {
             let before = std::mem::replace(&mut included, self.inclusions().await?);
             self.review_payouts(present.finalized).await?;
             if let Some(dealings) = &present.dealings {
-                self.state.payouts.iter_mut().for_each(|payout| payout.watch_senders(dealings));
+                self.state
+                    .accounts
+                    .payouts
+                    .iter_mut()
+                    .for_each(|payout| payout.watch_senders(dealings));
             }
             // If a block came in between, the accounts may or may not show it.
             if before == included && named == self.named_accounts() {

@@ -24,4 +24,5 @@ pub(crate) mod funding;
 pub(crate) mod holdings;
 mod payouts;
 mod queued;
+pub(crate) mod state;
 pub(crate) mod transactions;

@@ -13,8 +13,8 @@ use veil_chain::{Cause, Movement};
 use veil_protocol::{AccountId, Height, Nullifier, SigningKey, Withdrawal};
 
 use super::dealings::HIDING_BLOCKS;
+use super::state::Payout;
 use crate::recovery::{exit_key, is_payout, main_accounts, payout_key};
-use crate::wallet::state::Payout;
 use crate::wallet::{Error, Wallet};
 
 impl Payout {
@@ -65,7 +65,7 @@ impl Wallet {
 
     /// The wallet's own account, its exit account, and the fresh ones that have been used since.
     pub(crate) fn named_accounts(&self) -> Vec<AccountId> {
-        let used = self.state.payouts.iter().filter(|payout| !payout.is_unused());
+        let used = self.state.accounts.payouts.iter().filter(|payout| !payout.is_unused());
         [self.account(), self.exit_account()].into_iter().chain(used.map(Payout::account)).collect()
     }
 
@@ -75,18 +75,20 @@ impl Wallet {
             let payee = held.withdrawal?.payee;
             is_payout(&self.seed, self.rollup().chain(), held.own_leg()?, &payee).then_some(payee)
         });
-        let paid = self.state.payouts.iter().map(Payout::account);
+        let paid = self.state.accounts.payouts.iter().map(Payout::account);
         [self.account(), self.exit_account()].into_iter().chain(paid).chain(coming)
     }
 
     pub(crate) fn has_key_of(&self, account: AccountId) -> bool {
         [self.account(), self.exit_account()].contains(&account)
-            || self.state.payouts.iter().any(|payout| payout.account() == account)
+            || self.state.accounts.payouts.iter().any(|payout| payout.account() == account)
     }
 
     /// The key of one of the wallet's accounts, which from now on is named to the ledger.
     pub(crate) fn use_account(&mut self, account: AccountId) -> SigningKey {
-        let Some(payout) = self.state.payouts.iter_mut().find(|it| it.account() == account) else {
+        let Some(payout) =
+            self.state.accounts.payouts.iter_mut().find(|it| it.account() == account)
+        else {
             return if account == self.account() {
                 self.seed.account_key()
             } else {
@@ -126,14 +128,15 @@ impl Wallet {
             .iter_mut()
             .filter(|payout| named.contains(&payout.account()))
             .for_each(Payout::put_to_use);
-        self.state.payouts = truth;
+        self.state.accounts.payouts = truth;
     }
 
     /// Finds out which accounts have been used by the final block at `height`.
     pub(crate) async fn review_payouts(&mut self, height: Height) -> Result<(), Error> {
         let connection = &self.connection;
         connection.dealings.lock().await.follow(&connection.ledger, self.synced_to, height).await;
-        self.state.payouts = self.reviewed(self.state.payouts.clone(), height).await?;
+        self.state.accounts.payouts =
+            self.reviewed(self.state.accounts.payouts.clone(), height).await?;
         Ok(())
     }
 

@@ -7,9 +7,9 @@ use std::collections::HashSet;
 use veil_chain::{Call, Refusal};
 use veil_protocol::{Balances, Nullifier};
 
+use super::state::Sending;
 use super::transactions::deposited;
 use crate::note::add;
-use crate::wallet::state::Sending;
 use crate::wallet::view::View;
 use crate::wallet::{Entry, Error, Notice, Wallet};
 use crate::{Activity, Totals};
@@ -30,14 +30,14 @@ impl Wallet {
     /// Keeps a final transaction, if it waits in the inbox.
     pub(crate) fn queue(&mut self, sending: Sending) {
         if sending.is_deposit() || matches!(sending.transaction.call(), Call::Exit(_)) {
-            self.state.queued.push(sending);
+            self.state.accounts.queued.push(sending);
         }
     }
 
     /// Tells each intent what its transactions came to, once they have left the inbox.
     pub(crate) fn follow_queued(&mut self, view: &View) -> Result<(), Error> {
-        for index in (0..self.state.queued.len()).rev() {
-            let sending = &self.state.queued[index];
+        for index in (0..self.state.accounts.queued.len()).rev() {
+            let sending = &self.state.accounts.queued[index];
             let (is_deposit, entries) = (sending.is_deposit(), sending.entries());
             let is_waiting = |(id, _): &(_, _)| match is_deposit {
                 true => view.has_queued(id),
@@ -50,10 +50,10 @@ impl Wallet {
                 true => None,
                 false => Some(self.settled_part(sending, entries)?),
             };
-            let Sending { intent, part, .. } = self.state.queued.remove(index);
+            let Sending { intent, part, .. } = self.state.accounts.queued.remove(index);
             let Some((funds, is_whole)) = settled else { continue };
             let is_refunded = is_deposit && funds.is_empty();
-            if let Some(intent) = self.intent_named(intent.as_ref()) {
+            if let Some(intent) = self.state.requests.intent_mut(intent.as_ref()) {
                 intent.calls[part] = if is_refunded { Err(Refusal::Frozen) } else { Ok(funds) };
             }
             if is_deposit && !is_whole {

@@ -12,9 +12,9 @@ use veil_api::ledger::{AccountStatus, Progress, Sent};
 use veil_chain::{Call, FLOOR_STEP, Limits, NewNote, Refusal, Transaction, gas, postage_max};
 use veil_protocol::{AccountId, Asset, Balances, InboxEntry, Nullifier};
 
+use super::state::Sending;
 use crate::note::add;
 use crate::wallet::requests::register::GIVEN_UP;
-use crate::wallet::state::Sending;
 use crate::wallet::sync::awaiting::Goal;
 use crate::wallet::view::View;
 use crate::wallet::{Error, Notice, Wallet};
@@ -61,7 +61,8 @@ impl Wallet {
         loop {
             let view = self.glance_at_ledger().await?;
             let name = Some(&self.intent().name);
-            let mut own = self.state.transactions.iter().filter(|it| it.intent.as_ref() == name);
+            let mut own =
+                self.state.accounts.transactions.iter().filter(|it| it.intent.as_ref() == name);
             if own.all(|sending| sending.included) {
                 return Ok(());
             }
@@ -71,16 +72,17 @@ impl Wallet {
 
     /// False if one was refused, or another device took its nonce. Only a running wallet can put that right.
     pub(super) async fn ledger_has_transactions(&self) -> Result<bool, Error> {
-        let is_any_refused = self.state.transactions.iter().any(|it| it.refusal.is_some());
+        let is_any_refused = self.state.accounts.transactions.iter().any(|it| it.refusal.is_some());
         Ok(!is_any_refused && !self.progress().await?.iter().any(is_lost))
     }
 
     /// Returns once the transactions so far are final. Those of later commands do not keep it waiting.
     pub(crate) async fn await_final_transactions(&mut self) -> Result<View, Error> {
-        let awaited: Vec<_> = self.state.transactions.iter().map(|it| it.intent.clone()).collect();
+        let awaited: Vec<_> =
+            self.state.accounts.transactions.iter().map(|it| it.intent.clone()).collect();
         loop {
             let view = self.glance_at_ledger().await?;
-            if !self.state.transactions.iter().any(|it| awaited.contains(&it.intent)) {
+            if !self.state.accounts.transactions.iter().any(|it| awaited.contains(&it.intent)) {
                 return Ok(view);
             }
             self.wait_for(Goal::Finality(view.ledger.into())).await?;
@@ -89,18 +91,19 @@ impl Wallet {
 
     /// Closes the transactions whose nonces are final, and sends again whichever others need it.
     pub(crate) async fn follow_transactions(&mut self, view: &View) -> Result<(), Error> {
-        let (traces, sent) = (self.trace().await?, std::mem::take(&mut self.state.transactions));
+        let (traces, sent) =
+            (self.trace().await?, std::mem::take(&mut self.state.accounts.transactions));
         let (count, mut displaced, mut lost) = (sent.len(), Vec::new(), Vec::new());
         for (mut sending, trace) in sent.into_iter().zip(traces) {
             match trace {
                 // Until the view has its block, only the transaction accounts for its funds.
                 Some(Progress::Final { height }) if height <= view.height() => {
-                    self.state.elsewhere.pass_over(&sending.transaction, height);
+                    self.state.requests.note_own(&sending.transaction, height);
                     self.queue(sending);
                 }
                 None => {
                     displaced.push(sending.transaction.clone());
-                    self.state.transactions.push(sending);
+                    self.state.accounts.transactions.push(sending);
                 }
                 Some(progress) => {
                     // The ledger would refuse only one of these in each block.
@@ -110,34 +113,34 @@ impl Wallet {
                     if is_lost(&progress) && sending.refusal.is_none() {
                         lost.push(sending.transaction.clone());
                     }
-                    self.state.transactions.push(sending);
+                    self.state.accounts.transactions.push(sending);
                 }
             }
         }
-        let has_closed = self.state.transactions.len() < count || !displaced.is_empty();
+        let has_closed = self.state.accounts.transactions.len() < count || !displaced.is_empty();
         let senders = Vec::from_iter(displaced.iter().map(Transaction::sender));
         let accounts = self.connection.ledger.accounts(&senders).await?;
         // After the nonces are read, so that another folder cannot slip the same request in below them.
         let twins = self.twins_of(&displaced, &accounts).await?;
         let with_twins = displaced.iter().zip(&twins).filter(|(_, twin)| twin.is_some());
-        let taken_over = Vec::from_iter(
-            with_twins
-                .filter_map(|(own, _)| self.state.transactions[self.place_of(own)].intent.clone()),
-        );
+        let taken_over = Vec::from_iter(with_twins.filter_map(|(own, _)| {
+            self.state.accounts.transactions[self.place_of(own)].intent.clone()
+        }));
         for ((own, account), twin) in displaced.iter().zip(accounts).zip(twins) {
             let place = self.place_of(own);
-            let name = self.state.transactions[place].intent.as_ref();
-            let mut its = self.state.intents.iter().filter(|it| Some(&it.name) == name);
+            let name = self.state.accounts.transactions[place].intent.as_ref();
+            let intent = self.state.requests.intent(name);
             match twin {
                 // The folder that sent the deposit has minted for it.
-                None if its.any(|it| {
+                None if intent.is_some_and(|it| {
                     taken_over.contains(&it.name) && it.request.mints_with(own.call())
                 }) =>
                 {
-                    self.state.transactions.remove(place);
+                    self.state.accounts.transactions.remove(place);
                 }
                 Some(twin) => {
-                    let Sending { intent, part, .. } = self.state.transactions.remove(place);
+                    let Sending { intent, part, .. } =
+                        self.state.accounts.transactions.remove(place);
                     self.follow_as_own(twin, intent, part);
                 }
                 None => self.renew(view, own, &account).await?,
@@ -159,7 +162,7 @@ impl Wallet {
         account: &AccountStatus,
     ) -> Result<(), Error> {
         let (place, sender) = (self.place_of(displaced), displaced.sender());
-        let sending = &self.state.transactions[place];
+        let sending = &self.state.accounts.transactions[place];
         let is_overtaken = sending.is_overtaken(view);
         let (free, lacks_gas) =
             (self.next_nonce(sender, account), self.lacks_gas(displaced, account));
@@ -169,7 +172,7 @@ impl Wallet {
             Err(Error::Undecided(_)) => return Ok(()),
             nonce => nonce?,
         };
-        let sending = self.state.transactions.remove(place);
+        let sending = self.state.accounts.transactions.remove(place);
         match nonce {
             // Whoever demanded the note first reports it.
             _ if is_overtaken => self.void_call(&sending, Refusal::DuplicateExit),
@@ -196,7 +199,7 @@ impl Wallet {
     }
 
     fn place_of(&self, own: &Transaction) -> usize {
-        let place = self.state.transactions.iter().position(|it| it.transaction == *own);
+        let place = self.state.accounts.transactions.iter().position(|it| it.transaction == *own);
         place.expect("a transaction is followed until it is closed")
     }
 
@@ -206,9 +209,9 @@ impl Wallet {
         let accounts = self.connection.ledger.accounts(&senders).await?;
         let twins = self.twins_of(lost, &accounts).await?;
         for ((own, account), twin) in lost.iter().zip(accounts).zip(twins) {
-            let at = self.state.transactions.iter().position(|it| it.transaction == *own);
+            let at = self.state.accounts.transactions.iter().position(|it| it.transaction == *own);
             let Some((at, twin)) = at.zip(twin) else { continue };
-            let Sending { intent, part, .. } = self.state.transactions.remove(at);
+            let Sending { intent, part, .. } = self.state.accounts.transactions.remove(at);
             self.follow_as_own(twin, intent, part);
             if own.nonce() >= account.next_nonce {
                 let blank = self.blank_call(own.sender(), &account);
@@ -226,8 +229,12 @@ impl Wallet {
 
     /// The notes of deposits that are not final yet.
     pub(crate) fn depositing(&self) -> Vec<OwnedNote> {
-        let standing =
-            self.state.transactions.iter().filter(|it| it.refusal.is_none() || it.included);
+        let standing = self
+            .state
+            .accounts
+            .transactions
+            .iter()
+            .filter(|it| it.refusal.is_none() || it.included);
         standing.flat_map(|it| self.notes_of(it)).collect()
     }
 
@@ -255,7 +262,7 @@ impl Wallet {
     /// Sends what the ledger does not have. A blank goes in the place of each refused transaction,
     /// and of each that another device has lost, as nothing after a missing nonce can be included.
     pub(crate) async fn send_transactions(&mut self) -> Result<(), Error> {
-        if self.state.transactions.is_empty() {
+        if self.state.accounts.transactions.is_empty() {
             return Ok(());
         }
         let (progress, senders) = (self.progress().await?, Vec::from_iter(self.senders()));
@@ -264,7 +271,7 @@ impl Wallet {
         let mut outgoing = Vec::new();
         for (sender, account) in senders.into_iter().zip(accounts) {
             for nonce in account.next_nonce..=self.last_nonce(sender, &account).unwrap_or(0) {
-                let mut own = self.state.transactions.iter().zip(&progress);
+                let mut own = self.state.accounts.transactions.iter().zip(&progress);
                 outgoing.push(
                     match own.find(|(it, _)| (it.sender(), it.nonce()) == (sender, nonce)) {
                         Some((_, progress)) if !is_lost(progress) => continue,
@@ -287,14 +294,14 @@ impl Wallet {
             let at = outgoing.iter().position(|sent| *sent == sending.transaction)?;
             Some(answers[at].clone()).filter(is_lost)
         };
-        let latest = self.state.transactions.iter().zip(self.progress().await?);
+        let latest = self.state.accounts.transactions.iter().zip(self.progress().await?);
         let latest = latest.map(|(it, now)| refusal(it).filter(|_| is_lost(&now)).unwrap_or(now));
         self.note_progress(&Vec::from_iter(latest))
     }
 
     fn note_progress(&mut self, progress: &[Progress]) -> Result<(), Error> {
         let mut refused = false;
-        for (sending, progress) in self.state.transactions.iter_mut().zip(progress) {
+        for (sending, progress) in self.state.accounts.transactions.iter_mut().zip(progress) {
             sending.included = is_included(progress);
             match progress {
                 Progress::Refused(
@@ -312,7 +319,7 @@ impl Wallet {
     /// Records that a transaction will never take effect.
     fn drop_transaction(&mut self, sending: &Sending, refusal: Refusal) {
         let is_running = self.running.as_ref().map(|it| &it.name) == sending.intent.as_ref();
-        let intent = self.intent_named(sending.intent.as_ref());
+        let intent = self.state.requests.intent_mut(sending.intent.as_ref());
         let was_done = intent.is_none_or(|intent| intent.conclusion.is_some());
         self.void_call(sending, refusal.clone());
         if matches!(sending.transaction.call(), Call::Revoke(_)) {
@@ -329,14 +336,18 @@ impl Wallet {
     }
 
     fn void_call(&mut self, sending: &Sending, refusal: Refusal) {
-        if let Some(intent) = self.intent_named(sending.intent.as_ref()) {
+        if let Some(intent) = self.state.requests.intent_mut(sending.intent.as_ref()) {
             intent.calls[sending.part] = Err(refusal);
         }
     }
 
     async fn trace(&self) -> Result<Vec<Option<Progress>>, Error> {
-        let sent =
-            self.state.transactions.iter().map(|it| Sent::new(&it.transaction, it.signed_at));
+        let sent = self
+            .state
+            .accounts
+            .transactions
+            .iter()
+            .map(|it| Sent::new(&it.transaction, it.signed_at));
         Ok(self.connection.ledger.trace(sent.collect()).await?)
     }
 
@@ -354,7 +365,7 @@ impl Wallet {
     }
 
     fn senders(&self) -> BTreeSet<AccountId> {
-        self.state.transactions.iter().map(Sending::sender).collect()
+        self.state.accounts.transactions.iter().map(Sending::sender).collect()
     }
 
     pub(crate) fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
@@ -363,7 +374,7 @@ impl Wallet {
 
     /// One that was signed for a floor which the ledger has since lost does not count.
     fn last_nonce(&self, sender: AccountId, account: &AccountStatus) -> Option<u64> {
-        let own = self.state.transactions.iter().filter(|it| it.sender() == sender);
+        let own = self.state.accounts.transactions.iter().filter(|it| it.sender() == sender);
         own.map(Sending::nonce).rfind(|nonce| nonce / FLOOR_STEP <= account.next_nonce / FLOOR_STEP)
     }
 

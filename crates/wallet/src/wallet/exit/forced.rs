@@ -64,7 +64,7 @@ impl Wallet {
             if exited.finished || !until_empty {
                 return Ok(exited);
             }
-            let is_final = self.state.transactions.is_empty();
+            let is_final = self.state.accounts.transactions().is_empty();
             let goal =
                 if is_final { Goal::InboxDrained } else { Goal::Finality(view.ledger.into()) };
             self.wait_for(goal).await?;

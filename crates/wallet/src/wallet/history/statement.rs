@@ -143,7 +143,7 @@ impl Wallet {
         let asked =
             tokio::try_join!(ledger.clock(), ledger.statement(&accounts, (0, view.height())));
         let (clock, mut movements) = asked.map_err(Error::from)?;
-        let unused = self.state.payouts.iter().filter(|payout| payout.is_unused());
+        let unused = self.state.accounts.payouts().iter().filter(|payout| payout.is_unused());
         movements.extend(unused.flat_map(|payout| payout.movements()));
         movements.sort_by_key(|movement| movement.height);
         // The scan has yet to say which of these are the wallet's own withdrawals.

@@ -12,13 +12,15 @@ use veil_rpc::NodeUrl;
 use super::fourth;
 use super::intent::{Intent, Request};
 use super::orders::{self, Ending, Limit, OrderRequest, OrderState};
+use crate::wallet::accounts::state::Sending;
 use crate::wallet::history::entries;
 use crate::wallet::history::entries::{History, UndatedEntry};
 use crate::wallet::payments::flight::withdrawal_in;
+use crate::wallet::payments::state::OpenOffer;
 use crate::wallet::requests::intent::outcome_file::{self, OutcomeFile};
 use crate::wallet::requests::intent::unreported_name;
-use crate::wallet::state::{OpenOffer, Sending, state_file};
-use crate::wallet::{self, Amount, state};
+use crate::wallet::state::state_file;
+use crate::wallet::{self, Amount, payments};
 use crate::{Activity, Event, Offer, Rollup, Vault, VaultError};
 
 const USUAL_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
@@ -106,7 +108,7 @@ pub(super) fn migrate(
             .map(|request| adopt(&mut state.intents, "withdraw", request.into()))
             .transpose()?;
         let intent = index.map(|index| state.intents[index].name.clone());
-        state.flight = Some(state::Flight { actions, fee: rollup.genesis().fee, intent });
+        state.flight = Some(payments::state::Flight { actions, fee: rollup.genesis().fee, intent });
     }
     for Receipted { receipt, event, legs, withdrawal } in first.receipted {
         let (disowned, spent) = (false, entries::Spent::new(&[]));

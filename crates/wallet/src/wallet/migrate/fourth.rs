@@ -9,15 +9,19 @@ use veil_protocol::{Commitment, Nullifier};
 use super::intent::Intent;
 use super::orders::Tracked;
 use super::remains::Remains;
+use crate::wallet::accounts::state::AccountsState;
+use crate::wallet::accounts::state::{Payout, Sending};
 use crate::wallet::exit::leaving::Leaving;
 use crate::wallet::exit::signed::Signatures;
 use crate::wallet::exit::state::ExitState;
 use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries::{History, Receipted};
 use crate::wallet::notes::exposure::Exposures;
-use crate::wallet::state::{
-    self, Doubt, Elsewhere, Flight, OpenOffer, Payout, Reservation, Sending,
-};
+use crate::wallet::payments::state::PaymentsState;
+use crate::wallet::payments::state::{Doubt, Flight, OpenOffer, Reservation};
+use crate::wallet::requests::state::Elsewhere;
+use crate::wallet::requests::state::RequestsState;
+use crate::wallet::state::{self};
 use crate::wallet::sync::state::SyncState;
 use crate::wallet::sync::state::{Landmark, Unconfirmed};
 use crate::{Cursor, Found, UnpaidKeys};
@@ -67,18 +71,21 @@ impl From<State> for state::State {
         Self {
             history: old.history,
             sync: SyncState::new(old.landmark, old.unconfirmed, old.receipted),
-            flight: old.flight,
-            transactions: old.transactions,
-            offers: old.offers,
+            payments: PaymentsState::new(
+                old.flight,
+                old.offers,
+                Vec::new(),
+                old.doubts,
+                old.reservations,
+                old.landed,
+            ),
+            accounts: AccountsState::new(old.transactions, old.payouts, old.queued),
             exposures: old.exposures,
             exit: ExitState::new(old.signatures, old.leaving, old.grievances),
-            doubts: old.doubts,
-            reservations: old.reservations,
-            payouts: old.payouts,
-            queued: old.queued,
-            landed: old.landed,
-            elsewhere: old.elsewhere,
-            intents: old.intents.iter().filter_map(Intent::migrated).collect(),
+            requests: RequestsState::new(
+                old.intents.iter().filter_map(Intent::migrated).collect(),
+                old.elsewhere,
+            ),
             remains: Some(Remains {
                 orders: old.orders,
                 intents: old.intents,

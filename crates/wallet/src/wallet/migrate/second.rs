@@ -7,13 +7,14 @@ use veil_protocol::{Receipt, Withdrawal};
 use super::fourth;
 use super::intent::Intent;
 use super::orders::Tracked;
+use crate::wallet::accounts::state::Sending;
 use crate::wallet::exit::leaving::Leaving;
 use crate::wallet::exit::signed::Signatures;
 use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries;
 use crate::wallet::history::entries::{History, UndatedEntry};
 use crate::wallet::notes::exposure::Exposures;
-use crate::wallet::state::{Flight, OpenOffer, Sending};
+use crate::wallet::payments::state::{Flight, OpenOffer};
 use crate::wallet::sync::state::{Landmark, Unconfirmed};
 use crate::{Event, OwnedNote};
 

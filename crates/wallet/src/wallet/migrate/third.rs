@@ -7,15 +7,16 @@ use super::fourth;
 use super::intent::Intent;
 use super::orders::Tracked;
 use super::second;
+use crate::wallet::accounts::state::Sending;
 use crate::wallet::exit::leaving::Leaving;
 use crate::wallet::exit::signed::Signatures;
 use crate::wallet::exit::state::Grievance;
 use crate::wallet::history::entries;
 use crate::wallet::history::entries::{History, UnsignedEntry};
 use crate::wallet::notes::exposure::Exposures;
-use crate::wallet::state::{Doubt, Flight, OpenOffer, Reservation, Sending};
+use crate::wallet::payments::state::{Doubt, Flight, OpenOffer, Reservation};
 use crate::wallet::sync::state::{Landmark, Unconfirmed};
-use crate::wallet::{OrderTag, state};
+use crate::wallet::{OrderTag, accounts};
 
 #[derive(BorshDeserialize)]
 pub(super) struct State {
@@ -84,7 +85,7 @@ impl From<Receipted> for entries::Receipted {
     }
 }
 
-impl From<Payout> for state::Payout {
+impl From<Payout> for accounts::state::Payout {
     fn from(Payout { note, withdrawal, block, unused_to, watched_from }: Payout) -> Self {
         Self { note, withdrawal, block, unused_to, watched_from, received: Vec::new() }
     }

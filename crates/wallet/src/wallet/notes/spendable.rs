@@ -106,7 +106,8 @@ impl Wallet {
             }
             _ => false,
         };
-        let mut calls = self.state.transactions.iter().map(|sending| sending.transaction.call());
+        let mut calls =
+            self.state.accounts.transactions().iter().map(|sending| sending.transaction.call());
         view.is_exiting(&note.nullifier())
             || self.is_being_opened(&note.nullifier())
             || calls.any(lists)
@@ -114,7 +115,8 @@ impl Wallet {
 
     /// Whether this wallet has sent an exit or a claim of the note that is not final.
     pub(crate) fn is_being_opened(&self, note: &Nullifier) -> bool {
-        let mut calls = self.state.transactions.iter().map(|sending| sending.transaction.call());
+        let mut calls =
+            self.state.accounts.transactions().iter().map(|sending| sending.transaction.call());
         calls.any(|call| demanded(call) == Some(*note))
     }
 

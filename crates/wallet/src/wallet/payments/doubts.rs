@@ -9,17 +9,17 @@ use veil_api::gateway::Spend;
 use veil_protocol::{DEADLINE_BLOCKS, Envelope, Height, Nullifier, Receipt, Submission};
 
 use super::flight::{ACTION_LIFETIME, is_move, own_legs, withdrawal_in};
+use super::state::{Doubt, Flight};
 use crate::recovery::Succession;
 use crate::wallet::desk_link::borrowing::spent_by;
 use crate::wallet::notes::spendable::Notes;
-use crate::wallet::state::{Doubt, Flight};
 use crate::wallet::view::View;
 use crate::wallet::{Effect, Entry, Error, Request, Status, Wallet};
 use crate::{Activity, Outgoing};
 
 impl Doubt {
     /// `None` unless `action` of `flight` is a payment.
-    fn of(flight: &Flight, action: &Submission) -> Option<Self> {
+    pub(super) fn of(flight: &Flight, action: &Submission) -> Option<Self> {
         let Envelope::Open(own) = &action.legs()[0] else { return None };
         let &[leg] = own_legs(action, flight.fee).ok()?.as_slice() else { return None };
         let terms = own.signed.order.terms;
@@ -69,7 +69,7 @@ impl Wallet {
     /// Returns once each payment that was sent for the running intent has a receipt, or never can.
     pub(crate) async fn end_doubts(&mut self, view: &mut View) -> Result<(), Error> {
         let own = |wallet: &Self| {
-            let doubts = wallet.state.doubts.iter();
+            let doubts = wallet.state.payments.doubts.iter();
             Vec::from_iter(
                 doubts.filter(|it| it.intent.as_ref() == wallet.running_name()).map(Doubt::note),
             )
@@ -104,13 +104,13 @@ impl Wallet {
     }
 
     /// Remembers `action` of `flight`, if it is a payment, as one that may yet settle.
-    pub(crate) fn doubt(&mut self, flight: &Flight, action: &Submission) {
-        self.state.doubts.extend(Doubt::of(flight, action));
+    pub(super) fn doubt(&mut self, flight: &Flight, action: &Submission) {
+        self.state.payments.doubts.extend(Doubt::of(flight, action));
     }
 
     /// Ends each doubt that a receipt decides. If it is the payment's own, its intent gets it.
     pub(crate) async fn look_doubts_up(&mut self, view: &mut View) -> Result<(), Error> {
-        for doubt in self.state.doubts.clone() {
+        for doubt in self.state.payments.doubts.clone() {
             let held = self.state.sync.standing();
             let mut receipt =
                 held.map(|held| &held.receipt).find(|it| doubt.is_decided_by(it)).cloned();
@@ -128,18 +128,18 @@ impl Wallet {
             if self.rollup().verify(receipt.clone())?.promises(&doubt.note(), &doubt.leg.commitment)
             {
                 self.record(view, receipt.clone(), vec![doubt.leg], doubt.withdrawal).await?;
-                if let Some(intent) = self.intent_named(doubt.intent.as_ref()) {
+                if let Some(intent) = self.state.requests.intent_mut(doubt.intent.as_ref()) {
                     intent.payments.push((receipt, doubt.withdrawal));
                 }
             }
-            self.state.doubts.retain(|other| *other != doubt);
+            self.state.payments.doubts.retain(|other| *other != doubt);
         }
         Ok(())
     }
 
     /// Ends each doubt that the ledger decides against.
     pub(crate) fn drop_void_doubts(&mut self, view: &View) -> Result<(), Error> {
-        for doubt in self.state.doubts.clone() {
+        for doubt in self.state.payments.doubts.clone() {
             if self.settled.holds(&doubt.note()) && !view.has_passed(doubt.expiry) {
                 continue;
             }
@@ -155,37 +155,38 @@ impl Wallet {
                 ),
                 None => view.has_passed(doubt.expiry) && !self.state.sync.has_unconfirmed(),
             };
-            self.state.doubts.retain(|other| !is_void || *other != doubt);
+            self.state.payments.doubts.retain(|other| !is_void || *other != doubt);
         }
         Ok(())
     }
 
     /// Remembers which of these settled legs are of payments that have no answer.
     pub(crate) fn note_landed(&mut self, trail: &[Succession]) {
-        let flown = self.state.flight.iter().flat_map(|flight| {
+        let flown = self.state.payments.flight.iter().flat_map(|flight| {
             flight.actions.iter().filter_map(|action| Doubt::of(flight, action))
         });
-        let doubts = self.state.doubts.iter().cloned().chain(flown);
+        let doubts = self.state.payments.doubts.iter().cloned().chain(flown);
         let open = Vec::from_iter(doubts.map(|doubt| doubt.leg.commitment));
-        self.state.landed.extend(trail.iter().map(|step| step.leg.commitment));
-        self.state.landed.retain(|made| open.contains(made));
+        self.state.payments.landed.extend(trail.iter().map(|step| step.leg.commitment));
+        self.state.payments.landed.retain(|made| open.contains(made));
     }
 
     /// Concludes the intents whose payments have settled, for when the operator gives no receipt.
     /// Returns whether the running one is among them.
     pub(crate) fn conclude_landed(&mut self) -> bool {
-        let (landed, mut is_running) = (self.state.landed.clone(), false);
+        let (landed, mut is_running) = (self.state.payments.landed.clone(), false);
         let has_landed = |doubt: &Doubt| landed.contains(&doubt.leg.commitment);
         let is_over = |flight: &mut Flight| {
             flight.actions.iter().all(|it| Doubt::of(flight, it).is_some_and(|it| has_landed(&it)))
         };
-        if let Some(flight) = self.state.flight.take_if(is_over) {
+        if let Some(flight) = self.state.payments.flight.take_if(is_over) {
             flight.actions.iter().for_each(|action| self.doubt(&flight, action));
         }
-        for doubt in Vec::from_iter(self.state.doubts.extract_if(.., |it| has_landed(it))) {
+        for doubt in Vec::from_iter(self.state.payments.doubts.extract_if(.., |it| has_landed(it)))
+        {
             let is_its = self.running_name() == doubt.intent.as_ref();
             // An exit goes on with whatever is left.
-            let intent = self.intent_named(doubt.intent.as_ref());
+            let intent = self.state.requests.intent_mut(doubt.intent.as_ref());
             if let Some(intent) = intent.filter(|it| it.request != Request::Leave) {
                 intent.conclusion = Some(Ok(Effect::Settled(doubt.withdrawal)));
                 is_running |= is_its;

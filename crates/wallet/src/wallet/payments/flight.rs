@@ -11,7 +11,8 @@ use veil_protocol::{
     Action, Breach, Envelope, Fee, Height, Receipt, Refusal, Submission, Withdrawal,
 };
 
-use crate::wallet::state::{Flight, chain_tag};
+use super::state::Flight;
+use crate::wallet::state::chain_tag;
 use crate::wallet::view::View;
 use crate::wallet::{Error, Notice, Wallet};
 use crate::{Outgoing, PurseError};
@@ -51,14 +52,14 @@ impl Wallet {
             self.save_era(operator.era)?;
         }
         // Saved first: once a copy is out, only these very bytes may be sent again.
-        self.state.flight = Some(flight.clone());
+        self.state.payments.flight = Some(flight.clone());
         self.save()?;
         self.fly(view, flight, None).await
     }
 
     /// Gets the answers that an interrupted command did not, if the operator gives them.
     pub(crate) async fn resume_flight(&mut self, view: &mut View) -> Result<(), Error> {
-        let Some(mut flight) = self.state.flight.take() else { return Ok(()) };
+        let Some(mut flight) = self.state.payments.flight.take() else { return Ok(()) };
         // Another folder may have paid the same request meanwhile, so these are only looked for.
         let intent = flight.intent.clone();
         let unsafe_to_send =
@@ -66,7 +67,7 @@ impl Wallet {
         for action in Vec::from_iter(unsafe_to_send) {
             self.doubt(&flight, &action);
         }
-        self.state.flight = Some(flight.clone());
+        self.state.payments.flight = Some(flight.clone());
         let era = self.vault.load(&self.era_file())?.unwrap_or(Era(0));
         match self.fly(view, flight, Some(era)).await {
             Err(Error::Refused(refusal)) => self.warn(Notice::Abandoned(refusal)),
@@ -132,9 +133,9 @@ impl Wallet {
         let refused = flight.actions.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
         refused.for_each(|(action, _)| self.doubt(&flight, action));
         flight.actions.drain(..answers.len());
-        self.state.flight = Some(flight).filter(|rest| !rest.actions.is_empty());
+        self.state.payments.flight = Some(flight).filter(|rest| !rest.actions.is_empty());
         self.save_progress()?;
-        if self.state.flight.is_some() {
+        if self.state.payments.flight.is_some() {
             return Err(Error::Unknown);
         }
         let all = answers.into_iter().try_for_each(|answer| answer.map(drop));
@@ -144,12 +145,14 @@ impl Wallet {
     /// Adds a receipt to the record of the intent that its action was sent for.
     fn credit(&mut self, view: &View, flight: &Flight, action: &Submission, receipt: &Receipt) {
         if is_move(action) {
-            let is_named =
-                self.intent_named(flight.intent.as_ref()).is_some_and(|it| it.id.is_some());
+            let is_named = self
+                .state
+                .requests
+                .intent_mut(flight.intent.as_ref())
+                .is_some_and(|it| it.id.is_some());
             self.state.exposures.moved(receipt, view.notes(), is_named);
         }
-        let mut intents = self.state.intents.iter_mut();
-        let Some(intent) = intents.find(|it| Some(&it.name) == flight.intent.as_ref()) else {
+        let Some(intent) = self.state.requests.intent_mut(flight.intent.as_ref()) else {
             return;
         };
         if !is_move(action) {

@@ -68,7 +68,8 @@ impl Wallet {
                 invoice.timing.until.zip(view.now()).map(|(until, now)| until.saturating_sub(now));
             seconds.map_or(Duration::MAX, Duration::from_secs)
         };
-        let own = self.state.invoices.iter().filter(|it| unclaimed.contains(&it.nullifier));
+        let own =
+            self.state.payments.invoices.iter().filter(|it| unclaimed.contains(&it.nullifier));
         let own = Vec::from_iter(own.map(|invoice| (invoice, left(invoice))));
         unclaimed.retain(|key| own.iter().all(|(used, _)| used.nullifier != *key));
         if own.is_empty() { Ok(()) } else { self.claim_keys(&own).await.map(drop) }
@@ -93,7 +94,7 @@ impl Wallet {
         // A move cannot be undone, so one clock that has jumped ahead must not decide.
         let now = view.now().ok_or(Error::NoGateway)?.min(unix_ms() / 1000);
         let is_over = |it: &Invoice| it.terms().has_expired_by(view.height(), Some(now));
-        let own = self.state.invoices.iter().filter(|it| used.contains(&it.nullifier));
+        let own = self.state.payments.invoices.iter().filter(|it| used.contains(&it.nullifier));
         let (over, open): (Vec<_>, Vec<_>) = own.partition(|it| is_over(it));
         // Another folder may have issued under a key since the log lost this one's claim.
         let mut expired = self.claimed_for(&over).await?;

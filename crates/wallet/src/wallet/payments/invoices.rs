@@ -27,7 +27,7 @@ impl Wallet {
 
     /// This directory's invoices that can still be paid.
     pub(crate) fn open_invoices(&self, view: &View) -> impl Iterator<Item = &Invoice> {
-        self.state.invoices.iter().filter(|invoice| {
+        self.state.payments.invoices.iter().filter(|invoice| {
             !view.ledger.finalized.frozen
                 && view.ahead.unpaid().has(&invoice.nullifier)
                 && !invoice.terms().has_expired(view)
@@ -54,9 +54,10 @@ impl Wallet {
         self.begin_afresh();
         let unpaid = self.settled.unpaid();
         self.state
+            .payments
             .invoices
             .retain(|old| old.nullifier != invoice.nullifier && unpaid.has(&old.nullifier));
-        self.state.invoices.push(invoice.clone());
+        self.state.payments.invoices.push(invoice.clone());
         Ok(invoice)
     }
 

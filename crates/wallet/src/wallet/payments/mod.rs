@@ -31,6 +31,7 @@ mod invoices;
 pub(crate) mod offer_times;
 mod offers;
 pub(crate) mod revoke;
+pub(crate) mod state;
 mod taking;
 mod withdraw;
 pub(crate) mod withdrawing;

@@ -5,12 +5,12 @@ use std::time::Duration;
 use veil_protocol::{Height, Lapse, NoteKeys, Nullifier};
 
 use super::flight::explain_own;
+use super::state::OpenOffer;
 use super::taking::{HalfTerms, OtherHalf};
 use crate::planner::Shortfall;
 use crate::wallet::desk_link::borrowing::spent_by;
 use crate::wallet::notes::exposure::Exposure;
 use crate::wallet::notes::spendable::Notes;
-use crate::wallet::state::OpenOffer;
 use crate::wallet::sync::receipts::unix_ms;
 use crate::wallet::view::View;
 use crate::wallet::{Error, OfferRequest, RequestId, Wallet};
@@ -37,7 +37,7 @@ impl Wallet {
         };
         let may_be_taken =
             |offer: &Offer| offer.expiry >= view.height() && may_hold(&offer.nullifier);
-        self.state.offers.retain(|open| may_be_taken(&open.offer));
+        self.state.payments.offers.retain(|open| may_be_taken(&open.offer));
     }
 
     /// This directory's offers that the operator would take now.
@@ -49,7 +49,12 @@ impl Wallet {
 
     /// The same for a Unix second by the operator's clock, if that is known.
     pub(crate) fn offers_open_at(&self, now: Option<u64>) -> impl Iterator<Item = &Offer> {
-        self.state.offers.iter().filter(move |open| !open.has_lapsed(now)).map(|open| &open.offer)
+        self.state
+            .payments
+            .offers
+            .iter()
+            .filter(move |open| !open.has_lapsed(now))
+            .map(|open| &open.offer)
     }
 
     /// Whether anyone could still take `offer`, whoever made it.
@@ -183,7 +188,7 @@ impl Wallet {
         let offer = Offer { timing, ..drafted }.seal(rollup)?;
         self.state.exit.signatures.add_leg(key, salt, expiry);
         self.desk_link.loans.open();
-        self.state.offers.push(OpenOffer { offer: offer.clone(), until });
+        self.state.payments.offers.push(OpenOffer { offer: offer.clone(), until });
         Ok(offer)
     }
 }

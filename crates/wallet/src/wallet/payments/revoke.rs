@@ -31,7 +31,7 @@ impl Wallet {
     pub(crate) async fn revoke(&mut self, request: &RevokeRequest) -> Result<Vec<Offer>, Error> {
         let mut view = self.sync_to_act().await?;
         self.forget_broken_moves()?;
-        let made = self.state.offers.iter().map(|open| open.offer.clone());
+        let made = self.state.payments.offers.iter().map(|open| open.offer.clone());
         let open = made.filter(|offer| view.holds(&offer.nullifier));
         let offers: Vec<_> = match request {
             RevokeRequest::Offer(offer) => vec![(**offer).clone()],

@@ -5,11 +5,11 @@ use std::time::{Duration, SystemTime};
 use veil_protocol::{AccountId, Asset, Nullifier, Slot};
 
 use super::flight::{explain_own, withdrawal_in};
+use super::state::Reservation;
 use crate::planner::Need;
 use crate::wallet::desk_link::borrowing::spent_by;
 use crate::wallet::notes::spendable::Notes;
 use crate::wallet::requests::request_note::RequestNote;
-use crate::wallet::state::Reservation;
 use crate::wallet::sync::awaiting::{DISTANCE_BLOCKS, Goal, SEALING_BLOCKS};
 use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Notice, RequestId, Wallet, WithdrawRequest, Withdrawn};
@@ -143,12 +143,18 @@ impl Wallet {
         let rollup = self.rollup();
         let is_anothers =
             |it: &&Reservation| Some(&it.intent) != self.running_name() && it.holds(rollup);
-        self.state.reservations.iter().filter(is_anothers).any(|it| it.notes.contains(note))
+        self.state
+            .payments
+            .reservations
+            .iter()
+            .filter(is_anothers)
+            .any(|it| it.notes.contains(note))
     }
 
     /// The notes that any command keeps for a withdrawal.
     pub(crate) fn reserved_notes(&self) -> impl Iterator<Item = Nullifier> {
-        let reservations = self.state.reservations.iter().filter(|kept| kept.holds(self.rollup()));
+        let reservations =
+            self.state.payments.reservations.iter().filter(|kept| kept.holds(self.rollup()));
         reservations.flat_map(|kept| &kept.notes).copied()
     }
 
@@ -156,11 +162,12 @@ impl Wallet {
     pub(crate) fn waiting_withdrawals(&self) -> Vec<(Option<RequestId>, SystemTime)> {
         let wait = self.rollup().genesis().block_time() * DISTANCE_BLOCKS;
         let waiting = |kept: &Reservation| {
-            let intent = self.state.intents.iter().find(|it| it.name == kept.intent)?;
+            let intent = self.state.requests.intent(Some(&kept.intent))?;
             let end = SystemTime::UNIX_EPOCH + Duration::from_secs(kept.made_at) + wait;
             self.is_being_run(intent).then(|| (intent.id.clone(), end))
         };
-        let reservations = self.state.reservations.iter().filter(|kept| kept.holds(self.rollup()));
+        let reservations =
+            self.state.payments.reservations.iter().filter(|kept| kept.holds(self.rollup()));
         reservations.filter_map(waiting).collect()
     }
 
@@ -181,13 +188,13 @@ impl Wallet {
         let intent = self.intent().name.clone();
         let reservation =
             Reservation { intent: intent.clone(), notes: notes.into(), made_at: now() };
-        self.state.reservations.retain(|earlier| earlier.intent != intent);
-        self.state.reservations.push(reservation);
+        self.state.payments.reservations.retain(|earlier| earlier.intent != intent);
+        self.state.payments.reservations.push(reservation);
         self.give_back().await;
         let waited = self.wait_for(Goal::Distance(batch)).await;
         self.desk_link.loans.open();
         let rollup = &self.connection.rollup;
-        self.state.reservations.retain(|it| it.intent != intent && it.holds(rollup));
+        self.state.payments.reservations.retain(|it| it.intent != intent && it.holds(rollup));
         waited?;
         self.state.exposures.last_spent_in.take_if(|latest| *latest == batch);
         Ok(())

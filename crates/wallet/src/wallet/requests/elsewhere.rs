@@ -11,10 +11,12 @@ use veil_chain::{Call, Transaction};
 use veil_desk::RequestTag;
 use veil_protocol::{AccountId, Asset, Height, Nullifier, SigningKey, Slot, Withdrawal, hash_of};
 
+use super::state::{Elsewhere, WithdrawnElsewhere};
 use crate::note::add;
+use crate::wallet::accounts::state::Sending;
 use crate::wallet::accounts::transactions::funds_of;
 use crate::wallet::payments::flight::ACTION_LIFETIME;
-use crate::wallet::state::{Doubt, Elsewhere, Sending, WithdrawnElsewhere};
+use crate::wallet::payments::state::Doubt;
 use crate::wallet::view::View;
 use crate::wallet::{Amount, Error, Notice, Request, RequestId, Status, Wallet, WithdrawRequest};
 use crate::{Mark, Totals};
@@ -113,7 +115,8 @@ impl Wallet {
     ) -> Result<Vec<Option<Found>>, Error> {
         let mut twins = Vec::new();
         for (own, account) in own.iter().zip(accounts) {
-            let sending = self.state.transactions.iter().find(|it| it.transaction == *own);
+            let sending =
+                self.state.accounts.transactions().iter().find(|it| it.transaction == *own);
             let intent = sending.and_then(|sending| sending.intent.as_ref());
             let found = match self.naming(intent, own.call()).map(|(id, _)| id.clone()) {
                 Some(id) => self.sent_elsewhere((own.sender(), account), &id).await?,
@@ -126,9 +129,10 @@ impl Wallet {
     }
 
     pub(crate) fn follow_as_own(&mut self, found: Found, intent: Option<String>, part: usize) {
-        let ((transaction, signed_at), sent) = (found, &mut self.state.transactions);
-        sent.push(Sending { transaction, intent, part, signed_at, refusal: None, included: false });
-        sent.sort_by_key(Sending::nonce);
+        let (transaction, signed_at) = found;
+        let sending =
+            Sending { transaction, intent, part, signed_at, refusal: None, included: false };
+        self.state.accounts.adopt(sending);
     }
 
     /// What to sign `call` of this intent with, if another folder is to recognize it.
@@ -138,7 +142,7 @@ impl Wallet {
         sender: AccountId,
         call: &Call,
     ) -> Option<[u8; 32]> {
-        let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent)?;
+        let intent = self.state.requests.intent(intent)?;
         // No search looks for no parts, and two folders that sign for one nonce make one transaction.
         if intent.request.mints_with(call) {
             return Some(self.variant_of(intent.id.as_ref()?, 0));
@@ -153,7 +157,7 @@ impl Wallet {
 
     /// The request id that `call` of this intent goes by, and the number of that request's transactions.
     fn naming(&self, intent: Option<&String>, call: &Call) -> Option<(&RequestId, usize)> {
-        let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent)?;
+        let intent = self.state.requests.intent(intent)?;
         let id = intent.id.as_ref().filter(|_| !intent.request.only_prepares_with(call))?;
         let parts = intent.calls.iter().filter(|it| !it.as_ref().is_ok_and(Totals::is_empty));
         Some((id, parts.count()))
@@ -191,7 +195,8 @@ impl Wallet {
         let has_none = self.intent().payments.is_empty() && !self.is_awaited(self.intent());
         let tag = self.request_tag().filter(|_| has_none);
         let (mut doubts, mut landed) = (Vec::new(), Vec::new());
-        let tagged = self.state.elsewhere.withdrawals.values().filter(|it| Some(it.tag) == tag);
+        let tagged =
+            self.state.requests.elsewhere.withdrawals.values().filter(|it| Some(it.tag) == tag);
         let mut tagged = Vec::from_iter(tagged.filter(|it| !self.is_unmade(view, it)));
         // Two ids can have one tag, but not one request note.
         if !tagged.is_empty() && view.operator.is_ok() && self.has_made_no_request_note().await? {
@@ -214,8 +219,7 @@ impl Wallet {
         if doubts.is_empty() {
             return Ok(());
         }
-        self.state.doubts.extend(doubts);
-        self.state.landed.extend(landed);
+        self.state.payments.adopt(doubts, landed);
         self.running.iter_mut().for_each(|running| running.repeated = true);
         *view = self.sync_to_act().await?;
         self.end_doubts(view).await
@@ -223,7 +227,7 @@ impl Wallet {
 
     /// Takes note of a withdrawal in a final batch, before its receipt is closed.
     pub(crate) fn note_final_withdrawal(&mut self, leg: ScanLeg, paid: Withdrawal, height: Height) {
-        let known = self.state.elsewhere.withdrawals.get(&Nullifier::of_key(&leg.key));
+        let known = self.state.requests.elsewhere.withdrawals.get(&Nullifier::of_key(&leg.key));
         let is_own = self.state.sync.receipted().iter().any(|held| held.legs.contains(&leg))
             && known.is_none_or(|known| known.leg != leg);
         if !is_own {
@@ -240,7 +244,7 @@ impl Wallet {
     ) {
         let tag = Mark::request_in(&self.seed, &leg.key, &leg.salt);
         let found = WithdrawnElsewhere { tag, leg, withdrawal, height, is_final };
-        self.state.elsewhere.withdrawals.insert(Nullifier::of_key(&leg.key), found);
+        self.state.requests.elsewhere.withdrawals.insert(Nullifier::of_key(&leg.key), found);
     }
 
     fn variant_of(&self, id: &RequestId, parts: usize) -> [u8; 32] {
@@ -257,16 +261,17 @@ impl Wallet {
         if account.next_nonce == 0 {
             return Ok(Vec::new());
         }
-        let (nonce, after) = self.state.elsewhere.reviewed.get(&id).copied().unwrap_or_default();
+        let (nonce, after) =
+            self.state.requests.elsewhere.reviewed.get(&id).copied().unwrap_or_default();
         let mut open = Vec::new();
         if nonce < account.next_nonce {
             let page = self.connection.ledger.sent_by(id, after).await?;
             let is_new = |sent: &Transaction| {
                 sent.nonce() >= nonce
-                    && self.state.transactions.iter().all(|own| own.transaction != *sent)
+                    && self.state.accounts.transactions().iter().all(|own| own.transaction != *sent)
             };
             open.extend(page.open.into_iter().filter(is_new).map(|it| (page.finalized + 1, it)));
-            let elsewhere = &mut self.state.elsewhere;
+            let elsewhere = &mut self.state.requests.elsewhere;
             elsewhere.transactions.extend(page.settled.into_iter().filter(|it| is_new(&it.1)));
             elsewhere.reviewed.insert(id, (page.final_nonce, page.finalized));
         }
@@ -274,7 +279,7 @@ impl Wallet {
         let recognized = |(height, sent): &(Height, Transaction)| {
             Some(((sent.clone(), height - 1), self.parts_of(sent, &key, request)?))
         };
-        let known = self.state.elsewhere.transactions.iter().chain(&open);
+        let known = self.state.requests.elsewhere.transactions.iter().chain(&open);
         Ok(known.filter(|(_, sent)| sent.sender() == id).filter_map(recognized).collect())
     }
 

@@ -30,3 +30,4 @@ mod offered_elsewhere;
 pub(crate) mod register;
 mod registered;
 pub(crate) mod request_note;
+pub(crate) mod state;

@@ -72,8 +72,7 @@ impl Wallet {
     pub(crate) async fn heed_registers(&mut self, lost: &[Transaction]) -> Result<(), Error> {
         for own in lost {
             if self.register_for(own).await?.is_some_and(|(_, it)| part_for(&it, own).is_none()) {
-                let its = self.state.transactions.iter_mut().filter(|it| it.transaction == *own);
-                its.for_each(|sending| sending.refusal = Some(GIVEN_UP));
+                self.state.accounts.give_up(own, GIVEN_UP);
             }
         }
         Ok(())
@@ -108,9 +107,9 @@ impl Wallet {
         &self,
         own: &Transaction,
     ) -> Result<Option<(RequestId, Register)>, Error> {
-        let sent = &self.state.transactions;
+        let sent = self.state.accounts.transactions();
         let name = sent.iter().find(|it| it.transaction == *own).and_then(|it| it.intent.as_ref());
-        let intent = self.state.intents.iter().find(|it| {
+        let intent = self.state.requests.intents.iter().find(|it| {
             Some(&it.name) == name
                 && matches!(it.request, Request::Deposit(_) | Request::Transfer(_))
         });

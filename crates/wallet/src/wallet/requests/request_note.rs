@@ -59,7 +59,7 @@ impl Wallet {
     /// Whether `action` would be the first payment for the request id of `intent`, and spends no request note.
     /// Release 0.5.0 signed such withdrawals, and they conflict with no other folder's.
     pub(crate) fn lacks_request_note(&self, intent: Option<&String>, action: &Submission) -> bool {
-        let intent = self.state.intents.iter().find(|it| Some(&it.name) == intent);
+        let intent = self.state.requests.intent(intent);
         let id = intent
             .filter(|it| it.payments.is_empty() && matches!(it.request, Request::Withdraw(_)));
         let (Some(id), Action::Withdrawal { leg: Envelope::Open(leg), .. }) =
@@ -80,12 +80,8 @@ impl Wallet {
         if made.is_none_or(|it| !matches!(self.stands(it), Ok(false))) {
             return;
         }
-        let (name, landed) = (self.running_name().cloned(), &self.state.landed);
-        self.state.doubts.retain(|doubt| {
-            doubt.intent != name
-                || view.holds(&doubt.note())
-                || landed.contains(&doubt.leg.commitment)
-        });
+        let name = self.running_name().cloned();
+        self.state.payments.drop_doubts_without_notes(name.as_ref(), |note| view.holds(note));
     }
 
     fn early_blanks(&self, id: &RequestId) -> Vec<Blank> {
@@ -123,7 +119,8 @@ impl Wallet {
         if promise.legs.len() > 1 || Mark::request_in(&self.seed, &leg.key, &leg.salt) != tag {
             return Ok(());
         }
-        if self.state.elsewhere.withdrawals.get(&note).is_none_or(|known| known.leg != leg) {
+        if self.state.requests.elsewhere.withdrawals.get(&note).is_none_or(|known| known.leg != leg)
+        {
             let withdrawal = withdrawal.ok_or(BadAnswer::WrongAction)?;
             self.note_withdrawn_elsewhere(leg, withdrawal, promise.height(), false);
         }

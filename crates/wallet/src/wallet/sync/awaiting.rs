@@ -56,7 +56,7 @@ impl Wallet {
     /// Saves, and leaves the directory to other commands until `goal` is reached.
     pub(crate) async fn wait_for(&mut self, goal: Goal) -> Result<(), Error> {
         let is_concluded = |wallet: &Self| {
-            wallet.running_index().map(|index| wallet.state.intents[index].conclusion.is_some())
+            wallet.state.requests.intent(wallet.running_name()).map(|it| it.conclusion.is_some())
         };
         let was_concluded = is_concluded(self);
         self.save()?;

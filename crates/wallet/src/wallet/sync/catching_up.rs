@@ -93,7 +93,7 @@ impl Wallet {
     /// Fails unless actions can be signed on `view`, which must not start on an unknown.
     pub(crate) fn require_operator(&self, view: &mut View) -> Result<(), Error> {
         view.operator = Ok(std::mem::replace(&mut view.operator, Err(Error::NoGateway))?);
-        match &self.state.flight {
+        match self.state.payments.flight() {
             None => Ok(()),
             Some(flight)
                 if self.running.is_some() && flight.intent.as_ref() == self.running_name() =>
@@ -235,8 +235,8 @@ impl Wallet {
         };
         self.settled.close_claims(&self.connection.ledger, claimed).await?;
         let (frozen, is_behind) = (ledger.finalized.frozen, self.unread(&ledger) > 0);
-        if let Some(flight) = self.state.flight.take_if(|_| frozen) {
-            flight.actions.iter().for_each(|action| self.doubt(&flight, action));
+        if frozen {
+            self.state.payments.doubt_flight();
         }
         let (mut ahead, mut unsettled) = ([self.settled.clone()], Vec::new());
         self.review_payouts(ledger.finalized.height).await?;

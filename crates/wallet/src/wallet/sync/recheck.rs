@@ -7,8 +7,9 @@ use veil_chain::{Header, encode};
 use veil_desk::Sighting;
 use veil_disk::durable;
 
+use crate::wallet::accounts::state::{AccountsState, Payout};
 use crate::wallet::loading::{first_checkpoint, saved, scanner};
-use crate::wallet::state::{Payout, State, chain_tag, state_file};
+use crate::wallet::state::{State, chain_tag, state_file};
 use crate::wallet::{Entry, Error, Notice, Wallet};
 use crate::{Checkpoint, VaultError};
 
@@ -28,7 +29,7 @@ impl Wallet {
         }
         let checked = saved(&self.vault, self.rollup())?.map(|(checkpoint, state)| LastChecked {
             checkpoint: Some(checkpoint),
-            payouts: state.payouts,
+            payouts: state.accounts.payouts().to_vec(),
         });
         Ok(self.vault.save(&name, &checked.unwrap_or_default())?)
     }
@@ -47,7 +48,7 @@ impl Wallet {
         let checkpoint = checkpoint.unwrap_or_else(|| first_checkpoint(self.rollup()));
         let truth = self.scan_again(checkpoint, payouts, finalized).await?;
 
-        self.correct_payouts(truth.state.payouts.clone());
+        self.correct_payouts(truth.state.accounts.payouts().to_vec());
         if !self.has_scanned_like(&truth, from)? {
             self.warn(Notice::Corrected);
             self.adopt_scan(truth, from)?;
@@ -65,7 +66,8 @@ impl Wallet {
         payouts: Vec<Payout>,
         finalized: &Header,
     ) -> Result<Self, Error> {
-        let state = State { payouts, ..State::default() };
+        let accounts = AccountsState::new(Vec::new(), payouts, Vec::new());
+        let state = State { accounts, ..State::default() };
         let settled = scanner(self.rollup(), &self.seed, checkpoint, &state);
         let (vault, connection) = (self.vault.share(), self.connection.clone());
         let mut scratch = Self::with_state(

@@ -20,9 +20,9 @@ use super::state::Unconfirmed;
 use crate::recovery::Succession;
 use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
 use crate::recovery::unseen::{Retrieved, SPAN_BATCHES_MAX, SPAN_BATCHES_MIN, retrieve};
+use crate::wallet::accounts::state::Payout;
 use crate::wallet::connection::OPERATOR_PATIENCE;
 use crate::wallet::history::entries::{self, Entry, Link};
-use crate::wallet::state::Payout;
 use crate::wallet::{Error, Notice, Wallet};
 use crate::{Activity, BadAnswer, Cursor};
 
@@ -286,10 +286,15 @@ impl Wallet {
         if events.iter().any(|event| matches!(event.activity, Activity::Withdrawal(_))) {
             let is_new = |payout: &Payout| {
                 steps.contains_key(&payout.note)
-                    && self.state.payouts.iter().all(|it| it.account() != payout.account())
+                    && self
+                        .state
+                        .accounts
+                        .payouts()
+                        .iter()
+                        .all(|it| it.account() != payout.account())
             };
             let payouts = Vec::from_iter(self.payouts_in(excerpt).filter(is_new));
-            self.state.payouts.extend(payouts);
+            self.state.accounts.add_payouts(payouts);
         }
         // First, so that an action which settles in another place than promised still counts.
         self.close_receipts(excerpt, &events);

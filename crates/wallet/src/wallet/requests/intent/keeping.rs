@@ -68,7 +68,7 @@ impl Wallet {
             if intent.id.is_some() {
                 self.vault.save(&name, &intent)?;
             }
-            self.state.intents.push(intent);
+            self.state.requests.intents.push(intent);
         }
         if is_named {
             used::list(self.vault.dir(), &name).map_err(VaultError::from)?;
@@ -88,9 +88,9 @@ impl Wallet {
     /// Brings the running intent back from its own file, if it has been put away there.
     pub(crate) fn recall_running(&mut self) -> Result<(), Error> {
         if let Some(Running { name, .. }) = &self.running
-            && self.state.intents.iter().all(|intent| intent.name != *name)
+            && self.state.requests.intents.iter().all(|intent| intent.name != *name)
         {
-            self.state.intents.push(
+            self.state.requests.intents.push(
                 self.saved_intent(name)?
                     .ok_or_else(|| VaultError::Damaged(self.vault.dir().join(name)))?,
             );
@@ -99,25 +99,21 @@ impl Wallet {
     }
 
     pub(crate) fn intent(&self) -> &Intent {
-        &self.state.intents[self.running_index().expect("a command is running")]
+        &self.state.requests.intents[self.running_index().expect("a command is running")]
     }
 
     pub(crate) fn intent_mut(&mut self) -> &mut Intent {
         let index = self.running_index().expect("a command is running");
-        &mut self.state.intents[index]
-    }
-
-    pub(crate) fn intent_named(&mut self, name: Option<&String>) -> Option<&mut Intent> {
-        self.state.intents.iter_mut().find(|intent| Some(&intent.name) == name)
+        &mut self.state.requests.intents[index]
     }
 
     pub(crate) fn running_name(&self) -> Option<&String> {
         self.running.as_ref().map(|running| &running.name)
     }
 
-    pub(crate) fn running_index(&self) -> Option<usize> {
+    pub(super) fn running_index(&self) -> Option<usize> {
         let name = self.running_name()?;
-        self.state.intents.iter().position(|intent| intent.name == *name)
+        self.state.requests.intents.iter().position(|intent| intent.name == *name)
     }
 
     /// Notes that this run, and not an earlier one, is about to do what was asked.
@@ -127,7 +123,8 @@ impl Wallet {
 
     pub(crate) fn intent_of(&self, id: &RequestId) -> Result<Option<Intent>, Error> {
         let name = self.request_name(id);
-        if let Some(intent) = self.state.intents.iter().find(|intent| intent.name == name) {
+        if let Some(intent) = self.state.requests.intents.iter().find(|intent| intent.name == name)
+        {
             return Ok(Some(intent.clone()));
         }
         let saved = self.saved_intent(&name)?;
@@ -141,10 +138,10 @@ impl Wallet {
     /// can no longer change. The caller saves.
     pub(crate) fn retire_intents(&mut self) -> Result<(), VaultError> {
         let running = self.running_name().cloned();
-        for index in (0..self.state.intents.len()).rev() {
-            let intent = &self.state.intents[index];
+        for index in (0..self.state.requests.intents.len()).rev() {
+            let intent = &self.state.requests.intents[index];
             if Some(&intent.name) != running.as_ref() && self.retire(intent)? {
-                self.state.intents.remove(index);
+                self.state.requests.intents.remove(index);
             }
         }
         used::begin_list(self.vault.dir())?;
@@ -152,7 +149,7 @@ impl Wallet {
         // A command that died before its first save left only its outcome file.
         let mut names = outcome_file::names(self.vault.dir(), UNREPORTED)?;
         names.retain(|name| name.ends_with(&chain_tag(self.rollup())));
-        names.retain(|name| self.state.intents.iter().all(|intent| intent.name != *name));
+        names.retain(|name| self.state.requests.intents.iter().all(|intent| intent.name != *name));
         for name in names {
             if let Standing::Abandoned(file) = OutcomeFile::take(&self.vault.dir().join(name))? {
                 file.delete()?;
@@ -166,7 +163,8 @@ impl Wallet {
         let untold = |intent: &&Intent| intent.id.is_none() || intent.conclusion.is_none();
         let acted = |intent: &&Intent| self.is_awaited(intent) || self.has_acted(intent);
         let has_stopped = |intent: &&Intent| !self.is_being_run(intent);
-        let intents = self.state.intents.iter().filter(untold).filter(acted).filter(has_stopped);
+        let intents =
+            self.state.requests.intents.iter().filter(untold).filter(acted).filter(has_stopped);
         let commands = intents.map(|intent| (intent.request.verb(), intent.id.clone()));
         let orders =
             crate::trader::interrupted(&self.vault, self.rollup().chain()).unwrap_or_default();
@@ -183,10 +181,8 @@ impl Wallet {
 
     /// Whether something that was sent for `intent` has no lasting answer yet.
     pub(crate) fn is_awaited(&self, intent: &Intent) -> bool {
-        let is_its = |name: &Option<String>| name.as_ref() == Some(&intent.name);
-        self.state.flight.as_ref().is_some_and(|flight| is_its(&flight.intent))
-            || self.state.doubts.iter().any(|doubt| is_its(&doubt.intent))
-            || self.state.transactions.iter().any(|sending| is_its(&sending.intent))
+        self.state.payments.awaits_answer_for(&intent.name)
+            || self.state.accounts.is_sending_for(&intent.name)
     }
 
     /// Whether `intent` has done, or may have done, the very thing that was asked for.
@@ -206,11 +202,10 @@ impl Wallet {
     /// Returns whether the state can do without `intent`.
     fn retire(&self, intent: &Intent) -> Result<bool, VaultError> {
         if intent.id.is_some() {
-            let is_queued =
-                self.state.queued.iter().any(|it| it.intent.as_ref() == Some(&intent.name));
+            let is_queued = self.state.accounts.has_queued_for(&intent.name);
             // `balance` names the request of a withdrawal that waits.
-            let waits = self.state.reservations.iter().any(|kept| kept.intent == intent.name)
-                && self.is_being_run(intent);
+            let waits =
+                self.state.payments.has_reservation_for(&intent.name) && self.is_being_run(intent);
             let is_still = !self.is_awaited(intent) && !is_queued && !waits;
             return is_still
                 .then(|| self.vault.save(&intent.name, intent))
@@ -235,7 +230,7 @@ impl Wallet {
 
     fn abandoned(&self, request: &Request) -> Result<Option<(String, OutcomeFile)>, VaultError> {
         let equal = |intent: &&Intent| intent.id.is_none() && self.is_repeat(request, intent);
-        for intent in self.state.intents.iter().filter(equal) {
+        for intent in self.state.requests.intents.iter().filter(equal) {
             if let Standing::Abandoned(file) =
                 OutcomeFile::take(&self.vault.dir().join(&intent.name))?
             {

@@ -236,7 +236,7 @@ impl Wallet {
         let Some(index) = self.running_index() else {
             return Outcome { result, ..Outcome::undone(Error::Unknown, Verdict::Unknown) };
         };
-        let intent = &self.state.intents[index];
+        let intent = &self.state.requests.intents[index];
         let verdict = self.verdict_on(intent, &result);
         let cost = intent.cost.clone();
         let ended_orders = intent.ended_orders.clone();

@@ -7,7 +7,7 @@ use std::collections::HashSet;
 use veil_chain::{Call, Refusal};
 use veil_protocol::{Balances, Nullifier};
 
-use super::state::Sending;
+use super::state::{AccountsState, Sending};
 use super::transactions::deposited;
 use crate::note::add;
 use crate::wallet::view::View;
@@ -27,13 +27,6 @@ impl Sending {
 }
 
 impl Wallet {
-    /// Keeps a final transaction, if it waits in the inbox.
-    pub(crate) fn queue(&mut self, sending: Sending) {
-        if sending.is_deposit() || matches!(sending.transaction.call(), Call::Exit(_)) {
-            self.state.accounts.queued.push(sending);
-        }
-    }
-
     /// Tells each intent what its transactions came to, once they have left the inbox.
     pub(crate) fn follow_queued(&mut self, view: &View) -> Result<(), Error> {
         for index in (0..self.state.accounts.queued.len()).rev() {
@@ -81,5 +74,14 @@ impl Wallet {
             add(&mut funds, note.held().map(|slot| (slot.asset, slot.amount.into())));
         }
         Ok((funds, entries.iter().all(|(id, _)| settled.contains(id))))
+    }
+}
+
+impl AccountsState {
+    /// Keeps a final transaction, if it waits in the inbox.
+    pub(crate) fn queue(&mut self, sending: Sending) {
+        if sending.is_deposit() || matches!(sending.transaction.call(), Call::Exit(_)) {
+            self.queued.push(sending);
+        }
     }
 }

@@ -12,7 +12,7 @@ use veil_api::ledger::{AccountStatus, Progress, Sent};
 use veil_chain::{Call, FLOOR_STEP, Limits, NewNote, Refusal, Transaction, gas, postage_max};
 use veil_protocol::{AccountId, Asset, Balances, InboxEntry, Nullifier};
 
-use super::state::Sending;
+use super::state::{AccountsState, Sending};
 use crate::note::add;
 use crate::wallet::requests::register::GIVEN_UP;
 use crate::wallet::sync::awaiting::Goal;
@@ -50,7 +50,7 @@ impl Wallet {
             intent.calls.push(Ok(if is_gas { Totals::new() } else { funds_of(call) }));
         }
         for (((sender, call), account), part) in calls.into_iter().zip(accounts).zip(first..) {
-            let nonce = self.next_nonce(sender, &account);
+            let nonce = self.state.accounts.next_nonce(sender, &account);
             self.enqueue(view, (sender, nonce), &call, Some(name.clone()), part);
         }
         self.send_transactions().await
@@ -99,7 +99,7 @@ impl Wallet {
                 // Until the view has its block, only the transaction accounts for its funds.
                 Some(Progress::Final { height }) if height <= view.height() => {
                     self.state.requests.note_own(&sending.transaction, height);
-                    self.queue(sending);
+                    self.state.accounts.queue(sending);
                 }
                 None => {
                     displaced.push(sending.transaction.clone());
@@ -124,10 +124,10 @@ impl Wallet {
         let twins = self.twins_of(&displaced, &accounts).await?;
         let with_twins = displaced.iter().zip(&twins).filter(|(_, twin)| twin.is_some());
         let taken_over = Vec::from_iter(with_twins.filter_map(|(own, _)| {
-            self.state.accounts.transactions[self.place_of(own)].intent.clone()
+            self.state.accounts.transactions[self.state.accounts.place_of(own)].intent.clone()
         }));
         for ((own, account), twin) in displaced.iter().zip(accounts).zip(twins) {
-            let place = self.place_of(own);
+            let place = self.state.accounts.place_of(own);
             let name = self.state.accounts.transactions[place].intent.as_ref();
             let intent = self.state.requests.intent(name);
             match twin {
@@ -161,11 +161,11 @@ impl Wallet {
         displaced: &Transaction,
         account: &AccountStatus,
     ) -> Result<(), Error> {
-        let (place, sender) = (self.place_of(displaced), displaced.sender());
+        let (place, sender) = (self.state.accounts.place_of(displaced), displaced.sender());
         let sending = &self.state.accounts.transactions[place];
         let is_overtaken = sending.is_overtaken(view);
         let (free, lacks_gas) =
-            (self.next_nonce(sender, account), self.lacks_gas(displaced, account));
+            (self.state.accounts.next_nonce(sender, account), self.lacks_gas(displaced, account));
         let wanted = sending.refusal.is_none().then_some(free + u64::from(lacks_gas));
         let nonce = match self.renewed_nonce(displaced, wanted).await {
             // A busy ledger must not stop other commands. The next look tries again.
@@ -194,13 +194,8 @@ impl Wallet {
         let needed = paid.saturating_add(cost_of(call, &self.connection.limits).into());
         matches!(call, Call::Transfer { .. } | Call::Deposit(_))
             && sender != self.account()
-            && self.next_nonce(sender, account) == account.next_nonce
+            && self.state.accounts.next_nonce(sender, account) == account.next_nonce
             && account.balance(Asset::FEE) < needed
-    }
-
-    fn place_of(&self, own: &Transaction) -> usize {
-        let place = self.state.accounts.transactions.iter().position(|it| it.transaction == *own);
-        place.expect("a transaction is followed until it is closed")
     }
 
     /// Gives a blank the nonce of each `lost` transaction whose request another folder has sent meanwhile.
@@ -265,12 +260,15 @@ impl Wallet {
         if self.state.accounts.transactions.is_empty() {
             return Ok(());
         }
-        let (progress, senders) = (self.progress().await?, Vec::from_iter(self.senders()));
+        let (progress, senders) =
+            (self.progress().await?, Vec::from_iter(self.state.accounts.senders()));
         let accounts = self.connection.ledger.accounts(&senders).await?;
         self.note_progress(&progress)?;
         let mut outgoing = Vec::new();
         for (sender, account) in senders.into_iter().zip(accounts) {
-            for nonce in account.next_nonce..=self.last_nonce(sender, &account).unwrap_or(0) {
+            for nonce in
+                account.next_nonce..=self.state.accounts.last_nonce(sender, &account).unwrap_or(0)
+            {
                 let mut own = self.state.accounts.transactions.iter().zip(&progress);
                 outgoing.push(
                     match own.find(|(it, _)| (it.sender(), it.nonce()) == (sender, nonce)) {
@@ -364,20 +362,6 @@ impl Wallet {
         if can_pay { blank } else { Call::Faucet(Vec::new()) }
     }
 
-    fn senders(&self) -> BTreeSet<AccountId> {
-        self.state.accounts.transactions.iter().map(Sending::sender).collect()
-    }
-
-    pub(crate) fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
-        self.last_nonce(sender, account).map_or(0, |last| last + 1).max(account.next_nonce)
-    }
-
-    /// One that was signed for a floor which the ledger has since lost does not count.
-    fn last_nonce(&self, sender: AccountId, account: &AccountStatus) -> Option<u64> {
-        let own = self.state.accounts.transactions.iter().filter(|it| it.sender() == sender);
-        own.map(Sending::nonce).rfind(|nonce| nonce / FLOOR_STEP <= account.next_nonce / FLOOR_STEP)
-    }
-
     fn notes_of(&self, sending: &Sending) -> Vec<OwnedNote> {
         self.deposit_notes(sending.sender(), sending.nonce(), sending.transaction.call())
     }
@@ -403,6 +387,27 @@ impl Wallet {
             )
         };
         deposited(call).unwrap_or_default().iter().zip(0..).map(note).collect()
+    }
+}
+
+impl AccountsState {
+    fn place_of(&self, own: &Transaction) -> usize {
+        let place = self.transactions.iter().position(|it| it.transaction == *own);
+        place.expect("a transaction is followed until it is closed")
+    }
+
+    fn senders(&self) -> BTreeSet<AccountId> {
+        self.transactions.iter().map(Sending::sender).collect()
+    }
+
+    pub(crate) fn next_nonce(&self, sender: AccountId, account: &AccountStatus) -> u64 {
+        self.last_nonce(sender, account).map_or(0, |last| last + 1).max(account.next_nonce)
+    }
+
+    /// One that was signed for a floor which the ledger has since lost does not count.
+    fn last_nonce(&self, sender: AccountId, account: &AccountStatus) -> Option<u64> {
+        let own = self.transactions.iter().filter(|it| it.sender() == sender);
+        own.map(Sending::nonce).rfind(|nonce| nonce / FLOOR_STEP <= account.next_nonce / FLOOR_STEP)
     }
 }
 

@@ -11,6 +11,7 @@ use veil_desk::{Briefing, Exposure, Holding, Holdings, Sighting, Spend};
 use veil_market::Time;
 use veil_protocol::{Nullifier, Receipt};
 
+use super::state::DeskState;
 use crate::note::posted;
 use crate::trader::TradeError;
 use crate::wallet::connection::ask;
@@ -175,7 +176,7 @@ impl Wallet {
             if patience.is_zero()
                 && told == 0
                 && self.trader.is_daemon()
-                && self.has_missed_a_spend(&holdings)
+                && self.state.desk.has_missed_a_spend(&holdings)
             {
                 patience = MISSED_SPEND_PATIENCE;
                 sightings = Vec::new();
@@ -187,22 +188,13 @@ impl Wallet {
         }
     }
 
-    /// Whether only the scan has seen one of the desk's notes spent, as after a daemon has slept.
-    fn has_missed_a_spend(&self, holdings: &Holdings) -> bool {
-        let in_use = holdings.notes.iter().filter(|note| note.is_in_use);
-        let in_use = HashSet::<_>::from_iter(in_use.map(|note| note.nullifier));
-        self.state.desk.sightings.iter().any(|sighting| match sighting {
-            Sighting::Spent(legs, None) | Sighting::Settled(legs, _) => {
-                legs.iter().any(|leg| in_use.contains(&leg.nullifier()))
-            }
-            _ => false,
-        })
-    }
-
     /// One with no sightings.
     fn briefing(&self) -> Briefing {
-        let offered =
-            self.offers_open_at(self.desk_link.operators_clock).map(|offer| offer.nullifier);
+        let offered = self
+            .state
+            .payments
+            .offers_open_at(self.desk_link.operators_clock)
+            .map(|offer| offer.nullifier);
         let exiting = self.desk_link.exiting.iter().copied();
         Briefing {
             sightings: Vec::new(),
@@ -269,6 +261,20 @@ impl Wallet {
             }
         }
         Ok(())
+    }
+}
+
+impl DeskState {
+    /// Whether only the scan has seen one of the desk's notes spent, as after a daemon has slept.
+    fn has_missed_a_spend(&self, holdings: &Holdings) -> bool {
+        let in_use = holdings.notes.iter().filter(|note| note.is_in_use);
+        let in_use = HashSet::<_>::from_iter(in_use.map(|note| note.nullifier));
+        self.sightings.iter().any(|sighting| match sighting {
+            Sighting::Spent(legs, None) | Sighting::Settled(legs, _) => {
+                legs.iter().any(|leg| in_use.contains(&leg.nullifier()))
+            }
+            _ => false,
+        })
     }
 }
 

@@ -78,7 +78,7 @@ impl Wallet {
             self.bear_out_scan().await?;
             view = self.sync_every_note().await?;
         }
-        while self.distrust_attestations() {
+        while self.state.sync.distrust_attestations() {
             view = self.sync_every_note().await?;
         }
         Ok(view)

@@ -101,8 +101,8 @@ impl Wallet {
             arriving: accounts.arriving.clone(),
             account: accounts.staying(),
             by_account: held.filter(|(_, funds)| !funds.is_empty()).collect(),
-            offers: self.listed_offers(view).cloned().collect(),
-            invoices: self.open_invoices(view).cloned().collect(),
+            offers: self.state.payments.listed_offers(view).cloned().collect(),
+            invoices: self.state.payments.open_invoices(view).cloned().collect(),
             unfinished: self.unfinished(),
             up_to_date: view.operator.is_ok()
                 && view.knows_orders

@@ -121,8 +121,9 @@ impl Wallet {
     }
 
     pub(crate) fn sort(&self, view: &View) -> Notes {
-        let offered =
-            HashSet::<_>::from_iter(self.listed_offers(view).map(|offer| offer.nullifier));
+        let offered = HashSet::<_>::from_iter(
+            self.state.payments.listed_offers(view).map(|offer| offer.nullifier),
+        );
         let mut notes = Notes { arriving: self.depositing(), ..Notes::default() };
         // One may have become final while the wallet was catching up.
         notes.arriving.retain(|note| !view.is_queued(note) && !view.holds(&note.nullifier()));

@@ -9,7 +9,7 @@ use veil_api::gateway::Spend;
 use veil_protocol::{DEADLINE_BLOCKS, Envelope, Height, Nullifier, Receipt, Submission};
 
 use super::flight::{ACTION_LIFETIME, is_move, own_legs, withdrawal_in};
-use super::state::{Doubt, Flight};
+use super::state::{Doubt, Flight, PaymentsState};
 use crate::recovery::Succession;
 use crate::wallet::desk_link::borrowing::spent_by;
 use crate::wallet::notes::spendable::Notes;
@@ -103,11 +103,6 @@ impl Wallet {
         self.void(&mut view, &notes).await.map_err(|cause| Error::Unproven(cause.into()))
     }
 
-    /// Remembers `action` of `flight`, if it is a payment, as one that may yet settle.
-    pub(super) fn doubt(&mut self, flight: &Flight, action: &Submission) {
-        self.state.payments.doubts.extend(Doubt::of(flight, action));
-    }
-
     /// Ends each doubt that a receipt decides. If it is the payment's own, its intent gets it.
     pub(crate) async fn look_doubts_up(&mut self, view: &mut View) -> Result<(), Error> {
         for doubt in self.state.payments.doubts.clone() {
@@ -160,17 +155,6 @@ impl Wallet {
         Ok(())
     }
 
-    /// Remembers which of these settled legs are of payments that have no answer.
-    pub(crate) fn note_landed(&mut self, trail: &[Succession]) {
-        let flown = self.state.payments.flight.iter().flat_map(|flight| {
-            flight.actions.iter().filter_map(|action| Doubt::of(flight, action))
-        });
-        let doubts = self.state.payments.doubts.iter().cloned().chain(flown);
-        let open = Vec::from_iter(doubts.map(|doubt| doubt.leg.commitment));
-        self.state.payments.landed.extend(trail.iter().map(|step| step.leg.commitment));
-        self.state.payments.landed.retain(|made| open.contains(made));
-    }
-
     /// Concludes the intents whose payments have settled, for when the operator gives no receipt.
     /// Returns whether the running one is among them.
     pub(crate) fn conclude_landed(&mut self) -> bool {
@@ -180,7 +164,7 @@ impl Wallet {
             flight.actions.iter().all(|it| Doubt::of(flight, it).is_some_and(|it| has_landed(&it)))
         };
         if let Some(flight) = self.state.payments.flight.take_if(is_over) {
-            flight.actions.iter().for_each(|action| self.doubt(&flight, action));
+            flight.actions.iter().for_each(|action| self.state.payments.doubt(&flight, action));
         }
         for doubt in Vec::from_iter(self.state.payments.doubts.extract_if(.., |it| has_landed(it)))
         {
@@ -211,6 +195,24 @@ impl Wallet {
         };
         let moves = self.plan_on_loan(view, None, plan).await?;
         self.send(view, moves).await
+    }
+}
+
+impl PaymentsState {
+    /// Remembers `action` of `flight`, if it is a payment, as one that may yet settle.
+    pub(super) fn doubt(&mut self, flight: &Flight, action: &Submission) {
+        self.doubts.extend(Doubt::of(flight, action));
+    }
+
+    /// Remembers which of these settled legs are of payments that have no answer.
+    pub(crate) fn note_landed(&mut self, trail: &[Succession]) {
+        let flown = self.flight.iter().flat_map(|flight| {
+            flight.actions.iter().filter_map(|action| Doubt::of(flight, action))
+        });
+        let doubts = self.doubts.iter().cloned().chain(flown);
+        let open = Vec::from_iter(doubts.map(|doubt| doubt.leg.commitment));
+        self.landed.extend(trail.iter().map(|step| step.leg.commitment));
+        self.landed.retain(|made| open.contains(made));
     }
 }
 

@@ -65,7 +65,7 @@ impl Wallet {
         let unsafe_to_send =
             flight.actions.extract_if(.., |it| self.lacks_request_note(intent.as_ref(), it));
         for action in Vec::from_iter(unsafe_to_send) {
-            self.doubt(&flight, &action);
+            self.state.payments.doubt(&flight, &action);
         }
         self.state.payments.flight = Some(flight.clone());
         let era = self.vault.load(&self.era_file())?.unwrap_or(Era(0));
@@ -131,7 +131,7 @@ impl Wallet {
         // Apart, because a bad receipt leaves the whole flight to be sent again.
         receipted().for_each(|(action, receipt)| self.credit(view, &flight, action, receipt));
         let refused = flight.actions.iter().zip(&answers).filter(|(_, answer)| answer.is_err());
-        refused.for_each(|(action, _)| self.doubt(&flight, action));
+        refused.for_each(|(action, _)| self.state.payments.doubt(&flight, action));
         flight.actions.drain(..answers.len());
         self.state.payments.flight = Some(flight).filter(|rest| !rest.actions.is_empty());
         self.save_progress()?;

@@ -5,6 +5,7 @@ use std::time::Duration;
 use veil_protocol::{Height, Lapse, Refusal};
 
 use super::flight::explain_own;
+use super::state::PaymentsState;
 use super::taking::{HalfTerms, OtherHalf};
 use crate::wallet::desk_link::borrowing::{Wanted, spent_by};
 use crate::wallet::notes::spendable::Notes;
@@ -23,15 +24,6 @@ impl Wallet {
         view.operator = Ok(view.operator?);
         let spend = self.connection.look_up(&[invoice.nullifier]).await?.pop();
         Ok(spend.flatten().is_none() && !invoice.terms().has_expired(&view))
-    }
-
-    /// This directory's invoices that can still be paid.
-    pub(crate) fn open_invoices(&self, view: &View) -> impl Iterator<Item = &Invoice> {
-        self.state.payments.invoices.iter().filter(|invoice| {
-            !view.ledger.finalized.frozen
-                && view.ahead.unpaid().has(&invoice.nullifier)
-                && !invoice.terms().has_expired(view)
-        })
     }
 
     pub(crate) async fn invoice(&mut self, request: &InvoiceRequest) -> Result<Invoice, Error> {
@@ -104,6 +96,17 @@ impl Wallet {
             Ok((moves, spent))
         };
         self.plan_on_loan(view, Some(Wanted::default()), plan).await
+    }
+}
+
+impl PaymentsState {
+    /// This directory's invoices that can still be paid.
+    pub(crate) fn open_invoices(&self, view: &View) -> impl Iterator<Item = &Invoice> {
+        self.invoices.iter().filter(|invoice| {
+            !view.ledger.finalized.frozen
+                && view.ahead.unpaid().has(&invoice.nullifier)
+                && !invoice.terms().has_expired(view)
+        })
     }
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use veil_protocol::{Height, Lapse, NoteKeys, Nullifier};
 
 use super::flight::explain_own;
-use super::state::OpenOffer;
+use super::state::{OpenOffer, PaymentsState};
 use super::taking::{HalfTerms, OtherHalf};
 use crate::planner::Shortfall;
 use crate::wallet::desk_link::borrowing::spent_by;
@@ -40,23 +40,6 @@ impl Wallet {
         self.state.payments.offers.retain(|open| may_be_taken(&open.offer));
     }
 
-    /// This directory's offers that the operator would take now.
-    pub(crate) fn listed_offers(&self, view: &View) -> impl Iterator<Item = &Offer> {
-        let is_open =
-            |offer: &&Offer| !view.ledger.finalized.frozen && view.holds(&offer.nullifier);
-        self.offers_open_at(view.now()).filter(is_open)
-    }
-
-    /// The same for a Unix second by the operator's clock, if that is known.
-    pub(crate) fn offers_open_at(&self, now: Option<u64>) -> impl Iterator<Item = &Offer> {
-        self.state
-            .payments
-            .offers
-            .iter()
-            .filter(move |open| !open.has_lapsed(now))
-            .map(|open| &open.offer)
-    }
-
     /// Whether anyone could still take `offer`, whoever made it.
     pub async fn is_open(&mut self, offer: &Offer) -> Result<bool, Error> {
         self.running = None;
@@ -65,7 +48,7 @@ impl Wallet {
             return Ok(false);
         }
         if self.state.exposures.of(&offer.nullifier) == Some(Exposure::Shown) {
-            return Ok(self.listed_offers(&view).any(|open| open == offer));
+            return Ok(self.state.payments.listed_offers(&view).any(|open| open == offer));
         }
         view.operator = Ok(view.operator?);
         let spend = self.connection.look_up(&[offer.nullifier]).await?.pop();
@@ -190,6 +173,20 @@ impl Wallet {
         self.desk_link.loans.open();
         self.state.payments.offers.push(OpenOffer { offer: offer.clone(), until });
         Ok(offer)
+    }
+}
+
+impl PaymentsState {
+    /// This directory's offers that the operator would take now.
+    pub(crate) fn listed_offers(&self, view: &View) -> impl Iterator<Item = &Offer> {
+        let is_open =
+            |offer: &&Offer| !view.ledger.finalized.frozen && view.holds(&offer.nullifier);
+        self.offers_open_at(view.now()).filter(is_open)
+    }
+
+    /// The same for a Unix second by the operator's clock, if that is known.
+    pub(crate) fn offers_open_at(&self, now: Option<u64>) -> impl Iterator<Item = &Offer> {
+        self.offers.iter().filter(move |open| !open.has_lapsed(now)).map(|open| &open.offer)
     }
 }
 

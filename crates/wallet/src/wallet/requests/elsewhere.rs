@@ -11,7 +11,7 @@ use veil_chain::{Call, Transaction};
 use veil_desk::RequestTag;
 use veil_protocol::{AccountId, Asset, Height, Nullifier, SigningKey, Slot, Withdrawal, hash_of};
 
-use super::state::{Elsewhere, WithdrawnElsewhere};
+use super::state::{Elsewhere, RequestsState, WithdrawnElsewhere};
 use crate::note::add;
 use crate::wallet::accounts::state::Sending;
 use crate::wallet::accounts::transactions::funds_of;
@@ -118,10 +118,11 @@ impl Wallet {
             let sending =
                 self.state.accounts.transactions().iter().find(|it| it.transaction == *own);
             let intent = sending.and_then(|sending| sending.intent.as_ref());
-            let found = match self.naming(intent, own.call()).map(|(id, _)| id.clone()) {
-                Some(id) => self.sent_elsewhere((own.sender(), account), &id).await?,
-                None => Vec::new(),
-            };
+            let found =
+                match self.state.requests.naming(intent, own.call()).map(|(id, _)| id.clone()) {
+                    Some(id) => self.sent_elsewhere((own.sender(), account), &id).await?,
+                    None => Vec::new(),
+                };
             let is_alike = |call| discriminant(call) == discriminant(own.call());
             twins.push(found.iter().map(|(it, _)| it).find(|(it, _)| is_alike(it.call())).cloned());
         }
@@ -147,20 +148,12 @@ impl Wallet {
         if intent.request.mints_with(call) {
             return Some(self.variant_of(intent.id.as_ref()?, 0));
         }
-        let (id, parts) = self.naming(Some(&intent.name), call)?;
+        let (id, parts) = self.state.requests.naming(Some(&intent.name), call)?;
         Some(self.variant_of(id, parts.clamp(1, self.parts_max(sender))))
     }
 
     fn parts_max(&self, sender: AccountId) -> usize {
         if sender == self.account() { FIRST_ACCOUNTS_PARTS_MAX } else { PARTS_MAX }
-    }
-
-    /// The request id that `call` of this intent goes by, and the number of that request's transactions.
-    fn naming(&self, intent: Option<&String>, call: &Call) -> Option<(&RequestId, usize)> {
-        let intent = self.state.requests.intent(intent)?;
-        let id = intent.id.as_ref().filter(|_| !intent.request.only_prepares_with(call))?;
-        let parts = intent.calls.iter().filter(|it| !it.as_ref().is_ok_and(Totals::is_empty));
-        Some((id, parts.count()))
     }
 
     /// That of the running request's id.
@@ -318,6 +311,16 @@ impl Wallet {
     ) -> Option<usize> {
         let chain = self.rollup().chain();
         (1..=most).find(|parts| sent.is_variant((key, self.variant_of(request, *parts)), chain))
+    }
+}
+
+impl RequestsState {
+    /// The request id that `call` of this intent goes by, and the number of that request's transactions.
+    fn naming(&self, intent: Option<&String>, call: &Call) -> Option<(&RequestId, usize)> {
+        let intent = self.intent(intent)?;
+        let id = intent.id.as_ref().filter(|_| !intent.request.only_prepares_with(call))?;
+        let parts = intent.calls.iter().filter(|it| !it.as_ref().is_ok_and(Totals::is_empty));
+        Some((id, parts.count()))
     }
 }
 

@@ -133,7 +133,8 @@ impl Wallet {
         let mut previous = None;
         let part = |(account, call)| {
             let takes_gas = previous.replace(account) == Some(account);
-            let nonce = self.next_nonce(account, &search.accounts[&account]) + u64::from(takes_gas);
+            let nonce = self.state.accounts.next_nonce(account, &search.accounts[&account])
+                + u64::from(takes_gas);
             Some(Part { account, nonce, payment: Payment::of(&call)? })
         };
         calls.into_iter().filter_map(part).collect()
@@ -159,7 +160,9 @@ impl Wallet {
             if let Some((sent, _)) = found.iter().find(|((it, _), _)| it.sender() == sender) {
                 self.follow_as_own(sent.clone(), name.clone(), index);
             } else if let Some(nonce) = register.nonce_of(part) {
-                if sender != self.account() && self.next_nonce(sender, &accounts[&sender]) < nonce {
+                if sender != self.account()
+                    && self.state.accounts.next_nonce(sender, &accounts[&sender]) < nonce
+                {
                     let (gas, last) = (Call::Faucet(Vec::new()), self.intent().calls.len());
                     self.intent_mut().calls.push(Ok(Totals::new()));
                     self.enqueue(view, (sender, nonce - 1), &gas, name.clone(), last);

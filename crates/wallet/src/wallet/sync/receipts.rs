@@ -116,7 +116,7 @@ impl Wallet {
         let is_passed =
             !view.is_behind && (finalized.frozen || is_due(&receipt, &finalized.rollup));
         // Either the receipt is false or the operator hid its action. Only the ledger can say which.
-        if !spent.is_empty() && is_passed && self.distrust_attestations() {
+        if !spent.is_empty() && is_passed && self.state.sync.distrust_attestations() {
             self.save()?;
             return Err(BadAnswer::HiddenSpend.into());
         }

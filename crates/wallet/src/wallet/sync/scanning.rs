@@ -16,7 +16,7 @@ use veil_protocol::{DEADLINE_BLOCKS, Nullifier};
 
 use super::awaiting::Goal;
 use super::receipts::{is_due, keeps};
-use super::state::Unconfirmed;
+use super::state::{SyncState, Unconfirmed};
 use crate::recovery::Succession;
 use crate::recovery::guided::{Guide, Inquiry, Unguided, is_busy};
 use crate::recovery::unseen::{Retrieved, SPAN_BATCHES_MAX, SPAN_BATCHES_MIN, retrieve};
@@ -54,18 +54,12 @@ impl Wallet {
         self.search_ledger(unread).await
     }
 
-    /// Has the next scan search the ledger for all that rests on the operator's word. Returns whether anything does.
-    pub(crate) fn distrust_attestations(&mut self) -> bool {
-        self.state.sync.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.deadline = 0);
-        !self.state.sync.unconfirmed.is_empty()
-    }
-
     /// Returns once no batch that has been scanned so far rests on the operator's word.
     pub(crate) async fn bear_out_scan(&mut self) -> Result<(), Error> {
         let scanned = self.settled.cursor().batch;
         while self.state.sync.unconfirmed.first().is_some_and(|skipped| skipped.from < scanned) {
             if !self.wait_out_attestations().await? {
-                self.distrust_attestations();
+                self.state.sync.distrust_attestations();
             }
             self.sync_with_ledger().await?;
         }
@@ -300,12 +294,20 @@ impl Wallet {
         self.close_receipts(excerpt, &events);
         self.sight_settled(excerpt, &events);
         self.state.history.mend(&trail);
-        self.note_landed(&trail);
+        self.state.payments.note_landed(&trail);
         let (rollup, signatures) = (&self.connection.rollup, &mut self.state.exit.signatures);
         trail.iter().for_each(|step| signatures.follow(&self.seed, rollup, &step.leg));
         let exits = events.iter().filter(|event| matches!(event.activity, Activity::Exit(_)));
         exits.for_each(|exit| signatures.forget(&exit.id));
         self.witness(trail);
+    }
+}
+
+impl SyncState {
+    /// Has the next scan search the ledger for all that rests on the operator's word. Returns whether anything does.
+    pub(crate) fn distrust_attestations(&mut self) -> bool {
+        self.unconfirmed.iter_mut().for_each(|unconfirmed| unconfirmed.deadline = 0);
+        !self.unconfirmed.is_empty()
     }
 }
 

@@ -32,6 +32,7 @@ A few fields are visible to the whole crate, as they are types with their own ru
 - `OrderRequest` and `Placement` look alike. But the first is public, and the second is stored in the desk's records with another form of the size. Merging them would change one or the other.
 - A *run* is still a part of a line, as the protocol defines it. The tools and tests also keep private types for one run of themselves.
 - A `Claim` is still a statement to be proven or verified, and an exchange's bid for a term. A *seat* is still a replica's place in its group.
+- *Mark* keeps two meanings, as one is in the public API and the other in the name of a metric. The glossary gives both.
 - *Reign* stays, as the ledger and the sequencers use it in the same sense as replication.
 
 ## Old and new names

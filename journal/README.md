@@ -7,7 +7,7 @@ describes the product as it is.
 *Measured* means that at least two options were built and timed or counted. *Partly* means that the chosen design was measured and the
 others were weighed on paper. *Reasoned* means that the choice was made by argument. Reviews are by language models, and are no audit.
 
-The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](bugs) has a file for each bug that was taken up, and
+The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](bugs) has the files of single bugs, and
 [leads](leads) says what became of each suspicion, with [one table](leads/after-0.5.0.md) for those of release 0.5.0.
 
 ## Protocol and proofs
@@ -36,9 +36,9 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 |---|---|---|---|---|
 | [order-table](order-table.md) | Who owns an order? | A table in the sequencers' log | Measured | |
 | [order-book](order-book.md) | When does an exchange match? | At once, if no verdict can change the result | Partly | |
-| [absences](absences.md) | What happens when the best order is briefly off the book? | Takers and stops wait for it, within bounds | Reasoned | |
+| [absences](absences.md) | What happens when the best order is briefly off the book? | Takers and stops wait for it, within bounds | Reasoned | [quote-stays-on-book](quote-stays-on-book.md), [stops-in-a-thin-book](stops-in-a-thin-book.md) |
 | [fills-of-a-setting](fills-of-a-setting.md) | Which setting does a quote's fill belong to? | The answer to a setting waits for the earlier matches | Reasoned | |
-| [table-levels](table-levels.md) | How do the table's rules change in a rolling upgrade? | The format level is an input in the log | Reasoned | |
+| [table-levels](table-levels.md) | How do the table's rules change in a rolling upgrade? | The format level is an input in the log | Reasoned | [one-mode](one-mode.md) |
 | [order-desk](order-desk.md) | How does a wallet run all its orders and notes? | One engine, without I/O | Partly | |
 | [table-in-the-sequencers](table-in-the-sequencers.md) | How does the table run in a sequencer? | On the core's thread, with a second copy for snapshots | Reasoned | |
 | [diskless-exchange](diskless-exchange.md) | What is left of an exchange's node? | A book that follows the log | Reasoned | |
@@ -48,7 +48,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [order-commands](order-commands.md) | How do commands and the daemon use the desk? | Through one handle | Reasoned | |
 | [catching-up-on-fills](catching-up-on-fills.md) | How does a wallet catch up on many fills? | In pages that grow | Reasoned | |
 | [load-through-desks](load-through-desks.md) | How do the load tool and the fault harness trade? | Through real desks | Reasoned | |
-| [breaks](breaks.md) | When must resting orders be suspended? | Whenever no majority kept running | Reasoned | |
+| [breaks](breaks.md) | When must resting orders be suspended? | Whenever no majority kept running | Reasoned | [eras](eras.md) |
 | [order-log-speed](order-log-speed.md) | How many fills do the sequencers carry? | Hashes in vector lanes, and entries that do not bunch | Measured | |
 | [exchange-speed](exchange-speed.md) | How fast is the exchange that only matches? | | Measured | |
 | [daemon-speed](daemon-speed.md) | How does one daemon make thousands of orders a second? | Its desk's thread only decides, and reads come from memory | Measured | |
@@ -79,7 +79,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | Entry | Question | Decision | Basis | Successor |
 |---|---|---|---|---|
 | [sequencer](sequencer.md) | What must a receipt wait for? | Only the double-spend check and a quorum's sync | Partly | [core](core.md), [builder-role](builder-role.md) |
-| [final-refusals](final-refusals.md) | How is a refusal made final? | The log records refused resends | Reasoned | |
+| [final-refusals](final-refusals.md) | How is a refusal made final? | The log records refused resends | Reasoned | [eras](eras.md) |
 | [receipt-tail](receipt-tail.md) | Why did receipts stall? | Freed memory is kept, and snapshots are paced | Measured | |
 | [overload](overload.md) | How is excess load shed? | Early, and at all gateways together | Partly | [core](core.md), [gateway-credit](gateway-credit.md) |
 | [core](core.md) | How is the path made fast and replayable? | One core thread, credit and parcels | Measured | [gateway-credit](gateway-credit.md), [busy-seconds](busy-seconds.md) |
@@ -93,7 +93,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 
 | Entry | Question | Decision | Basis | Successor |
 |---|---|---|---|---|
-| [admission](admission.md) | When is a trade refused? | When measured rates would make it late | Partly | |
+| [admission](admission.md) | When is a trade refused? | When measured rates would make it late | Partly | [untimed-capacity](untimed-capacity.md) |
 | [builder](builder.md) | How are batches built faster? | In parallel, behind the receipt path | Measured | [builder-role](builder-role.md), [builder-speed](builder-speed.md) |
 | [builder-role](builder-role.md) | How does building keep up under load? | It gets machines of its own | Partly | |
 | [builder-recovery](builder-recovery.md) | How does a builder get its trees back? | From the ledger alone, with a whole note tree | Partly | |
@@ -112,7 +112,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | Entry | Question | Decision | Basis | Successor |
 |---|---|---|---|---|
 | [replication](replication.md) | Which replicated log? | openraft | Partly | [log-and-failover](log-and-failover.md) |
-| [log-and-failover](log-and-failover.md) | How does a slow disk or a dead leader cost less? | A log of our own, and a quick takeover | Partly | [slow-leaders](slow-leaders.md) |
+| [log-and-failover](log-and-failover.md) | How does a slow disk or a dead leader cost less? | A log of our own, and a quick takeover | Partly | [slow-leaders](slow-leaders.md), [one-sync](one-sync.md) |
 | [safe-rejoin](safe-rejoin.md) | How does an empty or old disk rejoin? | It catches up before it votes | Reasoned | [coming-back](coming-back.md), [resuming](resuming.md) |
 | [resuming](resuming.md) | How does a majority go on after a restart? | Each member keeps its promises in its machine's memory | Reasoned | |
 | [coming-back](coming-back.md) | How does a replica return at peak load? | It votes while it replays, and copies long files first | Reasoned | [builders-at-peak](builders-at-peak.md) |
@@ -120,7 +120,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [fitness](fitness.md) | When does a living leader give way? | When another member lacks less | Reasoned | |
 | [moving-replicas](moving-replicas.md) | How does a replica change its address? | The group tells its clients | Reasoned | [whose-data](whose-data.md) |
 | [ledger](ledger.md) | How is the base ledger built? | Transactions in the log, and blocks as small entries | Partly | |
-| [moving-the-archive](moving-the-archive.md) | How does the archive outgrow a disk? | Old parts move, and leave holes | Reasoned | [whose-data](whose-data.md) |
+| [moving-the-archive](moving-the-archive.md) | How does the archive outgrow a disk? | Old parts move, and leave holes | Reasoned | [whose-data](whose-data.md), [cold-parts-of-other-histories](cold-parts-of-other-histories.md) |
 | [whose-data](whose-data.md) | What keeps a node off another's files? | Each directory names its owner | Reasoned | |
 | [resizing](resizing.md) | How does a group grow and shrink? | The leader makes the log follow the roster | Reasoned | |
 | [gathering-leaders](gathering-leaders.md) | How do leaders gather in one site? | An exchange's lead follows the sequencers' | Reasoned | |
@@ -154,7 +154,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter took the usual course. It was taken out again | Partly | [order-desk](order-desk.md) |
 | [market-rules](market-rules.md) | What stops dust and a book filled for free? | Ticks, least values and shorter chains | Reasoned | |
 | [payments](payments.md) | How is someone paid in private? | Invoices, under keys that every device watches | Reasoned | |
-| [paying-once](paying-once.md) | What keeps two folders from paying one request twice? | Both need a note or a nonce that its id determines | Reasoned | |
+| [paying-once](paying-once.md) | What keeps two folders from paying one request twice? | Both need a note or a nonce that its id determines | Reasoned | [failed-payments](failed-payments.md) |
 | [view-keys](view-keys.md) | What is less than the whole phrase? | View keys, and mandates as certificates | Reasoned | |
 | [limited-tokens](limited-tokens.md) | Where are a token's limits enforced? | In the desk | Reasoned | |
 | [trading-page](trading-page.md) | Where does the trading page run? | In the wallet's daemon, on its public API | Reasoned | |
@@ -218,3 +218,4 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [open-before-0.5.0](open-before-0.5.0.md) | The missed aims and missing checks that the journal listed before 0.5.0 |
 | [release-0.5.0](release-0.5.0.md) | What was and was not checked for release 0.5.0 |
 | [release-0.6.0](release-0.6.0.md) | The same for release 0.6.0 |
+| [changed-tests-after-0.6.0](changed-tests-after-0.6.0.md) | Tests that changed with the fixes to 0.6.0 |

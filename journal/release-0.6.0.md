@@ -30,7 +30,7 @@ Three models tested 895cccef on real processes, and found eleven bugs. Most came
 A fourth read some of those fixes, and found one more in them, which is fixed too. So new bugs were still being found at the release, and the last fixes have had little independent testing.
 The last changes to replication, the sequencers and backups have had no tester's report.
 
-## Leads that nobody has tried
+## Leads that nobody had tried
 
 - After a rebuild, a folder that never saw a fill that was taken back may wait for it for ever, if it is shown that order within a minute of its end.
 - A withdrawal in doubt stays `unknown` until it expires, if another folder made its earmark and a rebuild gave that up.
@@ -39,3 +39,13 @@ The last changes to replication, the sequencers and backups have had no tester's
 - A mandate's summary that 0.5.0 stored may pass for a named quote.
 - An export that adds no final block may lose its refusals.
 - A signed block may prove nothing after a rollback past a replacement of the receipt key.
+
+Some of these were taken up after the release.
+
+| Lead | What became of it |
+|---|---|
+| `invoice` revokes another folder's invoice | It was real, and is fixed: `invoice_revokes_after_rebuild.py` |
+| A killed `invoice` loses its key | It is true by reading, and is a known issue |
+| A mandate's summary passes for a named quote | It was real by reading. The fix has no test |
+| An export loses its refusals | [A floor under nonces](nonce-floor.md) replaces them |
+| A signed block proves nothing | It was real, and is fixed: `new_key_hides_lost_blocks.py` |

@@ -1,6 +1,7 @@
 # Bugs
 
-Each bug has a file here, fixed or not, with its cause and its test. One that has a script in [tests/repro](../../tests/repro) has that script's name.
+Up to release 0.6.0, each bug has a file here, fixed or not, with its cause and its test. One that has a script in [tests/repro](../../tests/repro) has that script's name.
+After release 0.6.0, an ordinary bug has only its test and its commit's message, and one that changed a design is in [that design's entry](../README.md).
 The [known issues](../../docs/known-issues.md) list the open ones.
 
 ## Bugs that share a file
@@ -199,6 +200,7 @@ These are in the order of their files' names.
 - [Two folders placed one request's order twice, or one said `refused` and the other placed it](folders_disagree_on_order.md)
 - [Followers called a note unspent after the leader had named the loss of its receipt](follower_answers_after_displaced_receipt.md)
 - [Reading a forgotten order blamed a request id](forgotten_order_reused_id.md)
+- [The ledger's client called a paid transaction refused](forgotten_payment_called_refused.md)
 - [`balance` paid a finished transfer again](forgotten_transfer.md)
 - [Free calls could run every ledger replica out of memory](free_calls_exhaust_ledger_memory.md)
 - [`withdraw` without `--to` paid the first account](fresh_payee_ignored.md)
@@ -393,6 +395,7 @@ These are in the order of their files' names.
 - [A second device took a merge for a trade](merge_seen_as_trade.md)
 - [A sequencer showed the ledger's counts as zero while it did not know them](metrics_zero_when_unknown.md)
 - [Moving a lone ledger replica while newcomers copied it founded a new chain](move_during_growth_founds_chain.md)
+- [A move of the archive outlived its replica](move_outlives_replica.md)
 - [A quote outlived a restart in a moved folder](moved_folder_leaves_quotes.md)
 - [A replica that never starts after its move pages nobody](moved_replica_pages_nobody.md)
 - [Moving the sequencers' leader suspended every order](moving_leader_suspends_orders.md)
@@ -738,6 +741,7 @@ These are in the order of their files' names.
 - [A quote that was being trimmed came back after a cancel](trim_undoes_cancel.md)
 - [A forgotten `trust_disk` lost receipts when one disk failed](trust_disk_left_on.md)
 - [After `trust_disk`, one old disk undid all that was confirmed since](trust_disk_old_disk_returns.md)
+- [The repair of a lost majority was refused after every orderly restart](trust_disk_refused.md)
 - [One flipped bit turned revocation off](trust_file_unchecked.md)
 - [A `trust-disk` that had ended still ended all orders](trust_outlasts_restart.md)
 - [A hung disk could hold every network thread](trust_read_in_poll.md)

@@ -24,3 +24,5 @@ It cannot shut a sound cluster. Only a leader signs, and only a height that is c
 Below format level 2, a replica [knows only the jumps since the snapshot from which it started](restart_forgets_jumps.md).
 
 **Tests.** `tests/repro/cancel_lost_as_all_reboot.py`, `a_height_that_a_lost_log_had_sets_off_a_fence_which_keeps_its_refusals` and `a_height_that_the_log_jumped_over_ends_every_row_once_however_late_it_is_shown`.
+
+**Since eras.** [Only an owner resumes an order](../eras.md), and an action from before a break takes no effect, so neither waits for a witness.

@@ -17,3 +17,5 @@ A model found these by reading the client against CCXT, in 0.5.0. The tests are 
 **Cost.** A cancel by `clientOrderId` with a symbol makes one more call.
 
 **What remains.** A program that restarts forgets its unknown outcomes. The client stores nothing, so a repeat that cannot connect looks just like a first call, which has certainly not taken effect. Calling both unknown would leave every bot in doubt whenever its daemon is down. The error keeps its class, and now says that an earlier call under that id may have taken effect.
+
+**Since 0.6.0.** A call with the caller's own id that cannot connect raises `OutcomeUnknown`. Only one whose id the library made is `Unavailable`.

@@ -14,3 +14,5 @@ does not even convert a folder with open orders, so that 0.4.0 can still cancel 
 **Cost.** A trader with open orders has to keep release 0.4.0 until the cluster is upgraded.
 
 **Open.** A folder that release 0.5.0 has converted too early has lost what it would need to count those fills.
+
+**Since 0.6.0.** `--place-again` [declines](../one-mode.md#stored-leftovers) the orders of such a folder.

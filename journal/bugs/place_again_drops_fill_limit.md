@@ -14,3 +14,5 @@ That release sent an order to the first exchange unless it named another, so one
 **What is left.** Release 0.5.0 dropped the chains when it converted a folder, so nothing can bring their limits back.
 
 **Tests.** `tests/repro/place_again_drops_fill_limit.py` and `tests/repro/place_again_drops_exchange.py`.
+
+**Since 0.6.0.** `--place-again` [declines](../one-mode.md#stored-leftovers) an order that 0.5.0 converted.

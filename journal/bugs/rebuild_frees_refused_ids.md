@@ -14,3 +14,5 @@ That call would date a withdrawal, so `balance`, `history` and payments with no 
 **What is left.** A reorganization can drop the entry. It then binds again once the id is rerun in a folder that has the refusal.
 
 **Test.** `tests/repro/rebuild_frees_refused_ids.py`.
+
+**Since 0.6.0.** Such a payment is [`failed`, and leaves no entry](../failed-payments.md).

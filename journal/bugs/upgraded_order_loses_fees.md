@@ -11,3 +11,5 @@ A model found it on real processes, in 0.5.0.
 **Open.** An order that 0.5.0 has already converted keeps its zero. So does one that another folder placed under 0.4.0.
 
 **Test.** `tests/repro/upgraded_order_loses_fees.py`.
+
+**Since 0.6.0.** Fees that were not carried over are [null](../one-mode.md#stored-leftovers).

@@ -1,0 +1,76 @@
+# Tests that changed after ed252d6f
+
+The models that made the fixes to release 0.6.0 listed the tests that they changed. The verdict is the author's own, unless the last column says that a second model read the change.
+
+## Looser or narrower
+
+| Test | What it no longer checks | Second reader |
+|---|---|---|
+| The settlement model's burst test | **Looser.** It requires 448,000 receipts from idle, where it required 1.2 million. Under load it still requires 1.2 million, and none may be late. That is [the price](untimed-capacity.md#the-price) of a short queue for untimed provers | None |
+| The fault harness's check of orders, in `check/commands.rs` | **Looser.** A customer's order from before the storm's end may stay suspended after a break, as no customer resumes one. It is stricter for later orders | None |
+| The simulator's fault `move` | **Easier.** The moved replica gets the newcomers' addresses, as with `cluster replace`. The old fault [built a folder that the product never writes](bugs/resize_seeds_fail.md) | None |
+| The simulator's format level | **Narrower.** It plays at level 3, which changes every seed's draws. No run of it covers level 2, through which every upgrade rolls | None |
+| The order simulator's scenarios | **Narrower.** They play at level 3, and so do two tests of sweeps that named level 2. Their 127 repeats at level 1 became one test of rows that outlive a raise. One random seed in four still plays level 1 | None |
+| `triggered_stop_becomes_maker.py` | **Narrower.** It now requires that no stop is triggered while trades are refused, and checks the same fills. Only `a_triggered_stop_is_the_taker_at_a_new_leader_too` covers a stop that is triggered before the change of leader | None |
+| The order simulator's `..._even_if_its_gateway_hides_the_fill` | It passes only because the model now drops a false answer. The real check is `a_gateway_cannot_hide_a_spend_that_is_not_final` | None |
+| `the_rerun_of_a_killed_sweep_lists_the_order_that_has_ended_meanwhile` | It relied on the next start cancelling for a sweep that had reached no node, which no longer happens. The sweep or a fill now ends the order, and the same list is required | None |
+| The traffic checker's comparison of fills | **Looser.** A fill that the feed gave with no receipt and no batch may have them in `/fills`, as the manual says | None |
+| `barred_pay_called_done`, `broken_bar_is_paid`, `killed_offer_passes_bar` and `refused_withdrawal_paid_by_standby` | They lost their controls, and several of their names no longer say what they test | It found this |
+| `killed_accept_passes_bar.py` | It takes any first outcome but `refused`. It requires one swap and `done` in both folders, which is all that is now promised | Read |
+| The fixture of 0.3.0 under its old rules | It checks settling, exits and five refusals in place of a swap. Swaps after the upgrade are still checked | None |
+| `upgrade_backup_says_stopped.py`, and eight scripts that upgraded from 0.5.0 | They upgrade from 0.6.0, as 0.5.0 can no longer run beside this release | None |
+| Scripts that are not about proofs | In the queue they now run with [the stand-in for proofs](../docs/testing.md#the-stand-in-for-proofs), and most have moved from `.ci/run` to `.ci/full` | None |
+
+`a_stream_of_immediate_orders_makes_a_pool_...` did not change, but the product did for its sake. Its bound of 600 kB on a start held only at the phases that it sampled, and one more fact for each move shifted those. So the desk's `CHECKPOINT_SLACK` went from 1,024 to 512.
+
+## Deleted
+
+| Test | What took its place |
+|---|---|
+| `old_refusals_wait_for_rerun.py` | Its mechanism is gone. `old_refusal_binds_one_folder.py` takes over its four kinds, against 0.6.0 |
+| `unsettled_deposit_pays_move.py` and `without_pins_funds_that_are_not_final_...` | Nothing, as [no chain trades without pins](one-mode.md) |
+| `an_entry_of_a_group_of_three_counts_only_once_the_mark_is_synced` | `power_cuts.rs` counts both syncs of level 2, and cuts the power after each acknowledgement with every damage |
+| Two tests of the sequencers' refusal of resends after a fence | `core/tests/eras.rs` |
+| The last step of `a_member_that_shows_its_disk_whole_makes_no_break` | Two tests of every mix of reboots, and of old copies with memos |
+| The way out in `lost_receipt_key_stops_restore.py` | The backup has an unsettled withdrawal, which must settle |
+
+## Payments and the ledger
+
+A model that wrote none of these read the scripts. It did not read the ledger's Rust tests.
+
+| Test | As strict as before? | Second reader |
+|---|---|---|
+| Thirteen scripts that required `refused`, and the copy of `reorg_frees_refused_id.py` | Yes, under [the new promise](failed-payments.md). They require `failed`, and exactly one payment over reruns in two folders. Five of them are listed above | Read |
+| Three scripts about `revoke`, and the cluster tests `false_refusals`, `payments`, `trading` and `serve` | Yes. Only the outcome's word or status changed | Not named |
+| `patient.outcome`, `poor_payee_lacks_keys.py`, `rolling_upgrade_trades.py` and `tests/promises` | Yes. They treat a failure with a lasting code as they treated `refused`. `patient.outcome` takes `operator_dishonest` for lasting although the next run pays, which loosens no check | `patient.outcome` |
+| The cluster tests `outcomes` and `truth` | Stricter. The rerun must pay exactly once | Not named |
+| The cluster test `history` | It counts a second side only for transfers and rows in the rollup, as `own_account` is now true for the faucet too | Not named |
+| `an_export_of_0_6_0_gives_back_its_refusals_...` | Yes. It writes the old frames itself | None |
+| `only_the_oldest_final_ones_are_forgotten_...`, `a_ledger_goes_on_from_an_export_...`, `t6_an_import_brings_refusals_along_...` and `fixtures.rs` | Stricter. Each adds a check. The third no longer reads pages, as that call is gone | None |
+| `another_file_s_part_of_the_same_name_is_never_replaced` | The second move now succeeds, and both files must be whole | None |
+
+## Orders, eras and nodes
+
+| Test | As strict as before? | Second reader |
+|---|---|---|
+| Tests and scripts that resumed orders as the operator | Yes. The owner resumes them, from a copy that never heard of the cancel where that is the fault. Those that need a suspension erase the memos | None |
+| `revoke_all_believes_gateway.py` | The command must now fail, as the false look-up is not signed. Its check of `done` is the same. The other tests' liar signs with the receipt key | None |
+| Five scripts about clocks that jump | Yes. They also erase the replicas' notes of time, or they would not reach their faults | None |
+| `an_order_whose_replacement_was_overtaken_stays_shown_...` | It follows [the new design](quote-stays-on-book.md), so takers wait two seconds in place of one. It also checks the shown price | None |
+| `a_killed_order_does_not_end_as_dust` and `a_borrowed_note_is_followed_...` | Yes. They expect the new causes, `Unmatched` and `FundsHeld` | None |
+| `wallet_cannot_know.py` | It must now pass, but with ids that have a date. An id with none is [a limit](../docs/limits.md#commands). It adds three cases | None |
+| `the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them` | Stricter. It must now pass | None |
+| `without_pins_an_order_keeps_to_its_size_only_if_...` | It was expected to fail, and now asserts both outcomes, as old rules must replay | None |
+| The sequencers' tests, and the fixtures of 0.5.0 | They start under the sixth rules, and one now requires that nothing is admitted before those. The order and mandate of 0.5.0 must end as `upgraded`, so the token of that order has its volume back | None |
+| The simulator's bound of 6 s on a resize | Stricter. It also applies beside faults that close the cluster | None |
+| `test_doubts.py` | Two calls that expect `Unavailable` now use an id that the library makes, and a new test requires `OutcomeUnknown` for a caller's id | None |
+| `test_late_fills.py` and `test_stream_starts.py` | Stricter. Their fakes have the real signatures, and check the arguments | None |
+
+## What their authors did not run
+
+- Thirteen scripts were adapted to start the rules before they wait for trades, and were not run, for want of the old builds: `early_wallet_upgrade_sells_twice`, `old_withdrawal_arrives_late`, `place_again_drops_exchange`, `place_again_drops_fill_limit`,
+  `restore_clock_lifts_halt`, `upgrade_after_rebuild`, `upgrade_by_the_changelog`, `upgrade_from_beddc04`, `upgrade_of_two_folders`, `upgraded_history_order`, `upgraded_order_loses_fees`, `upgraded_standby_withdraws_twice` and `viewer_misdates_old_rows`.
+- `rolling_upgrade_trades.py` did not pass. It failed twice on four cores with a barely optimized build, only because its loads were refused as `proving_backlog`. Its control failed worse, with 357 late receipts, which nobody traced.
+- At level 3, the simulator passed 72 seeds of the campaign, the three seeds of resizes, and its tests of slow, killed and silenced leaders, slow disks and planted defects. The rest of `crates/sim/tests/quick.rs` was not run with that change.
+- No rollback to 0.6.0 was played with the log's changes.
+- The order simulator's five tests of seeds passed once at levels 2 and 3, through an edit that was not kept.

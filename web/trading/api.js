@@ -59,6 +59,11 @@ function search(query = {}) {
   return pairs.length ? `?${new URLSearchParams(pairs)}` : "";
 }
 
+let logAheadMs = 0;
+
+/** The Unix time by the sequencers' clock, as the wallet's answers have shown it. */
+export const logTime = () => Date.now() + logAheadMs;
+
 /**
  * @param {string} target
  * @param {RequestInit} options
@@ -72,6 +77,8 @@ async function request(target, options) {
     signal: AbortSignal.timeout(PATIENCE_MS),
     ...options,
   });
+  const told = response.headers.get("Veil-Time");
+  if (told) logAheadMs = Number(told) - Date.now();
   const answer = await response.json();
   if (!response.ok) throw new Problem(response.status, answer);
   return answer;

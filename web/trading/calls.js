@@ -3,7 +3,7 @@
 // A call is saved with its request id before it is sent, and stays saved until its outcome is known.
 // Every repeat has that id. All tabs follow the saved calls, and a lock lets one at a time send each.
 
-import { Problem, causeOf, get, isNews, post } from "./api.js";
+import { Problem, causeOf, get, isNews, logTime, post } from "./api.js";
 import { keep, kept, release } from "./durable.js";
 import { sentence } from "./format.js";
 import { collect, leaveForSender, markSent, tellEnd, unmarkSent } from "./handover.js";
@@ -59,7 +59,7 @@ export const refuse = (title, cause) =>
 
 /** A UUID of version 7. It has its date, so the wallet never takes a forgotten id for a new one. */
 function newRequestId() {
-  const time = Date.now().toString(16).padStart(12, "0");
+  const time = logTime().toString(16).padStart(12, "0");
   return `${time.slice(0, 8)}-${time.slice(8)}-7${crypto.randomUUID().slice(15)}`;
 }
 

@@ -8,7 +8,7 @@ from abc import ABC, abstractmethod
 from collections import OrderedDict
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager
-from typing import Any, Self, Unpack, cast
+from typing import Any, Unpack, cast
 from urllib.parse import quote, urlencode
 
 from . import schemas
@@ -24,19 +24,23 @@ class NoOutcome(WalletError):
     """One attempt has ended, and may have taken effect."""
 
 
+def own_time_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
 def new_request_id() -> str:
-    """A UUID of version 7. It has its date, so a wallet never takes a forgotten id for a new one."""
-    unix_ms, version, variant = time.time_ns() // 1_000_000, 7, 0b10
+    """Like `Client.new_request_id`, but dated by this machine's clock."""
+    return id_dated(own_time_ms())
+
+
+def id_dated(unix_ms: int) -> str:
+    version, variant = 7, 0b10
     random = secrets.randbits(12) << 64 | secrets.randbits(62)
     return str(uuid.UUID(int=unix_ms << 80 | version << 76 | variant << 62 | random))
 
 
 class FreshId(str):
     """An id that this package has just made, so no earlier run of the program has sent it."""
-
-    @classmethod
-    def make(cls) -> Self:
-        return cls(new_request_id())
 
 
 def request_ids_in(part: object) -> Iterator[str]:
@@ -96,6 +100,21 @@ class Client(ABC):
         # The latest feed with cancel on disconnect. The wallet places nothing for one that has ended.
         self._session_name: str | None = None
         self._doubted: OrderedDict[object, None] = OrderedDict()
+        self._log_ahead_ms = 0
+
+    def new_request_id(self) -> str:
+        """A UUID of version 7. It has its date, so a wallet never takes a forgotten id for a new one.
+
+        The date is by the sequencers' clock, once an answer of the wallet has shown that.
+        """
+        return id_dated(own_time_ms() + self._log_ahead_ms)
+
+    def fresh_id(self) -> FreshId:
+        return FreshId(self.new_request_id())
+
+    def _note_time(self, headers: Mapping[str, str]) -> None:
+        if (told := headers.get("Veil-Time", "")).isdecimal():
+            self._log_ahead_ms = int(told) - own_time_ms()
 
     def configure(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
         """Holds from the next attempt on."""
@@ -136,14 +155,14 @@ class Client(ABC):
             raise
 
     @contextmanager
-    def preparing(self, request_id: str) -> Iterator[None]:
+    def preparing(self, chosen_id: str | None) -> Iterator[None]:
         """The reads before a call say nothing of an id that may have been sent before."""
         try:
             yield
         except (Unavailable, Denied) as error:
-            if isinstance(request_id, FreshId):
+            if chosen_id is None:
                 raise
-            raise OutcomeUnknown(request_id, error) from error
+            raise OutcomeUnknown(chosen_id, error) from error
 
     @contextmanager
     def repeating_unchanged(self, *terms: object) -> Iterator[None]:
@@ -189,7 +208,7 @@ class Client(ABC):
         raise OutcomeUnknown(request_id, doubt)
 
     async def _post(self, path: str, call: Mapping[str, Any], repeat: bool = True) -> Any:
-        return await self.call("POST", path, {"request_id": FreshId.make(), **call}, repeat)
+        return await self.call("POST", path, {"request_id": self.fresh_id(), **call}, repeat)
 
     async def _get(self, path: str, **query: str | int | None) -> Any:
         return await self.call("GET", target_of(path, **query))

@@ -51,6 +51,7 @@ class Wallet(Client):
         request = self._session.request(method, self.url + target, data=body, headers=headers)
         try:
             async with asyncio.timeout(self.timeout), request as response:
+                self._note_time(response.headers)
                 return result_of(response.status, await response.read())
         except (aiohttp.ClientError, OSError) as error:
             has_connected = not isinstance(error, aiohttp.ClientConnectorError)

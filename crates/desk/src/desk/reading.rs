@@ -1,6 +1,6 @@
 //! What the host can ask without changing anything. It may rest on records that are not synced yet.
 
-use veil_market::{ExchangeId, Market, OrderId, Prices};
+use veil_market::{ExchangeId, Market, OrderId, Prices, Time};
 use veil_protocol::{Asset, HeldNote, PublicKey};
 
 use super::state::Desk;
@@ -12,6 +12,11 @@ use crate::pool::Use;
 use crate::record::Subject;
 
 impl Desk {
+    /// What the log's clock showed at the last poll, if that has been heard lately. It errs towards the past.
+    pub fn log_time(&self) -> Option<Time> {
+        self.clock.fresh_moment(self.now).map(|_| self.clock.at(self.now))
+    }
+
     pub fn balance(&self, asset: Asset) -> Balance {
         let unlent = self.unlent(asset);
         let available = self.available(asset);

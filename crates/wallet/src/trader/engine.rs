@@ -10,7 +10,7 @@ use tokio::sync::{Notify, broadcast, oneshot, watch};
 use veil_api::trading::Member;
 use veil_chain::FINALITY_DEPTH;
 use veil_desk::{CallId, Chain, Desk, Input, Output, Report};
-use veil_market::{Answer, ExchangeId, FromExchange, Listing, OrderId, SignedAnswer};
+use veil_market::{Answer, ExchangeId, FromExchange, Listing, OrderId, SignedAnswer, Time};
 use veil_protocol::Height;
 
 use super::exchanges::Exchanges;
@@ -43,6 +43,7 @@ pub(super) struct Engine {
     pub news: broadcast::Sender<News>,
     pub reach: watch::Sender<Reach>,
     pub wants_payments: Arc<Notify>,
+    pub log_time: watch::Sender<Option<(Time, Instant)>>,
 }
 
 #[derive(Default)]
@@ -155,6 +156,7 @@ impl Engine {
         }
         self.answer_urgent_calls();
         self.announce();
+        self.log_time.send_replace(self.desk.log_time().map(|time| (time, Instant::now())));
         if self.desk.wants_payments() {
             self.wants_payments.notify_one();
         }

@@ -34,6 +34,7 @@ class BlockingClient(Client):
             )
         except OSError as error:
             raise silence(had_connected(error)) from error
+        self._note_time(response.headers)
         return result_of(response.status_code, response.content)
 
     async def pause(self, seconds: float) -> None:

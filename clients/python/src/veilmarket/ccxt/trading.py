@@ -5,7 +5,6 @@ from decimal import ROUND_CEILING, ROUND_FLOOR, Decimal
 
 import ccxt
 
-from ..client import FreshId
 from ..errors import WalletError
 from ..schemas import CancelCall, DoneOrderDetails, OrderCall, ReplaceCall
 from . import structures
@@ -44,12 +43,12 @@ async def create_order(
         raise ccxt.ArgumentsRequired(
             "veilmarket: a limit order or a stop needs a price, as its worst"
         )
-    request_id = str(given["clientOrderId"]) if "clientOrderId" in given else FreshId.make()
-    with exchange.wallet().preparing(request_id):
+    chosen_id = str(given["clientOrderId"]) if "clientOrderId" in given else None
+    with exchange.wallet().preparing(chosen_id):
         await load(exchange, symbol)
 
     call = OrderCall(
-        request_id=request_id,
+        request_id=id_to_send(exchange, chosen_id),
         market=symbol,
         side="buy" if side == "buy" else "sell",
         amount=exchange.amount_to_precision(symbol, decimal("amount", amount)),
@@ -73,10 +72,15 @@ async def create_order(
     if stops:
         stop = call["stop"] = exchange.price_on_tick(symbol, stops.pop(), STOP_ROUNDING[side])
         if "stopLossPrice" not in given:
-            with exchange.wallet().preparing(request_id):
+            with exchange.wallet().preparing(chosen_id):
                 await check_trigger(exchange, call, Decimal(stop), "stopPrice" in given)
     trader = await exchange.trader()
     return await as_it_stands(exchange, await trader.place(**call))
+
+
+def id_to_send(exchange: Base, chosen_id: str | None) -> str:
+    """A new one is made after the call's reads, which show the sequencers' time."""
+    return exchange.wallet().fresh_id() if chosen_id is None else chosen_id
 
 
 def fraction(slippage: Number) -> Decimal:
@@ -142,15 +146,15 @@ async def edit_order(
     """The new order has a new id. With no `id`, `clientOrderId` names the old order."""
     given = read_params(params, "clientOrderId", "newClientOrderId")
     new_id = given.get("newClientOrderId", given.get("clientOrderId") if id else None)
-    request_id = FreshId.make() if new_id is None else str(new_id)
-    with exchange.wallet().preparing(request_id):
+    chosen_id = None if new_id is None else str(new_id)
+    with exchange.wallet().preparing(chosen_id):
         await load(exchange, symbol)
         old = await exchange.wallet().order(await id_of(exchange, id, given))
     if type != "limit" or symbol != old["market"] or side != old["side"]:
         raise ccxt.InvalidOrder(
             "veilmarket: an edit can change only a limit order's amount and price"
         )
-    call = ReplaceCall(request_id=request_id, id=old["id"])
+    call = ReplaceCall(request_id=id_to_send(exchange, chosen_id), id=old["id"])
     if amount is not None:
         call["amount"] = exchange.amount_to_precision(symbol, decimal("amount", amount))
     if price is not None:
@@ -163,7 +167,7 @@ async def cancel_order(
     exchange: Base, id: str | None, symbol: str | None = None, params: Params = None
 ) -> Structure:
     options = read_params(params, "clientOrderId")
-    call = CancelCall(request_id=FreshId.make())
+    call = CancelCall(request_id=exchange.wallet().fresh_id())
     if not id and "clientOrderId" in options:
         # A look-up would miss an order that is still on its way.
         call["placed_as"] = str(options["clientOrderId"])
@@ -193,7 +197,7 @@ async def cancel_all_orders(
     read_params(params)
     trader = await exchange.trader()
     with trader.repeating_unchanged("cancel all", symbol):
-        ended = await trader.cancel(request_id=FreshId.make(), all=True, market=symbol)
+        ended = await trader.cancel(request_id=trader.fresh_id(), all=True, market=symbol)
     return [structures.order(exchange, row) for row in ended]
 
 

@@ -34,6 +34,8 @@ impl Desk {
     pub(super) fn wants_note(&self, order: &Order) -> bool {
         let is_due = match order.open_row() {
             None => order.work.failure.is_none() && self.now < order.work.gives_up,
+            // The answer to its `Set` may show that earlier settings have made those fills.
+            Some(_) if order.left() == 0 && order.awaits_share_of_fills() => false,
             Some(_) => {
                 order.has_outgrown_row()
                     || self.runs_out_of_steps(order)

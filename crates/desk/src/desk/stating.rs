@@ -35,18 +35,21 @@ impl Desk {
         let signed = row.ticket.order;
         // One that has traded its total keeps that, so that other devices can tell.
         let until = row.ticket.deadline.min(order.wanted.deadline);
-        let wanted = Offer { price: quote.price, size: order.wanted.order.size, until };
-        let old = quote.last_offer.map(|old| Offer {
+        let (size, fills_max) = (order.wanted.order.size, order.fills_max);
+        let wanted = Offer { price: quote.price, size, fills_max, until };
+        // The row may have been signed for a later setting, with more fills than the old one has left.
+        let old = quote.last_offer.filter(|old| !order.can_fill_beyond(old.fills_max));
+        let old = old.map(|old| Offer {
             size: old.size.min(wanted.size),
             until: old.until.min(until),
             ..old
         });
         let has_outgrown = order.has_outgrown_row();
-        let must_leave = order.is_cancelled || (has_outgrown && order.has_steps_to_spare());
+        let must_leave = order.is_cancelled || (has_outgrown && order.can_fill_beyond(fills_max));
         let mut offers = [wanted].into_iter().chain(old);
         let offer = offers.find(|offer| !must_leave && signed.improved_to(offer.price).is_some());
-        let Offer { price, size, until } =
-            offer.unwrap_or(Offer { price: signed.price, size: 0, until });
+        let Offer { price, size, until, .. } =
+            offer.unwrap_or(Offer { price: signed.price, size: 0, ..wanted });
         let total = size.saturating_sub(order.work.filled_before).min(signed.size);
         let statement = Statement { row: order.log_id(), term, price, total };
         let lacks_fills = quote.filled_at_set > Some(order.traded.filled(signed.side));

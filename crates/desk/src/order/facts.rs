@@ -266,9 +266,10 @@ impl Order {
         Some(fills_signed(row).saturating_sub(self.row_fills()))
     }
 
-    /// Whether its row can fill more often than its owner now allows.
-    pub fn has_steps_to_spare(&self) -> bool {
-        self.fills_left().is_some_and(|left| self.row_fills_left().is_none_or(|row| row > left))
+    /// Whether its row can bring its fills beyond `fills_max`.
+    pub fn can_fill_beyond(&self, fills_max: Option<u32>) -> bool {
+        let left = fills_max.map(|most| most.saturating_sub(self.traded.fills));
+        left.is_some_and(|left| self.row_fills_left().is_none_or(|row| row > left))
     }
 
     /// Whether its row could trade more than a quote's latest setting lets a dishonest exchange.
@@ -277,6 +278,11 @@ impl Order {
         let signed = row.ticket.order;
         let end = self.work.filled_before.saturating_add(signed.size);
         end.saturating_sub(self.traded.filled(signed.side)) > quote.signed_max
+    }
+
+    /// Whether a quote's exchange has yet to say what it had traded when its latest setting came.
+    pub fn awaits_share_of_fills(&self) -> bool {
+        self.work.quote.as_ref().is_some_and(|quote| quote.filled_at_set.is_none())
     }
 
     /// Whether it is over within a round trip or two.

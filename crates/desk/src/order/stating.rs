@@ -64,6 +64,8 @@ pub(crate) struct Offer {
     pub price: Rate,
     /// The base units that the quote may trade at most, over all of its rows.
     pub size: u64,
+    /// The same for its fills.
+    pub fills_max: Option<u32>,
     pub until: Time,
 }
 

@@ -273,6 +273,8 @@ impl Order {
             Decline::NoteHeld => return Some(Remedy::ListRows),
             // Another device may have given the old order its next row.
             Decline::NothingToReplace if !self.has_opened => return Some(Remedy::ListRows),
+            // A quote goes on under a new row once the desk has heard of this one's end.
+            Decline::NothingToReplace if self.work.quote.is_some() => self.work.is_in_doubt = true,
             Decline::NoSuchNote
             | Decline::Overtaken
             | Decline::Contested

@@ -13,6 +13,7 @@ mod moves;
 mod notes;
 mod other_devices;
 mod permits;
+mod pipelining;
 mod placing;
 mod quotes;
 mod races;

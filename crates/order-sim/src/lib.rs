@@ -26,6 +26,6 @@ pub mod wishes;
 mod world;
 
 pub use chain::FLAT_FEE;
-pub use random::{Tally, run_seed};
+pub use random::{THIRD_LEVEL_SEEDS, Tally, run_seed};
 pub use trace::show_outcome;
 pub use world::{Answered, Device, Weather, World};

@@ -1,5 +1,6 @@
 //! A run whose calls and faults all follow from a seed.
 
+use std::ops::RangeFrom;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -16,6 +17,8 @@ use crate::wishes::{
 use crate::world::{Device, Weather, World};
 
 const STEPS: usize = 150;
+/// These play at format level 3, and every second request id has a date.
+pub const THIRD_LEVEL_SEEDS: RangeFrom<u64> = 1_000_000..;
 
 /// What a run came to, so that a test can see that its runs do something.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -36,11 +39,13 @@ struct Run {
     /// Each call, with its trader.
     made: Vec<(usize, String, Wish)>,
     calls: Vec<CallId>,
+    has_dates: bool,
 }
 
 /// Three traders with two devices each trade on two exchanges. Three seeds in four have faults.
 pub fn run_seed(seed: u64) -> Tally {
-    let mut world = World::new(seed, 2);
+    let has_dates = THIRD_LEVEL_SEEDS.contains(&seed);
+    let mut world = if has_dates { World::at_level(seed, 2, 3) } else { World::new(seed, 2) };
     let funds = [(FEE, 200 * UNIT), (ETH, 60 * UNIT), (BTC, 60 * UNIT), (USDC, 10_000 * UNIT)];
     let with_second = |_| {
         let first = world.trader(&funds);
@@ -53,6 +58,7 @@ pub fn run_seed(seed: u64) -> Tally {
         traders,
         made: Vec::new(),
         calls: Vec::new(),
+        has_dates,
     };
     let fault_chance = [0.0, 0.05, 0.15, 0.3][seed as usize % 4];
     for _ in 0..STEPS {
@@ -79,7 +85,10 @@ impl Run {
             }
             _ => {
                 let trader = self.rng.random_range(0..self.traders.len());
-                (trader, self.made.len().to_string(), self.wish(trader))
+                let name = self.made.len().to_string();
+                let is_dated = self.has_dates && self.made.len().is_multiple_of(2);
+                let request_id = if is_dated { self.world.dated_id(&name, 0) } else { name };
+                (trader, request_id, self.wish(trader))
             }
         };
         let device = *self.traders[trader].choose(&mut self.rng).expect("a trader has devices");

@@ -1,6 +1,6 @@
 //! Random calls and faults. The example `seeds` runs more.
 
-use veil_order_sim::run_seed;
+use veil_order_sim::{THIRD_LEVEL_SEEDS, run_seed};
 
 #[test]
 fn random_calls_and_faults_break_no_promise() {
@@ -8,6 +8,12 @@ fn random_calls_and_faults_break_no_promise() {
     let sum = |part: fn(&veil_order_sim::Tally) -> usize| tallies.iter().map(part).sum::<usize>();
     assert!(sum(|tally| tally.trades) > 400 && sum(|tally| tally.moves) > 400);
     assert!(sum(|tally| tally.refused) > 0 && sum(|tally| tally.unknown) > 0);
+}
+
+#[test]
+fn nor_do_they_at_the_third_format_level() {
+    let trades = THIRD_LEVEL_SEEDS.take(40).map(|seed| run_seed(seed).trades);
+    assert!(trades.sum::<usize>() > 400);
 }
 
 #[test]

@@ -135,3 +135,15 @@ fn of_two_orders_that_cannot_both_be_paid_for_one_is_placed_and_the_other_costs_
         assert_eq!((done.len(), refused[0].moves), (1, 0), "with {fees} fees");
     }
 }
+
+/// A move that tops the note up with FEE would also give it a key that can hold an order.
+#[test]
+#[should_panic(expected = "too little FEE")]
+fn an_order_is_placed_if_the_first_moves_of_its_plan_would_do() {
+    let mut world = World::at_level(1, 1, super::LEVEL);
+    let alice = world.trader(&[(FEE, 3 * FLAT_FEE / 2)]);
+    world.deposit_ed25519(alice, &[(ETH, 2 * UNIT)]);
+    world.deposit(alice, &[(FEE, FLAT_FEE)]);
+    world.run(ms(300));
+    place(&mut world, alice, "all", limit(Sell, 2, 2000));
+}

@@ -11,9 +11,9 @@ The models that made the fixes to release 0.6.0 listed the tests that they chang
 | The simulator's fault `move` | **Easier.** The moved replica gets the newcomers' addresses, as with `cluster replace`. The old fault [built a folder that the product never writes](bugs/resize_seeds_fail.md) | None |
 | The simulator's format level | **Narrower.** It plays at level 3, which changes every seed's draws. No run of it covers level 2, through which every upgrade rolls | None |
 | The order simulator's scenarios | **Narrower.** They play at level 3, and so do two tests of sweeps that named level 2. Their 127 repeats at level 1 became one test of rows that outlive a raise. One random seed in four still plays level 1 | None |
-| `triggered_stop_becomes_maker.py` | **Narrower.** It now requires that no stop is triggered while trades are refused, and checks the same fills. Only `a_triggered_stop_is_the_taker_at_a_new_leader_too` covers a stop that is triggered before the change of leader | None |
+| `triggered_stop_becomes_maker.py` | **Narrower.** It now requires that no stop is triggered while trades are refused, and checks the same fills. That left only `a_triggered_stop_is_the_taker_at_a_new_leader_too` to cover a stop that is triggered before the change of leader | It agreed, and added `triggered_stop_changes_leader.py` with the old steps and checks. That needs a leader of 0.6.0, so only `.ci/long` plays it |
 | The order simulator's `..._even_if_its_gateway_hides_the_fill` | It passes only because the model now drops a false answer. The real check is `a_gateway_cannot_hide_a_spend_that_is_not_final` | None |
-| `the_rerun_of_a_killed_sweep_lists_the_order_that_has_ended_meanwhile` | It relied on the next start cancelling for a sweep that had reached no node, which no longer happens. The sweep or a fill now ends the order, and the same list is required | None |
+| `the_rerun_of_a_killed_sweep_lists_the_order_that_has_ended_meanwhile` | It relied on the next start cancelling for a sweep that had reached no node, which no longer happens. The sweep or a fill now ends the order, and the same list is required | As strict about the list. The other promise was given up on purpose |
 | The traffic checker's comparison of fills | **Looser.** A fill that the feed gave with no receipt and no batch may have them in `/fills`, as the manual says | None |
 | `barred_pay_called_done`, `broken_bar_is_paid`, `killed_offer_passes_bar` and `refused_withdrawal_paid_by_standby` | They lost their controls, and several of their names no longer say what they test | It found this |
 | `killed_accept_passes_bar.py` | It takes any first outcome but `refused`. It requires one swap and `done` in both folders, which is all that is now promised | Read |
@@ -22,6 +22,7 @@ The models that made the fixes to release 0.6.0 listed the tests that they chang
 | Scripts that are not about proofs | In the queue they now run with [the stand-in for proofs](../docs/testing.md#the-stand-in-for-proofs), and most have moved from `.ci/run` to `.ci/full` | None |
 
 `a_stream_of_immediate_orders_makes_a_pool_...` did not change, but the product did for its sake. Its bound of 600 kB on a start held only at the phases that it sampled, and one more fact for each move shifted those. So the desk's `CHECKPOINT_SLACK` went from 1,024 to 512.
+A second model found that this loosens nothing. The cost of the added checkpoints was not measured.
 
 ## Deleted
 
@@ -55,10 +56,10 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 |---|---|---|
 | Tests and scripts that resumed orders as the operator | Yes. The owner resumes them, from a copy that never heard of the cancel where that is the fault. Those that need a suspension erase the memos | None |
 | `revoke_all_believes_gateway.py` | The command must now fail, as the false look-up is not signed. Its check of `done` is the same. The other tests' liar signs with the receipt key | None |
-| Five scripts about clocks that jump | Yes. They also erase the replicas' notes of time, or they would not reach their faults | None |
-| `an_order_whose_replacement_was_overtaken_stays_shown_...` | It follows [the new design](quote-stays-on-book.md), so takers wait two seconds in place of one. It also checks the shown price | None |
-| `a_killed_order_does_not_end_as_dust` and `a_borrowed_note_is_followed_...` | Yes. They expect the new causes, `Unmatched` and `FundsHeld` | None |
-| `wallet_cannot_know.py` | It must now pass, but with ids that have a date. An id with none is [a limit](../docs/limits.md#commands). It adds three cases | None |
+| Five scripts about clocks that jump | Yes. They also erase the replicas' notes of time, or they would not reach their faults | Read |
+| `an_order_whose_replacement_was_overtaken_stays_shown_...` | It follows [the new design](quote-stays-on-book.md), so takers wait two seconds in place of one. It also checks the shown price | As strict |
+| `a_killed_order_does_not_end_as_dust` and `a_borrowed_note_is_followed_...` | Yes. They expect the new causes, `Unmatched` and `FundsHeld` | The first |
+| `wallet_cannot_know.py` | It must now pass, but with ids that have a date. An id with none is [a limit](../docs/limits.md#commands). It adds three cases | As strict for dated ids |
 | `the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them` | Stricter. It must now pass | None |
 | `without_pins_an_order_keeps_to_its_size_only_if_...` | It was expected to fail, and now asserts both outcomes, as old rules must replay | None |
 | The sequencers' tests, and the fixtures of 0.5.0 | They start under the sixth rules, and one now requires that nothing is admitted before those. The order and mandate of 0.5.0 must end as `upgraded`, so the token of that order has its volume back | None |
@@ -73,4 +74,4 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 - `rolling_upgrade_trades.py` did not pass. It failed twice on four cores with a barely optimized build, only because its loads were refused as `proving_backlog`. Its control failed worse, with 357 late receipts, which nobody traced.
 - At level 3, the simulator passed 72 seeds of the campaign, the three seeds of resizes, and its tests of slow, killed and silenced leaders, slow disks and planted defects. The rest of `crates/sim/tests/quick.rs` was not run with that change.
 - No rollback to 0.6.0 was played with the log's changes.
-- The order simulator's five tests of seeds passed once at levels 2 and 3, through an edit that was not kept.
+- The order simulator's five tests of seeds passed once at levels 2 and 3, through an edit that was not kept. A second model has since added 40 seeds at level 3. It also played 340 there and 100 at levels 1 and 2, and none failed, but that was before its own fixes to quotes.

@@ -92,7 +92,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J28 | Resizing was only argued to lose no commit | Not shown | Seeds 802 and 803 of the harness passed once each. Sixteen seeds of the simulator with a resize, a power cut of all and a flipped bit lost nothing, at 30 trades a second. No resize was run at peak load |
 | J29 | The rejoin of five rests on a timer | Open | Sixteen seeds with five sequencers did not show it. By reading, the timer fails only if a candidate's clocks stand still: "In a group of five or seven" |
 | J30 | Damage passes for a torn write | Open | [Fixed](../bugs/torn_tail_hides_damage.md), and from format level 3 [for a torn mark too](../one-sync.md). "The cluster is still at format level 2. A power cut" |
-| J31 | Another folder's repeat of a sweep ends later orders | Open | [Fixed](../bugs/repeated_cancel_all_sweeps_again.md) from format level 3. "The cluster is still at format level 2, and another folder" |
+| J31 | Another folder's repeat of a sweep ends later orders | Open | [Fixed](../bugs/repeated_cancel_all_sweeps_again.md) from format level 3, except for "A cancel of all ends as `unknown`". "The cluster is still at format level 2, and another folder" |
 | J32 | Two folders share a salt | Limit | It takes a dishonest operator and different orders under one request id, and is listed as a [limit](../../docs/limits.md#dishonest-and-stolen-nodes) |
 | J33 | A step that is filled again reuses its pad | Open | Partly [fixed](../bugs/refilled_step_shows_amounts.md). "A restore loses a posted fill" |
 | J34 | The order path has had no privacy review | Untried | |

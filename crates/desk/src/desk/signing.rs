@@ -159,10 +159,11 @@ impl Desk {
     }
 
     /// A first row keeps the times of its call. A later one needs the row before it to be open, so no
-    /// sweep can have come between, and it is as of now.
+    /// sweep can have come between, and it is as of now. But a break may have lost such a sweep.
     fn with_times(&self, order: &Order) -> Ticket {
         let Some(row) = order.open_row() else { return order.wanted };
         let pattern = match order.has_outgrown_row() {
+            true if order.wanted.era != row.ticket.era => return order.wanted,
             true => order.wanted,
             false => Ticket { era: order.work.era.unwrap_or(row.ticket.era), ..row.ticket },
         };

@@ -3,7 +3,7 @@
 use veil_desk::{Effect, Outcome, Status, Wish};
 use veil_market::Decline;
 use veil_market::Side::{Buy, Sell};
-use veil_order_sim::wishes::{cancel, immediate, limit};
+use veil_order_sim::wishes::{cancel, immediate, limit, quote, set};
 use veil_order_sim::{Device, World};
 
 use crate::scene::*;
@@ -78,4 +78,31 @@ fn a_call_to_a_desk_that_was_long_cut_off_does_not_outlive_the_sweep_that_was_lo
     assert_eq!(failure(&world.wait(waiting).outcome), Decline::OtherEra.into());
     world.settle();
     assert!(world.open_orders(laptop).is_empty());
+}
+
+#[test]
+fn a_setting_that_waited_through_a_restore_does_not_revive_the_quote_that_was_swept() {
+    // The quote's row allows the first price, and not the second.
+    for (at, is_restored) in [(2010, false), (2010, true), (1500, true)] {
+        let (mut world, [laptop, phone], bob) = two_devices();
+        done(&parts(world.ask(laptop, "first", set([("ask", Some(quote(Sell, 1, 2000)))])))[0]);
+        world.back_up();
+        world.set_online(laptop, false);
+        world.run(ms(6000));
+        let waiting = world.call(laptop, "second", set([("ask", Some(quote(Sell, 1, at)))]));
+        world.run(ms(500));
+        swept(world.ask(phone, "all", CANCEL_ALL));
+        world.crash(phone);
+        if is_restored {
+            world.restore();
+        }
+        world.set_online(laptop, true);
+        world.wait(waiting);
+        world.run(ms(1500));
+        let taken = place(&mut world, bob, "early", immediate(Buy, 1, 2010));
+        assert_eq!(taken.traded.fills, 0, "{at}, {is_restored}");
+
+        done(&parts(world.ask(laptop, "third", set([("ask", Some(quote(Sell, 1, at)))])))[0]);
+        assert_eq!(place(&mut world, bob, "late", immediate(Buy, 1, 2010)).traded.fills, 1);
+    }
 }

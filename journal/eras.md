@@ -29,6 +29,12 @@ The leader asked three times in that moment, and counted it as stopped. A member
 **Calls that waited.** A call could wait in a daemon while another device cancelled all orders, and be signed in the new era after the restore. The desk caught that only within five seconds of the last answer that it had heard.
 From level 3 the table keeps when its era began, and declines a ticket or a resume that was asked for earlier.
 
+That first missed a quote's setting. Its next row was dated when it was signed, since an open row had shown that no sweep came between. A second model found this by reading, and the row now keeps its call's date across a break.
+
+**What the memos do not show.** A memo shows that a disk is the latest on its own machine. If a majority is stopped, runs from copies elsewhere, and then comes back without a reboot, it keeps its era and its orders are open.
+A batch of the other run, or a gateway that saw it, still proves the loss. Without those, a cancelled order trades (`old_machine_revives_order.py`), where 0.6.0 suspended it.
+The first machines hold the same bytes as after a plain stop, so only the other run can leave the evidence. It could seal an empty batch after each break, without waiting for that to settle. That has not been tried.
+
 ## Actions
 
 [Four designs](bugs/refusal_after_rebuild.md) had failed, because an action does not say when it was signed. Now each copy names an era, outside its signature. Only the leader checks it, so the log's format is as it was.

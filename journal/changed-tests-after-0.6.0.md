@@ -6,9 +6,9 @@ The models that made the fixes to release 0.6.0 listed the tests that they chang
 
 | Test | What it no longer checks | Second reader |
 |---|---|---|
-| The settlement model's burst test | **Looser.** It requires 448,000 receipts from idle, where it required 1.2 million. Under load it still requires 1.2 million, and none may be late. That is [the price](untimed-capacity.md#the-price) of a short queue for untimed provers | None |
-| The fault harness's check of orders, in `check/commands.rs` | **Looser.** A customer's order from before the storm's end may stay suspended after a break, as no customer resumes one. It is stricter for later orders | None |
-| The simulator's fault `move` | **Easier.** The moved replica gets the newcomers' addresses, as with `cluster replace`. The old fault [built a folder that the product never writes](bugs/resize_seeds_fail.md) | None |
+| The settlement model's burst test | **Looser.** It requires 448,000 receipts from idle, where it required 1.2 million. Under load it still requires 1.2 million, and none may be late. That is [the price](untimed-capacity.md#the-price) of a short queue for untimed provers | Not as strict. It is a trade-off and no limit, as a sample proof on idle slots could keep both. The model also lets posts go on during a long probe, where the real poster waits |
+| The fault harness's check of orders, in `check/commands.rs` | **Looser.** A customer's order from before the storm's end may stay suspended after a break, as no customer resumes one. It is stricter for later orders | Looser, and not mended. It would not notice such an order being deleted. To be as strict, customers must resume |
+| The simulator's fault `move` | **Easier.** The moved replica gets the newcomers' addresses, as with `cluster replace`. The old fault [built a folder that the product never writes](bugs/resize_seeds_fail.md) | It hides no bug. On real processes, the same steps gave a folder that joined |
 | The simulator's format level | **Narrower.** It plays at level 3, which changes every seed's draws. No run of it covers level 2, through which every upgrade rolls | None |
 | The order simulator's scenarios | **Narrower.** They play at level 3, and so do two tests of sweeps that named level 2. Their 127 repeats at level 1 became one test of rows that outlive a raise. One random seed in four still plays level 1 | None |
 | `triggered_stop_becomes_maker.py` | **Narrower.** It now requires that no stop is triggered while trades are refused, and checks the same fills. That left only `a_triggered_stop_is_the_taker_at_a_new_leader_too` to cover a stop that is triggered before the change of leader | It agreed, and added `triggered_stop_changes_leader.py` with the old steps and checks. That needs a leader of 0.6.0, so only `.ci/long` plays it |
@@ -32,7 +32,7 @@ A second model found that this loosens nothing. The cost of the added checkpoint
 | `unsettled_deposit_pays_move.py` and `without_pins_funds_that_are_not_final_...` | Nothing, as [no chain trades without pins](one-mode.md) |
 | `an_entry_of_a_group_of_three_counts_only_once_the_mark_is_synced` | `power_cuts.rs` counts both syncs of level 2, and cuts the power after each acknowledgement with every damage |
 | Two tests of the sequencers' refusal of resends after a fence | `core/tests/eras.rs` |
-| The last step of `a_member_that_shows_its_disk_whole_makes_no_break` | Two tests of every mix of reboots, and of old copies with memos |
+| The last step of `a_member_that_shows_its_disk_whole_makes_no_break` | Two tests of every mix of reboots, and of old copies with memos. A second model found them as strict for the new rule, but they lack the case of `old_machine_revives_order.py` |
 | The way out in `lost_receipt_key_stops_restore.py` | The backup has an unsettled withdrawal, which must settle |
 
 ## Payments and the ledger
@@ -72,6 +72,7 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 - Thirteen scripts were adapted to start the rules before they wait for trades, and were not run, for want of the old builds: `early_wallet_upgrade_sells_twice`, `old_withdrawal_arrives_late`, `place_again_drops_exchange`, `place_again_drops_fill_limit`,
   `restore_clock_lifts_halt`, `upgrade_after_rebuild`, `upgrade_by_the_changelog`, `upgrade_from_beddc04`, `upgrade_of_two_folders`, `upgraded_history_order`, `upgraded_order_loses_fees`, `upgraded_standby_withdraws_twice` and `viewer_misdates_old_rows`.
 - `rolling_upgrade_trades.py` did not pass. It failed twice on four cores with a barely optimized build, only because its loads were refused as `proving_backlog`. Its control failed worse, with 357 late receipts, which nobody traced.
+  By a second model's calculation, the new limit on untimed provers does not cause those refusals.
 - At level 3, the simulator passed 72 seeds of the campaign, the three seeds of resizes, and its tests of slow, killed and silenced leaders, slow disks and planted defects. The rest of `crates/sim/tests/quick.rs` was not run with that change.
 - No rollback to 0.6.0 was played with the log's changes.
 - The order simulator's five tests of seeds passed once at levels 2 and 3, through an edit that was not kept. A second model has since added 40 seeds at level 3. It also played 340 there and 100 at levels 1 and 2, and none failed, but that was before its own fixes to quotes.

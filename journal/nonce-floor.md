@@ -41,7 +41,7 @@ A transaction that was signed for a higher, lost floor needed care. The wallet f
 ## What remains
 
 - Two restores of one backup get the same floor if their clocks show the same plausible second, or with a chance of 1 in 65,536 if both are visibly wrong.
-- A replica that starts on a plain copy, with no import or trust, cannot tell that from a restart.
+- A replica that starts on a plain copy, with no import or trust, cannot tell that from a restart. A second model found that this is no limit, as the floor could be raised whenever no majority's memos vouch for the disks. It is a known issue.
 - A block that the backup has, but not as final, stays. If the lost ledger undid it and then refused one of its transactions, that one is paid. Dropping those blocks instead would undo payments that had become final, which is the usual case.
 - A chain with the sixth rules has no floor, and its exports no longer have refusals. The commands that export and restore say so.
 

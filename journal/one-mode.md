@@ -35,6 +35,7 @@ The plan was also to have wallets revoke their unpinned offers. I did not build 
 - If the note is not final, a dishonest operator can settle it with other amounts and take the offer in the same batch. A revocation is an action that this operator must accept, or an inbox entry that it may put after that batch.
 
 `without_pins_an_order_keeps_to_its_size_only_if_the_fill_before_it_settles_as_shown` shows both cases. The same argument holds for rows, so ending them is no defence against such an operator either.
+A second model found by reading that it leaves out a note whose receipt was broken. The operator then needs a live signature on that note's predecessor, which the owner could spend first. That takes a lost batch from before the sixth rules and an offer that has not expired, and nothing was built for it.
 
 ## Stored leftovers
 

@@ -7,19 +7,19 @@ The testers' reproduced finds are not here, as each has its file in [bugs](../bu
 *Limit* means that the manual lists it among [what no design can promise](../../docs/limits.md).
 *Refuted* means that a run or an argument showed it not to be there, and the evidence says which. *Not shown* means that it was tried and did not appear, which does not rule it out.
 Everything else is *untried*, even if a nearby fix may have removed it. The states include the fixes after release 0.6.0.
-Of 162 entries, 52 are fixed, 26 open, 5 limits, 11 refuted, 6 not shown and 62 untried.
+Of 162 entries, 50 are fixed, 28 open, 5 limits, 11 refuted, 6 not shown and 62 untried.
 
 A source that starts with B was admitted in a bug's file, and one with J elsewhere in the journal. The others name the part that was being tested.
 
 | Source | Fault or lead | State | Evidence |
 |---|---|---|---|
-| B1 | A refused resend settles after a young backup is restored | Fixed | From format level 3, [an action names its era](../eras.md#actions). Run: `unnoticed_restore_revives_nothing.py` |
+| B1 | A refused resend settles after a young backup is restored | Open | [Fixed](../eras.md#actions) from format level 3. Run: `unnoticed_restore_revives_nothing.py`. "The cluster is still at format level 2, and the sequencers" |
 | B2 | A gateway hides a withdrawal, and another folder pays it again | Fixed | [standby_withdraws_twice](../bugs/standby_withdraws_twice.md) |
 | B3 | A refusal binds only its own folder | Open | [Fixed](../bugs/refused_withdrawal_paid_by_standby.md), and now [only `done` uses up an id](../failed-payments.md). Some earlier refusals are left: "Release 0.6.0 refused" |
 | B4 | The last founder never led after newcomers replaced the others | Untried | Its trigger is [refused](../bugs/add_removes_unlisted_members.md), and the cause was not traced |
 | B5 | Only the gateway that saw lost final blocks stops | Fixed | [one_gateway_proves_lost_blocks](../bugs/one_gateway_proves_lost_blocks.md), [exchange_proves_lost_blocks](../bugs/exchange_proves_lost_blocks.md) |
 | B6 | A refused transfer is paid after a restore | Open | Fixed by [a floor under nonces](../nonce-floor.md), except for "A backup from before" and "A ledger starts on a plain copy" |
-| B7 | A restore loses a cancel, and the order trades | Fixed | [Only its owner resumes an order](../eras.md#orders). Run: `unnoticed_restore_revives_nothing.py`. An owner who resumes what another device cancelled is a [limit](../../docs/limits.md#rollbacks-that-go-unnoticed) |
+| B7 | A restore loses a cancel, and the order trades | Open | [Only its owner resumes an order](../eras.md#orders). Run: `unnoticed_restore_revives_nothing.py`. An owner who resumes what another device cancelled is a [limit](../../docs/limits.md#rollbacks-that-go-unnoticed). "A majority of the sequencers is stopped" |
 | B8 | A new receipt key hides a young backup for a moment | Limit | By reading, it no longer touches [cancels or refusals](../eras.md). A receipt that is given just before a gateway's evidence is judged falls under the [limit](../../docs/limits.md#rollbacks-that-go-unnoticed) on unnoticed rollbacks |
 | B9 | A receipt that only a follower gave is not spread | Refuted | By reading. The follower notes it in its memo, which spreads, and the gateway that asked [remembers it](../bugs/looked_up_receipt_forgotten.md) |
 | B10 | A builder posts a lost batch after a quick restore | Open | [Fixed](../bugs/quick_restore_breaks_receipt.md) if the restore is noticed. "The sequencers go back to a backup that does not know a builder" |
@@ -34,7 +34,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | B19 | A damaged data key of an earlier release has no checksum | Refuted | By reading, nothing is lost in silence. A sequencer with a damaged key cannot open its log, and a backup compares the directory's key with the sequencers' |
 | B20 | A lone sequencer's batch file is damaged | Fixed | [lone_sequencer_mends_batch](../bugs/lone_sequencer_mends_batch.md) |
 | B21 | A panic on a Rayon thread dies alone | Untried | |
-| B22 | A waiting call passes a sweep that a restore lost | Fixed | From format level 3, the table [declines what was asked for before its era](../eras.md#orders) |
+| B22 | A waiting call passes a sweep that a restore lost | Fixed | From format level 3, the table [declines what was asked for before its era](../eras.md#orders). A second model found that a quote's waiting setting still passed, and fixed that |
 | B23 | Seeds 8286 and 4259 opened an id twice | Fixed | The sequencers [sign each look-up](../eras.md#look-ups), so no gateway can hide the first order's fill |
 | B24 | A new pool of provers is believed | Fixed | [untimed-capacity](../untimed-capacity.md), run only in the settlement model. A pool that is over five times slower than it claims is a [limit](../../docs/limits.md#receipts) |
 | B25 | A builder's link has not been timed | Fixed | [untimed-capacity](../untimed-capacity.md), run only in the settlement model. A link that carries under 0.6 MB a block is a [limit](../../docs/limits.md#receipts) |

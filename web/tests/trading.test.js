@@ -520,7 +520,7 @@ test("a tab that is reloaded shows the outcome of its call, which another tab ha
   await other.locator("#outcomes", { hasText: "The order is open" }).waitFor();
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.goto(app.printed.api);
-  await shows("#outcomes", /at 1234.*The order is open/);
+  await shows("#outcomes .alert", /at 1234.*The order is open/);
   await other.close();
   assert.deepEqual(await openPrices(), ["1234"]);
   await cancelAll();
@@ -541,7 +541,7 @@ test("a sale of all that arrives late sells what was shown", async () => {
   await page.locator("#order-amount").fill("all");
   await page.getByLabel("Limit price").fill("8000");
   await page.locator("#place").click();
-  await shows("#outcomes", /at 8000.*The order is open/);
+  await shows("#outcomes .alert", /at 8000.*The order is open/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
   assert.equal((await veil("wallet orders")).orders[0].amount, "1");
   await cancelAll();
@@ -575,7 +575,7 @@ test("an old call waits for Repeat, and is forgotten in all tabs at once", async
   await page.locator("[data-key='repeat 908']").waitFor({ state: "detached" });
   await settle();
   await button("Repeat").click();
-  await shows("#outcomes", /909.*The order is open/);
+  await shows("#outcomes .alert", /909.*The order is open/);
   assert.deepEqual(await openPrices(), ["909"]);
   await other.close();
   await cancelAll();

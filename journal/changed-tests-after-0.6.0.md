@@ -11,7 +11,7 @@ The models that made the fixes to release 0.6.0 listed the tests that they chang
 | The simulator's fault `move` | **Easier.** The moved replica gets the newcomers' addresses, as with `cluster replace`. The old fault [built a folder that the product never writes](bugs/resize_seeds_fail.md) | It hides no bug. On real processes, the same steps gave a folder that joined |
 | The simulator's format level | **Narrower.** It plays at level 3, which changes every seed's draws. No run of it covers level 2, through which every upgrade rolls | None |
 | The order simulator's scenarios | **Narrower.** They play at level 3, and so do two tests of sweeps that named level 2. Their 127 repeats at level 1 became one test of rows that outlive a raise. One random seed in four still plays level 1 | None |
-| `triggered_stop_becomes_maker.py` | **Narrower.** It now requires that no stop is triggered while trades are refused, and checks the same fills. That left only `a_triggered_stop_is_the_taker_at_a_new_leader_too` to cover a stop that is triggered before the change of leader | It agreed, and added `triggered_stop_changes_leader.py` with the old steps and checks. That needs a leader of 0.6.0, so only `.ci/long` plays it |
+| `triggered_stop_becomes_maker.py` | **Narrower.** It now requires that no stop is triggered while trades are refused, and checks the same fills. That left only `a_triggered_stop_is_the_taker_at_a_new_leader_too` to cover a stop that is triggered before the change of leader | It agreed, and added `triggered_stop_changes_leader.py` with the old steps and checks. With the original bug put back, the changed script passed and the new one failed. The new one needs a leader of 0.6.0, so only `.ci/long` plays it |
 | The order simulator's `..._even_if_its_gateway_hides_the_fill` | It passes only because the model now drops a false answer. The real check is `a_gateway_cannot_hide_a_spend_that_is_not_final` | None |
 | `the_rerun_of_a_killed_sweep_lists_the_order_that_has_ended_meanwhile` | It relied on the next start cancelling for a sweep that had reached no node, which no longer happens. The sweep or a fill now ends the order, and the same list is required | As strict about the list. The other promise was given up on purpose |
 | The traffic checker's comparison of fills | **Looser.** A fill that the feed gave with no receipt and no batch may have them in `/fills`, as the manual says | None |

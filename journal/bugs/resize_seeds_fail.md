@@ -26,6 +26,7 @@ In each seed the resize ended about 3 s after the last node was up and had its l
 **Test.** `a_resize_that_must_wait_for_the_storm_to_end_is_followed_by_a_whole_calm`.
 
 **That bound could be skipped.** It applied only if the resize's record was the last, which the simulator judged by counting records. A fault that closes the cluster leaves two, so beside one the count never matched. It now counts episodes.
+Seed 99533074178 then took 6.2 s. A newcomer had waited 4.3 s of them on a forgotten connection, which a node gives up only after 5 s of silence. So that fault now counts as ending 5 s after its record, which loosens the bound beside it.
 
 **99545404034: a moved replica knew nobody.** The ledger grew by two members and lost two founders. The simulator then moved the third founder, with an empty disk and the settings from before the resize.
 It called the two that had been removed, and the newcomers called its old address, so it waited for good. This was the simulator's mistake, as `veil cluster replace` writes the current members into the new folder. The simulator now names the newcomers too.

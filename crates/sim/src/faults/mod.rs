@@ -30,6 +30,8 @@ use crate::traffic::Traffic;
 const FLURRY: u32 = 4;
 /// The time for a resize to end once every other fault has, and its own time in the schedule is over.
 const RESIZE_AFTER_STORM: Duration = Duration::from_secs(6);
+/// A node takes a forgotten connection for a slow one for this long, so that fault outlasts its record.
+const UNNOTICED_MS: u64 = 5000;
 
 /// What all the faults of a run share.
 #[derive(Clone, Copy)]
@@ -85,7 +87,10 @@ impl Scene<'_> {
         // An episode that closes the cluster records that time too.
         let ended = log.iter().filter(|it| !matches!(it.kind, FaultKind::Closed)).count();
         let is_last = ended == self.schedule.episodes.len();
-        let after_others = others.iter().map(|it| resize.end_ms.saturating_sub(it.end_ms)).min();
+        let forgetting = Fault::ForgetConnections.to_string();
+        let ends =
+            others.iter().map(|it| it.end_ms + UNNOTICED_MS * u64::from(it.what == forgetting));
+        let after_others = ends.map(|end_ms| resize.end_ms.saturating_sub(end_ms)).min();
         let took = after_others.map_or(late, |ms| late.min(Duration::from_millis(ms)));
         ensure!(!is_last || took <= RESIZE_AFTER_STORM, "a resize outlasted the storm by {took:?}");
         Ok(())

@@ -9,6 +9,7 @@ The models that made the fixes to release 0.6.0 listed the tests that they chang
 | The settlement model's burst test | **Looser.** It requires 448,000 receipts from idle, where it required 1.2 million. Under load it still requires 1.2 million, and none may be late. That is [the price](untimed-capacity.md#the-price) of a short queue for untimed provers | Not as strict. It is a trade-off and no limit, as a sample proof on idle slots could keep both. The model also lets posts go on during a long probe, where the real poster waits |
 | The fault harness's check of orders, in `check/commands.rs` | **Looser.** A customer's order from before the storm's end may stay suspended after a break, as no customer resumes one. It is stricter for later orders | Looser, and not mended. It would not notice such an order being deleted. To be as strict, customers must resume |
 | The simulator's fault `move` | **Easier.** The moved replica gets the newcomers' addresses, as with `cluster replace`. The old fault [built a folder that the product never writes](bugs/resize_seeds_fail.md) | It hides no bug. On real processes, the same steps gave a folder that joined |
+| The simulator's bound of 6 s on a resize | **Looser** beside forgotten connections. That fault now counts as ending 5 s after its record, since [a seed took 6.2 s](bugs/resize_seeds_fail.md). It is stricter beside faults that close the cluster, where it used to be skipped | None |
 | The simulator's format level | **Narrower.** It plays at level 3, which changes every seed's draws. No run of it covers level 2, through which every upgrade rolls | None |
 | The order simulator's scenarios | **Narrower.** They play at level 3, and so do two tests of sweeps that named level 2. Their 127 repeats at level 1 became one test of rows that outlive a raise. One random seed in four still plays level 1 | None |
 | `triggered_stop_becomes_maker.py` | **Narrower.** It now requires that no stop is triggered while trades are refused, and checks the same fills. That left only `a_triggered_stop_is_the_taker_at_a_new_leader_too` to cover a stop that is triggered before the change of leader | It agreed, and added `triggered_stop_changes_leader.py` with the old steps and checks. With the original bug put back, the changed script passed and the new one failed. The new one needs a leader of 0.6.0, so only `.ci/long` plays it |
@@ -63,7 +64,6 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 | `the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them` | Stricter. It must now pass | None |
 | `without_pins_an_order_keeps_to_its_size_only_if_...` | It was expected to fail, and now asserts both outcomes, as old rules must replay | None |
 | The sequencers' tests, and the fixtures of 0.5.0 | They start under the sixth rules, and one now requires that nothing is admitted before those. The order and mandate of 0.5.0 must end as `upgraded`, so the token of that order has its volume back | None |
-| The simulator's bound of 6 s on a resize | Stricter. It also applies beside faults that close the cluster | None |
 | `test_doubts.py` | Two calls that expect `Unavailable` now use an id that the library makes, and a new test requires `OutcomeUnknown` for a caller's id | None |
 | `test_late_fills.py` and `test_stream_starts.py` | Stricter. Their fakes have the real signatures, and check the arguments | None |
 

@@ -35,6 +35,8 @@ impl Trader {
     }
 
     async fn as_they_are(&self, ids: &[OrderId]) -> Result<Vec<Order>, Error> {
+        // An order that has ended is unknown until its fills have been checked.
+        self.catch_up().await?;
         let mut orders = Vec::new();
         for id in ids {
             orders.extend(self.summary(*id).await?.as_ref().and_then(Order::of));

@@ -38,7 +38,7 @@ One simulator test, of 100 seeds with a burst, takes over 16 CPU-minutes by itse
 
 `benches/targets` keeps each load beside its targets, and has one code path for one machine and for many: a local run plays a hosts file of its own. No machine logs in to another. Each host plays its part from a start time, and `veil load --merge` adds the shares' histograms, since percentiles cannot be averaged.
 
-The kernel that we had lacks `netem`, so relays on TUN devices delay the packets between network namespaces. They cost cores, which the report shows.
+The kernel that we had lacks `netem`, so relays on TUN devices delay the packets between network namespaces. They use cores too.
 
 The metrics count a fill only in the exchange's leader. Standbys replay the same fills, and each had counted them.
 

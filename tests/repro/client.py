@@ -208,10 +208,14 @@ def deposit(ledger, owner, slots, count):
         for n, (asset, held) in enumerate(slots)
         if held or n == 0
     ]
+    # A restore raises every account's nonce.
+    status = ledger.call("GetAccounts", field(1, item_list([owner.account])))[1][0]
+    first = int.from_bytes(status[4:12], "little")
     calls, notes = [b"\x00" + item_list(minted)], []
     for at in range(0, count, 256):
         origins = [
-            deposit_origin(owner.account, len(calls), n) for n in range(min(256, count - at))
+            deposit_origin(owner.account, first + len(calls), n)
+            for n in range(min(256, count - at))
         ]
         made = [Note(owner.deposit_keys(origin), origin, slots) for origin in origins]
         calls.append(
@@ -220,7 +224,7 @@ def deposit(ledger, owner, slots, count):
         notes += made
     signed = [
         wire.transaction(signer, owner.chain, nonce, call)["encoding"]
-        for nonce, call in enumerate(calls)
+        for nonce, call in enumerate(calls, first)
     ]
     for at in range(0, len(signed), 32):
         ledger.call("Submit", field(1, item_list(signed[at : at + 32])))

@@ -113,7 +113,12 @@ class Book(Traders):
             if order and number % 2:
                 await self.command(self.seller, f"cancel {order['id']}")
         await self.cluster.recovers()
-        orders = await self.cluster.must(*self.cluster.wallet(self.seller), "orders")
+        listing = (*self.cluster.wallet(self.seller), "orders")
+        # An order whose cancel a power cut had lost would now be open, which the check would find.
+        for order in (await self.cluster.must(*listing))["orders"]:
+            if order["status"] == "suspended":
+                await self.cluster.must(*listing, "--resume", order["id"])
+        orders = await self.cluster.must(*listing)
         sweep = await self.command(self.buyer, f"buy 900 {market} --price 1000 --ioc --fills 900")
         self.cluster.record.add("book", wallet=self.seller, **orders, sweep=sweep)
 

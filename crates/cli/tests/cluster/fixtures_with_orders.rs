@@ -85,7 +85,12 @@ fn the_invoices_token_fills_and_mandate_carry_on_where_they_stopped() {
         await_funds(&dave, "488 USDC, 3 BTC");
         // The upgrade ends the token's order of 0.5.0, which had not traded.
         let used = if release == "0.5.0" { "0" } else { "1.5" };
-        assert_eq!(dave.json("token list")["tokens"][0]["markets"][0]["volume_used"], used);
+        eventually("the token's volume", || {
+            // The list of tokens has only what the folder has heard.
+            dave.json("orders");
+            let token = dave.json("token list")["tokens"][0].take();
+            (token["markets"][0]["volume_used"] == used).then_some(())
+        });
 
         // Erin's quote has ended with its lease, and a new daemon cancels Dave's.
         let daemon = Daemon::start(&dave, "");

@@ -188,6 +188,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [exchange-path](exchange-path.md) | How is an exchange's path to a receipt shortened? | Early fills, small entries and fewer checks of signatures | Measured | |
 | [one-mode](one-mode.md) | Under which levels and rules does a release trade? | Level 2 and the sixth rules, or later | Reasoned | |
 | [quick-gate](quick-gate.md) | What must every change pass? | The tests that guard data and payments, with a stand-in for most proofs | Measured | |
+| [before-speed-work](before-speed-work.md) | Where does a trade's time go at 5,000 a second on one exchange? | None: it is the point of comparison | Measured | |
 
 ## Reviews
 

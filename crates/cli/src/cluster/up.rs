@@ -181,7 +181,8 @@ pub(super) async fn wait_until_accepting(cluster: &ClusterDir) -> anyhow::Result
             return Ok(status);
         }
         let mut needs = status.nodes.iter().filter_map(|node| node.waiting_for.as_deref());
-        if !status.verdict.needs_operator && !needs.any(|need| need == LOST_FINAL_BLOCKS) {
+        let is_stuck = status.verdict.needs_operator && !status.verdict.awaits_rules();
+        if !is_stuck && !needs.any(|need| need == LOST_FINAL_BLOCKS) {
             last_hopeful = Instant::now();
         }
         let cause = holdup(&status);

@@ -65,6 +65,9 @@ pub struct Term {
 impl OrderId {
     /// No order has it. From format level 3 on, a read of it alone is replied to with the log's horizon.
     pub const HORIZON: Self = Self(0xffff);
+    /// No order has it. From format level 3 on, a `Bar` that starts with it is only a read if its next id
+    /// is known. So of all the requests that claim that id, only the first bars its other ids.
+    pub const CLAIM: Self = Self(0xfffe);
 }
 
 impl RowId {

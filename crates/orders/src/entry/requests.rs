@@ -28,6 +28,10 @@ impl<R: Rollup> Entry<'_, R> {
                 named.try_for_each(|(id, row)| self.cancel(row, (trader, *id), sender, marks))?;
                 Some(Reply::Done)
             }
+            Ask::Bar(ref ids) if self.is_lost_claim(ids, &prepared.rows)? => {
+                named.try_for_each(|(id, row)| self.read(row, (trader, *id), sender))?;
+                Some(Reply::Done)
+            }
             Ask::Bar(_) | Ask::Abandon(_) => {
                 let cause = match (&request.ask, &self.table.level.second) {
                     (Ask::Abandon(_), _) => Cause::Unavailable,
@@ -127,6 +131,17 @@ impl<R: Rollup> Entry<'_, R> {
             }
         }
         Ok(())
+    }
+
+    /// Rule M24: whether a `Bar` of these `ids` and their `rows` claims an id that is known already.
+    fn is_lost_claim(&mut self, ids: &[OrderId], rows: &[RowId]) -> io::Result<bool> {
+        let ([OrderId::CLAIM, ..], [_, claimed, ..], Some(_)) = (ids, rows, &self.table.level.third)
+        else {
+            return Ok(false);
+        };
+        Ok(self.table.rows.find(claimed).is_some()
+            || self.table.ends.find(claimed).is_some()
+            || self.rollup.recall(claimed)?.is_some())
     }
 
     fn read(&mut self, row: &RowId, name: (PublicKey, OrderId), sender: Sender) -> io::Result<()> {

@@ -2,7 +2,7 @@
 
 use veil_market::{Answer, Ask, Cause, Command, Decline, Event, OrderId, Rate, RequestFault};
 use veil_orders::testing::Trader;
-use veil_orders::{Input, Limits, Sender, Table};
+use veil_orders::{Input, Limits, Sender, Table, VerifiedRequest};
 
 use crate::scene::*;
 
@@ -232,4 +232,24 @@ fn a_read_that_a_gateway_sends_again_much_later_shows_nothing() {
     scene.wait(61 * SECOND);
     let order = scene.open_maker(|_| {});
     assert!(!scene.resend(&list).contains(&order.opened()), "an old read has shown a new row");
+}
+
+#[test]
+fn m24_of_two_claims_in_one_entry_only_the_first_bars_its_own_id_from_the_third_level() {
+    let [claimed, first, second] = [1, 2, 3].map(OrderId);
+    let barred = |id| Seen::Ended(id, Cause::Unfillable);
+    for (level, second_is) in [(2, barred(second)), (3, Seen::Absent)] {
+        let mut scene = raised();
+        scene.log.commit([Input::Level(level)]);
+        let claim = |own| Ask::Bar(vec![OrderId::CLAIM, claimed, own]);
+        let claims = [first, second].map(|own| {
+            let signed = scene.signed(0, claim(own));
+            let request = VerifiedRequest::new(scene.for_gateway(&signed), &scene.log.chain());
+            Input::Request(request.unwrap())
+        });
+        scene.log.commit(claims);
+        // The winner's request may be logged twice.
+        assert_eq!(scene.ask(0, claim(first))[1..], [barred(claimed), barred(first), Seen::Done]);
+        assert_eq!(scene.ask(0, Ask::Read(vec![second])), [second_is, Seen::Done], "level {level}");
+    }
 }

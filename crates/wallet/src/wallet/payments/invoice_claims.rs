@@ -36,17 +36,20 @@ impl Wallet {
         Ok(keys.iter().copied().filter(|key| !barred.contains_key(&id(key))).collect())
     }
 
-    /// Claims the key of each invoice, which has this lifetime. Returns false if any had been claimed before.
-    pub(super) async fn claim_keys(
+    /// Claims the key of a new `invoice`. Returns false if another claim came first.
+    pub(super) async fn claim_key(
         &self,
-        invoices: &[(&Invoice, Duration)],
+        invoice: &Invoice,
+        lifetime: Duration,
     ) -> Result<bool, Error> {
-        let ids_of = |(invoice, lifetime): &(&Invoice, Duration)| {
-            let (key, span) = (&invoice.nullifier, SPANS.into_iter().find(|span| span >= lifetime));
-            [claim_id(key, None), claim_id(key, span.or(Some(Duration::MAX))), witness_id(invoice)]
-        };
-        let barred = self.ask_table(Ask::Bar, invoices.iter().flat_map(ids_of).collect()).await?;
-        Ok(invoices.iter().all(|(invoice, _)| has_claim(invoice, &barred)))
+        let ids = [OrderId::CLAIM].into_iter().chain(ids_of_claim(invoice, lifetime));
+        Ok(has_claim(invoice, &self.ask_table(Ask::Bar, ids.collect()).await?))
+    }
+
+    /// Records the keys of `invoices` that have been issued, with what is left of their lifetimes.
+    pub(super) async fn claim_again(&self, invoices: &[(&Invoice, Duration)]) -> Result<(), Error> {
+        let ids = invoices.iter().flat_map(|(invoice, left)| ids_of_claim(invoice, *left));
+        self.ask_table(Ask::Bar, ids.collect()).await.map(drop)
     }
 
     /// The keys of those `invoices` for which the log's present claims were made.
@@ -89,6 +92,8 @@ impl Wallet {
             (self.connection.gateway()?, key.public(), Barred::new());
         for ids in ids.chunks(REQUEST_IDS_MAX) {
             let (nonce, ask) = (rand::random(), ask(ids.into()));
+            // A claim that has lost is only a read.
+            let may_read = matches!(ask, Ask::Read(_)) || ids[0] == OrderId::CLAIM;
             let request = Request { trader, era: Era(0), as_of: Time(0), nonce, ask };
             let request = GatewayRequest::new(request.sign(chain, &key).into(), chain, &key);
             let answers = async { gateway.ask_log(&request).await?.try_concat().await };
@@ -102,11 +107,7 @@ impl Wallet {
                 }
                 let id = match signed.answer {
                     Answer::Ended(ended) => *barred.entry(ended.id).insert_entry(ended.ended).key(),
-                    Answer::Absent { id, .. }
-                        if matches!(request.signed.request.ask, Ask::Read(_)) =>
-                    {
-                        id
-                    }
+                    Answer::Absent { id, .. } if may_read => id,
                     _ => continue,
                 };
                 open.retain(|other| *other != id);
@@ -117,6 +118,11 @@ impl Wallet {
         }
         Ok(barred)
     }
+}
+
+fn ids_of_claim(invoice: &Invoice, lifetime: Duration) -> [OrderId; 3] {
+    let (key, span) = (&invoice.nullifier, SPANS.into_iter().find(|span| *span >= lifetime));
+    [claim_id(key, None), claim_id(key, span.or(Some(Duration::MAX))), witness_id(invoice)]
 }
 
 /// A request may be logged twice, so only an id of its own can show when it first was.

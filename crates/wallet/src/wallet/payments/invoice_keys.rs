@@ -49,7 +49,7 @@ impl Wallet {
         unused.shuffle(&mut rand::rng());
         for number in unused.iter().filter_map(|key| self.settled.unpaid().number_of(key)) {
             let invoice = sign(self, view, number)?;
-            if self.claim_keys(&[(&invoice, lifetime)]).await? {
+            if self.claim_key(&invoice, lifetime).await? {
                 return Ok(invoice);
             }
         }
@@ -72,7 +72,7 @@ impl Wallet {
             self.state.payments.invoices.iter().filter(|it| unclaimed.contains(&it.nullifier));
         let own = Vec::from_iter(own.map(|invoice| (invoice, left(invoice))));
         unclaimed.retain(|key| own.iter().all(|(used, _)| used.nullifier != *key));
-        if own.is_empty() { Ok(()) } else { self.claim_keys(&own).await.map(drop) }
+        if own.is_empty() { Ok(()) } else { self.claim_again(&own).await }
     }
 
     /// Spends up to `most` of the `used` keys whose invoices have expired.

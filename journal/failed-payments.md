@@ -25,7 +25,8 @@ The first was not built. The second removes about 400 lines, and needs nothing n
 - **A rerun that finds its receipt broken does not pay at once.** Its owner may only have wanted to see the receipt. It looks for another folder's payment, and otherwise fails. The next run pays.
 - **A failure is `unknown` while another run of the id waits in the same folder,** since that one may yet pay. A saved refusal used to stop it.
 - **The bar had been a check as well.** When a gateway hid a withdrawal's earmark, the new one was refused as spent, and only the failure of the bar made that `unknown`. An existing test of lying gateways caught the `failed` that took its place. A named withdrawal or offer whose move is refused so is now `unknown`.
-- **Old refusals stay.** Their owners were told to take a new id, and may have paid under that. Bars that are moves, and those of transfers and deposits, are found by look-ups that a payment makes anyway, but for one more in `pay` and `accept`. The other entries of 0.6.0 are no longer read, as asking for them dated each payment unless every command made a decoy call.
+- **Old refusals stay.** Their owners were told to take a new id, and may have paid under that. Bars that are moves, and those of transfers and deposits, are found by look-ups that a payment makes anyway, but for one more in `pay` and `accept`. At first the other entries of 0.6.0 were no longer read, as asking for them dates each payment unless every command makes a decoy call.
+  But a second folder then made an offer that the first called `refused`. So they are read again, with that decoy, on a chain that began before the seventh rules. A newer chain can have none, and its wallets make neither call.
 - **One offer still needs a new id.** If its note was made and then spent otherwise, no folder can tell whether another had signed an offer on it and revoked that. A second note could revive a revoked offer.
 - **The API answers 400 or 503.** Status 409 tells programs to take a new id, which is now the one unsafe thing to do.
 

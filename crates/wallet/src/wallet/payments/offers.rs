@@ -64,6 +64,12 @@ impl Wallet {
         self.forget_broken_moves()?;
         let id = self.intent().id.clone();
         let split = self.split_for(id.as_ref(), request).await?;
+        match (self.require_no_tombstone().await, &split) {
+            (Err(Error::RefusedElsewhere), Some(split)) => {
+                self.end_refused_offer(&mut view, split, request).await?
+            }
+            (checked, _) => checked?,
+        }
         if let Some(split) = &split
             && self.may_back_offer(split, request)?
         {

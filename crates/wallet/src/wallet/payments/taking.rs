@@ -105,9 +105,13 @@ impl Wallet {
             if view.ahead.input(&terms.nullifier).is_some() {
                 return Err(H::OWN);
             }
-            if let Some(receipt) = self.taken_before::<H>(&terms).await? {
-                return Ok(receipt);
-            }
+            let gone = match self.taken_before::<H>(&terms).await {
+                Ok(Some(receipt)) => return Ok(receipt),
+                Err(error) if !H::is_gone(&error) => return Err(error),
+                untaken => untaken.err(),
+            };
+            self.require_no_tombstone().await?;
+            gone.map_or(Ok(()), Err)?;
             self.require_new_try()?;
             if terms.has_expired(&view) {
                 return Err(H::EXPIRED);

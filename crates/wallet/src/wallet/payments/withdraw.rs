@@ -54,6 +54,7 @@ impl Wallet {
         self.adopt_withdrawals(&mut view, &request).await?;
         if self.intent().payments.is_empty() {
             self.require_operator(&mut view)?;
+            self.require_no_tombstone().await?;
             self.require_new_try()?;
             Box::pin(self.outrun_earlier_releases(&mut view, &request)).await?;
         }

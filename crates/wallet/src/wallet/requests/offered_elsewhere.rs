@@ -49,6 +49,22 @@ impl Wallet {
         Ok(self.own_trades_since(split.batch, [note])?.get(&note) == Some(&request.swap))
     }
 
+    /// Fails with [`Error::RefusedElsewhere`], unless an offer on the note of `split` has been taken.
+    /// A folder may have signed one before its request got a tombstone, so the note is spent first.
+    pub(crate) async fn end_refused_offer(
+        &mut self,
+        view: &mut View,
+        split: &Split,
+        request: &OfferRequest,
+    ) -> Result<(), Error> {
+        let note = split.note.nullifier();
+        // A device puts an order on an offer's note only once the offer has ended.
+        if !view.is_in_use(&note) {
+            self.void(view, &[note]).await.map_err(|cause| Error::Undecided(cause.into()))?;
+        }
+        self.was_taken(split, request)?.then_some(()).ok_or(Error::RefusedElsewhere)
+    }
+
     /// False if the running intent made `split` itself, and no offer of another folder's was taken on it.
     pub(crate) fn may_back_offer(
         &self,

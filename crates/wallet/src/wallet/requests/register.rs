@@ -10,7 +10,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_api::ledger::{LedgerClient, Progress, SentPage};
 use veil_chain::{Call, Refusal, Transaction, encode};
 use veil_disk::DataKey;
-use veil_protocol::{AccountId, Asset, ChainId, SigningKey, hash_of};
+use veil_protocol::{AccountId, Asset, ChainId, RulesVersion, SigningKey, hash_of};
 
 use crate::wallet::{Error, RequestId, Wallet};
 
@@ -62,14 +62,38 @@ pub(crate) struct Register {
 impl Wallet {
     pub(super) async fn register_of(&self, id: &RequestId) -> Result<Register, Error> {
         let (ledger, chain) = (self.connection.ledger.clone(), *self.rollup().chain());
-        let key =
-            SigningKey::from_bytes(&hash_of("veil/request-account", &(&self.seed, chain, id)));
+        let key = self.register_key(id);
         let seal = DataKey::new(hash_of("veil/request-decision", &(&self.seed, chain, id)));
         let (decisions, given_up) = Default::default();
         let mut register =
             Register { ledger, chain, key, seal, next_nonce: 0, decisions, given_up };
         register.read().await?;
         Ok(register)
+    }
+
+    /// Fails with [`Error::RefusedElsewhere`] if the running request's register has a tombstone.
+    pub(crate) async fn require_no_tombstone(&self) -> Result<(), Error> {
+        let is_refused = self.has_tombstone(self.intent().id.clone()).await?;
+        if is_refused { Err(Error::RefusedElsewhere) } else { Ok(()) }
+    }
+
+    /// With no `id` it asks about a random one, so that a replica cannot date a payment by these calls.
+    pub(crate) async fn has_tombstone(&self, id: Option<RequestId>) -> Result<bool, Error> {
+        // Release 0.6.0 has never used a chain that began under later rules than it knows.
+        if self.rollup().charter().version_at(0) >= RulesVersion::Seventh {
+            return Ok(false);
+        }
+        let random = || rand::random::<u128>().to_string().parse().expect("a number is an id");
+        let id = id.unwrap_or_else(random);
+        // A nonce costs the replica far less than a search for entries.
+        let accounts = self.connection.ledger.accounts(&[self.register_key(&id).public()]).await?;
+        let may_be_used = accounts.iter().any(|account| account.next_nonce > 0);
+        Ok(may_be_used && self.register_of(&id).await?.has_tombstone())
+    }
+
+    fn register_key(&self, id: &RequestId) -> SigningKey {
+        let secret = (&self.seed, self.rollup().chain(), id);
+        SigningKey::from_bytes(&hash_of("veil/request-account", &secret))
     }
 }
 

@@ -70,6 +70,8 @@ impl Wallet {
     pub(crate) async fn sync_to_read(&mut self) -> Result<View, Error> {
         self.running = None;
         let view = self.sync().await?;
+        // A payment makes this call, and must not stand out by it.
+        let _ = self.has_tombstone(None).await;
         let mut notices = Vec::from_iter(match &view.operator {
             Ok(_) if view.knows_orders => None,
             Ok(_) if view.desk_fault.is_some() => view.desk_fault.clone().map(Notice::Behind),

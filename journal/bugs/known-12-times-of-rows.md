@@ -31,3 +31,5 @@ A taker can lie, but only within the life of the batch. `tests/repro/taken_offer
 **Tried and dropped: the desk asks the log.** A first fill's salt names its order, and the log remembers when that first filled. With [this patch](forgotten_fill_misdated.patch), a desk that finds the first fill of an unknown order reads that id through a gateway.
 `forgotten_fill_misdated.py` then passed. But `a_view_key_shows_the_same_balances_and_history_and_spends_nothing` failed in both of two runs, as a watching folder's history no longer matched a restored one's.
 A view key cannot sign such a read. That agreement matters more than an exact time, so the bug stays open.
+
+**It is a missing feature, and no wrong answer.** Such a row has `approximate_time`, and its time is a true lower bound. The script now checks both, beside the exact time that it still misses.

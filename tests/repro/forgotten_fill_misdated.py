@@ -26,7 +26,9 @@ def scenario():
             trade = [row for row in rows if row["kind"] == "trade"][-1]
             shown = datetime.fromisoformat(trade["time"]).timestamp()
             check(shown <= after + 1, "a fill is dated late")
-            check(trade["approximate_time"] or shown > before - 2.5, "an early time is called exact")
+            check(
+                trade["approximate_time"] or shown > before - 2.5, "an early time is called exact"
+            )
             if not check(shown > before - 2.5, "a forgotten fill is dated early"):
                 break
         check(trade["order"] == order["id"], "it lacks its order")

@@ -38,7 +38,9 @@ def scenario():
         rich = poor.restored("rich")
         rich("fund", 1000, "USDC", 1, "FEE")
         again = on_ledger(standby, rich)
-        check(again == ["refused"] * 2, f"of a tombstone on the ledger, another folder says {again}")
+        check(
+            again == ["refused"] * 2, f"of a tombstone on the ledger, another folder says {again}"
+        )
         lib.VEIL = os.environ["VEIL_OLD"]
         return "each refusal binds"
 

@@ -169,6 +169,8 @@ pub enum Report {
         is_repeat: bool,
         /// Those of the moves that were made for it.
         moves: Vec<Receipt>,
+        /// Another move for it may yet be made, or has no receipt here.
+        may_lack_moves: bool,
         /// It has needed a note that was lent as [`LoanId::LAST_RESORT`].
         took_offered_note: bool,
     },

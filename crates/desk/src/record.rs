@@ -64,7 +64,7 @@ pub enum Subject {
     Run(Tag, [u8; 8]),
     /// The moves that have been signed for a request, whether or not they were made.
     Signed(OrderId),
-    /// The receipt of a move that has been made.
+    /// A move that has been made, with its receipt unless it was found on the ledger.
     Move(MoveName),
 }
 

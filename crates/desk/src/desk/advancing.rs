@@ -118,11 +118,11 @@ impl Desk {
             if tries > 0 {
                 self.read(order, open.ticket.id, tries);
             }
-            match order.work.charge {
-                Some(_) => {
-                    self.tell_leader_once_synced(open.ticket.exchange, ToExchange::Open(open))
-                }
-                None => self.tell_leader(open.ticket.exchange, ToExchange::Open(open)),
+            // Only the folder knows of a permit's charge, and which request a move was signed for.
+            if order.work.charge.is_some() || open.funding_move.is_some() {
+                self.tell_leader_once_synced(open.ticket.exchange, ToExchange::Open(open));
+            } else {
+                self.tell_leader(open.ticket.exchange, ToExchange::Open(open));
             }
         }
     }

@@ -10,6 +10,7 @@ use super::state::{Desk, Pending, Shape, Waiter};
 use crate::call::{CALLS_MAX, Call, CallId, Effect, Failure, Outcome, Wish};
 use crate::io::Report;
 use crate::names::{order_id, request_tag};
+use crate::notes::Holder;
 use crate::permit::{Forbidden, Permit};
 use crate::planner::Need;
 use crate::record::{Fact, MoveName, Subject};
@@ -28,6 +29,7 @@ impl Desk {
                 outcome,
                 is_repeat: false,
                 moves: Vec::new(),
+                may_lack_moves: false,
                 took_offered_note: false,
             });
         }
@@ -261,9 +263,12 @@ impl Desk {
                     .put(Subject::Call(id), Fact::Call { request_tag, outcome: outcome.clone() });
             }
         }
-        let moves = match outcome {
-            Outcome::Failed(Failure::OtherTerms) => Vec::new(),
-            _ => self.moves_of(pending.request, pending.is_repeat),
+        let (moves, may_lack_moves) = match outcome {
+            Outcome::Failed(Failure::OtherTerms) => (Vec::new(), false),
+            _ => (
+                self.moves_of(pending.request, pending.is_repeat),
+                self.may_lack_moves(pending.request, &outcome),
+            ),
         };
         for twin in pending.twins {
             self.finish(twin, outcome.clone());
@@ -273,6 +278,7 @@ impl Desk {
             outcome,
             is_repeat: pending.is_repeat,
             moves,
+            may_lack_moves,
             took_offered_note: pending.took_offered_note,
         });
     }
@@ -295,6 +301,22 @@ impl Desk {
         let subjects =
             older.into_iter().chain(self.signed_for(request).into_iter().map(Subject::Move));
         subjects.flat_map(|subject| self.journal.moves(subject)).collect()
+    }
+
+    /// Whether a move of this `request` may yet be made, or was found on the ledger with no receipt.
+    fn may_lack_moves(&self, request: OrderId, outcome: &Outcome) -> bool {
+        // The move that an order carries is made only if the order opens.
+        let is_turned_down = matches!(outcome, Outcome::Failed(_) | Outcome::Refused(_));
+        self.signed_for(request).into_iter().any(|name| match self.notes.named(&name.0) {
+            Some(sender) => {
+                let is_sent = !is_turned_down || matches!(sender.holder, Some(Holder::Chore(_)));
+                let mut unexpired = sender.unmade.iter().filter(|it| it.expiry >= self.chain.height);
+                is_sent && unexpired.any(|leg| (leg.key, leg.salt.0) == name)
+            }
+            None => {
+                matches!(self.journal.get(Subject::Move(name)), Some(Fact::Moves(it)) if it.is_empty())
+            }
+        })
     }
 
     fn signed_for(&self, request: OrderId) -> Vec<MoveName> {

@@ -48,7 +48,10 @@ impl Desk {
         }
         let ends = self.now + if signed.is_empty() { COOLING } else { PATIENCE };
         self.charge_moves(signed.iter().map(|(_, action)| action));
-        self.chores.insert(number, Chore { moves: signed, pace: Pace::default(), ends });
+        let served = self.calls.served.and_then(|call| self.calls.pending.get(&call));
+        let ends_orders = served.is_some_and(|pending| !pending.doomed.is_empty());
+        let chore = Chore { moves: signed, pace: Pace::default(), ends, ends_orders };
+        self.chores.insert(number, chore);
         number
     }
 
@@ -106,12 +109,20 @@ impl Desk {
         }
     }
 
+    /// A move waits for its record, or a rerun after a crash could not list it.
     pub(super) fn send_chores(&mut self) {
         for chore in self.chores.values_mut() {
             if let Some(tries) = chore.pace.take(self.now, RESEND_GAP) {
-                let actions = chore.moves.iter().map(|(_, action)| Box::new(action.clone()));
-                self.outputs
-                    .extend(actions.map(|action| Output::Submit { action, is_repeat: tries > 0 }));
+                let is_repeat = tries > 0;
+                for (_, action) in &chore.moves {
+                    let submit = Output::Submit { action: Box::new(action.clone()), is_repeat };
+                    // A disk that has failed must not keep an owner from ending orders.
+                    if is_repeat && chore.ends_orders {
+                        self.outputs.push(submit);
+                    } else {
+                        self.journal.report(submit);
+                    }
+                }
             }
         }
     }

@@ -99,6 +99,8 @@ impl Desk {
                 && receipt.is_some_and(|receipt| self.journal.moves(name).contains(receipt));
             if let Some(receipt) = receipt.filter(|_| !is_filed) {
                 self.journal.put(name, Fact::Moves(vec![receipt.clone()]));
+            } else if self.journal.get(name).is_none() {
+                self.journal.put(name, Fact::Moves(Vec::new()));
             }
             if !matches!(news, News::Sighted(_)) && !is_filed {
                 self.journal.add_spend(Spend {

@@ -214,6 +214,8 @@ pub(super) struct Chore {
     pub moves: VecDeque<(Nullifier, Action)>,
     pub pace: Pace,
     pub ends: Duration,
+    /// It is for a hard cancel.
+    pub ends_orders: bool,
 }
 
 /// A request that is repeated until the log replies to it.

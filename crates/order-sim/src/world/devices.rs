@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use veil_desk::{
-    Call, CallId, Checked, Desk, Fill, Input, Outcome, Output, Permit, Report, Setup, Stream, Wish,
+    Call, CallId, Checked, Desk, Fill, Input, Output, Permit, Report, Setup, Stream, Wish,
     order_id, trader_key,
 };
 use veil_market::{FundingMove, OrderId, Time, ToExchange};
@@ -359,8 +359,19 @@ impl World {
                 );
                 host.last_told_fill = fill.sequence;
             }
-            Output::Report(Report::Outcome { call, outcome, is_repeat, moves, .. }) => {
-                self.take_outcome(call, outcome, is_repeat, moves.len())
+            Output::Report(Report::Outcome {
+                call,
+                outcome,
+                is_repeat,
+                moves,
+                may_lack_moves,
+                ..
+            }) => {
+                let (moves, after) = (moves.len(), self.now - self.calls[&call].arrived);
+                self.take_outcome(
+                    call,
+                    Answered { outcome, is_repeat, moves, may_lack_moves, after },
+                )
             }
             Output::Report(Report::Order(..)) => {}
         }
@@ -371,13 +382,13 @@ impl World {
         self.traders[self.devices[device.0].trader].actions.extend(legs);
     }
 
-    fn take_outcome(&mut self, call: CallId, outcome: Outcome, is_repeat: bool, moves: usize) {
+    fn take_outcome(&mut self, call: CallId, answered: Answered) {
+        let outcome = &answered.outcome;
         let made = self.calls.get_mut(&call).expect("the call was made");
-        trace(self.now, || Some(format!("{:?} {call:?}: {}", made.device, show_outcome(&outcome))));
+        trace(self.now, || Some(format!("{:?} {call:?}: {}", made.device, show_outcome(outcome))));
         let latest = made.deadline + self.devices[made.device.0].sync_time;
         assert!(self.now <= latest, "a call was answered after its deadline");
-        self.testimony.see_outcome(&made.asked, &outcome, &self.referee);
-        let answered = Answered { outcome, is_repeat, moves, after: self.now - made.arrived };
+        self.testimony.see_outcome(&made.asked, outcome, &self.referee);
         assert!(made.answered.replace(answered).is_none(), "a call was answered twice");
     }
 }

@@ -57,6 +57,7 @@ pub struct Answered {
     pub is_repeat: bool,
     /// How many moves it lists.
     pub moves: usize,
+    pub may_lack_moves: bool,
     /// How long after the call's arrival.
     pub after: Duration,
 }

@@ -1,7 +1,7 @@
 //! Each move is filed once, and is listed by the request that it was made for.
 
-use veil_desk::{Outcome, Wish};
-use veil_market::Side::Sell;
+use veil_desk::{Outcome, Placement, Wish};
+use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
 
@@ -62,4 +62,56 @@ fn the_rerun_of_a_killed_call_lists_its_moves() {
     let again = world.ask(alice, "all", sale);
     done(&again.outcome);
     assert_eq!(again.moves, world.moves());
+}
+
+/// The first sale merges notes through a gateway, and the second carries its split.
+#[test]
+fn a_rerun_lists_every_move_wherever_a_crash_came() {
+    for (size, steps) in [3, 1].into_iter().flat_map(|size| (0..40).map(move |it| (size, it))) {
+        let (mut world, alice, _) = scattered(3);
+        let sale = Wish::Place(limit(Sell, size, 2000));
+        // A crash can lose whatever is not synced.
+        world.set_sync_time(alice, ms(20));
+        world.call(alice, "sale", sale.clone());
+        (0..steps).for_each(|_| world.step());
+        world.crash(alice);
+        world.run(ms(100));
+        world.start(alice);
+        let again = world.ask(alice, "sale", sale);
+        done(&again.outcome);
+        assert!(again.moves > 0 && !again.may_lack_moves, "{size} ETH, after {steps} steps");
+        assert_eq!(again.moves, world.moves(), "{size} ETH, after {steps} steps");
+    }
+}
+
+#[test]
+fn an_answer_that_comes_before_its_split_says_so() {
+    let mut short = 0;
+    for steps in (0..300).step_by(20) {
+        let (mut world, maker, bot) = scene();
+        place(&mut world, maker, "ask", limit(Sell, 100, 2000));
+        (0..8).for_each(|_| world.deposit(bot, &[(FEE, UNIT), (USDC, 15 * UNIT)]));
+        world.run(ms(500));
+        let wish = Wish::Place(Placement { size: UNIT / 200, ..immediate(Buy, 1, 2000) });
+        let before = world.moves();
+        let calls = (0..32).map(|number| world.call(bot, &number.to_string(), wish.clone()));
+        let calls = Vec::from_iter(calls);
+        (0..steps).for_each(|_| world.step());
+        // Only splits go through a gateway.
+        world.set_gateways_up(false);
+        world.run(ms(200));
+        world.set_gateways_up(true);
+        let answers = Vec::from_iter(calls.into_iter().map(|call| world.wait(call)));
+        world.run(ms(1000));
+        let mut listed = 0;
+        for (number, first) in answers.iter().enumerate() {
+            let again = world.ask(bot, &number.to_string(), wish.clone());
+            assert_eq!(first.may_lack_moves, first.moves < again.moves, "after {steps} steps");
+            assert!(!again.may_lack_moves);
+            listed += again.moves;
+            short += usize::from(first.may_lack_moves);
+        }
+        assert_eq!(listed, world.moves() - before);
+    }
+    assert!(short > 0, "no split came late");
 }

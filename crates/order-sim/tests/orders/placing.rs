@@ -98,6 +98,7 @@ fn a_replacement_takes_what_is_left_or_leaves_the_old_order() {
     let (mut world, alice, bob) = scene();
     let first = place(&mut world, alice, "first", limit(Sell, 5, 2000));
     // The fill overtakes the replacement, which is then signed again.
+    world.set_sync_time(bob, ms(0));
     world.call(bob, "take", Wish::Place(immediate(Buy, 2, 2000)));
     world.run(ms(1));
     let second = world.ask(

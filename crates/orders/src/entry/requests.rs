@@ -135,7 +135,8 @@ impl<R: Rollup> Entry<'_, R> {
 
     /// Rule M24: whether a `Bar` of these `ids` and their `rows` claims an id that is known already.
     fn is_lost_claim(&mut self, ids: &[OrderId], rows: &[RowId]) -> io::Result<bool> {
-        let ([OrderId::CLAIM, ..], [_, claimed, ..], Some(_)) = (ids, rows, &self.table.level.third)
+        let ([OrderId::CLAIM, ..], [_, claimed, ..], Some(_)) =
+            (ids, rows, &self.table.level.third)
         else {
             return Ok(false);
         };

@@ -238,11 +238,25 @@ impl Engine {
 
     fn report(&mut self, report: Report, unsaved: Option<String>) {
         let news = match report {
-            Report::Outcome { call, outcome, is_repeat, moves, took_offered_note } => {
+            Report::Outcome {
+                call,
+                outcome,
+                is_repeat,
+                moves,
+                may_lack_moves,
+                took_offered_note,
+            } => {
                 if let Some(Caller { reply, came_late, .. }) = self.callers.remove(&call) {
                     let came_late = came_late && !is_repeat;
-                    let called =
-                        Called { outcome, is_repeat, moves, took_offered_note, came_late, unsaved };
+                    let called = Called {
+                        outcome,
+                        is_repeat,
+                        moves,
+                        may_lack_moves,
+                        took_offered_note,
+                        came_late,
+                        unsaved,
+                    };
                     let _ = reply.send(Ok(Reply::Called(called)));
                 }
                 return;

@@ -104,6 +104,7 @@ pub(super) struct Called {
     pub outcome: Outcome,
     pub is_repeat: bool,
     pub moves: Vec<Receipt>,
+    pub may_lack_moves: bool,
     pub took_offered_note: bool,
     /// The order that it names had ended before it came.
     pub came_late: bool,

@@ -174,6 +174,7 @@ impl Trader {
                 outcome: Ending::Unknown,
                 is_repeat: false,
                 moves: Vec::new(),
+                may_lack_moves: false,
                 took_offered_note: false,
                 came_late: false,
                 unsaved: None,
@@ -277,7 +278,8 @@ impl Trader {
         };
         let unsaved = called.unsaved.clone().map(Notice::Unsaved);
         let offered = called.took_offered_note.then_some(Notice::SpendsOfferedNote);
-        let notices = Vec::from_iter(unsaved.into_iter().chain(offered));
+        let unlisted = called.may_lack_moves.then_some(Notice::MayLackMoves);
+        let notices = Vec::from_iter([unsaved, offered, unlisted].into_iter().flatten());
         let warnings = notices.iter().map(Notice::to_string).collect();
         notices.into_iter().for_each(|notice| self.connection().notify(notice));
         Outcome {

@@ -75,6 +75,8 @@ pub enum Notice {
     Unfinished(&'static str),
     /// The command spends a note that another device made for an offer.
     SpendsOfferedNote,
+    /// A move for the command has no receipt here, so its cost leaves that out.
+    MayLackMoves,
     /// A replacement gets one fill, as nothing says how many the old order had left.
     OneFill,
     /// The operator says that it has no action for a receipt.
@@ -279,6 +281,9 @@ impl fmt::Display for Notice {
             Self::WithdrawsAtOnce => f.write_str(
                 "another device keeps placing orders, so the withdrawals do not wait for a later \
                  batch, and its exchange may guess whose they are",
+            ),
+            Self::MayLackMoves => f.write_str(
+                "the moves and their fee leave out a move whose receipt has not come; `history --all` lists it once it is made",
             ),
             Self::SpendsOfferedNote => f.write_str(
                 "this needs a note that another device made for an offer, which ends if it was open",

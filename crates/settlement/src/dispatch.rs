@@ -205,7 +205,8 @@ impl Dispatcher {
     }
 
     /// The slots of a new pool that still count after its first proof. That proof says nothing against
-    /// the others, so each counts for as long as the batch that it then held is on schedule.
+    /// the others, so each counts for as long as the batch that it then held is on schedule. A prover
+    /// with one slot may have been spared its trial, so it has a round in which to deliver.
     fn first_round(
         &self,
         now: Instant,
@@ -214,7 +215,14 @@ impl Dispatcher {
     ) -> usize {
         let early = self.batches.on_schedule(now, first);
         let early = early.filter(|lease| Some(lease.since) <= self.first_proof_at);
-        let early = BTreeSet::from_iter(early.map(|lease| lease.worker));
+        let mut early = BTreeSet::from_iter(early.map(|lease| lease.worker));
+        let round = self.batches.pace().time_for(Work::FULL);
+        if let Some(proven_at) = self.first_proof_at.filter(|at| now - *at <= round) {
+            let provers = self.provers.up(now);
+            let spared =
+                provers.filter(|(_, it)| it.claims.slots == 1 && it.known_since <= proven_at);
+            early.extend(spared.map(|(worker, _)| worker));
+        }
         working.retain(|worker, _| early.contains(worker) || self.provers.delivers(*worker));
         self.plausible_slots(now, &working)
     }

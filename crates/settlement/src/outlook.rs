@@ -15,6 +15,8 @@ pub const BUDGET_BLOCKS: u32 = DEADLINE_BLOCKS * 44 / 100;
 const FIXED_BLOCKS: u32 = 5;
 /// The full batches that may be promised for each slot of a pool that nobody has timed.
 const UNTIMED_ROUNDS: u32 = 2;
+/// Busy provers should spend at most one part in this many on what a batch costs however small it is.
+const OVERHEAD_PARTS: u32 = 8;
 /// The memory that a full batch takes in a builder until it is proven. The next constant is for the
 /// time from then until it is final.
 const UNPROVEN_BYTES: f64 = 6.5e6;
@@ -127,17 +129,27 @@ impl Outlook {
     ///
     /// A batch costs the operator about 1,500 fees whatever it holds, so it waits for more while its
     /// first trade can still be final within 16 blocks. Final inbox entries cannot join a batch that
-    /// has actions, so with `inbox_waiting` it is sealed within a block.
+    /// has actions, so with `inbox_waiting` it is sealed within a block. Busy provers lengthen both
+    /// waits, but never past the time that admission has allowed for.
     pub fn seal_wait(&self, actions: usize, inbox_waiting: bool) -> Duration {
         let block = self.block_time;
-        if inbox_waiting || self.pool.trusted_slots == 0 {
+        if (inbox_waiting && actions == 0) || self.pool.trusted_slots == 0 {
             return block;
         }
         let own_work = self.own_pace().time_for(Work::of(actions, 0));
         let settling = self.wait_for_slot() + own_work + self.own_group();
         let longest = (block * OPEN_BLOCKS_MAX - block / 2).min(self.working_time());
-        let slack = longest.saturating_sub(settling);
-        slack.min(block * (self.exit_delay / 4)).max(block)
+        let slack = if inbox_waiting { Duration::ZERO } else { longest.saturating_sub(settling) };
+        let relief = self.wait_for_relief().min(self.working_time().saturating_sub(settling));
+        slack.max(relief).min(block * (self.exit_delay / 4)).max(block)
+    }
+
+    /// How long a batch should stay open for the sake of busy provers. Sealing sooner would only make
+    /// it queue, and each further batch costs a proof and a share of a group. On a small pool with short
+    /// blocks, a batch in every block is more than the provers can do, so their backlog would feed itself.
+    fn wait_for_relief(&self) -> Duration {
+        let overhead = self.pool.pace.time_for(Work::of(0, 0)) + self.share_of_group;
+        self.wait_for_slot().min(overhead * OVERHEAD_PARTS / self.pool.trusted_slots as u32)
     }
 
     /// The time for an action's batch to be built and proven, and for its data to be posted.

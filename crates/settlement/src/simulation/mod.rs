@@ -3,6 +3,7 @@
 mod burst;
 mod deadline;
 mod groups;
+mod short_blocks;
 mod thief;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -40,6 +41,29 @@ struct Machines {
     /// The actions that the tree builder takes a second.
     builds: usize,
 }
+
+/// How long blocks and jobs take, in seconds.
+#[derive(Clone, Copy)]
+struct Times {
+    block: u64,
+    /// Whether to model two things that matter only when jobs take many blocks: a job runs to its end
+    /// although it is abandoned, and a batch is sealed at the nearest block.
+    is_coarse: bool,
+    /// What the provers say that a full batch takes.
+    claimed: u64,
+    /// For a batch of so many actions.
+    proving: fn(u64, &mut StdRng) -> u64,
+    /// For a group of so many batches.
+    aggregating: fn(u64) -> u64,
+}
+
+const USUAL_TIMES: Times = Times {
+    block: BLOCK_S,
+    is_coarse: false,
+    claimed: 30,
+    proving: |actions, rng| 1 + actions * rng.random_range(27..33) / 2000,
+    aggregating: |batches| batches.div_ceil(3),
+};
 
 #[derive(Debug, Clone, Copy, PartialEq)]
 enum Fault {
@@ -80,6 +104,9 @@ enum Fault {
 
 struct World {
     machines: Machines,
+    times: Times,
+    /// From this second on, a deposit is always waiting.
+    deposits_from: u64,
     rules: RulesVersion,
     rng: StdRng,
     start: Instant,
@@ -124,6 +151,8 @@ impl World {
         let begins = rng.random_range(60..600);
         Self {
             machines,
+            times: USUAL_TIMES,
+            deposits_from: u64::MAX,
             rules: RulesVersion::Third,
             rng,
             start,
@@ -159,7 +188,7 @@ impl World {
         let reorg_at = self.outage.start + self.rng.random_range(0..500);
         while self.second < seconds + DEADLINE_S {
             let stalled = self.fault == Fault::LedgerStalls && self.outage.contains(&self.second);
-            if self.second.is_multiple_of(BLOCK_S) && !stalled {
+            if self.second.is_multiple_of(self.times.block) && !stalled {
                 let reorg = self.fault != Fault::None
                     && (reorg_at..reorg_at + BLOCK_S).contains(&self.second);
                 self.make_block(reorg);
@@ -306,7 +335,7 @@ impl World {
             claims: Claims {
                 name: worker.to_string(),
                 slots,
-                proof_cost: Duration::from_secs(30),
+                proof_cost: Duration::from_secs(self.times.claimed),
                 ..Claims::default()
             },
             room: slots,
@@ -317,14 +346,14 @@ impl World {
             self.tracker.groups = Default::default();
         }
         let instructions = self.tracker.check_in(now, &report, true);
-        jobs.retain(|job, _| frozen || !instructions.abandon.contains(job));
+        jobs.retain(|job, _| frozen || self.times.is_coarse || !instructions.abandon.contains(job));
         for job in instructions.start {
             let needs = if job.task == Task::Prove {
                 self.jobs_started += 1;
                 self.stuck_batch = self.stuck_batch.or(sticks.then_some(job.first));
-                1 + self.batches[job.first as usize].0 as u64 * self.rng.random_range(27..33) / 2000
+                (self.times.proving)(self.batches[job.first as usize].0 as u64, &mut self.rng)
             } else {
-                (job.end - job.first).div_ceil(3)
+                (self.times.aggregating)(job.end - job.first)
             };
             let slowness = match self.fault {
                 Fault::PoolSlows if struck => 2,
@@ -356,8 +385,15 @@ impl World {
                 self.seal();
             }
         }
-        let wait = outlook.seal_wait(self.open.0, false);
-        if self.open.0 > 0 && self.second - self.open.1 >= wait.as_secs() {
+        let wait = outlook.seal_wait(self.open.0, self.second >= self.deposits_from);
+        let (block, next) = (self.times.block, self.second + 1);
+        let is_due = if self.times.is_coarse {
+            let age = next - self.open.1 / block * block;
+            next.is_multiple_of(block) && Duration::from_secs(age + block / 2) >= wait
+        } else {
+            self.second - self.open.1 >= wait.as_secs()
+        };
+        if self.open.0 > 0 && is_due {
             self.seal();
         }
     }

@@ -19,6 +19,9 @@ use crate::reorgs::Reorgs;
 use crate::speed::{FULL_BATCH_ROWS, Work};
 use crate::uplink::Uplink;
 
+/// The most block times for which a trial of a batch with no proof may hold a prover's only slot.
+const TRIAL_BLOCKS_MAX: u32 = 2;
+
 /// The part of the ledger's status that settlement depends on.
 #[derive(Debug, Clone, Copy, Default)]
 pub struct LedgerView {
@@ -309,7 +312,15 @@ impl Tracker {
             return None;
         }
         let provable = self.batches.iter().filter(|(number, _)| self.needs_witness(**number));
-        let trial = provable.map(|(_, it)| it.built).min_by_key(|built| built.work)?.id;
+        let smallest = provable.map(|(_, it)| it).min_by_key(|it| it.built.work)?;
+        // A proof cannot be stopped midway. Every idle prover would take this one at once, and the next
+        // batches would find no slot.
+        let needs = self.dispatcher.batches.pace().time_for(smallest.built.work);
+        let is_long = needs > self.rhythm.block_time * TRIAL_BLOCKS_MAX;
+        if is_long && prover.claims.slots == 1 && !smallest.is_proven() {
+            return None;
+        }
+        let trial = smallest.built.id;
         self.dispatcher.provers.update(worker, |prover| prover.trial = Some(trial));
         Some(trial)
     }

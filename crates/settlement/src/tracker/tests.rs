@@ -173,6 +173,30 @@ fn provers_that_are_short_of_cores_leave_a_batch_to_its_first_holder() {
 }
 
 #[test]
+fn a_prover_that_is_spared_a_long_trial_counts_for_one_round_after_the_first_proof() {
+    let start = Instant::now();
+    let mut tracker = idle_tracker(start, 128 << 20);
+    tracker.rhythm.block_time = Duration::from_secs(2);
+    tracker.dispatcher.refresh(start);
+    let id = build(&mut tracker, start, 0, BATCH_ACTIONS_MAX);
+    let mut two_slots = idle_report(3);
+    two_slots.claims.slots = 2;
+    let reports = [idle_report(1), idle_report(2), two_slots];
+    let started = reports.map(|report| tracker.check_in(start, &report, true).start);
+    assert_eq!(started, [vec![id], vec![], vec![id]]);
+
+    assert!(tracker.proven(start, 1.into(), &id, Duration::from_secs(2)));
+    let trusted = [0, 1, 3].map(|second| {
+        let now = start + Duration::from_secs(second);
+        for worker in [1, 2] {
+            tracker.check_in(now, &Report { room: 0, ..idle_report(worker) }, true);
+        }
+        tracker.outlook(now).pool.trusted_slots
+    });
+    assert_eq!(trusted, [2, 2, 1]);
+}
+
+#[test]
 fn a_new_pool_counts_for_no_less_after_its_first_proof_while_the_others_are_on_schedule() {
     let start = Instant::now();
     let mut tracker = idle_tracker(start, 128 << 20);

@@ -108,3 +108,18 @@ Seeds, workloads, limits and checks are unchanged, and the starved schedule keep
 `dropped_transfer_a_day_later.py` waited 300 s for 7,250 blocks, which also timed the machine. It now waits for each 500, and is in the `busy` group.
 
 In the first whole run with these changes, about a third of the cores stayed idle, and no test was starved. The simulator took 1.5 minutes, the other tests 18 and the pinned ones 10. One script failed, as it had not been adapted to a fix.
+
+## The tails of the queues
+
+A warm run of the gate took 17:48, and a model read its `times.tsv`. The figures for the new layout are worked out from those times, and are not from a run.
+
+| Part | Took | What held it up | Change | Expected |
+|---|---|---|---|---|
+| Cluster tests | 499 s | `kills::an_exit_by_withdrawals_pays_once` started first and took 497 s. The others ended after 381 s, with a script of 131 s that had started late | That test runs beside this queue and the next. Long scripts start early | 355 s |
+| Simulators | 222 s | One test plays 40 runs in turn. Other serial ones waited 40 s, as only eight tests could run at once | That test starts with the cluster tests, and the other serial ones start at once | 160 s |
+| Pinned tests | 153 s | | The schedule with `kill-wallets` waits until two others have ended | 262 s |
+
+The exit's test is long because it is serial. It kills the command at each of its saves, with and without a request id, and each round first waits for two deposits and for finality. Splitting it over two clusters would have changed its workload.
+
+The last change costs time, and buys slack for the schedule that [failed](small-batches-on-busy-provers.md). The group of one action took 1.85 CPU-seconds on a nearly idle machine and 3.4 on a full one, so threads slow each other although each has a core of its own.
+A group of 150 actions took 7.8 on the full machine, which suggests 4.2 on an idle one. With four schedules at once it took 5.3.

@@ -3,6 +3,7 @@
 ## The problem
 
 Fault schedule 300 failed in CI, because a healthy cluster refused 899 trades as `proving_backlog`. It has four provers with one slot each, blocks of 2 s, about 79 trades a second, and wallets that deposit in most blocks. A model traced it from the nodes' logs.
+By mistake that run had built most crates at opt-level 1, and the proof system in 16 units. So its times stand for a slow machine, and not for a release on that one.
 
 Our first guess was that a prover's one-time set-up had been counted as its pace, as the first proof took 17 s and later ones 5 s. That was wrong. The first batch had 648 actions and the later ones about 170, and each cost 14 to 16 CPU-ms for an action, after padding to a power of two.
 The estimate was right, and so were the refusals: the slowest receipt took all 22 blocks. The pool had wasted its time in two ways.

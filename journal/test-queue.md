@@ -111,15 +111,15 @@ In the first whole run with these changes, about a third of the cores stayed idl
 
 ## The tails of the queues
 
-A warm run of the gate took 17:48, and a model read its `times.tsv`. The figures for the new layout are worked out from those times, and are not from a run.
+A warm run of the gate took 17:48, and a model read its `times.tsv`. By mistake that run had built most crates at opt-level 1, so its tests used more CPU than they should. The figures for the new layout are worked out from those times, and are not from a run.
 
 | Part | Took | What held it up | Change | Expected |
 |---|---|---|---|---|
 | Cluster tests | 499 s | `kills::an_exit_by_withdrawals_pays_once` started first and took 497 s. The others ended after 381 s, with a script of 131 s that had started late | That test runs beside this queue and the next. Long scripts start early | 355 s |
 | Simulators | 222 s | One test plays 40 runs in turn. Other serial ones waited 40 s, as only eight tests could run at once | That test starts with the cluster tests, and the other serial ones start at once | 160 s |
-| Pinned tests | 153 s | | The schedule with `kill-wallets` waits until two others have ended | 262 s |
 
 The exit's test is long because it is serial. It kills the command at each of its saves, with and without a request id, and each round first waits for two deposits and for finality. Splitting it over two clusters would have changed its workload.
 
-The last change costs time, and buys slack for the schedule that [failed](small-batches-on-busy-provers.md). The group of one action took 1.85 CPU-seconds on a nearly idle machine and 3.4 on a full one, so threads slow each other although each has a core of its own.
+We also weighed playing the schedule that [failed](small-batches-on-busy-provers.md) after the other three. The group of one action took 1.85 CPU-seconds on a nearly idle machine and 3.4 on a full one, so threads slow each other although each has a core of its own.
 A group of 150 actions took 7.8 on the full machine, which suggests 4.2 on an idle one. With four schedules at once it took 5.3.
+So playing it alone would shorten its proofs by a fifth, but add 110 s, which could take a cold run past 20 minutes. If it fails again, give it `threads-required = 120` and a priority just under the other pinned tests'.

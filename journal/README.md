@@ -107,6 +107,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [spent-set-without-a-tree](spent-set-without-a-tree.md) | What must a sequencer keep of the nullifiers? | Keys and an index, under a hash of their checksums | Partly | |
 | [rebuilding-sequencers](rebuilding-sequencers.md) | Can a chain outlast all its sequencers' disks? | They go on from the ledger | Reasoned | |
 | [untimed-capacity](untimed-capacity.md) | How much is promised against provers and links that nobody has timed? | A short queue | Partly | |
+| [small-batches-on-busy-provers](small-batches-on-busy-provers.md) | When is a batch sealed while the provers are busy? | When it would otherwise have got a prover | Partly | |
 
 ## Replicas and the ledger node
 

@@ -29,10 +29,10 @@ An exchange's member keeps the sweep's orders off the book until it sees the rep
 | A sweep is as of its folder's latest order at least | A command that starts during an outage has no clock, and its sweep would cover nothing at the exchange |
 
 **Cost.** Takers behind a swept price wait one round trip to the log, as the price may come back. A cancel of all that was killed before it reached any node is no longer carried on by the next command.
-Each sweep takes one of the ids on disk. After n sweeps, a new request id is taken for a used one with a chance of n in 2^47. While a cluster rolls and is still at level 2, a repeat from another folder cancels again.
+Each sweep takes one of the ids on disk. After n sweeps, a new request id is taken for a used one with a chance of n in 2^47.
 
 **What is left.** A repeat cancels again if a break has lost its id. A date on the id could stop that, but a wrong clock would then keep a trader from getting out.
-It also does if the first run reached only an exchange during an outage, and the log then found it stale. `repeated_cancel_all_after_outage.py` shows that, and is expected to fail. The log could note when it first sees a stale sweep's id, and let a later sweep under it end only earlier orders. That was not built.
+[A later design](../late-sweeps.md) covers a first run that reached only an exchange, and a cluster that is still at level 2.
 
 **Test.** `tests/repro/repeated_cancel_all_sweeps_again.py` and `sweep_repeated_elsewhere.py`. The simulator has `the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them`,
 `a_sweep_in_an_outage_takes_orders_off_the_book_and_ends_them_unless_it_is_a_repeat`, and a crash at each step of a sweep.

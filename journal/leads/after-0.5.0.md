@@ -7,7 +7,7 @@ The testers' reproduced finds are not here, as each has its file in [bugs](../bu
 *Limit* means that the manual lists it among [what no design can promise](../../docs/limits.md).
 *Refuted* means that a run or an argument showed it not to be there, and the evidence says which. *Not shown* means that it was tried and did not appear, which does not rule it out.
 Everything else is *untried*, even if a nearby fix may have removed it. The states include the fixes after release 0.6.0.
-Of 162 entries, 50 are fixed, 28 open, 5 limits, 11 refuted, 6 not shown and 62 untried.
+Of 162 entries, 51 are fixed, 27 open, 5 limits, 11 refuted, 6 not shown and 62 untried.
 
 A source that starts with B was admitted in a bug's file, and one with J elsewhere in the journal. The others name the part that was being tested.
 
@@ -92,7 +92,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J28 | Resizing was only argued to lose no commit | Not shown | Seeds 802 and 803 of the harness passed once each. Sixteen seeds of the simulator with a resize, a power cut of all and a flipped bit lost nothing, at 30 trades a second. No resize was run at peak load |
 | J29 | The rejoin of five rests on a timer | Open | Sixteen seeds with five sequencers did not show it. By reading, the timer fails only if a candidate's clocks stand still: "In a group of five or seven" |
 | J30 | Damage passes for a torn write | Open | [Fixed](../bugs/torn_tail_hides_damage.md), and from format level 3 [for a torn mark too](../one-sync.md). "The cluster is still at format level 2. A power cut" |
-| J31 | Another folder's repeat of a sweep ends later orders | Open | [Fixed](../bugs/repeated_cancel_all_sweeps_again.md) from format level 3, except for "A cancel of all ends as `unknown`". "The cluster is still at format level 2, and another folder" |
+| J31 | Another folder's repeat of a sweep ends later orders | Fixed | [The log remembers its id](../bugs/repeated_cancel_all_sweeps_again.md), even if it [comes late](../late-sweeps.md) |
 | J32 | Two folders share a salt | Limit | It takes a dishonest operator and different orders under one request id, and is listed as a [limit](../../docs/limits.md#dishonest-and-stolen-nodes) |
 | J33 | A step that is filled again reuses its pad | Open | Partly [fixed](../bugs/refilled_step_shows_amounts.md). "A restore loses a posted fill" |
 | J34 | The order path has had no privacy review | Untried | |

@@ -84,7 +84,7 @@ impl Book {
         }
         self.answer_judged_sets();
         self.heard.forget(entry.moment.time);
-        self.forget_sweeps(entry.moment.time);
+        self.forget_sweeps();
         self.unmatched.append(&mut self.blocked);
         self.run();
     }

@@ -135,11 +135,7 @@ impl Book {
         self.traders.get(trader).into_iter().flat_map(move |trader| trader.orders(scope))
     }
 
-    pub(crate) fn swept_by(
-        &self,
-        sweep: &Request,
-        scope: Option<Pair>,
-    ) -> impl Iterator<Item = RowId> {
+    fn swept_by(&self, sweep: &Request, scope: Option<Pair>) -> impl Iterator<Item = RowId> {
         self.orders_of(&sweep.trader, scope).filter(|id| self.is_swept(id, sweep))
     }
 

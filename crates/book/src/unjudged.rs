@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use veil_market::{Pair, Request, SignedRequest, TICKET_LIFETIME, Ticket, Time};
 use veil_protocol::PublicKey;
@@ -10,6 +11,8 @@ use veil_protocol::PublicKey;
 const SWEEPS_MAX: usize = 1 << 18;
 /// The same for one trader, as each verdict looks through them.
 const SWEEPS_A_TRADER_MAX: usize = 1024;
+/// A longer wait for an entry is an outage, and ages no sweep by more than this.
+const SILENCE_MAX: Duration = Duration::from_secs(1);
 
 /// A trader, one market or all, and the nonce of a request.
 type Name = (PublicKey, Option<Pair>, u64);
@@ -18,7 +21,9 @@ type Name = (PublicKey, Option<Pair>, u64);
 pub struct Unjudged {
     /// Each says whether it was here at the last tidying.
     sweeps: BTreeMap<Name, (Arc<SignedRequest>, bool)>,
-    tidied: Time,
+    /// How long the log has run since then.
+    untidied: Duration,
+    last_entry: Time,
 }
 
 impl Unjudged {
@@ -55,18 +60,17 @@ impl Unjudged {
         self.sweeps.values().map(|(signed, _)| signed.clone()).collect()
     }
 
-    /// Drops each sweep once every ticket that it could cover has lapsed, unless it `covers_an_order`.
-    pub fn forget(
-        &mut self,
-        logged: Time,
-        covers_an_order: impl Fn(&Request, Option<Pair>) -> bool,
-    ) {
-        if !(self.tidied..self.tidied + TICKET_LIFETIME).contains(&logged) {
-            self.tidied = logged;
-            self.sweeps.retain(|(_, scope, _), (signed, is_old)| {
-                !std::mem::replace(is_old, true) || covers_an_order(&signed.request, *scope)
-            });
+    /// Drops each sweep that the log has done without for a minute or two, and says whose they were.
+    /// No leader has heard such a sweep, and a much later term must not end newer orders with it.
+    pub fn see_entry(&mut self, now: Time) -> Vec<Name> {
+        let last_entry = std::mem::replace(&mut self.last_entry, now);
+        self.untidied += Duration::from_micros(now.0.saturating_sub(last_entry.0)).min(SILENCE_MAX);
+        if self.untidied < TICKET_LIFETIME {
+            return Vec::new();
         }
+        self.untidied = Duration::ZERO;
+        let old = self.sweeps.extract_if(.., |_, (_, is_old)| std::mem::replace(is_old, true));
+        old.map(|(name, _)| name).collect()
     }
 
     fn of_trader(&self, trader: PublicKey) -> impl Iterator<Item = Name> {

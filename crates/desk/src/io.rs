@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{
+use veil_market::{Time, 
     Directory, ExchangeId, FromExchange, GatewayRequest, Market, Rules, SignedAnswer, ToExchange,
 };
 use veil_protocol::{
@@ -48,6 +48,8 @@ pub struct Chain {
     pub decimals: Vec<u8>,
     /// Orders' moves are sealed to it. It is `None` until the wallet has had a listing.
     pub move_key: Option<SealingKey>,
+    /// The log's time in the listing, which may be from an earlier start.
+    pub listed: Time,
 }
 
 impl Chain {

@@ -11,7 +11,7 @@ pub const FLAT_FEE: u64 = 800;
 pub(crate) const BLOCK_TIME: Duration = Duration::from_secs(12);
 
 /// A log, and the charter by which desks check what it signs.
-pub(crate) fn log_and_charter() -> (MemoryLog, Charter) {
+pub(crate) fn log_and_charter(level: u32) -> (MemoryLog, Charter) {
     let mut log = MemoryLog::default();
     let key = log.receipt_key();
     let charter = Charter::at_genesis(&Genesis {
@@ -30,7 +30,7 @@ pub(crate) fn log_and_charter() -> (MemoryLog, Charter) {
             exit_delay: 100,
         },
         governor: None,
-        starts_under: RulesVersion::Sixth,
+        starts_under: if level < 3 { RulesVersion::Sixth } else { RulesVersion::Seventh },
     });
     log.rollup.rules = charter.rules_at(log.rollup.height);
     (log, charter)

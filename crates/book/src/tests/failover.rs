@@ -1,7 +1,8 @@
+use std::sync::Arc;
 use std::time::Duration;
 
 use veil_market::Side::{Buy, Sell};
-use veil_market::{Ask, Cause, Decline, GuardId, MemberId, OrderId, Ticket, ToExchange};
+use veil_market::{Ask, Cause, Decline, GuardId, MemberId, OrderId, Request, Ticket, ToExchange};
 
 use super::scene::{EXCHANGE, Scene, rate, trader};
 use crate::Book;
@@ -81,6 +82,24 @@ fn a_heard_cancel_outlasts_terms_and_images_and_holds_for_a_row_that_comes_later
             scene.place(scene.taker(2, Buy, 1, 10));
             assert_eq!((scene.log.trades.len(), scene.cause(1)), (0, Some(Cause::Cancelled)));
         }
+    }
+}
+
+#[test]
+fn a_standby_keeps_a_named_sweep_through_an_outage_but_not_while_the_log_runs_without_it() {
+    for step_ms in [1000, 150_000] {
+        let mut scene = Scene::new();
+        scene.place(scene.maker(1, Sell, 5, 10));
+        let mut sweep = scene.request(1, Ask::Sweep(None));
+        Arc::make_mut(&mut sweep).request.nonce = Request::id_of_sweep(OrderId(0)).0;
+        scene.books[1].receive(trader(1), ToExchange::Request(sweep));
+        for _ in 0..300_000 / step_ms {
+            scene.wait(step_ms);
+            scene.publish();
+        }
+        scene.elect(1);
+        scene.settle();
+        assert_eq!(scene.cause(1), (step_ms > 1000).then_some(Cause::Cancelled));
     }
 }
 

@@ -101,7 +101,7 @@ impl Desk {
 
     fn take_end(&mut self, ended: Ended, position: Position, era: Era) {
         let now = self.now;
-        self.see_spending(ended.id);
+        self.see_other_run(ended.id, ended.ended);
         let may_be_behind = self.search.is_under_way();
         let has_seen_break = ended.row.as_ref().is_some_and(|row| row.ticket.era != era);
         let may_lack_fills = has_seen_break && !self.search.has_searched_this_era();

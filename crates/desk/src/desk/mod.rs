@@ -145,6 +145,7 @@ impl Desk {
         self.now = self.now.max(now);
         self.close_round();
         self.expire_calls();
+        self.end_sweeps_reads();
         self.decide_calls();
         self.keep_guard();
         self.end_chores();

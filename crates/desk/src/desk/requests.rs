@@ -26,16 +26,18 @@ impl Desk {
     }
 
     /// The same for a request that may have a [`Request::sweep_id`], and is as of `earliest` or later.
+    /// Returns its nonce.
     pub(super) fn run_errand_as(
         &mut self,
         sweep_id: Option<OrderId>,
         earliest: Time,
         ask: Ask,
         callers: Vec<CallId>,
-    ) {
+    ) -> u64 {
         let signed = self.sign_request(ask, sweep_id, earliest);
         let nonce = signed.request.nonce;
         self.errands.insert(nonce, Errand { signed, pace: Pace::default(), callers });
+        nonce
     }
 
     /// A timer that is set again must not be set back, so the new errand takes the old one's place.

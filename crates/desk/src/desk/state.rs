@@ -137,6 +137,10 @@ pub(super) struct Calls {
 
 pub(super) struct Sweep {
     pub request: OrderId,
+    /// The log bars it as it takes the sweep.
+    pub id: OrderId,
+    /// The nonce of the read of that id for which the sweep waits, and until when.
+    pub read: Option<(u64, Duration)>,
     pub market: Option<Pair>,
     pub arrived: Duration,
     /// The orders that it ends, unless it is a repeat and they came after the first run.

@@ -2,18 +2,24 @@
 //!
 //! A first run and a repeat look the same to a folder that has not heard of the first. So the desk sends
 //! each at once, and cancels nothing itself before the log's verdict. Exchanges keep the orders off their
-//! books meanwhile.
+//! books meanwhile. A log below format level 3 would take a repeat, so there the desk reads its id first.
 //!
 //! A hard one that has spent its notes also has the log bar an id, so that no folder's repeat spends later ones.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use veil_market::{Ask, Cause, OrderId, Pair, Request, Time};
+use veil_protocol::RulesVersion;
 
+use super::calls::patience_of;
 use super::state::{Desk, Pending, Shape, Stopped, Sweep};
 use crate::call::{Call, CallId, Effect, Outcome};
 use crate::names::{memo_id, swept_memo};
 use crate::record::{Fact, Subject};
+
+/// How long a sweep waits for the read of its id. Exchanges must hear of it even if the log is silent.
+const READ_PATIENCE: Duration = Duration::from_secs(1);
 
 impl Sweep {
     /// `None` stands for any market.
@@ -47,15 +53,42 @@ impl Desk {
         }
         targets.extend(self.orders.in_market(market));
         self.save_targets(request, &targets);
-        // An exchange holds only the orders from before a sweep, and a new start may have no clock yet.
-        let orders = targets.iter().filter_map(|id| self.orders.get(*id));
-        let latest = orders.map(|order| order.seen.time).max().unwrap_or_default();
         let id = Request::id_of_sweep(memo_id(request, &format!("sweep {}", self.tag_of(call))));
-        self.run_errand_as(Some(id), latest, Ask::Sweep(market), vec![call.id]);
+        // The level is raised before the seventh rules start, and nothing else shows it with no round trip.
+        let read = (self.chain.charter.version() < RulesVersion::Seventh).then(|| {
+            let nonce = self.run_errand_as(None, Time(0), Ask::Read(vec![id]), Vec::new());
+            (nonce, call.arrived + READ_PATIENCE.min(patience_of(call) / 4))
+        });
+        let sweep = Sweep { request, id, market, arrived: call.arrived, targets, read };
         self.calls.sweeps.insert(call.id);
-        self.calls
-            .unswept
-            .insert(call.id, Sweep { request, market, arrived: call.arrived, targets });
+        self.calls.unswept.insert(call.id, sweep);
+        if read.is_none() {
+            self.send_sweep(call.id);
+        }
+    }
+
+    /// Sends each sweep whose read has not found its id, or has had no answer in time.
+    pub(super) fn end_sweeps_reads(&mut self) {
+        let mut due = Vec::new();
+        for (call, sweep) in &mut self.calls.unswept {
+            let is_over = |(nonce, until): &mut (u64, Duration)| {
+                !self.errands.contains_key(nonce) || self.now >= *until
+            };
+            if let Some((nonce, _)) = sweep.read.take_if(is_over) {
+                self.errands.remove(&nonce);
+                due.push(*call);
+            }
+        }
+        due.into_iter().for_each(|call| self.send_sweep(call));
+    }
+
+    /// A new start may have no clock yet. But the log takes no sweep from before its horizon, and an
+    /// exchange holds only the orders from before a sweep. So it is as of the latest time that the folder knows.
+    fn send_sweep(&mut self, call: CallId) {
+        let Sweep { id, market, ref targets, .. } = self.calls.unswept[&call];
+        let orders = targets.iter().filter_map(|id| self.orders.get(*id));
+        let latest = orders.map(|order| order.seen.time).fold(self.chain.listed, Time::max);
+        self.run_errand_as(Some(id), latest, Ask::Sweep(market), vec![call]);
     }
 
     /// Whether a sweep that covers `market` waits for its verdict.
@@ -66,7 +99,7 @@ impl Desk {
     /// The log made the call's sweep `at` that time. It says how many `orders` that ended, unless the call
     /// is a repeat.
     pub(super) fn see_swept(&mut self, call: CallId, at: Time, orders: Option<u32>) {
-        let Some(Sweep { request, market, arrived, mut targets }) =
+        let Some(Sweep { request, market, arrived, mut targets, .. }) =
             self.calls.unswept.remove(&call)
         else {
             return;
@@ -96,8 +129,13 @@ impl Desk {
         }
     }
 
-    /// The log has barred `id`, which may show that another run of a hard sweep has spent its notes.
-    pub(super) fn see_spending(&mut self, id: OrderId) {
+    /// The log barred `id` `at` that time. That may show that another run has made a sweep, or has spent
+    /// a hard one's notes.
+    pub(super) fn see_other_run(&mut self, id: OrderId, at: Time) {
+        let is_read = |sweep: &Sweep| sweep.id == id && sweep.read.is_some();
+        if let Some((call, _)) = self.calls.unswept.iter().find(|(_, sweep)| is_read(sweep)) {
+            return self.see_swept(*call, at, None);
+        }
         let mut sweeps = self.calls.sweeps.iter().copied();
         if let Some(call) = sweeps.find(|call| self.id_of_spending(*call) == Some(id)) {
             self.pending(call).soften();

@@ -32,7 +32,7 @@ impl World {
     }
 
     pub fn at_level(seed: u64, exchanges: u32, level: u32) -> Self {
-        let (mut memory, charter) = log_and_charter();
+        let (mut memory, charter) = log_and_charter(level);
         memory.commit((level > 1).then_some(veil_orders::Input::Level(level)));
         let ids = Vec::from_iter((0..exchanges).map(ExchangeId));
         let mut world = Self {
@@ -52,6 +52,7 @@ impl World {
                 rules: Vec::new(),
                 decimals: memory.rollup.decimals.clone(),
                 move_key: Some(memory.move_key.public()),
+                listed: memory.table.moment().time,
             },
             log: Sequencers {
                 began: memory.now,

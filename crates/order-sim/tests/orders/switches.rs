@@ -360,6 +360,71 @@ fn a_sweep_in_an_outage_takes_orders_off_the_book_and_ends_them_unless_it_is_a_r
     }
 }
 
+/// The desk that swept has never seen `unseen`, and dies before the sequencers are back.
+#[test]
+fn a_sweep_that_an_exchange_has_kept_through_an_outage_ends_all_earlier_orders_and_only_once() {
+    for (is_new_start, has_break, outage) in
+        (0..8).map(|n| (n & 1 > 0, n & 2 > 0, [2000, 200_000][n / 4]))
+    {
+        let case = format!("new start: {is_new_start}, break: {has_break}, {outage} ms");
+        let (mut world, alice, bob) = scene();
+        let phone = world.restore_phrase(alice);
+        world.run(ms(500));
+        world.set_online(phone, false);
+        place(&mut world, alice, "unseen", limit(Sell, 1, 2000));
+        world.set_sequencers_up(false);
+        if is_new_start {
+            world.crash(phone);
+            world.start(phone);
+        }
+        world.set_online(phone, true);
+        world.call(phone, "all", CANCEL_ALL);
+        world.run(ms(500));
+        world.crash(phone);
+        world.run(ms(outage));
+        if has_break { world.cut_power() } else { world.set_sequencers_up(true) }
+        let taken = world.call(bob, "take", Wish::Place(immediate(Buy, 1, 2000)));
+        world.wait(taken);
+        world.run(ms(3000));
+        assert!(world.open_orders(alice).is_empty() && world.trades() == 0, "{case}");
+
+        let later = place(&mut world, alice, "later", limit(Sell, 1, 2100));
+        world.start(phone);
+        assert!(world.ask(phone, "all", CANCEL_ALL).is_repeat, "{case}");
+        assert!(world.open_orders(alice).into_keys().eq([later.id]), "{case}");
+        world.settle();
+    }
+}
+
+#[test]
+fn the_repeat_of_a_sweep_ends_no_later_order_at_the_second_level_either() {
+    for (is_hard, is_own) in [(false, false), (false, true), (true, false)] {
+        let mut world = World::at_level(1, 1, 2);
+        let alice = world.trader(&FUNDS);
+        let phone = world.restore_phrase(alice);
+        let all = Wish::Sweep { market: None, is_hard };
+        place(&mut world, alice, "earlier", limit(Sell, 1, 2000));
+        assert_eq!(swept(world.ask(alice, "all", all.clone())).len(), 1);
+        world.run(ms(3000));
+        place(&mut world, if is_own { phone } else { alice }, "later", limit(Sell, 1, 2000));
+        let again = world.ask(phone, "all", all);
+        assert_eq!(world.open_orders(alice).len(), 1, "the repeat has ended a later order");
+        assert!(again.is_repeat && again.moves == 0 && swept(again).is_empty());
+        world.settle();
+    }
+}
+
+#[test]
+fn a_sweep_reaches_the_exchange_in_an_outage_at_the_second_level() {
+    let mut world = World::at_level(1, 1, 2);
+    let (alice, bob) = (world.trader(&FUNDS), world.trader(&FUNDS));
+    place(&mut world, alice, "ask", limit(Sell, 1, 2000));
+    world.set_sequencers_up(false);
+    world.call(alice, "all", CANCEL_ALL);
+    world.run(ms(1500));
+    assert!(ask(&world, bob).is_none(), "the order is still on the book");
+}
+
 #[test]
 fn the_repeat_of_a_sweep_stops_no_call_and_no_quote_of_its_program() {
     let (mut world, alice, bob) = scene();

@@ -287,6 +287,10 @@ impl<R: Rollup> Entry<'_, R> {
 
     /// Rule M23. The log could not tell such a request from a replay.
     fn is_stale(&self, request: &Request) -> bool {
+        // Its id shows a replay, so an exchange can bring it after an outage that its desk did not outlive.
+        if let (Some(third), Some(_)) = (&self.table.level.third, request.sweep_id()) {
+            return !(third.horizon.time..=self.now()).contains(&request.as_of);
+        }
         let lifetime = request.as_of..=request.as_of + TICKET_LIFETIME;
         request.era != self.table.moment.era || !lifetime.contains(&self.now())
     }

@@ -1,10 +1,12 @@
 //! Cancels, sweeps, timers and reads.
 
+use std::sync::Arc;
+
 use veil_market::{
-    Ask, Cause, Command, Decline, Era, Event, Moment, OrderId, REQUEST_IDS_MAX, RequestFault,
+    Ask, Cause, Command, Decline, Era, Event, Moment, OrderId, REQUEST_IDS_MAX, Request, RequestFault,
     TIMER_SPAN_MAX, TIMERS_MAX, Time,
 };
-use veil_orders::Sender;
+use veil_orders::{Input, Sender};
 use veil_protocol::Asset;
 
 use crate::scene::*;
@@ -29,6 +31,36 @@ fn m23_a_sweep_or_a_timer_that_could_be_a_forgotten_replay_is_stale() {
     assert_eq!(scene.take_one(&maker), Seen::Traded);
     let cancel = scene.traders[ANN].request(Ask::Cancel(vec![maker.id()]), moments[1]);
     assert_eq!(scene.resend(&cancel), [maker.ended(Cause::Cancelled), Seen::Done]);
+}
+
+#[test]
+fn m23_a_named_sweep_is_taken_however_late_if_the_log_would_remember_its_id() {
+    let mut scene = Scene::new();
+    let chain = scene.log.chain();
+    let named = |scene: &Scene, name: u64, Moment { era, time, .. }| {
+        let nonce = Request::nonce_of_sweep(Request::id_of_sweep(OrderId(name << 16)), 0);
+        let trader = &scene.traders[ANN];
+        let request = Request { trader: trader.key, era, as_of: time, nonce, ask: Ask::Sweep(None) };
+        Arc::new(request.sign(&chain, &trader.seed.account_key()))
+    };
+    let stale = [Seen::Rejected(RequestFault::Stale)];
+    scene.log.commit([Input::Level(2)]);
+    let forgotten = named(&scene, 1, scene.log.table.moment());
+    scene.wait(3600 * SECOND);
+    let then = scene.log.table.moment();
+    let late = named(&scene, 2, Moment { era: Era(0), ..then });
+    scene.wait(61 * SECOND);
+    assert_eq!(scene.resend(&late), stale);
+
+    scene.log.commit([Input::Level(3)]);
+    let ahead = named(&scene, 3, Moment { time: scene.log.now + 60 * SECOND, ..then });
+    let maker = scene.open_maker(|_| {});
+    assert_eq!(scene.resend(&forgotten), stale);
+    assert_eq!(scene.resend(&ahead), stale);
+    assert_eq!(scene.resend(&late), [maker.ended(Cause::Cancelled), Seen::Swept(1)]);
+    scene.wait(61 * SECOND);
+    scene.open_maker(|_| {});
+    assert_eq!(scene.resend(&late), [Seen::SweptBefore]);
 }
 
 #[test]

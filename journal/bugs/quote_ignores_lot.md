@@ -17,4 +17,6 @@ A model found it on real processes, in 0.5.0.
 **What was tried for the rest.** A review proposed that each `Set` name the filled amount from which it counts. That needs a new message, and the exchange must go on taking the old one from wallets of 0.5.0 at every format level. So a client with its own code could just send the old one.
 We also tried to carry the divisor over to the next row. But an honest desk signs that row for sizes off the lot, and cuts its total to that size. A client could do the same, so the book would have to know the amounts of the desk's calls. Any trader can also leave an odd amount on the book by trading against it the other way round.
 
+**Decision.** What remains is neither a loss nor a wrong answer, since the quote trades just what its owner stated. The manual now says what the lot binds, and the issue is listed as a rule that a client can evade.
+
 **Tests.** `tests/repro/quote_ignores_lot.py` and `a_quote_that_has_traded_takes_only_whole_lots_on_top_of_its_fills`.

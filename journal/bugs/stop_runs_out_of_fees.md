@@ -12,4 +12,7 @@ A model found it on real processes, in 0.5.0.
 and the whole would leave no FEE for any other order, hard cancel or withdrawal while the stop waits. An owner who wants more can say so with `--fills`, which `a_stop_holds_the_fees_for_all_the_fills_that_it_names` shows.
 `a_stop_whose_program_has_stopped_fills_while_its_wallet_has_fees` is expected to fail.
 
+**Decision.** The stop does what it was signed for and reports why it ended, so this is no wrong answer. The manual now states the rule, and the issue is listed with the needless stops.
+It is no limit either, as other circuits could let orders share a note of fees.
+
 **Test.** `tests/repro/stop_runs_out_of_fees.py`. The simulator has `a_stop_that_runs_out_of_fees_goes_on_unless_a_sweep_has_come_between_its_rows`.

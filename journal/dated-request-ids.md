@@ -30,6 +30,11 @@ An older gateway passes the read on, which a new kind of request would not allow
 A cached horizon must stay true. The store keeps at least 2^29 ids, and the table names a time that is at most 2^28 ids back. At the table's bounds the other 2^28 take 21 minutes, and a desk trusts an answer for ten.
 The table counts ids itself, since the store's generations have no times. A horizon of a fixed age would have needed no count, but could have been only 40 minutes back on a chain that remembers years.
 
+## Before format level 3
+
+A log at level 2 states no horizon, and the desk first took every id there for new. But each break ends every exchange's term, and a term names its era and its start. So the earliest term that a desk has heard of in this era serves as a horizon, at most 20 minutes back.
+It can be later than the true one. A desk that starts after a change of leader then fails an id from before that change as `too_old`, which is safe. A daemon that runs through the change does not.
+
 ## What has no date
 
 - **Hex tokens.** The first version also read a UUID without its dashes. One random hex token in 64 has that form, and would have failed for a date thousands of years away.

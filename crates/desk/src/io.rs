@@ -4,8 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Time, 
-    Directory, ExchangeId, FromExchange, GatewayRequest, Market, Rules, SignedAnswer, ToExchange,
+use veil_market::{
+    Directory, ExchangeId, FromExchange, GatewayRequest, Market, Rules, SignedAnswer, Time,
+    ToExchange,
 };
 use veil_protocol::{
     Action, Asset, Charter, Height, HeldNote, Nullifier, PostedAction, PublicKey, Receipt,

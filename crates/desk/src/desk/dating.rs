@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use veil_market::{Ask, Era, OrderId, TICKET_LIFETIME, Time};
+use veil_market::{Ask, Era, OrderId, TICKET_LIFETIME, Term, Time};
 
 use super::calls::patience_of;
 use super::state::{Desk, Horizon};
@@ -18,29 +18,46 @@ const LEAD_MAX: Duration = Duration::from_millis(250);
 const REFRESH_AFTER: Duration = Duration::from_mins(1);
 /// The log keeps the ids since a horizon for twice as long after stating it.
 const GOOD_FOR: Duration = Duration::from_mins(10);
+/// However busy the log is, it keeps an id for twice this long.
+const MEMORY_MIN: Duration = Duration::from_mins(20);
 
 impl Desk {
     /// Why the call must not place an order in this `era`. `None` if it has to wait.
     pub(super) fn check_date(&mut self, call: &Call, era: Era) -> Option<Result<(), Failure>> {
         let Some(date) = call.first_sent else { return Some(Ok(())) };
-        let horizon = self.horizon_in(era)?;
+        let is_patient = self.now < call.arrived + patience_of(call) / 2;
+        let horizon = match self.horizon_in(era)? {
+            Some(stated) => stated,
+            None => self.infer_horizon(era).or((!is_patient).then_some(Time::NEVER))?,
+        };
         let latest = self.clock.at(self.now) + LEAD_MAX;
         if date < horizon {
             return Some(Err(Failure::TooOld));
         } else if date <= latest {
             return Some(Ok(()));
         }
-        let can_wait =
-            self.now < call.arrived + patience_of(call) / 2 && date < latest + TICKET_LIFETIME;
+        let can_wait = is_patient && date < latest + TICKET_LIFETIME;
         (!can_wait).then_some(Err(Failure::ClockAhead))
     }
 
-    pub(super) fn see_horizon(&mut self, era: Era, time: Time) {
+    pub(super) fn see_horizon(&mut self, era: Era, time: Option<Time>) {
         self.horizon = Some(Horizon { era, time, heard: self.now });
     }
 
+    pub(super) fn see_term(&mut self, term: Term) {
+        // The earliest term of the latest era stays.
+        let stays = |first: Term| (first.era == term.era) == (first.began < term.began);
+        self.first_term = self.first_term.filter(|first| stays(*first)).or(Some(term));
+    }
+
+    /// A log below format level 3 states no horizon. But each of its breaks ends every term.
+    fn infer_horizon(&self, era: Era) -> Option<Time> {
+        let term = self.first_term.filter(|term| term.era == era)?;
+        Some(term.began.max(self.clock.at(self.now) - MEMORY_MIN))
+    }
+
     /// It asks the log if it has no recent answer.
-    fn horizon_in(&mut self, era: Era) -> Option<Time> {
+    fn horizon_in(&mut self, era: Era) -> Option<Option<Time>> {
         let known = self.horizon.filter(|known| known.era == era);
         let younger_than = |age| known.filter(|known| self.now < known.heard + age);
         let (fresh, good) = (younger_than(REFRESH_AFTER), younger_than(GOOD_FOR));

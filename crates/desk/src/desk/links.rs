@@ -148,6 +148,7 @@ impl Desk {
     }
 
     fn follow_leader(&mut self, stream: Stream, term: Term) {
+        self.see_term(term);
         let era = self.clock.moment().map(|moment| moment.era);
         let link = self.links.entry(stream.exchange).or_default();
         let is_over = |known: Term| known.era != term.era && Some(term.era) == era;

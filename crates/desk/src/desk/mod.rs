@@ -75,6 +75,7 @@ impl Desk {
             now,
             clock: Clock::default(),
             horizon: None,
+            first_term: None,
             stamps: VecDeque::new(),
             notes: Notes::default(),
             orders: Orders::default(),

@@ -95,10 +95,10 @@ impl Desk {
             Reply::SweptBefore { at } => {
                 return errand.callers.iter().for_each(|call| self.see_swept(*call, at, None));
             }
-            Reply::Horizon(time) => return self.see_horizon(era, time),
+            Reply::Horizon(time) => return self.see_horizon(era, Some(time)),
             // A log below format level 3 cannot say.
             Reply::Done if asks_for_horizon(&errand.signed.request.ask) => {
-                return self.see_horizon(era, Time(0));
+                return self.see_horizon(era, None);
             }
             // Its caller would go on to place orders that no timer covers.
             Reply::Done if self.has_outlasted_timer(&errand) => {

@@ -36,6 +36,8 @@ pub struct Desk {
     pub(super) now: Duration,
     pub(super) clock: Clock,
     pub(super) horizon: Option<Horizon>,
+    /// The earliest that it has heard of in the latest era, at any exchange.
+    pub(super) first_term: Option<Term>,
     /// The latest stamps whose signatures held. Many answers share each.
     pub(super) stamps: VecDeque<SignedMoment>,
     pub(super) notes: Notes,
@@ -70,7 +72,8 @@ pub struct Desk {
 #[derive(Clone, Copy)]
 pub(super) struct Horizon {
     pub era: Era,
-    pub time: Time,
+    /// `None` if the log cannot say.
+    pub time: Option<Time>,
     pub heard: Duration,
 }
 

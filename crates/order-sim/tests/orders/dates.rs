@@ -2,6 +2,7 @@
 
 use veil_desk::{Failure, Outcome, Status, Wish};
 use veil_market::Side::{Buy, Sell};
+use veil_order_sim::World;
 use veil_order_sim::wishes::*;
 
 use super::scene::*;
@@ -35,6 +36,29 @@ fn a_lost_id_places_nothing_and_a_new_one_works_right_after_the_break() {
         assert!(known.is_repeat && done(&known.outcome).traded.fills == 0);
         assert_eq!(place(&mut world, tablet, &new, ask).status, Status::Open);
     }
+}
+
+#[test]
+fn at_the_second_level_a_lost_id_places_nothing_and_a_change_of_leader_loses_none() {
+    let mut world = World::at_level(1, 1, 2);
+    let alice = world.trader(&FUNDS);
+    world.run(ms(5000));
+    world.back_up();
+    let (id, ask) = (world.dated_id("ask", 0), limit(Sell, 1, 2000));
+    let order = place(&mut world, alice, &id, ask);
+    world.ask(alice, "cancel", cancel(order.id));
+    world.set_sequencers_up(false);
+    world.run(ms(250));
+    world.restore();
+    let tablet = world.restore_phrase(alice);
+    assert_eq!(failure(&world.ask(tablet, &id, Wish::Place(ask)).outcome), Failure::TooOld);
+    assert!(world.open_orders(alice).is_empty());
+
+    world.run(ms(500));
+    let new = world.dated_id("new", 0);
+    world.stop_member(world.leader(world.home(ETH_USDC)));
+    world.run(ms(1000));
+    assert_eq!(place(&mut world, tablet, &new, ask).status, Status::Open);
 }
 
 #[test]

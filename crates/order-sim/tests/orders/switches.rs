@@ -382,7 +382,11 @@ fn a_sweep_that_an_exchange_has_kept_through_an_outage_ends_all_earlier_orders_a
         world.run(ms(500));
         world.crash(phone);
         world.run(ms(outage));
-        if has_break { world.cut_power() } else { world.set_sequencers_up(true) }
+        if has_break {
+            world.cut_power()
+        } else {
+            world.set_sequencers_up(true)
+        }
         let taken = world.call(bob, "take", Wish::Place(immediate(Buy, 1, 2000)));
         world.wait(taken);
         world.run(ms(3000));

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, Cause, Command, Decline, Era, Event, Moment, OrderId, REQUEST_IDS_MAX, Request, RequestFault,
-    TIMER_SPAN_MAX, TIMERS_MAX, Time,
+    Ask, Cause, Command, Decline, Era, Event, Moment, OrderId, REQUEST_IDS_MAX, Request,
+    RequestFault, TIMER_SPAN_MAX, TIMERS_MAX, Time,
 };
 use veil_orders::{Input, Sender};
 use veil_protocol::Asset;
@@ -40,7 +40,8 @@ fn m23_a_named_sweep_is_taken_however_late_if_the_log_would_remember_its_id() {
     let named = |scene: &Scene, name: u64, Moment { era, time, .. }| {
         let nonce = Request::nonce_of_sweep(Request::id_of_sweep(OrderId(name << 16)), 0);
         let trader = &scene.traders[ANN];
-        let request = Request { trader: trader.key, era, as_of: time, nonce, ask: Ask::Sweep(None) };
+        let request =
+            Request { trader: trader.key, era, as_of: time, nonce, ask: Ask::Sweep(None) };
         Arc::new(request.sign(&chain, &trader.seed.account_key()))
     };
     let stale = [Seen::Rejected(RequestFault::Stale)];

@@ -15,7 +15,7 @@ def scenario():
         maker = Daemon(maker)
         maker.quote(ask(2010, limit="2010"))
         CONTROL or mandate(idle, "sell", 1, 1000)
-        c.kill(c.leader("sequencer"))
+        c.kill(c.leader("exchange"))
         time.sleep(0.6)
         placed = buyer("buy", 1, "ETH/USDC", "--price", 2000)
         moved = maker.quote(ask(2000), must=False)

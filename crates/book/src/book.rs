@@ -54,6 +54,8 @@ pub struct Watch {
     pub deadlines: BTreeSet<(Duration, RowId)>,
     /// Until then owners are stating their orders again, and nobody runs out of patience.
     pub restating_until: Duration,
+    /// The orders that this term began by awaiting, and the reading at which it asks who is there.
+    pub roll: Option<(Duration, Vec<RowId>)>,
     /// The markets in which a missing price has held back a stop since the last tick.
     pub holding_stops: BTreeSet<Pair>,
 }

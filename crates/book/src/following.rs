@@ -12,6 +12,7 @@ use veil_protocol::{Fee, TicketHash};
 
 use crate::book::{Alarm, Book};
 use crate::order::Order;
+use crate::patience::SHORT_WAIT;
 use crate::queue::Rank;
 use crate::term::{Leadership, Pending};
 
@@ -367,6 +368,7 @@ impl Book {
         if !awaited.is_empty() {
             leadership.matches_from = self.now + RESTATING;
         }
+        self.watch.roll = Some((self.watch.reading + SHORT_WAIT, awaited.clone()));
         self.await_orders(awaited);
         if std::mem::take(&mut self.may_have_missed_cancels) {
             leadership.matches_from = self.now + REPEATING;
@@ -382,7 +384,7 @@ impl Book {
     }
 
     /// Whether it cannot stand until its owner has spoken to this leader.
-    fn needs_owner(&self, order: &Order) -> bool {
+    pub(crate) fn needs_owner(&self, order: &Order) -> bool {
         order.is_unstated_quote() || !self.is_guard_present(order)
     }
 

@@ -227,6 +227,11 @@ impl Order {
         self.ticket.is_quote && self.revision == 0 && self.statement.is_none()
     }
 
+    /// A quote never takes, so desks use this option of its ticket to mark it.
+    pub fn is_mandate(&self) -> bool {
+        self.ticket.is_quote && self.ticket.may_self_trade
+    }
+
     pub fn cancel(&mut self) {
         self.is_cancelled = true;
         self.end(Cause::Cancelled);

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use veil_market::{Pair, RowId, Time};
-use veil_protocol::Fee;
+use veil_protocol::{Fee, PublicKey};
 
 use crate::book::{Alarm, Book};
 use crate::order::Order;
@@ -37,6 +37,25 @@ impl Book {
         let is_owed = self.leadership.as_ref().is_some_and(|led| led.awaits_verdict());
         let until = if is_owed { now.min(self.watch.log_heard + LOG_SILENCE) } else { now };
         self.watch.reading += Duration::from_micros(until.0.saturating_sub(self.now.0));
+    }
+
+    /// A new leader's takers wait long only for a maker that `is_signed_in`, which is slow and not gone.
+    /// A delegate signs in with its price, so a mandate that has none by now is not in use. Stops
+    /// still wait for them all. This does nothing but once in a term, so call it as time passes.
+    pub fn call_roll(&mut self, is_signed_in: impl Fn(&PublicKey) -> bool) {
+        let now = self.watch.reading;
+        let Some((_, awaited)) = self.watch.roll.take_if(|(due, _)| *due <= now) else { return };
+        for id in awaited {
+            let is_gone = |order: &Order| {
+                self.needs_owner(order)
+                    && (order.is_mandate() || !is_signed_in(&order.ticket.trader))
+            };
+            if self.absences.contains_key(&id) && self.orders.get(&id).is_some_and(|it| is_gone(it))
+            {
+                self.pass_absence(id);
+            }
+        }
+        self.run();
     }
 
     pub(crate) fn keep_ticking(&mut self) {

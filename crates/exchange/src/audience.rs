@@ -84,6 +84,11 @@ impl Audience {
         left.guard.filter(|_| !is_kept)
     }
 
+    /// Whether the trader itself is signed in, and not only its delegates.
+    pub fn has(&self, trader: &PublicKey) -> bool {
+        self.0.lock().get(trader).is_some_and(|all| all.iter().any(|it| it.mandate.is_none()))
+    }
+
     pub fn note_guard(&self, trader: &PublicKey, outbox: &Arc<Outbox>, guard: GuardId) {
         let mut traders = self.0.lock();
         let listeners = traders.get_mut(trader).into_iter().flatten();

@@ -71,6 +71,9 @@ impl Matcher {
                 self.book.skip_to(now);
             }
             self.book.advance(now);
+            if self.started.elapsed() > REDISCOVERY {
+                self.book.call_roll(|trader| self.shared.audience.has(trader));
+            }
         }
     }
 

@@ -68,15 +68,19 @@ impl Client {
     ) {
         let mut session = Session::start(office.clone(), self.trader, self.seed.clone(), notes);
         let mut closing = pin!(office.closing.cancelled());
+        let mut leaders = office.exchanges.leaders.subscribe();
         let mut linger = LINGER;
         let mut last_used = Instant::now();
         let mut jobs = Vec::new();
         loop {
-            let alarm = if session.is_idle() { last_used + linger } else { session.wake_at() };
+            let is_idle = session.is_idle();
+            let alarm = if is_idle { last_used + linger } else { session.wake_at() };
             let mut inputs = Vec::new();
             tokio::select! {
                 _ = waiting.recv_many(&mut jobs, JOBS_IN_A_ROW) => last_used = Instant::now(),
                 Some(answers) = session.errands.next() => inputs = answers,
+                // A wallet hears of a new leader at once, and takers wait until it has stated its quotes.
+                Ok(()) = leaders.changed(), if !is_idle => {}
                 () = &mut closing, if !linger.is_zero() => linger = Duration::ZERO,
                 () = sleep_until(alarm) => {}
             }

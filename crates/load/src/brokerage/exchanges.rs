@@ -14,7 +14,7 @@ use super::route::Route;
 pub(super) struct Exchanges {
     links: RwLock<BTreeMap<Stream, (Member, Link)>>,
     events: mpsc::Sender<(Stream, Event)>,
-    /// Desks read these three when they next run, so that no news wakes them all.
+    /// Desks read these three when they next run, so that no news wakes the idle ones.
     pub chain: watch::Sender<Chain>,
     pub leaders: watch::Sender<Leaders>,
     pub clock: RwLock<Option<(Stream, Checked)>>,

@@ -71,8 +71,12 @@ impl World {
 
     pub(super) fn tend_exchanges(&mut self) {
         let time = self.time();
+        let signed_in = Vec::from_iter(self.devices_of(None).iter().map(|it| self.trader_of(*it).key));
         for stream in self.streams() {
-            self.member(stream).into_iter().for_each(|member| member.book.advance(time));
+            if let Some(Member { book, .. }) = self.member(stream) {
+                book.advance(time);
+                book.call_roll(|trader| signed_in.contains(trader));
+            }
             self.flush(stream);
         }
         for id in self.chain.exchanges.clone() {

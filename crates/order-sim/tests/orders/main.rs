@@ -5,6 +5,7 @@ mod arrivals;
 mod breaks;
 mod bugs;
 mod dates;
+mod failover;
 mod faults;
 mod first_level;
 mod funding;

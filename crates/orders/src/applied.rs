@@ -84,12 +84,24 @@ impl Applied {
         news.into_iter().map(|(audience, news)| (audience, self.event_of(news, &fills))).collect()
     }
 
+    /// The same, for an entry that is kept.
+    pub fn events(&self) -> Vec<(Audience, Event)> {
+        let fills = self.fills();
+        let news = self.news.iter().cloned();
+        news.map(|(audience, news)| (audience, self.event_of(news, &fills))).collect()
+    }
+
     /// Those that the members of `exchange` follow.
     pub fn events_for(&self, exchange: ExchangeId) -> Vec<Event> {
         let heard =
             self.news.iter().filter(|(audience, _)| audience.includes(Sender::Exchange(exchange)));
         let fills = self.fills();
         heard.map(|(_, news)| self.event_of(news.clone(), &fills)).collect()
+    }
+
+    /// Whether it has any of those.
+    pub fn concerns(&self, exchange: ExchangeId) -> bool {
+        self.news.iter().any(|(audience, _)| audience.includes(Sender::Exchange(exchange)))
     }
 
     /// Frees what no event needs, before it is kept for a while.

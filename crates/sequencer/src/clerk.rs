@@ -17,7 +17,7 @@ use veil_store::{Checkpoint, IdKey, IdOutcome, Ids, IdsSeal};
 use crate::job_thread::JobThread;
 use crate::keeper::growing_file;
 use crate::ordering::{CommittedEntry, EndedIds, Transcript, id_key};
-use crate::recent_entries::RecentEntries;
+use crate::recent_entries::{RecentEntries, WholeEntry};
 
 /// Ids are stored this many at a time. The core has them until then.
 const IDS_PER_WRITE: usize = 1024;
@@ -27,6 +27,8 @@ pub enum Job {
     Follow(Arc<CommittedEntry>, Box<Transcript>),
     /// For a member that has reached this entry, or has nothing.
     CatchUp(ExchangeId, Option<Moment>, oneshot::Sender<CatchUp>),
+    /// For a leader that has reached this entry. It gets nothing if that is not known.
+    Recall(ExchangeId, Moment, oneshot::Sender<Option<Vec<WholeEntry>>>),
     Save(oneshot::Sender<Filed>),
 }
 
@@ -116,6 +118,9 @@ impl Clerk {
                     Job::CatchUp(.., to) if to.is_closed() => {}
                     Job::CatchUp(exchange, reached, to) => {
                         drop(to.send(self.catch_up(exchange, reached)))
+                    }
+                    Job::Recall(exchange, reached, to) => {
+                        drop(to.send(self.recent.whole_since(reached, exchange)))
                     }
                     Job::Save(to) => drop(to.send(self.save()?)),
                 }

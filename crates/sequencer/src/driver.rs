@@ -15,6 +15,7 @@ use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
 use crate::finality::{Finality, Progress};
 use crate::keeper::{Job, Kept};
 use crate::ordering::{Command, OrderingState, State, TableEntry, TableRecord};
+use crate::recent_entries::WholeEntry;
 use crate::subscription::{Post, Posts};
 
 /// Each holds up to a few hundred actions.
@@ -48,7 +49,7 @@ enum Message {
     Committed(Reading),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
     Read(Box<dyn FnOnce(&OrderingState) + Send>),
-    CatchUp(ExchangeId, Option<Moment>, oneshot::Sender<clerk::CatchUp>),
+    ForClerk(clerk::Job),
     Save(oneshot::Sender<Saving>),
     Load(Option<Box<Loaded>>),
 }
@@ -124,8 +125,15 @@ impl CoreHandle {
         reached: Option<Moment>,
     ) -> Option<clerk::CatchUp> {
         let (to, messages) = oneshot::channel();
-        self.post(Message::CatchUp(exchange, reached, to)).await;
+        self.post(Message::ForClerk(clerk::Job::CatchUp(exchange, reached, to))).await;
         messages.await.ok()
+    }
+
+    /// The entries for `exchange` that the core has applied after `reached`, if that is recent.
+    pub async fn recall(&self, exchange: ExchangeId, reached: Moment) -> Option<Vec<WholeEntry>> {
+        let (to, entries) = oneshot::channel();
+        self.post(Message::ForClerk(clerk::Job::Recall(exchange, reached, to))).await;
+        entries.await.ok()?
     }
 
     pub async fn save(&self) -> Option<Saving> {
@@ -239,9 +247,7 @@ impl Driver {
                 inputs.push(Input::Joined { stream, epoch });
             }
             (Message::Read(look), Some(loaded)) => look(loaded.core.ordering()),
-            (Message::CatchUp(exchange, reached, to), Some(loaded)) => {
-                let _ = loaded.clerk.send(clerk::Job::CatchUp(exchange, reached, to));
-            }
+            (Message::ForClerk(job), Some(loaded)) => drop(loaded.clerk.send(job)),
             (Message::Save(to), Some(loaded)) => drop(to.send(loaded.save())),
         }
         Ok(())

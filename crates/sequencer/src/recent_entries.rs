@@ -1,16 +1,19 @@
-//! The table's latest entries, for a member that has lost its replica and goes on at this one.
+//! The table's latest entries, for a member that has lost its replica or leader and goes on at this one.
 //!
 //! An image of a million rows takes seconds to send and load, and the member cannot lead meanwhile.
 
 use std::collections::VecDeque;
 
-use veil_market::{Entry, ExchangeId, Moment};
-use veil_orders::Applied;
+use veil_market::{Entry, Event, ExchangeId, Moment};
+use veil_orders::{Applied, Audience};
 
 /// About 60 MB, and half a second of the busiest log.
 const EVENTS_MAX: usize = 1 << 16;
 /// What an entry takes beside its events, in the same unit.
 const ENTRY_WEIGHT: usize = 4;
+
+/// An entry with its events for everyone, as one signature covers all of its answers.
+pub type WholeEntry = (Moment, Vec<(Audience, Event)>);
 
 pub struct RecentEntries {
     /// That of the entry before the first.
@@ -36,14 +39,27 @@ impl RecentEntries {
 
     /// Those that concern `exchange`. `None` unless it knows the entry that the member has `reached`.
     pub fn since(&self, reached: Moment, exchange: ExchangeId) -> Option<Vec<Entry>> {
-        let passed = self.entries.partition_point(|entry| entry.moment.time <= reached.time);
-        let last_passed = passed.checked_sub(1).map_or(self.start, |at| self.entries[at].moment);
         let entry = |applied: &Applied| Entry {
             moment: applied.moment,
             events: applied.events_for(exchange),
         };
-        let later = self.entries.range(passed..).map(entry);
-        (last_passed == reached).then(|| later.filter(|entry| !entry.events.is_empty()).collect())
+        Some(self.later(reached, exchange)?.map(entry).collect())
+    }
+
+    /// The same for a leader, whose entries must be signed.
+    pub fn whole_since(&self, reached: Moment, exchange: ExchangeId) -> Option<Vec<WholeEntry>> {
+        Some(self.later(reached, exchange)?.map(|it| (it.moment, it.events())).collect())
+    }
+
+    fn later(
+        &self,
+        reached: Moment,
+        exchange: ExchangeId,
+    ) -> Option<impl Iterator<Item = &Applied>> {
+        let passed = self.entries.partition_point(|entry| entry.moment.time <= reached.time);
+        let last_passed = passed.checked_sub(1).map_or(self.start, |at| self.entries[at].moment);
+        let later = self.entries.range(passed..).filter(move |entry| entry.concerns(exchange));
+        (last_passed == reached).then_some(later)
     }
 }
 

@@ -4,7 +4,9 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use tokio::sync::mpsc;
+use tokio::time::sleep;
 use tokio_stream::wrappers::UnboundedReceiverStream;
 use tonic::Status;
 use veil_market::{
@@ -29,6 +31,9 @@ pub const MESSAGE_BYTES_MAX: usize = 64 << 20;
 /// How long an operator's command waits for a leader.
 pub const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
 
+/// Half of this adds to the pause of every exchange when the sequencers elect a leader.
+const SEEKING_PAUSE: Duration = Duration::from_millis(10);
+
 /// What an operator needs to know of the table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct TableStatus {
@@ -42,6 +47,16 @@ pub struct LeadStream {
     /// The leader's credit bounds what waits in it.
     pub to_log: mpsc::UnboundedSender<ToLog>,
     pub from_log: Unpacking<FromLog>,
+}
+
+impl LeadStream {
+    async fn open(mut replica: Stub) -> Result<Self, Status> {
+        let (to_log, outbound) = mpsc::unbounded_channel();
+        let outbound =
+            UnboundedReceiverStream::new(outbound).map(|message: ToLog| Packed::new(&message));
+        let from_log = Unpacking::new(replica.lead(outbound).await?.into_inner());
+        Ok(Self { to_log, from_log })
+    }
 }
 
 /// Calls a sequencer group about orders. Each call tries every replica at least once.
@@ -80,17 +95,38 @@ impl OrdersClient {
     /// Opens a stream to the leader, and sends `claim` on it. The leader must answer the call before
     /// it reads anything.
     pub async fn lead(&self, claim: Claim) -> Result<LeadStream, Status> {
-        let open = |mut replica: Stub| async move {
-            let (to_log, outbound) = mpsc::unbounded_channel();
-            let outbound =
-                UnboundedReceiverStream::new(outbound).map(|message: ToLog| Packed::new(&message));
-            let from_log = Unpacking::new(replica.lead(outbound).await?.into_inner());
-            Ok(LeadStream { to_log, from_log })
-        };
         // A hedged call may open several streams, of which only this one must claim.
-        let stream = self.replicas.call_hedged(Duration::ZERO, open).await?;
+        let stream = self.replicas.call_hedged(Duration::ZERO, LeadStream::open).await?;
         let _ = stream.to_log.send(ToLog::Claim(claim));
         Ok(stream)
+    }
+
+    /// Asks all replicas at once and again, until one leads. Nothing has been sent on its stream.
+    pub async fn seek_leader(&self) -> LeadStream {
+        self.seek_among(self.replicas.positions()).await
+    }
+
+    /// The same without the replica in use, so it disturbs nothing if that one is only slow.
+    pub async fn seek_other_leader(&self) -> LeadStream {
+        let (in_use, _) = self.replicas.current();
+        let mut others = self.replicas.positions();
+        others.retain(|position| *position != in_use);
+        self.seek_among(others).await
+    }
+
+    async fn seek_among(&self, positions: Vec<usize>) -> LeadStream {
+        let ask = async |position: usize| loop {
+            match LeadStream::open(self.replicas.clients()[position].clone()).await {
+                Ok(stream) => return (position, stream),
+                Err(_) => sleep(SEEKING_PAUSE).await,
+            }
+        };
+        let mut asking = FuturesUnordered::from_iter(positions.into_iter().map(ask));
+        let Some((position, stream)) = asking.next().await else {
+            return std::future::pending().await;
+        };
+        self.replicas.prefer(position);
+        stream
     }
 
     /// How many replicas the group can have.

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
-    Claim, Credit, Entry, Event, Fault, FromExchange, Parcel, SignedAnswer, SignedMoment,
-    SignedRequest,
+    Claim, Credit, Entry, Event, Fault, FromExchange, Moment, Parcel, SignedAnswer, SignedMoment,
+    SignedRequest, Term,
 };
 use veil_protocol::{PublicKey, Receipt};
 
@@ -17,13 +17,19 @@ pub enum ToLog {
     Parcel(Parcel),
     /// The member is alive, and has nothing else to say.
     Pulse,
+    /// The first message in place of a claim, from format level 3. The member goes on with a `term`
+    /// whose stream it has lost, and is first sent the entries after the one that it has `reached`.
+    Resume {
+        term: Term,
+        reached: Moment,
+    },
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum FromLog {
     /// The first has this stream's claim, and no later one that concerns the exchange is left out.
     /// The member gets earlier ones from the stream that it follows. One with no events is a signed
-    /// clock.
+    /// clock. A stream that resumes a term may bring an entry twice.
     Entry(Box<SignedEntry>),
     Credit(Credit),
     /// A claim or a parcel, or a part of one, changed nothing.

@@ -4,6 +4,7 @@
 mod claiming;
 mod following;
 mod news;
+mod tenure;
 mod witnessing;
 
 use std::convert::Infallible;

@@ -7,11 +7,11 @@ use veil_market::{Entry, Image, MemberId, Moment};
 
 pub enum News {
     Followed(Followed),
-    /// A claim has been made on a new stream, and any earlier one is over.
+    /// A claim has been made, and any earlier one is over.
     Claimed(Candidacy),
-    /// From the stream of the latest claim.
+    /// What the latest claim has brought, under whichever of the sequencers' leaders.
     Led(FromLog),
-    /// That stream has ended.
+    /// That claim is over.
     Lost,
 }
 

@@ -71,7 +71,8 @@ impl World {
 
     pub(super) fn tend_exchanges(&mut self) {
         let time = self.time();
-        let signed_in = Vec::from_iter(self.devices_of(None).iter().map(|it| self.trader_of(*it).key));
+        let signed_in =
+            Vec::from_iter(self.devices_of(None).iter().map(|it| self.trader_of(*it).key));
         for stream in self.streams() {
             if let Some(Member { book, .. }) = self.member(stream) {
                 book.advance(time);

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use veil_api::orders::FromLog;
-use veil_market::{Claim, Directory, Fault, OperatorCommand, Rules};
+use veil_market::{Claim, Directory, ExchangeId, Fault, OperatorCommand, Rules, Term};
 use veil_orders::{Applied, VerifiedParcel, VerifiedRequest};
 
 use crate::ordering::CommittedEntry;
@@ -15,6 +15,8 @@ pub type CallId = u64;
 /// The shell has checked who sent it, and its signatures.
 pub enum Call {
     Claim(Claim),
+    /// The member goes on with a term that it began on another stream.
+    Resume(ExchangeId, Term),
     Pulse,
     /// `weight` is what it takes of its stream's window.
     Parcel {
@@ -34,6 +36,8 @@ pub enum Call {
 pub enum Bulletin {
     Applied(Box<AppliedEntry>),
     Tell(CallId, FromLog),
+    /// The call has resumed the exchange's term, and gets its entries from now on.
+    Resumed(CallId, ExchangeId),
     /// The call gets nothing more. What it has sent may still take effect.
     Close(CallId),
 }

@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use veil_api::orders::{Followed, FromLog, Packed, SignedEntry};
-use veil_market::{Answer, AnswerTree, Entry, Event, ExchangeId, Reply, SignedMoment, Time};
+use veil_market::{
+    Answer, AnswerTree, Entry, Event, ExchangeId, Moment, Reply, SignedMoment, Time,
+};
 use veil_orders::{Audience, Sender};
 use veil_protocol::Receipt;
 
 use crate::core::{AppliedEntry, CallId, CallVerdict, Callers, DueListing};
 use crate::receipt_signer::{LacksKey, ReceiptSigner};
+use crate::recent_entries::WholeEntry;
 
 /// The exchanges that have a member on each kind of stream.
 #[derive(Clone, Default)]
@@ -50,9 +53,8 @@ impl Edition {
         let is_read = callers.is_some() || !readers.following.is_empty();
         let events = if is_read { applied.into_events() } else { Vec::new() };
         let entry_for = |exchange: &ExchangeId| {
-            let events =
-                Vec::from_iter(heard_by(*exchange, &events).map(|(_, event)| event.clone()));
-            (entry.is_beat || !events.is_empty()).then_some((*exchange, Entry { moment, events }))
+            let heard = part_for(*exchange, moment, &events);
+            (entry.is_beat || !heard.events.is_empty()).then_some((*exchange, heard))
         };
         let followed = readers.following.iter().filter_map(entry_for);
         let pack = |(exchange, entry)| (exchange, Packed::new(&Followed::Entry(entry)));
@@ -72,7 +74,8 @@ impl Edition {
                 last_receipt: None,
             };
             for (exchange, entry) in readers.leading.iter().filter_map(entry_for) {
-                signed.add_entry(exchange, entry, &events, signer)?;
+                let entry = sign_part(exchange, entry, &events, (&signed.tree, stamp), signer)?;
+                signed.add_entry(exchange, entry);
             }
             Ok(signed)
         };
@@ -90,32 +93,48 @@ impl Edition {
 }
 
 impl Signed {
-    fn add_entry(
-        &mut self,
-        exchange: ExchangeId,
-        entry: Entry,
-        events: &[(Audience, Event)],
-        signer: &ReceiptSigner,
-    ) -> Result<(), LacksKey> {
-        let mut sign = signer.signing();
-        let mut signed =
-            SignedEntry { entry, stamp: self.stamp, paths: Vec::new(), receipts: Vec::new() };
-        for (index, event) in heard_by(exchange, events) {
-            match event {
-                Event::Answer(answer) => {
-                    signed.paths.push(self.tree.attach(index, answer.clone(), self.stamp).into());
-                }
-                Event::Moved { promise, .. } => signed.receipts.push(sign(promise.clone())?),
-                Event::Traded(trade) => signed.receipts.push(sign(trade.promise.clone())?),
-                _ => {}
-            }
-        }
+    fn add_entry(&mut self, exchange: ExchangeId, signed: SignedEntry) {
         let receipts = self.last_receipt.iter().chain(signed.receipts.last());
         self.last_receipt =
             receipts.max_by_key(|receipt| veil_api::sequencer::recency(receipt)).cloned();
         self.for_leaders.insert(exchange, Packed::new(&FromLog::Entry(Box::new(signed))));
-        Ok(())
     }
+}
+
+/// What the leader that logged an entry has signed for `exchange`, or would have. Every replica gives the same bytes.
+pub fn sign_again(
+    exchange: ExchangeId,
+    (moment, events): &WholeEntry,
+    signer: &ReceiptSigner,
+) -> Result<SignedEntry, LacksKey> {
+    let (tree, stamp) = signer.stamp(answers_in(events).map(|(_, answer)| answer), *moment)?;
+    sign_part(exchange, part_for(exchange, *moment, events), events, (&tree, stamp), signer)
+}
+
+fn part_for(exchange: ExchangeId, moment: Moment, events: &[(Audience, Event)]) -> Entry {
+    Entry { moment, events: heard_by(exchange, events).map(|(_, event)| event.clone()).collect() }
+}
+
+fn sign_part(
+    exchange: ExchangeId,
+    entry: Entry,
+    events: &[(Audience, Event)],
+    (tree, stamp): (&AnswerTree, SignedMoment),
+    signer: &ReceiptSigner,
+) -> Result<SignedEntry, LacksKey> {
+    let mut sign = signer.signing();
+    let mut signed = SignedEntry { entry, stamp, paths: Vec::new(), receipts: Vec::new() };
+    for (index, event) in heard_by(exchange, events) {
+        match event {
+            Event::Answer(answer) => {
+                signed.paths.push(tree.attach(index, answer.clone(), stamp).into());
+            }
+            Event::Moved { promise, .. } => signed.receipts.push(sign(promise.clone())?),
+            Event::Traded(trade) => signed.receipts.push(sign(trade.promise.clone())?),
+            _ => {}
+        }
+    }
+    Ok(signed)
 }
 
 /// Each comes after the number of answers that are before it in the entry.

@@ -9,12 +9,13 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
 use tonic::{Status, Streaming};
-use veil_api::orders::{Packed, ToLog};
+use veil_api::orders::{FromLog, Packed, ToLog};
 use veil_market::{Command, ExchangeId, Moment, PARCEL_WEIGHT_MAX};
 use veil_orders::BoundedParcel;
 
+use super::edition::sign_again;
 use super::intake::{Arrival, Content, Intake};
-use crate::core::{CREDIT_MAX, Call, CallId, Input};
+use crate::core::{CREDIT_MAX, Call, CallId, Input, Summary};
 use crate::node::Node;
 use crate::subscription::{Interest, Subscription};
 
@@ -104,16 +105,34 @@ impl MemberStream {
         self.while_listed(following, outbound).await
     }
 
-    /// Takes a claim and then parcels, and sends back what the log says. Returns why that has ended.
-    pub async fn lead(self, epoch: u64, inbound: Streaming<Packed>, outbound: &Outbound) -> Status {
+    /// Takes a claim or a resumption and then parcels, and sends back what the log says. Returns why
+    /// that has ended.
+    pub async fn lead(
+        self,
+        epoch: u64,
+        mut inbound: Streaming<Packed>,
+        outbound: &Outbound,
+    ) -> Status {
         let window = Arc::new(Semaphore::new(WINDOW));
         let interest = Interest::Lead { exchange: self.exchange, window: window.clone() };
         let subscription = self.node.core.posts.subscribe(interest);
         let call = subscription.call;
-        let leading = async {
+        let conversing = async {
+            let reached = self.begin(call, epoch, &mut inbound).await?;
+            let writing = async {
+                if let Some(reached) = reached {
+                    self.send_missed(reached, outbound).await?;
+                }
+                forward(subscription, outbound).await
+            };
             tokio::select! {
                 ended = self.read(call, epoch, inbound, &window) => ended,
-                ended = forward(subscription, outbound) => ended,
+                ended = writing => ended,
+            }
+        };
+        let leading = async {
+            tokio::select! {
+                ended = conversing => ended,
                 ended = self.node.end_of_epoch(epoch) => Err(ended),
             }
         };
@@ -143,6 +162,48 @@ impl MemberStream {
         }
     }
 
+    /// Takes the stream's first message. If that resumes a term, it gives the entry that the member has reached.
+    async fn begin(
+        &self,
+        call: CallId,
+        epoch: u64,
+        inbound: &mut Streaming<Packed>,
+    ) -> Result<Option<Moment>, Status> {
+        let first = timeout(PATIENCE, inbound.message()).await.map_err(|_| out_of_turn())??;
+        let (message, reached) = match first.ok_or_else(left)?.parse()? {
+            ToLog::Claim(claim) if claim.exchange == self.exchange => (Call::Claim(claim), None),
+            ToLog::Claim(_) => return Err(self.other_exchange()),
+            ToLog::Resume { term, reached } => {
+                // Nothing is signed from a log that may not be the chain's.
+                let is_sure = |it: &Summary| it.table.is_settled && it.doubt.is_none();
+                let mut summary = self.node.core.summary.clone();
+                let sure = summary.wait_for(|it| it.as_ref().is_some_and(is_sure));
+                sure.await.map_err(|_| Node::loading())?;
+                (Call::Resume(self.exchange, term), Some(reached))
+            }
+            ToLog::Parcel(_) | ToLog::Pulse => return Err(out_of_turn()),
+        };
+        self.node.core.send(Input::Call { call, epoch, message }).await;
+        Ok(reached)
+    }
+
+    /// An earlier leader may have died before it sent these, and they have the only word of their fills.
+    /// If the member's term is over, they show that too.
+    async fn send_missed(&self, reached: Moment, outbound: &Outbound) -> Result<(), Status> {
+        let (node, exchange) = (&self.node, self.exchange);
+        let unknown = || Status::failed_precondition("the term's last entry is not known here");
+        let missed = node.core.recall(exchange, reached).await.ok_or_else(unknown)?;
+        let signer = node.receipt_signer.clone();
+        let sign =
+            move || Vec::from_iter(missed.iter().map(|it| sign_again(exchange, it, &signer)));
+        for signed in node.workers.run(sign).await {
+            let signed = signed?;
+            signed.receipts.last().into_iter().for_each(|it| node.witnesses.spread_if_later(it));
+            send(outbound, Packed::new(&FromLog::Entry(Box::new(signed)))).await?;
+        }
+        Ok(())
+    }
+
     async fn read(
         &self,
         call: CallId,
@@ -150,22 +211,13 @@ impl MemberStream {
         mut inbound: Streaming<Packed>,
         window: &Semaphore,
     ) -> Result<Infallible, Status> {
-        let to_core = |message| self.node.core.send(Input::Call { call, epoch, message });
-        let first = timeout(PATIENCE, inbound.message()).await.map_err(|_| out_of_turn())??;
-        match first.ok_or_else(left)?.parse()? {
-            ToLog::Claim(claim) if claim.exchange == self.exchange => {
-                to_core(Call::Claim(claim)).await
-            }
-            ToLog::Claim(_) => return Err(self.other_exchange()),
-            _ => return Err(out_of_turn()),
-        }
         let mut heard_at = Instant::now();
         // One exchange may not keep the others' parcels from the workers.
         let turns = Arc::new(Semaphore::new(self.node.workers.cores() * UNCHECKED_WEIGHT_PER_CORE));
         while let Some(message) = inbound.message().await? {
             if heard_at.elapsed() >= PULSE_INTERVAL {
                 heard_at = Instant::now();
-                to_core(Call::Pulse).await;
+                self.node.core.send(Input::Call { call, epoch, message: Call::Pulse }).await;
             }
             let Some((parcel, weight)) = self.admit(message, window).await? else { continue };
             let turn = turns
@@ -189,7 +241,7 @@ impl MemberStream {
         let parcel = match message.parse()? {
             ToLog::Parcel(parcel) if parcel.exchange == self.exchange => parcel,
             ToLog::Parcel(_) => return Err(self.other_exchange()),
-            ToLog::Claim(_) => return Err(out_of_turn()),
+            ToLog::Claim(_) | ToLog::Resume { .. } => return Err(out_of_turn()),
             ToLog::Pulse => return Ok(None),
         };
         let work: usize = parcel.commands.iter().map(Command::weight).sum();
@@ -238,5 +290,5 @@ fn left() -> Status {
 }
 
 fn out_of_turn() -> Status {
-    Status::invalid_argument("a stream must start with its only claim")
+    Status::invalid_argument("a stream must start with its only claim or resumption")
 }

@@ -31,7 +31,7 @@ pub struct Publisher {
     members: BTreeSet<CallId>,
     /// Those that wait for a sweep, by their trader.
     sweepers: BTreeSet<([u8; 32], CallId)>,
-    /// The call whose claim began each exchange's term.
+    /// The call that has claimed or resumed each exchange's term.
     leaders: BTreeMap<ExchangeId, CallId>,
 }
 
@@ -123,6 +123,9 @@ impl Publisher {
             }
             Post::Bulletin(Bulletin::Tell(call, news)) => {
                 self.send(call, Packed::new(&news), Time(0))
+            }
+            Post::Bulletin(Bulletin::Resumed(call, exchange)) => {
+                self.leaders.insert(exchange, call);
             }
             Post::Bulletin(Bulletin::Close(call)) => self.close(call),
             Post::Subscribe(call, subscriber) => {

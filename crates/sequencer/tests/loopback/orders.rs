@@ -238,6 +238,43 @@ async fn no_change_of_leader_fills_twice_or_suspends_an_order_and_the_fills_sett
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_term_goes_on_under_a_new_leader_which_signs_what_was_missed_and_takes_no_fill_twice() {
+    veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
+    let mut market = Market::open().await;
+    market.fill().await.unwrap();
+    let mut leader = Leader::claim(&market.exchange).await;
+    let fill = || vec![Dealers::fill(&market.buy, &market.sell, 1)];
+    let logged = leader.send(fill());
+    let missed = leader.verdict().await.unwrap().unwrap();
+    let lost = market.cluster.accepting_leader().await;
+    market.cluster.sequencers[lost] = None;
+    market.cluster.accepting_leader().await;
+
+    leader.stream = market.exchange.seek_leader().await;
+    let resumption = ToLog::Resume { term: leader.term, reached: leader.moment };
+    assert!(leader.stream.to_log.send(resumption).is_ok());
+    leader.send_again(&logged);
+    leader.send(fill());
+    let signed_again = leader.verdict().await.unwrap().unwrap();
+    assert!(borsh::to_vec(&signed_again).unwrap() == borsh::to_vec(&missed).unwrap());
+    let (mut faults, mut receipts) = (Vec::new(), missed.receipts);
+    while receipts.len() < 2 || faults.is_empty() {
+        match leader.verdict().await.unwrap() {
+            Ok(signed) => receipts.extend(signed.receipts),
+            Err(fault) => faults.push(fault),
+        }
+        receipts.dedup();
+    }
+    assert_eq!(faults, [Fault::OutOfOrder { next: 1 }]);
+    assert_eq!(market.receipts().await[1..], receipts);
+
+    let mut stream = market.exchange.seek_leader().await;
+    let reached = Moment { era: veil_market::Era(!leader.moment.era.0), ..leader.moment };
+    assert!(stream.to_log.send(ToLog::Resume { term: leader.term, reached }).is_ok());
+    assert_eq!(stream.from_log.receive().await.err().unwrap().code(), Code::FailedPrecondition);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn after_a_power_cut_no_order_is_lost_and_none_fills_until_its_owner_resumes_it() {
     veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
     let mut market = Market::open().await;

@@ -7,7 +7,8 @@ use veil_market::{Claim, ExchangeId};
 
 use crate::core::calls::CallId;
 
-/// A leader that has been silent for this long loses its term to a standby.
+/// A leader that has been silent for this long loses its term to a standby. So does one that has not
+/// come to resume it.
 const SILENCE_MAX: Duration = Duration::from_millis(300);
 /// A longer gap between two steps is this replica's own pause, and no member's silence.
 const STEP_GAP_MAX: Duration = Duration::from_millis(40);
@@ -23,6 +24,8 @@ pub struct Members {
 struct Exchange {
     leader: Option<Leader>,
     standbys: VecDeque<(CallId, Claim)>,
+    /// How long they have waited for the member whose term the log has.
+    awaited: Duration,
 }
 
 pub struct Leader {
@@ -30,6 +33,8 @@ pub struct Leader {
     pub silence: Duration,
     /// Its inputs that the log has yet to judge. It may be silent because they fill its window.
     pub unjudged: usize,
+    /// The log has yet to judge its claim, so the table's term is not its own.
+    pub is_claiming: bool,
 }
 
 pub struct Grant {
@@ -66,6 +71,17 @@ impl Members {
         self.exchanges.entry(claim.exchange).or_default().standbys.push_back((call, claim));
     }
 
+    /// For the table's term. Returns the call that leads no longer, which is `call` itself if a
+    /// standby's claim is about to end that term.
+    pub fn resume(&mut self, call: CallId, id: ExchangeId) -> Option<CallId> {
+        let exchange = self.exchanges.entry(id).or_default();
+        if exchange.leader.as_ref().is_some_and(|leader| leader.is_claiming) {
+            return Some(call);
+        }
+        self.by_call.insert(call, id);
+        exchange.seat(call, false)
+    }
+
     pub fn leave(&mut self, call: CallId) {
         let exchange = self.by_call.remove(&call).and_then(|id| self.exchanges.get_mut(&id));
         if let Some(exchange) = exchange {
@@ -74,27 +90,44 @@ impl Members {
         }
     }
 
-    /// Returns the calls of those that led.
+    /// Returns the calls of those that led. They may resume their terms.
     pub fn depose_all(&mut self) -> Vec<CallId> {
-        let leaders = self.exchanges.values_mut().filter_map(|exchange| exchange.leader.take());
-        leaders.map(|leader| leader.call).collect()
+        let depose = |exchange: &mut Exchange| {
+            let leader = exchange.leader.take()?;
+            exchange.awaited = Duration::ZERO;
+            Some(leader.call)
+        };
+        self.exchanges.values_mut().filter_map(depose).collect()
     }
 
     /// The claims to log now. The standby that has waited longest goes first.
-    pub fn grant(&mut self, now: Instant) -> Vec<Grant> {
+    pub fn grant(&mut self, now: Instant, can_resume: impl Fn(ExchangeId) -> bool) -> Vec<Grant> {
         let gap = (now - self.stepped_at.replace(now).unwrap_or(now)).min(STEP_GAP_MAX);
-        let grant = |exchange: &mut Exchange| {
-            if let Some(leader) = &mut exchange.leader {
-                leader.silence += if leader.unjudged == 0 { gap } else { Duration::ZERO };
-                if leader.silence < SILENCE_MAX {
-                    return None;
+        let grant = |(id, exchange): (&ExchangeId, &mut Exchange)| {
+            let silence = match &mut exchange.leader {
+                Some(leader) => {
+                    leader.silence += if leader.unjudged == 0 { gap } else { Duration::ZERO };
+                    leader.silence
                 }
-            }
-            let (call, claim) = exchange.standbys.pop_front()?;
-            let deposed =
-                exchange.leader.replace(Leader { call, silence: Duration::ZERO, unjudged: 1 });
-            Some(Grant { call, claim, deposed: deposed.map(|leader| leader.call) })
+                None if can_resume(*id) => {
+                    exchange.awaited += gap;
+                    exchange.awaited
+                }
+                None => SILENCE_MAX,
+            };
+            let (call, claim) = exchange.standbys.pop_front_if(|_| silence >= SILENCE_MAX)?;
+            Some(Grant { call, claim, deposed: exchange.seat(call, true) })
         };
-        self.exchanges.values_mut().filter_map(grant).collect()
+        self.exchanges.iter_mut().filter_map(grant).collect()
+    }
+}
+
+impl Exchange {
+    /// Returns the call that led before. Nobody is awaited once the new one leaves.
+    fn seat(&mut self, call: CallId, is_claiming: bool) -> Option<CallId> {
+        self.awaited = SILENCE_MAX;
+        let unjudged = is_claiming.into();
+        let leader = Leader { call, silence: Duration::ZERO, unjudged, is_claiming };
+        self.leader.replace(leader).map(|old| old.call)
     }
 }

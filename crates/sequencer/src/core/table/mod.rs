@@ -10,11 +10,11 @@ use std::time::{Duration, Instant};
 
 use veil_api::limits::worth_sending;
 use veil_api::orders::FromLog;
-use veil_market::{Ask, Credit, Era, MATCH_FILLS_MAX, OperatorCommand, Time};
+use veil_market::{Ask, Credit, Era, ExchangeId, MATCH_FILLS_MAX, OperatorCommand, Term, Time};
 use veil_monitor::Stage;
 use veil_orders::{Applied, Input, VerifiedParcel, VerifiedRequest};
 use veil_protocol::{Refusal, Unavailable};
-use veil_rpc::release::format_level;
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 
 use self::breaks::Breaks;
 pub use self::clock::LogClock;
@@ -28,7 +28,7 @@ use crate::ordering::{CommittedEntry, OrderingState, TableEntry};
 /// The most orders, and the most fills, that one exchange may have unjudged.
 pub const CREDIT_MAX: usize = 2048;
 /// Members take silence for a leader that hangs, so they are told their credit this often.
-const CREDIT_INTERVAL: Duration = Duration::from_millis(70);
+const CREDIT_INTERVAL: Duration = Duration::from_millis(40);
 /// Exchanges and wallets tell the time by the beats.
 const BEAT_INTERVAL: Duration = Duration::from_millis(400);
 /// An entry takes no more inputs once it has this weight, which is at most 256 KB.
@@ -123,6 +123,7 @@ impl TableLeader {
         }
         match message {
             Call::Claim(claim) => self.members.join(call, claim),
+            Call::Resume(exchange, term) => self.resume(call, exchange, term, ordering, outputs),
             Call::Pulse => {}
             Call::Parcel { parcel, weight } => match self.members.leader_mut(call) {
                 Some(leader) => {
@@ -172,6 +173,7 @@ impl TableLeader {
             let Some(call) = call else { continue };
             if let Some(leader) = self.members.leader_mut(call) {
                 leader.unjudged -= 1;
+                leader.is_claiming = false;
             }
             let (fault, events) = (faults.get(&position).copied(), applied.spans[position].clone());
             verdicts.push(CallVerdict { call, weight, fault, events });
@@ -203,6 +205,23 @@ impl TableLeader {
             self.add_own_inputs(&mut step);
             self.propose_waiting(&mut step);
             self.keep_time(&mut step);
+        }
+    }
+
+    /// Nothing is logged for it. The table takes each of a term's commands once, whoever brings it (rule M5).
+    fn resume(
+        &mut self,
+        call: CallId,
+        exchange: ExchangeId,
+        term: Term,
+        ordering: &OrderingState,
+        outputs: &mut Vec<Output>,
+    ) {
+        let is_latest = ordering.orders().table().lead(exchange).is_some_and(|it| it.term == term);
+        let deposed = if is_latest { self.members.resume(call, exchange) } else { Some(call) };
+        outputs.extend(deposed.map(|old| Output::Publish(Bulletin::Close(old))));
+        if deposed != Some(call) {
+            outputs.push(Output::Publish(Bulletin::Resumed(call, exchange)));
         }
     }
 
@@ -280,7 +299,9 @@ impl TableLeader {
             self.proposed_level = level;
             self.waiting.push_front((Input::Level(level), own));
         }
-        for Grant { call, claim, deposed } in self.members.grant(step.now) {
+        let table = step.ordering.orders().table();
+        let can_resume = |exchange| table.level() >= THIRD_LEVEL && table.lead(exchange).is_some();
+        for Grant { call, claim, deposed } in self.members.grant(step.now, can_resume) {
             step.outputs.extend(deposed.map(|old| Output::Publish(Bulletin::Close(old))));
             self.waiting.push_back((Input::Claim(claim), Origin { call: Some(call), weight: 1 }));
         }

@@ -143,6 +143,7 @@ impl World {
                 self.events.extend(entry.applied.into_events().into_iter().map(|(_, event)| event));
             }
             Bulletin::Tell(call, news) => self.news.push((call, news)),
+            Bulletin::Resumed(..) => {}
             Bulletin::Close(call) => self.closed_calls.push(call),
         }
     }

@@ -3,7 +3,7 @@
 use veil_api::orders::FromLog;
 use veil_market::{
     Answer, Ask, Cause, Claim, Command as Order, Era, Event, Fault, FillFault, MemberId, Moment,
-    Open, OperatorCommand, Time,
+    Open, OperatorCommand, Term, Time,
 };
 use veil_orders::VerifiedRequest;
 use veil_orders::testing::Dealers;
@@ -43,6 +43,10 @@ impl World {
     pub(super) fn begin_epoch(&mut self) {
         self.surroundings.leading = self.surroundings.leading.map(|epoch| epoch + 1);
         self.wait(TICK);
+    }
+
+    fn term(&self) -> Term {
+        self.core.ordering().orders().table().lead(Dealers::EXCHANGE).unwrap().term
     }
 
     fn moment(&self) -> Moment {
@@ -149,6 +153,49 @@ fn a_standby_leads_once_the_leader_has_left_or_been_silent_for_300_ms() {
     floor.world.call(1, Call::Left);
     floor.world.commit();
     assert_eq!(floor.world.claimants(), [0, 1, 2]);
+}
+
+/// A new leader of the sequencers, at which member 1 has a claim waiting.
+fn after_an_election() -> Floor {
+    veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
+    let mut floor = Floor::new();
+    floor.world.begin_epoch();
+    floor.world.learn_of_break(true, 20);
+    floor.world.claim(1);
+    floor
+}
+
+#[test]
+fn a_term_is_resumed_ahead_of_the_standbys_which_lead_at_once_when_it_is_left() {
+    let mut floor = after_an_election();
+    floor.pass(Duration::from_millis(200));
+    // The second stream takes the place of the first.
+    for call in [2, 3] {
+        floor.world.call(call, Call::Resume(Dealers::EXCHANGE, floor.world.term()));
+        floor.fill(call);
+        floor.pass(Duration::from_millis(200));
+    }
+    assert_eq!((floor.world.claimants(), floor.world.fills()), (vec![0], vec![Ok(()); 2]));
+    assert_eq!(floor.world.closed_calls, [2]);
+    floor.world.call(3, Call::Left);
+    floor.world.commit();
+    assert_eq!(floor.world.claimants(), [0, 1]);
+}
+
+#[test]
+fn a_term_cannot_be_resumed_once_a_standby_has_waited_for_300_ms() {
+    let mut floor = after_an_election();
+    let term = floor.world.term();
+    floor.pass(Duration::from_millis(280));
+    (0..2).for_each(|_| floor.world.wait(TICK));
+    // The standby's claim is first on its way through the log, and then in the table.
+    for call in [2, 3] {
+        floor.world.call(call, Call::Resume(Dealers::EXCHANGE, term));
+        floor.world.commit();
+    }
+    floor.fill(1);
+    assert_eq!((floor.world.claimants(), floor.world.fills()), (vec![0, 1], vec![Ok(())]));
+    assert_eq!(floor.world.closed_calls, [2, 3]);
 }
 
 #[test]

@@ -17,3 +17,18 @@ No time limit is involved, so this also fixes [the quick restore](quick_restore_
 A builder that reconnects with a lost batch of the same height as the new receipts [was dealt with later](builder_shows_loss_late.md).
 
 **Tests.** `tests/repro/stranded_builder_posts_again.py`, and `a_new_builder_posts_alone_only_once_the_ledger_would_expose_a_backup_that_lacks_it`.
+
+## After a reorganization
+
+A reorganization can drop the piece that was to expose the backup. The builder still counted it, and posted the lost batch again (`stranded_builder_wins_after_reorg.py`).
+
+| Option | Verdict |
+|---|---|
+| Count a piece only once it is final | It delays the first proof after every start of a builder by four blocks. The ledger's status also does not say which pieces are final, and one of 0.6.0 never would |
+| The ledger remembers the pieces that it has dropped | That is new replicated state, which must be forgotten at the right time, or a rebuilt log would find a loss at each start |
+| **An appointment holds only until the next reorganization** | Chosen. It ends once the builder is appointed after one of its batches is final |
+
+The first draft compared the count of reorganizations in the builder's last status. But a builder that was cut off has an old status, and learns from fresh answers that its pieces are gone. So it asks for the status after those answers.
+It also sends no proof in one round with that proof's data, as such a round could be held up until after the restore.
+
+**Cost.** Until then, each round of posts takes one more call. If the sequencers stop in that time and the ledger then reorganizes, the builder's receipts wait for them.

@@ -12,7 +12,7 @@ use veil_api::building::proto::builder_server::BuilderServer;
 use veil_api::ledger::LedgerClient;
 use veil_disk::{Memory, owner};
 use veil_monitor::Monitor;
-use veil_node::{Custody, DiskWatch, FinalBlockWatch, KeyKind, LOST_FINAL_BLOCKS};
+use veil_node::{Custody, DiskWatch, FinalBlockWatch, KeyKind, LOST_FINAL_BLOCKS, LedgerTip};
 use veil_protocol::{DEADLINE_BLOCKS, Genesis, RollupState};
 use veil_rpc::{Identity, NodeUrl};
 use veil_settlement::{Pipeline, ProofCheck};
@@ -21,6 +21,7 @@ use veil_store::Location;
 use crate::copying::Peers;
 use crate::feed::Sources;
 use crate::final_batches::FinalBatches;
+use crate::posting_lease::Shown;
 use crate::recovery_room::RecoveryRoom;
 use crate::relay::Relay;
 use crate::rollback_evidence::RollbackEvidence;
@@ -109,7 +110,7 @@ impl Builder {
             ledger: ledger.clone(),
             statuses: statuses.clone(),
             leads_until: sequencers.leads_until(),
-            settles_before: sequencers.settles_before(),
+            clearance: sequencers.clearance(),
             verifier,
         };
         let pipeline = Pipeline::start(settling, stop.clone())?;
@@ -182,7 +183,7 @@ impl Builder {
         tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
             reporter
                 .sequencers
-                .keep_reporting(|| reporter.report(id, &url), || reporter.shown_batches())
+                .keep_reporting(|| reporter.report(id, &url), || reporter.shown())
                 .await
         }));
         Ok((builder, working))
@@ -212,9 +213,13 @@ impl Builder {
         self.service.need()
     }
 
-    fn shown_batches(&self) -> u64 {
+    fn shown(&self) -> Shown {
         let tip = self.service.statuses.borrow();
-        tip.as_ref().map_or(0, |tip| tip.status.offered_batches.max(tip.status.head.rollup.batches))
+        tip.as_ref().map_or(Shown::default(), |LedgerTip { status, .. }| Shown {
+            batches: status.offered_batches.max(status.head.rollup.batches),
+            final_batches: status.finalized.rollup.batches,
+            reorgs: status.reorgs,
+        })
     }
 
     fn report(&self, builder: u64, url: &str) -> BuilderReport {

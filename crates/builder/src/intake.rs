@@ -123,7 +123,7 @@ mod tests {
         let mut status = ledger.client().status().await.unwrap();
         let (tips, statuses) = watch::channel(None);
         let setup = Setup {
-            settles_before: watch::channel(0).1,
+            clearance: watch::channel(Default::default()).1,
             genesis: genesis.into(),
             operator_keys: chain::key("operator").into(),
             ledger: ledger.client(),

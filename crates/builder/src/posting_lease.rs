@@ -6,12 +6,23 @@
 //! But silent sequencers may be running, on a backup that does not know this builder and so has not
 //! waited for it. They notice their loss only if the ledger has a piece of a lost batch when they start.
 //! A batch's data settles nothing. So a new builder posts that first, and posts the proof only once
-//! sequencers that have the batch have appointed it *after* the ledger showed a piece.
+//! sequencers that have the batch have appointed it *after* the ledger showed a piece. A reorg may drop that
+//! piece, so until one of its batches is final, it needs a new appointment after each reorg.
 
 use std::time::{Duration, Instant};
 
 use veil_api::building::LEASE;
 use veil_api::building::proto::ReportReply;
+use veil_settlement::Clearance;
+
+/// What the ledger had at one moment.
+#[derive(Clone, Copy, Default)]
+pub struct Shown {
+    /// Those of which it had at least a piece.
+    pub batches: u64,
+    pub final_batches: u64,
+    pub reorgs: u64,
+}
 
 pub struct PostingLease {
     /// When it last asked the sequencers, if their answer told it to post.
@@ -22,8 +33,8 @@ pub struct PostingLease {
     /// The batches that were stored when the log had learned of this builder.
     known_from: Option<u64>,
     stored: u64,
-    /// The batches that the ledger showed before the sequencers were last asked and told it to post.
-    confirmed: u64,
+    /// What the ledger showed before the sequencers were last asked and told it to post.
+    confirmed: Shown,
 }
 
 impl PostingLease {
@@ -34,18 +45,18 @@ impl PostingLease {
             leaders_answers: 0,
             known_from: None,
             stored: 0,
-            confirmed: 0,
+            confirmed: Shown::default(),
         }
     }
 
     /// Takes `member`'s part of each sequencer's last answer, or silence, and returns the new end.
-    /// By `asked_at`, the ledger had at least a piece of `shown` batches.
+    /// By `asked_at`, the ledger had what is `shown`.
     pub fn renew(
         &mut self,
         heard: &[Option<ReportReply>],
         member: usize,
         asked_at: Instant,
-        shown: u64,
+        shown: Shown,
     ) -> Option<Instant> {
         self.count_batches(heard, member);
         let has_leader = heard.iter().flatten().any(|it| it.posts.is_some() || it.knows_leader);
@@ -69,9 +80,19 @@ impl PostingLease {
 
     /// The first batch whose proof it must not post. There is none once the ledger would show every
     /// backup that lacks this builder to be old.
-    pub fn settles_before(&self) -> u64 {
-        let is_known = self.known_from.is_some_and(|first| self.confirmed > first);
-        if is_known { u64::MAX } else { self.confirmed }
+    fn settles_before(&self) -> u64 {
+        if self.is_exposed_by(self.confirmed.batches) { u64::MAX } else { self.confirmed.batches }
+    }
+
+    pub fn clearance(&self) -> Clearance {
+        let Shown { final_batches, reorgs, .. } = self.confirmed;
+        let reorgs = (!self.is_exposed_by(final_batches)).then_some(reorgs);
+        Clearance { settles_before: self.settles_before(), reorgs }
+    }
+
+    /// Whether no backup that lacks this builder has as many `batches`.
+    fn is_exposed_by(&self, batches: u64) -> bool {
+        self.known_from.is_some_and(|first| batches > first)
     }
 
     fn count_batches(&mut self, heard: &[Option<ReportReply>], member: usize) {
@@ -94,10 +115,14 @@ mod tests {
         let (mut lease, start) = (PostingLease::new(Duration::from_secs(600)), Instant::now());
         let end = |(second, heard): (u64, &[_; 3])| {
             let asked_at = start + Duration::from_secs(second);
-            let ends = [0, 1, 2].map(|member| lease.renew(heard, member, asked_at, 0));
+            let ends = [0, 1, 2].map(|member| lease.renew(heard, member, asked_at, pieces(0)));
             ends[2].map(|end| (end - start).as_secs())
         };
         (0..).zip(rounds).map(end).collect()
+    }
+
+    fn pieces(batches: u64) -> Shown {
+        Shown { batches, ..Shown::default() }
     }
 
     fn leader(posts: bool) -> Option<ReportReply> {
@@ -128,16 +153,33 @@ mod tests {
         let (mut lease, start) = (PostingLease::new(Duration::from_secs(600)), Instant::now());
         for stored_batches in [4, 4, 9] {
             let reply = leader(true).map(|reply| ReportReply { stored_batches, ..reply });
-            lease.renew(&[reply], 0, start, 4);
+            lease.renew(&[reply], 0, start, pieces(4));
         }
         assert_eq!(lease.settles_before(), 4);
         // A piece that appears during the silence may be a restored log's, or have come after its start.
-        assert_eq!([4, 5].map(|shown| lease.renew(&[None], 0, start, shown)), [None; 2]);
+        assert_eq!([4, 5].map(|shown| lease.renew(&[None], 0, start, pieces(shown))), [None; 2]);
         assert_eq!(lease.settles_before(), 4);
 
-        lease.renew(&[leader(true)], 0, start, 5);
-        assert_eq!(lease.renew(&[None], 0, start, 5), Some(start + Duration::from_secs(600)));
+        lease.renew(&[leader(true)], 0, start, pieces(5));
+        assert_eq!(
+            lease.renew(&[None], 0, start, pieces(5)),
+            Some(start + Duration::from_secs(600))
+        );
         assert_eq!(lease.settles_before(), u64::MAX);
+    }
+
+    #[test]
+    fn a_reorg_stops_a_new_builder_unless_it_was_appointed_after_one_of_its_batches_was_final() {
+        let (mut lease, start) = (PostingLease::new(Duration::from_secs(600)), Instant::now());
+        let mut stopped_after = |reply, final_batches, reorgs| {
+            lease.renew(&[reply], 0, start, Shown { batches: 5, final_batches, reorgs });
+            lease.clearance().reorgs
+        };
+        let told = || leader(true).map(|reply| ReportReply { stored_batches: 4, ..reply });
+        assert_eq!([1, 2].map(|reorgs| stopped_after(told(), 4, reorgs)), [Some(1), Some(2)]);
+        // A batch that becomes final during the silence may be a restored log's.
+        assert_eq!(stopped_after(None, 5, 3), Some(2));
+        assert_eq!(stopped_after(told(), 5, 3), None);
     }
 
     #[test]

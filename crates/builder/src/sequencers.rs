@@ -13,8 +13,9 @@ use tokio::time::{sleep, timeout};
 use veil_api::building::proto::{BuilderReport, ReportReply};
 use veil_api::building::{FeedStub, LEASE};
 use veil_rpc::{Directory, Identity, NodeUrl, Route};
+use veil_settlement::Clearance;
 
-use crate::posting_lease::PostingLease;
+use crate::posting_lease::{PostingLease, Shown};
 
 const LEADER_INTERVAL: Duration = Duration::from_millis(100);
 const FOLLOWER_INTERVAL: Duration = Duration::from_millis(400);
@@ -32,7 +33,7 @@ pub struct Sequencers {
     heard: watch::Sender<Vec<Option<ReportReply>>>,
     posting_lease: Mutex<PostingLease>,
     leads_until: watch::Sender<Option<Instant>>,
-    settles_before: watch::Sender<u64>,
+    clearance: watch::Sender<Clearance>,
     /// The sequencers' last rebuild before this builder took its batches.
     rebuilt_at: AtomicU64,
 }
@@ -58,7 +59,7 @@ impl Sequencers {
             own,
             posting_lease: Mutex::new(PostingLease::new(deadline)),
             leads_until: watch::Sender::new(None),
-            settles_before: watch::Sender::new(0),
+            clearance: watch::Sender::default(),
             rebuilt_at: AtomicU64::new(0),
         })
     }
@@ -68,9 +69,8 @@ impl Sequencers {
         self.leads_until.subscribe()
     }
 
-    /// See [`PostingLease::settles_before`].
-    pub fn settles_before(&self) -> watch::Receiver<u64> {
-        self.settles_before.subscribe()
+    pub fn clearance(&self) -> watch::Receiver<Clearance> {
+        self.clearance.subscribe()
     }
 
     pub fn any_answers(&self) -> bool {
@@ -125,11 +125,11 @@ impl Sequencers {
         self.bulk[member].clone()
     }
 
-    /// Never returns. `shown` counts the batches of which the ledger has at least a piece.
+    /// Never returns.
     pub async fn keep_reporting(
         &self,
         report: impl Fn() -> BuilderReport,
-        shown: impl Fn() -> u64,
+        shown: impl Fn() -> Shown,
     ) {
         let (report, shown) = (&report, &shown);
         join_all(self.control.iter().cloned().enumerate().map(|(member, mut stub)| async move {
@@ -150,7 +150,7 @@ impl Sequencers {
                 }
                 let until =
                     self.posting_lease.lock().renew(&self.heard.borrow(), member, asked_at, shown);
-                self.settles_before.send_replace(self.posting_lease.lock().settles_before());
+                self.clearance.send_replace(self.posting_lease.lock().clearance());
                 if self.leads_until.send_replace(until).is_some() != until.is_some() {
                     let posts = until.is_some();
                     tracing::info!(posts, "the lead among the builders has changed");

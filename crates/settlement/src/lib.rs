@@ -43,5 +43,5 @@ pub use checks::ProofCheck;
 pub use outlook::{OPEN_BLOCKS_MAX, Outlook};
 pub use overview::Progress;
 pub use pipeline::Pipeline;
-pub use shared::Setup;
+pub use shared::{Clearance, Setup};
 pub use stamps::Stamps;

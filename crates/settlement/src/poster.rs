@@ -13,7 +13,7 @@ use veil_proof::GroupProof;
 use veil_protocol::{Encoded, PostedGroup, PublicKey, Signature, SigningKey, Statement};
 
 use crate::outbox::{Outbox, Post};
-use crate::shared::{Setup, Shared};
+use crate::shared::{Clearance, Setup, Shared};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// Posts are sent in parallel. If they went one at a time, each would have to be replicated and
@@ -81,10 +81,20 @@ impl Poster<'_> {
             self.outbox.take_answers(&answers);
             self.reviewed = Some(status.revision);
         }
-        let settles_before = *self.shared.setup.settles_before.borrow();
+        let Clearance { settles_before, reorgs } = *self.shared.setup.clearance.borrow();
         wanted.retain(|(post, _)| !matches!(post, Post::Group(job) if job.end > settles_before));
         let limits = status.settings.limits;
-        let posts = self.outbox.next_round(&wanted, limits.max_block_bytes.into());
+        let mut posts = self.outbox.next_round(&wanted, limits.max_block_bytes.into());
+        if reorgs.is_some() && !posts.is_empty() {
+            // The answers above may be later than `status`.
+            if Some(ledger.status().await?.reorgs) != reorgs {
+                return Ok(0);
+            }
+            // A round can be held up until after a reorg and a restore, so none is enough to settle a batch.
+            let data = posts.iter().filter(|post| matches!(post, Post::Data(_)));
+            let first_unsent = data.map(|post| post.first_batch()).min().unwrap_or(u64::MAX);
+            posts.retain(|post| !matches!(post, Post::Group(job) if job.end > first_unsent));
+        }
         let (shared, started, mut bytes) = (self.shared, Instant::now(), 0);
         let mut sending =
             stream::iter(posts.clone())

@@ -24,9 +24,17 @@ pub struct Setup {
     pub statuses: watch::Receiver<Option<LedgerTip>>,
     /// Until when this builder is to grant jobs and post.
     pub leads_until: watch::Receiver<Option<Instant>>,
-    /// The first batch whose proof must not be posted yet, as the sequencers may have lost it.
-    pub settles_before: watch::Receiver<u64>,
+    pub clearance: watch::Receiver<Clearance>,
     pub verifier: ProofCheck,
+}
+
+/// What a builder may post, given that the sequencers may have lost its batches.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Clearance {
+    /// The first batch whose proof must not be posted yet.
+    pub settles_before: u64,
+    /// If it rests on pieces that are not final, nothing is posted once the ledger's count of reorgs has left this.
+    pub reorgs: Option<u64>,
 }
 
 impl Setup {

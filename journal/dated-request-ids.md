@@ -19,7 +19,8 @@ An id from a clock that is ahead could open before a break, and still be dated a
 | Tell new ids from lost ones by how old they are on arrival | A lost id's repeat can arrive just as the clock passes its date |
 | **Accept 250 ms, have later ids wait, and add nothing to the horizon** | A right clock never waits, and a request works at once after a break. A clock that is 2 s ahead makes orders 1.75 s slower, and immediate ones fail as `clock_ahead` |
 
-The last relies on sequencers taking over 250 ms to stop, get older disks, start and log the break. Nothing enforces that, and a restore or a rebuild takes seconds.
+The last relies on sequencers taking over 250 ms to stop, get older disks, start and log the break. So a new leader logs a break no sooner than 250 ms after its election.
+Counting from its process's start would usually cost nothing, but the leader can be a lagging member that ran while the others were restored. The wait overlaps with the calls to the ledger and with the first report of a builder.
 
 ## Carrying the horizon
 

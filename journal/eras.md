@@ -31,9 +31,22 @@ From level 3 the table keeps when its era began, and declines a ticket or a resu
 
 That first missed a quote's setting. Its next row was dated when it was signed, since an open row had shown that no sweep came between. A second model found this by reading, and the row now keeps its call's date across a break.
 
-**What the memos do not show.** A memo shows that a disk is the latest on its own machine. If a majority is stopped, runs from copies elsewhere, and then comes back without a reboot, it keeps its era and its orders are open.
-A batch of the other run, or a gateway that saw it, still proves the loss. Without those, a cancelled order trades (`old_machine_revives_order.py`), where 0.6.0 suspended it.
-The first machines hold the same bytes as after a plain stop, so only the other run can leave the evidence. It could seal an empty batch after each break, without waiting for that to settle. That has not been tried.
+**What the memos do not show.** A memo shows that a disk is the latest on its own machine. If a majority was stopped, ran from copies elsewhere, and then came back without a reboot, it kept its era and its orders were open.
+Unless a batch or a gateway proved the loss, a cancelled order traded (`old_machine_revives_order.py`), where 0.6.0 suspended it.
+The first machines hold the same bytes as after a plain stop, so only the other run can leave the evidence, and it must do so before it answers a cancel. Only the last of these options was built.
+
+| Option | Verdict |
+|---|---|
+| Seal an empty batch after each break | A cancel can be answered before a builder has posted that batch, and waiting for it could take blocks behind a backlog. A start on old copies by mistake would also take the place of the latest data's next batch |
+| The disk names its machine, and a copy that has moved makes a fence | Cloned machines have one name |
+| The ledger keeps the set of eras that have ended | A copy from an earlier era ends only that one |
+| A count of breaks in the ledger's log | It needs a new command and snapshot, so it would not work at format level 2 |
+| **A count of breaks that a majority of the ledger's replicas keeps, and that is the upper half of the era** | Chosen. It only rises, so telling it twice or late does no harm, and the sequencers' log has no new field |
+
+A break costs two calls and a synced write at the ledger. A change of leader costs nothing, as each replica asks when it starts. But a replica that has just started must reach a majority of the ledger before it can lead, where one current replica was enough.
+
+A count that is too high only suspends orders once. That can happen if a leader of 0.6.0 draws a random era after this release has counted a break, as in a power cut during a rolling upgrade.
+An era of 0.6.0 is told to the ledger only from level 3, so until then a copy from an even earlier era of 0.6.0 is noticed only half of the time.
 
 ## Actions
 
@@ -45,7 +58,8 @@ Only an action that was found in a wallet's folder keeps its era, because a copy
 
 What this gives up: if the new era refuses the renewed copy, that refusal is only as good as the new era's receipts. A builder that the restored log does not know could still settle the lost batch. A wallet believes no refusal until it has spent the note, so this concerns only programs that use the gateway directly.
 
-This removed the refusal of resends on notes from before a fence, and the fence of each stream.
+This first removed the refusal of resends on notes from before a fence, and the fence of each stream. That was a mistake while level 2 lasts, as a wallet or a gateway of 0.6.0 names no era. Both are back, for such actions only.
+They do nothing after a restore that nobody notices, as in 0.6.0. The same refusal after every break would cover most of that, but would fail the payments that such wallets have in flight at a power cut. It was not built.
 
 ## What could not be deleted
 

@@ -26,6 +26,8 @@ pub struct Arrival {
     pub client: usize,
     /// Zero if its client has named none.
     pub era: u64,
+    /// The log's fence when the client opened its stream.
+    pub fence: Height,
 }
 
 impl FromClient for Arrival {
@@ -44,7 +46,6 @@ pub struct Checker {
     fees: Vec<(Height, Fee)>,
     /// Why there may be yet other rules.
     doubt: Option<Unavailable>,
-    fence: Height,
 }
 
 /// An action that keeps some rules, and why the present ones refuse it, if they do.
@@ -57,13 +58,13 @@ struct Passed {
 impl Checker {
     pub fn new(
         key: UnsealingKey,
-        LeaderTerms { charter, height, doubt, fence }: &LeaderTerms,
+        LeaderTerms { charter, height, doubt, .. }: &LeaderTerms,
     ) -> Self {
         let rules = charter.rules_at(*height);
         let other_rules = charter.all_rules().into_iter().filter(|it| *it != rules).collect();
         let changes = charter.fee_changes.iter().copied().filter(|it| it.0 <= *height);
         let fees = [(0, charter.fee_at(0))].into_iter().chain(changes).collect();
-        Self { key, rules, other_rules, fees, doubt: *doubt, fence: *fence }
+        Self { key, rules, other_rules, fees, doubt: *doubt }
     }
 
     /// Refuses the bad actions, and returns the rest in order.
@@ -95,11 +96,7 @@ impl Checker {
         let mut passed = passed.into_iter().peekable();
         std::iter::from_fn(|| {
             let rules = passed.peek()?.0.rules;
-            Some(pack(
-                &rules,
-                self.fence,
-                std::iter::from_fn(|| passed.next_if(|(it, _)| it.rules == rules)),
-            ))
+            Some(pack(&rules, std::iter::from_fn(|| passed.next_if(|(it, _)| it.rules == rules))))
         })
         .collect()
     }
@@ -165,7 +162,7 @@ fn overdue(arrival: &Arrival) -> Option<Refusal> {
     is_overdue.then(|| Unavailable::Overloaded.retry_after(OVERLOAD_MEMORY))
 }
 
-fn pack(rules: &Rules, fence: Height, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parcel {
+fn pack(rules: &Rules, passed: impl Iterator<Item = (Passed, Arrival)>) -> Parcel {
     let encode =
         |value: std::io::Result<Vec<u8>>| Bytes::from(value.expect("memory takes any write"));
     let mut contents = Contents { rules: encode(borsh::to_vec(rules)), ..Contents::default() };
@@ -174,7 +171,7 @@ fn pack(rules: &Rules, fence: Height, passed: impl Iterator<Item = (Passed, Arri
         contents.actions.push(encode(borsh::to_vec(action.action())));
         let decline = decline.or_else(|| overdue(&arrival));
         let decline = decline.map_or(Bytes::new(), |refusal| refusal.encode().into());
-        let Arrival { resend, era, reply_to, .. } = arrival;
+        let Arrival { resend, era, fence, reply_to, .. } = arrival;
         let request = Request { index, resend, until: action.until(), decline, fence, era };
         requests.push(Some((request, reply_to)));
     }
@@ -238,7 +235,7 @@ mod tests {
         let reply_to = ReplyTo::new(0, Instant::now(), stream);
         let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
         let parcel = checker
-            .check(vec![Arrival { action, resend: true, reply_to, client: 0, era: 0 }])
+            .check(vec![Arrival { action, resend: true, reply_to, client: 0, era: 0, fence: 0 }])
             .pop()?;
         let rules: Rules = borsh::from_slice(&parcel.contents.rules).unwrap();
         let (request, _) = parcel.requests[0].as_ref().unwrap();
@@ -266,7 +263,14 @@ mod tests {
             let action = empty_fill(&rules, Price { give: 0, get: 0 });
             let reply_to = ReplyTo::new(0, Instant::now(), stream);
             let checker = Checker::new(UnsealingKey::from_bytes(&[7; 32]), &terms);
-            checker.check(vec![Arrival { action, resend: true, reply_to, client: 0, era: 0 }]);
+            checker.check(vec![Arrival {
+                action,
+                resend: true,
+                reply_to,
+                client: 0,
+                era: 0,
+                fence: 0,
+            }]);
             answers.try_recv().unwrap().0 != veil_api::gateway::Outcome::Unknown.to_answer(0)
         };
         assert_eq!([None, Some(Unavailable::BehindLedger)].map(is_refused), [true, false]);
@@ -289,7 +293,8 @@ mod tests {
             let (stream, _) = Stream::open();
             let (action, reply_to) =
                 (Action::Swap { legs, first }, ReplyTo::new(0, Instant::now(), stream));
-            let arrivals = vec![Arrival { action, resend: true, reply_to, client: 0, era: 0 }];
+            let arrivals =
+                vec![Arrival { action, resend: true, reply_to, client: 0, era: 0, fence: 0 }];
             let parcel = Checker::new(key.clone(), &terms).check(arrivals).remove(0);
             Refusal::decode(&parcel.requests[0].as_ref().unwrap().0.decline).ok()
         };
@@ -311,7 +316,14 @@ mod tests {
             let action = empty_fill(&genesis.rules(), Price { give: 0, get: 0 });
             let reply_to = ReplyTo::new(0, arrived, Stream::open().0);
             let parcel = checker
-                .check(vec![Arrival { action, resend: true, reply_to, client: 0, era: 0 }])
+                .check(vec![Arrival {
+                    action,
+                    resend: true,
+                    reply_to,
+                    client: 0,
+                    era: 0,
+                    fence: 0,
+                }])
                 .remove(0);
             Refusal::decode(&parcel.requests[0].as_ref().unwrap().0.decline).ok()
         };

@@ -18,7 +18,7 @@ use veil_api::sequencer::{LeaderTerms, SequencerClient};
 use veil_host::Workers;
 use veil_monitor::Stage;
 use veil_node::{FinalBlockWatch, LOST_FINAL_BLOCKS};
-use veil_protocol::{Encoded, Refusal, Unavailable, UnsealingKey};
+use veil_protocol::{Encoded, Height, Refusal, Unavailable, UnsealingKey};
 
 use crate::broadcast::Broadcast;
 use crate::checker::{Arrival, Checker};
@@ -64,8 +64,8 @@ pub struct Forwarder {
     /// Set while no leader has been reachable for longer than an election takes, a key is missing, or
     /// the ledger has lost final blocks.
     outage: watch::Sender<Outage>,
-    /// The era that a leader last named.
-    era: watch::Sender<Option<u64>>,
+    /// The era and the fence that a leader last named.
+    era: watch::Sender<Option<(u64, Height)>>,
 }
 
 impl Forwarder {
@@ -73,7 +73,7 @@ impl Forwarder {
         key: watch::Receiver<UnsealingKey>,
         final_block: FinalBlockWatch,
         outage: watch::Sender<Outage>,
-        era: watch::Sender<Option<u64>>,
+        era: watch::Sender<Option<(u64, Height)>>,
     ) -> Self {
         let now = Instant::now();
         Self {
@@ -192,7 +192,7 @@ impl Forwarder {
         if !terms.is_empty() {
             let terms = LeaderTerms::decode(&terms).inspect_err(|error| tracing::error!("{error}"));
             self.terms = terms.ok();
-            self.era.send_replace(Some(era));
+            self.era.send_replace(self.terms.as_ref().map(|terms| (era, terms.fence)));
             self.renew_checker();
         }
         let now = Instant::now();

@@ -17,7 +17,8 @@ use veil_api::gateway::proto::{
 };
 use veil_api::sequencer::SequencerClient;
 use veil_node::LOST_FINAL_BLOCKS;
-use veil_protocol::Note;
+use veil_protocol::{Height, Note};
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{Clients, Unsent};
 
 use crate::forwarder::{Arrivals, Outage};
@@ -46,8 +47,8 @@ pub struct Service {
     pub orders: OrderRequests,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub outage: watch::Receiver<Outage>,
-    /// `None` until a leader has spoken.
-    pub era: watch::Receiver<Option<u64>>,
+    /// With the fence. `None` until a leader has spoken.
+    pub era: watch::Receiver<Option<(u64, Height)>>,
     pub shutdown: CancellationToken,
 }
 
@@ -69,8 +70,8 @@ impl Service {
         }
     }
 
-    /// The era for a new stream, or `None` if the gateway takes none.
-    async fn present_era(&self) -> Option<u64> {
+    /// The era and the fence for a new stream, or `None` if the gateway takes none.
+    async fn present_era(&self) -> Option<(u64, Height)> {
         let (mut outage, mut era) = (self.outage.clone(), self.era.clone());
         tokio::select! {
             biased;
@@ -81,14 +82,19 @@ impl Service {
     }
 
     /// Returns when a stream must end. A gateway that is cut off sends its clients on, since another may
-    /// still reach the leader.
-    fn parting(&self) -> impl Future<Output = ()> + use<> {
+    /// still reach the leader. After a new fence, a client that names no era needs a new stream to spend earlier notes.
+    fn parting(&self, opened_under: Height) -> impl Future<Output = ()> + use<> {
         let (mut outage, shutdown) = (self.outage.clone(), self.shutdown.clone());
+        let mut era = self.era.clone();
+        let is_fenced_off = move |named: &Option<(u64, Height)>| {
+            format_level() < THIRD_LEVEL && named.is_some_and(|(_, fence)| fence != opened_under)
+        };
         async move {
             tokio::select! {
                 biased;
                 () = shutdown.cancelled() => {}
                 _ = outage.wait_for(Option::is_some) => {}
+                _ = era.wait_for(is_fenced_off) => {}
             }
             tokio::time::sleep(PARTING_TIME).await;
         }
@@ -115,13 +121,14 @@ impl Gateway for Service {
     ) -> Result<Response<Self::SubmitStream>, Status> {
         let client = self.clients.of(&request)?;
         let stream = client.open_stream()?;
-        let era = self.present_era().await.ok_or_else(out_of_service)?;
-        let parting = self.parting();
+        let (era, fence) = self.present_era().await.ok_or_else(out_of_service)?;
+        let parting = self.parting(fence);
         let session = Session {
             unsent: Unsent::of(&request)?,
             forwarder: self.forwarder.clone(),
             tally: self.tally.clone(),
             client,
+            fence,
         };
         let (replies, reply_stream) = mpsc::channel(1);
         tokio::spawn(async move {

@@ -10,7 +10,7 @@ use tonic::{Status, Streaming};
 use veil_api::gateway::MESSAGE_ITEMS_MAX;
 use veil_api::gateway::proto::{SubmitReply, SubmitRequest, SubmittedAction};
 use veil_api::limits::PULSE;
-use veil_protocol::{Encoded, Refusal, Submission, Unavailable};
+use veil_protocol::{Encoded, Height, Refusal, Submission, Unavailable};
 use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{Client, Unsent};
 
@@ -29,6 +29,8 @@ pub struct Session {
     pub forwarder: mpsc::Sender<Arrivals>,
     pub tally: Arc<Tally>,
     pub unsent: Unsent,
+    /// The log's fence when the stream was opened.
+    pub fence: Height,
 }
 
 impl Session {
@@ -94,8 +96,8 @@ impl Session {
                     reply_to.refuse(Refusal::Malformed(NO_ERA.into()));
                 }
                 Some(Ok(action)) => {
-                    let era = era.unwrap_or_default();
-                    arrivals.push(Arrival { action, resend, reply_to, client, era })
+                    let (era, fence) = (era.unwrap_or_default(), self.fence);
+                    arrivals.push(Arrival { action, resend, reply_to, client, era, fence })
                 }
                 Some(Err(error)) => reply_to.refuse(error.into()),
                 None => reply_to.turn_away(Unavailable::RateLimited, resend),

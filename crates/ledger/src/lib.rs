@@ -8,6 +8,7 @@
 
 mod archive;
 mod barred;
+mod break_count;
 mod clock;
 mod dropped;
 mod floor;
@@ -167,7 +168,7 @@ pub async fn run_with(
     let gateways = gateways::Gateways::beside(&config.genesis);
     let service = service::Service::new(
         &genesis,
-        gateways.clone(),
+        (gateways.clone(), break_count::BreakCount::beside(&config.genesis)),
         replica.clone(),
         reads,
         meter,

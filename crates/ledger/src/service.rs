@@ -17,6 +17,7 @@ use veil_protocol::{AccountId, Encoded, Genesis, Height, Nullifier};
 use veil_replication::Replica;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
 
+use crate::break_count::BreakCount;
 use crate::gateways::Gateways;
 use crate::index::{Index, Scans};
 use crate::ledger::{AdminError, Errand};
@@ -36,6 +37,7 @@ type ReadPage = fn(&Index, &[AccountId], (Height, u64)) -> io::Result<proto::Acc
 pub struct Service {
     genesis: Bytes,
     gateways: Gateways,
+    break_count: BreakCount,
     replica: Replica<Output>,
     reads: Reads,
     meter: Meter,
@@ -47,7 +49,7 @@ pub struct Service {
 impl Service {
     pub fn new(
         genesis: &Genesis,
-        gateways: Gateways,
+        (gateways, break_count): (Gateways, BreakCount),
         replica: Replica<Output>,
         reads: Reads,
         meter: Meter,
@@ -57,6 +59,7 @@ impl Service {
         Self {
             genesis: genesis.encode().into(),
             gateways,
+            break_count,
             replica,
             reads,
             meter,
@@ -413,6 +416,17 @@ impl ledger_server::Ledger for Service {
             blend: blend.await?.into(),
             member: self.peers.own() as u32,
         }))
+    }
+
+    async fn exchange_break_counts(
+        &self,
+        request: Request<proto::BreakCount>,
+    ) -> Reply<proto::BreakCount> {
+        veil_rpc::require_role(&request, &[veil_rpc::Role::Sequencer])?;
+        let (kept, told) = (self.break_count.clone(), request.into_inner().count);
+        let count = veil_host::blocking(move || kept.raise_to(told)).await;
+        let count = count.map_err(|_| Status::unavailable("this replica is stopping"))?;
+        Ok(Response::new(proto::BreakCount { count }))
     }
 
     async fn exchange_format_levels(

@@ -30,7 +30,7 @@ pub struct ExchangeId(pub u32);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub struct MemberId(pub u64);
 
-/// The random name of the time between two breaks of the sequencers.
+/// Names the time between two breaks of the sequencers. Its lower half is random.
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]

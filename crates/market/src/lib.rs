@@ -55,4 +55,4 @@ pub use row::{Progress, Row};
 pub use rules::{Misfit, RuleChange, Rules};
 pub use session::{FromExchange, GUARD_LIFETIME, OffBook, Set, Setting, ToExchange};
 pub use stamp::{AnswerTree, Moment, SignedAnswer, SignedMoment};
-pub use ticket::{BadTicket, GuardId, TICKET_LIFETIME, Ticket};
+pub use ticket::{BadTicket, DATE_LEAD_MAX, GuardId, TICKET_LIFETIME, Ticket};

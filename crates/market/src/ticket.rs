@@ -13,6 +13,9 @@ use crate::{Era, ExchangeId, Flaw, Kind, LimitOrder, OrderId, Rate, RowId, Side,
 /// The log takes a ticket or a request for this long after its `as_of`, and so remembers declined
 /// tickets and sweeps for no longer.
 pub const TICKET_LIFETIME: Duration = Duration::from_secs(60);
+/// A request id may be dated this far ahead of the log's clock. A new leader waits as long before it
+/// logs a break, so every id that the log may have lost is dated before that.
+pub const DATE_LEAD_MAX: Duration = Duration::from_millis(250);
 
 /// Names one program's presence, for orders that are to be cancelled when it disconnects.
 #[derive(

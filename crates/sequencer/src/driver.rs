@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot, watch};
-use veil_market::{ExchangeId, Moment};
+use veil_market::{Era, ExchangeId, Moment};
 use veil_monitor::{Histogram, Stage};
 
 use crate::clerk::{self, Filed};
@@ -27,7 +27,7 @@ const STEP_MESSAGES_MAX: usize = 16;
 pub enum IoRequest {
     Propose { epoch: u64, command: Command },
     ProposeForTable(TableEntry),
-    LookForBreak { epoch: u64, since: Option<u64> },
+    LookForBreak { epoch: u64, since: Option<u64>, era: Era },
     ReadInbox { from: u64 },
 }
 
@@ -288,8 +288,8 @@ impl Driver {
             Output::ProposeForTable(entry) => {
                 let _ = self.io_requests.send(IoRequest::ProposeForTable(entry));
             }
-            Output::LookForBreak { epoch, since } => {
-                let _ = self.io_requests.send(IoRequest::LookForBreak { epoch, since });
+            Output::LookForBreak { epoch, since, era } => {
+                let _ = self.io_requests.send(IoRequest::LookForBreak { epoch, since, era });
             }
             Output::Publish(bulletin) => self.posts.send(Post::Bulletin(bulletin)),
             Output::Copy(entry, transcript) => {

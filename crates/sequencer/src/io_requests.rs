@@ -17,6 +17,7 @@ use veil_replication::{Leadership, ProposeError, Replica};
 use crate::builders::Builders;
 use crate::core::{FinalBlocks, Input, KeyCheck, ShownReceipt, Surroundings, Testimony};
 use crate::driver::{CoreHandle, IoRequest};
+use crate::eras::{self, Eras};
 use crate::ledger_clock::LedgerClock;
 use crate::log::Codec;
 use crate::ordering::OrderingState;
@@ -105,6 +106,7 @@ pub async fn run(
     replica: Replica<()>,
     ledger: LedgerClient,
     clock: LedgerClock,
+    eras: Eras,
 ) -> Infallible {
     let mut reads = JoinSet::new();
     while let Some(io_request) = io_requests.recv().await {
@@ -116,9 +118,15 @@ pub async fn run(
             IoRequest::ProposeForTable(entry) => {
                 propose(&replica, entry.epoch, codec.encode_for_table(&entry)).await;
             }
-            IoRequest::LookForBreak { epoch, since } => {
+            IoRequest::LookForBreak { epoch, since, era } => {
                 let (replica, clock, core) = (replica.clone(), clock.clone(), core.clone());
-                reads.spawn(look_for_break(replica, clock, epoch, since, core));
+                reads.spawn(look_for_break(
+                    replica,
+                    clock,
+                    eras.clone(),
+                    (epoch, since, era),
+                    core,
+                ));
             }
             IoRequest::ReadInbox { from } => {
                 reads.spawn(read_inbox(ledger.clone(), from, core.clone()));
@@ -139,24 +147,36 @@ async fn propose(replica: &Replica<()>, epoch: u64, entry: Bytes) {
 async fn look_for_break(
     replica: Replica<()>,
     clock: LedgerClock,
-    epoch: u64,
-    since: Option<u64>,
+    eras: Eras,
+    (epoch, since, era): (u64, Option<u64>, Era),
     core: CoreHandle,
 ) {
-    let mut is_unbroken = false;
-    if let Some(index) = since {
-        is_unbroken = replica.is_unbroken_since(index).await;
-        if !is_unbroken {
+    let is_unbroken = match since {
+        None => false,
+        Some(index) if !replica.is_unbroken_since(index).await => {
             tracing::warn!(
                 "no majority of sequencers kept running, so any open orders are suspended"
             );
+            false
         }
-    }
-    if !is_unbroken {
-        // This machine may have been suspended since the last reading.
-        clock.read().await;
-    }
-    let (time, next_era) = (clock.confirmed_time().await, Era(rand::random()));
+        Some(_) if !eras.is_latest(era).await => {
+            tracing::warn!(
+                "the sequencers have run from other disks, so any open orders are suspended"
+            );
+            false
+        }
+        Some(_) => true,
+    };
+    let next_era = if is_unbroken {
+        eras::after_loss(era)
+    } else {
+        let leads = || replica.leadership().borrow().leading == Some(epoch);
+        // The clock is read again, as this machine may have been suspended since the last reading.
+        let (next_era, ()) = tokio::join!(eras.after_break(era, leads), clock.read());
+        let Some(next_era) = next_era else { return };
+        next_era
+    };
+    let time = clock.confirmed_time().await;
     core.send(Input::LookedForBreak { epoch, is_unbroken, time, next_era }).await;
 }
 

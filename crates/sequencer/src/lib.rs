@@ -24,6 +24,7 @@ mod clerk;
 mod config;
 mod core;
 mod driver;
+mod eras;
 mod error;
 mod final_blocks;
 mod finality;

@@ -244,7 +244,7 @@ fn receipts(node: &Node, placed: Vec<(u64, Placement, ActionRef)>) -> Vec<Action
 }
 
 fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Request, BadParcel> {
-    let proto::Request { index, resend, until, ref decline, era, .. } = *request;
+    let proto::Request { index, resend, until, ref decline, era, fence } = *request;
     let decline = (!decline.is_empty()).then(|| Refusal::decode(decline)).transpose();
     match decline {
         // Other refusals hold free text, which must not get into the log.
@@ -252,7 +252,15 @@ fn to_core(parcel: &Arc<Parcel>, id: u64, request: &proto::Request) -> Result<Re
             if (index as usize) < parcel.actions.len() =>
         {
             let era = (era != 0).then_some(Era(era));
-            Ok(Request { id, action: parcel.action(index as usize), resend, until, decline, era })
+            Ok(Request {
+                id,
+                action: parcel.action(index as usize),
+                resend,
+                until,
+                decline,
+                era,
+                fence,
+            })
         }
         _ => Err(BadParcel::Malformed),
     }

@@ -21,6 +21,7 @@ use crate::batch_files::BatchFiles;
 use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
 use crate::driver::Driver;
+use crate::eras::Eras;
 use crate::io_requests::{self, Senses};
 use crate::ledger_clock::LedgerClock;
 use crate::links::{self, Callers};
@@ -167,6 +168,8 @@ pub async fn start(
     shells.spawn(senses.tick(core.clone()));
     let ledger_clock = LedgerClock::new(ledger.clone(), clock.clone());
     shells.spawn(ledger_clock.clone().keep_reading());
+    let eras = Eras::new(ledger.clone());
+    shells.spawn(eras.clone().keep_telling(core.summary.clone()));
     shells.spawn(io_requests::run(
         to_run,
         core.clone(),
@@ -174,6 +177,7 @@ pub async fn start(
         replica.clone(),
         ledger.clone(),
         ledger_clock,
+        eras,
     ));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
     shells.spawn(veil_replication::erase_old_keys(codec.key.clone(), replica.clone(), block_time));

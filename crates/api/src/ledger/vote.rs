@@ -144,7 +144,7 @@ impl<T> Ballots<T> {
 }
 
 /// How many of so many `replicas` must answer.
-fn quorum(replicas: usize) -> usize {
+pub(super) fn quorum(replicas: usize) -> usize {
     if replicas < VOTERS_MIN { 1 } else { replicas / 2 + 1 }
 }
 

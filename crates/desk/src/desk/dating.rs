@@ -5,15 +5,12 @@
 
 use std::time::Duration;
 
-use veil_market::{Ask, Era, OrderId, TICKET_LIFETIME, Term, Time};
+use veil_market::{Ask, DATE_LEAD_MAX, Era, OrderId, TICKET_LIFETIME, Term, Time};
 
 use super::calls::patience_of;
 use super::state::{Desk, Horizon};
 use crate::call::{Call, Failure};
 
-/// An id may be dated this far ahead of the desk's estimate of the log's clock, which errs towards the past.
-/// Sequencers take longer than this to stop and come back from older disks, so the horizon needs no margin.
-const LEAD_MAX: Duration = Duration::from_millis(250);
 /// The desk asks again once its horizon is this old.
 const REFRESH_AFTER: Duration = Duration::from_mins(1);
 /// The log keeps the ids since a horizon for twice as long after stating it.
@@ -30,7 +27,7 @@ impl Desk {
             Some(stated) => stated,
             None => self.infer_horizon(era).or((!is_patient).then_some(Time::NEVER))?,
         };
-        let latest = self.clock.at(self.now) + LEAD_MAX;
+        let latest = self.clock.at(self.now) + DATE_LEAD_MAX;
         if date < horizon {
             return Some(Err(Failure::TooOld));
         } else if date <= latest {

@@ -42,7 +42,7 @@ pub enum Input {
         epoch: u64,
         message: Call,
     },
-    /// The reply to [`Output::LookForBreak`], with a random name for the next era.
+    /// The reply to [`Output::LookForBreak`], with a name for the next era.
     LookedForBreak {
         epoch: u64,
         is_unbroken: bool,
@@ -162,6 +162,8 @@ pub struct Request {
     pub decline: Option<Refusal>,
     /// The only era in which it may take effect, if its client has named one.
     pub era: Option<Era>,
+    /// The log's fence when the client opened its stream. It was sent no earlier.
+    pub fence: Height,
 }
 
 pub enum Output {
@@ -176,6 +178,7 @@ pub enum Output {
     LookForBreak {
         epoch: u64,
         since: Option<u64>,
+        era: Era,
     },
     Publish(Bulletin),
     /// For the clerk's copy of the table.

@@ -150,8 +150,9 @@ impl Machine {
         let Self { ledger, genesis, nullifiers, .. } = &*self;
         let (mut state, sets) =
             rebuilt::from_ledger(ledger, genesis, nullifiers, height, &rollup).await?;
-        if let Some(FinalBlock { hash, charter, .. }) = block {
+        if let Some(FinalBlock { hash, charter, inbox_waiting }) = block {
             (state.anchor, state.charter) = (Some((height, hash)), charter);
+            state.notes_before_fence = state.notes + inbox_waiting;
             (state.lineage.fence, state.lineage.given_up) = (height, height);
             state.lineage.reign = old.lineage.reign;
             (state.tombstones, state.first_tombstones) = (old.tombstones, old.first_tombstones);

@@ -36,8 +36,7 @@ struct SavedBook {
     backlog: Backlog,
     state: State,
     anchor: Option<(Height, Hash)>,
-    /// Release 0.6.0 refused the resends that spent notes below this position.
-    unused: u64,
+    notes_before_fence: u64,
     era: Height,
     lineage: Lineage,
     /// `None` from a release that had no order table. The snapshot then has no file for it.
@@ -102,7 +101,7 @@ pub fn write(
     SavedOrders { table, record, ids, rows }: SavedOrders,
 ) -> io::Result<()> {
     let (chain, backlog) = (*state.charter.chain(), std::mem::take(&mut state.backlog));
-    let anchor = state.anchor;
+    let State { anchor, notes_before_fence, .. } = state;
     let lineage = std::mem::take(&mut state.lineage);
     write_file(dir, key, HEIGHTS_FILE, std::mem::take(&mut state.heights))?;
     write_file(
@@ -117,7 +116,7 @@ pub fn write(
             backlog,
             state,
             anchor,
-            unused: 0,
+            notes_before_fence,
             era,
             lineage,
             orders: Some((record, ids)),
@@ -164,7 +163,7 @@ pub fn read(
         backlog,
         state,
         anchor,
-        unused: _,
+        notes_before_fence,
         era,
         lineage,
         orders,
@@ -184,7 +183,7 @@ pub fn read(
     };
     Ok(Loaded {
         orders: orders.map(with_table).transpose()?,
-        state: State { backlog, anchor, lineage, heights, ..state },
+        state: State { backlog, anchor, notes_before_fence, lineage, heights, ..state },
         sets,
         live,
         frontiers,

@@ -63,7 +63,12 @@ impl OrderingState {
                     && !self.state.charter.version().allows_empty_batch();
                 if is_void { Ok(()) } else { self.next_batch() }
             }
-            Chore::Lineage { lineage, .. } => {
+            Chore::Lineage { lineage, inbox_entries } => {
+                let state = &mut self.state;
+                if lineage.fence > state.lineage.fence {
+                    let taken = state.inbox_logged - state.inbox.len() as u64;
+                    state.notes_before_fence = state.notes + inbox_entries.saturating_sub(taken);
+                }
                 let is_third = self.orders.table().level() >= THIRD_LEVEL;
                 let logged = &mut self.state.lineage;
                 *logged = if is_third { lineage.no_lower_than(logged) } else { lineage };

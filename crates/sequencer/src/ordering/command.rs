@@ -51,7 +51,7 @@ pub enum Chore {
         /// From version 3 of the log on.
         block: Option<FinalBlock>,
     },
-    /// Replaces the lineage, and from format level 3 lowers no fence. Only release 0.6.0 reads how many final `inbox_entries` the ledger has.
+    /// Replaces the lineage, and from format level 3 lowers no fence. The ledger has this many final `inbox_entries`.
     Lineage { lineage: Lineage, inbox_entries: u64 },
 }
 
@@ -60,6 +60,6 @@ pub enum Chore {
 pub struct FinalBlock {
     pub hash: Hash,
     pub charter: Arc<Charter>,
-    /// The inbox entries that no batch has taken yet. Only release 0.6.0 reads it.
+    /// The inbox entries that no batch has taken yet.
     pub inbox_waiting: u64,
 }

@@ -300,6 +300,16 @@ impl OrderingState {
         era.map_or(self.orders.table().level() < THIRD_LEVEL, |era| era == self.era())
     }
 
+    /// Whether `action` may have been refused by a log that the last fence has given up.
+    pub fn may_predate_fence(&self, action: &Prepared) -> io::Result<bool> {
+        let earlier_notes = self.state.notes_before_fence;
+        let mut may = earlier_notes > 0;
+        for input in action.legs().iter().filter_map(|leg| leg.input) {
+            may = may && self.position_of(&input)?.is_some_and(|it| it < earlier_notes);
+        }
+        Ok(may)
+    }
+
     /// Whether a leader may ask for a tombstone with this `expiry`. The log itself knows only the
     /// whole limit, so that old entries keep their verdicts.
     pub fn has_room_for_tombstone(&self, expiry: Height) -> bool {

@@ -47,6 +47,9 @@ pub struct State {
     /// snapshot stores it apart too.
     #[borsh(skip)]
     pub anchor: Option<(Height, Hash)>,
+    /// The notes before this position may be older than the last fence. It is stored apart too.
+    #[borsh(skip)]
+    pub notes_before_fence: u64,
     #[borsh(skip)]
     pub lineage: Lineage,
     /// A snapshot has them in a file of their own, from the second format level.
@@ -70,6 +73,7 @@ impl State {
             first_tombstones: imbl::OrdSet::new(),
             backlog: Backlog::default(),
             anchor: None,
+            notes_before_fence: 0,
             lineage: Lineage::default(),
             heights: Heights::default(),
         }

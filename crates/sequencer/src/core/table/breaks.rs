@@ -9,7 +9,7 @@ use crate::ordering::OrderingState;
 #[derive(Default)]
 pub struct Breaks {
     has_asked: bool,
-    /// The random name for the next era. `None` until the other replicas have answered.
+    /// The name for the next era. `None` until the other replicas have answered.
     next_era: Option<Era>,
     /// No majority has run since the era began, and this leader has yet to propose a break.
     is_broken: bool,

@@ -188,8 +188,8 @@ impl TableLeader {
     /// Does all that has become possible.
     pub fn work(&mut self, mut step: Step) {
         if self.breaks.must_ask() {
-            let since = step.ordering.orders().record.break_index;
-            step.outputs.push(Output::LookForBreak { epoch: self.epoch, since });
+            let (since, era) = (step.ordering.orders().record.break_index, step.ordering.era());
+            step.outputs.push(Output::LookForBreak { epoch: self.epoch, since, era });
         }
         self.waiting.extend(self.shown.take_overdue(step.now));
         let doubt = step.admission.doubt(step.ordering, step.now);

@@ -67,6 +67,31 @@ fn an_action_that_names_no_era_is_taken_only_below_the_third_level() {
 }
 
 #[test]
+fn after_a_fence_an_action_that_names_no_era_spends_earlier_notes_only_if_it_is_surely_new() {
+    const FENCE: Height = 6;
+    let taken = |era, resend, fence| {
+        let (mut world, chain) = in_era(LOST, 2);
+        let lineage = Lineage { fence: FENCE, ..Lineage::default() };
+        world.step(Input::Committed(Command::Chore(Chore::Lineage { lineage, inbox_entries: 0 })));
+        world.status().finalized.rollup.height = FENCE;
+        world.wait(TICK);
+        let action = chain[0].clone();
+        let request = Request { id: 0, action, resend, until: None, decline: None, era, fence };
+        world.step(Input::Requests { stream: 0, requests: vec![request] });
+        world.commit();
+        let is_refused = matches!(world.decisions[&0], Decision::Refused(Refusal::RefusedBefore));
+        // This one spends notes from after the fence.
+        world.submit_in(None, 0, 1, &chain[1..], true);
+        world.commit();
+        assert_eq!(world.placed(), if is_refused { 0 } else { 2 });
+        !is_refused
+    };
+    assert!(!taken(None, true, FENCE), "a resend that may have been refused got a receipt");
+    assert!(!taken(None, false, 0), "a copy that was held up got a receipt");
+    assert!(taken(None, false, FENCE) && taken(Some(LOST), true, 0));
+}
+
+#[test]
 fn a_leaders_entry_does_not_undo_the_fence_of_a_rebuild_that_it_has_raced() {
     let (mut world, _) = in_era(LOST, 0);
     world.raise_level(3);

@@ -187,6 +187,7 @@ impl World {
             until: None,
             decline: None,
             era,
+            fence: 0,
         };
         let requests = actions.iter().zip(first_id..).map(request).collect();
         self.step(Input::Requests { stream, requests });

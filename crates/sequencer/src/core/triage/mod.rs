@@ -17,7 +17,7 @@ use veil_api::limits::{HELD_ACTIONS_MAX, LOGGED_REFUSALS_MAX, PARKING_TIME};
 use veil_index::HashIndex;
 use veil_market::Era;
 use veil_monitor::Stage;
-use veil_protocol::{Commitment, Refusal, Unavailable};
+use veil_protocol::{Commitment, Height, Refusal, Unavailable};
 
 use self::parking::{Parking, Place};
 use self::rations::Rations;
@@ -51,6 +51,7 @@ struct Unsorted {
     until: Option<u64>,
     decline: Option<Refusal>,
     era: Option<Era>,
+    fence: Height,
     place: Option<Place>,
     parked_at: Option<Instant>,
 }
@@ -112,10 +113,19 @@ impl Triage {
     }
 
     pub fn arrive(&mut self, stream: StreamId, request: Request) {
-        let Request { id, action, resend, until, decline, era } = request;
+        let Request { id, action, resend, until, decline, era, fence } = request;
         let ticket = Ticket { stream, id, action };
         let (place, parked_at) = (None, None);
-        self.to_sort.push_back(Unsorted { ticket, resend, until, decline, era, place, parked_at });
+        self.to_sort.push_back(Unsorted {
+            ticket,
+            resend,
+            until,
+            decline,
+            era,
+            fence,
+            place,
+            parked_at,
+        });
     }
 
     /// The actions that are admitted and not yet applied.
@@ -213,6 +223,12 @@ impl Triage {
         let (action, is_expected) =
             (&request.ticket.action, |it: &_| self.expected.get(it).is_some());
         let missing = ordering.missing_input(action, is_expected)?;
+        // With no era, only its notes can show that it is new. A first copy from before the fence may
+        // have been held up while a resend of it was refused.
+        let may_be_old = request.resend || request.fence != ordering.state().lineage.fence;
+        if request.era.is_none() && may_be_old && ordering.may_predate_fence(action)? {
+            request.decline.get_or_insert(Refusal::RefusedBefore);
+        }
         let refusal = request.decline.take().or_else(|| ordering.hold_on(action));
         let admitted = refusal.map_or_else(|| admit(self.admitted), Err);
         // Nearly every action goes straight to the log, which looks its nullifiers up anyway.

@@ -44,6 +44,7 @@ impl Leader {
             until,
             decline: None,
             era: None,
+            fence: 0,
         };
         self.triage.arrive(STREAM, request);
     }

@@ -144,7 +144,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | Field | CCXT refuses or ignores some values of `slippage` | Fixed | Zero as a string was still refused. Run: `test_any_fraction_is_a_slippage`. A limit order ignores the parameter, as its price bounds it |
 | Field | `mandate --out` overwrites an open mandate's file | Untried | |
 | Guards | A leader's entry could undo a rebuild's fence | Fixed | As J5 |
-| Guards | A stranded builder wins after a reorganization | Open | The plain case is [fixed](../bugs/stranded_builder_posts_again.md), and the rest is real by reading. "The sequencers go back to a backup that does not know a builder" |
+| Guards | A stranded builder wins after a reorganization | Fixed | [stranded_builder_posts_again](../bugs/stranded_builder_posts_again.md#after-a-reorganization) |
 | Guards | With the marks full, a cancel of one market leaves orders open | Fixed | [stranger_fills_marks](../bugs/stranger_fills_marks.md) |
 | Load | Another folder's repeat of a stop was refused as `self_trade` | Not shown | Run in the order simulator's `races.rs`, at once and 200 s later |
 | Orders | Orders were `open` around a failover, and then ended | Fixed | As B37 |

@@ -12,6 +12,8 @@ use std::path::Path;
 use rustix::fs::{MemfdFlags, memfd_create, sendfile};
 use rustix::mm::{MapFlags, ProtFlags, mmap, munmap};
 
+use crate::files;
+
 /// The bytes that have been printed, and the length of the text.
 type Tally = [u64; 2];
 const BYTES: usize = size_of::<Tally>();
@@ -27,11 +29,14 @@ pub fn print(text: &[u8], mut out: impl AsFd + Write, tally: &Path) -> io::Resul
 }
 
 /// Whether all of a text was printed with `tally`.
-pub fn is_printed(tally: &File) -> io::Result<bool> {
+pub fn is_printed(tally: &files::File) -> io::Result<bool> {
     let mut bytes = [0; BYTES];
-    let is_whole = tally.read_at(&mut bytes, 0)? == BYTES;
+    match tally.read_exact_at(&mut bytes, 0) {
+        Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => return Ok(false),
+        read => read?,
+    }
     let (printed, length) = bytes.split_at(BYTES / 2);
-    Ok(is_whole && printed == length && length != [0; BYTES / 2])
+    Ok(printed == length && length != [0; BYTES / 2])
 }
 
 /// Returns how much it printed. After an error, that is nothing.
@@ -60,17 +65,21 @@ mod tests {
 
     use super::*;
 
+    fn opened(tally: &Path) -> files::File {
+        files::File::open(tally, files::Access::Read).unwrap()
+    }
+
     #[test]
     fn a_text_counts_as_printed_only_once_all_of_it_is_out() {
         let (tally, text) = (tempfile::NamedTempFile::new().unwrap(), vec![7; 1 << 20]);
-        assert!(!is_printed(tally.as_file()).unwrap());
+        assert!(!is_printed(&opened(tally.path())).unwrap());
         for (wanted, is_whole) in [(1, false), (text.len(), true)] {
             let (mut reader, writer) = io::pipe().unwrap();
             std::thread::scope(|scope| {
                 scope.spawn(move || reader.read_exact(&mut vec![0; wanted]).unwrap());
                 assert_eq!(print(&text, writer, tally.path()).is_ok(), is_whole);
             });
-            assert_eq!(is_printed(tally.as_file()).unwrap(), is_whole);
+            assert_eq!(is_printed(&opened(tally.path())).unwrap(), is_whole);
         }
     }
 
@@ -80,7 +89,7 @@ mod tests {
         let [tally, log] = [(); 2].map(|()| tempfile::NamedTempFile::new().unwrap());
         let appended = File::options().append(true).open(log.path()).unwrap();
         print(b"done\n", &appended, tally.path()).unwrap();
-        assert!(is_printed(tally.as_file()).unwrap(), "it is printed, and not counted");
+        assert!(is_printed(&opened(tally.path())).unwrap(), "it is printed, and not counted");
     }
 
     #[test]

@@ -5,6 +5,7 @@
 
 use std::time::SystemTime;
 
+use veil_disk::files;
 use veil_desk::Wish;
 use veil_protocol::{ChainId, hash_of};
 
@@ -51,7 +52,7 @@ impl Invocation {
         // The hash of the terms is keyed, as the names of files are not encrypted.
         let terms = hash_of("veil/unreported-order", &(vault.phrase(), wish.terms()));
         let subject = id.map_or_else(|| hex::encode(&terms[..8]), id_file);
-        let was_named = id.is_some() && vault.dir().join(&subject).exists();
+        let was_named = id.is_some() && files::exists(&vault.dir().join(&subject));
         if let Some(id) = id.filter(|_| !was_named) {
             vault.save_unlocked(&subject, id)?;
         }

@@ -311,7 +311,7 @@ impl Trader {
         let wish = wish.clone();
         let id = id.cloned();
         let (reply, run) = oneshot::channel();
-        std::thread::spawn(move || {
+        veil_host::LocalThread::start(async move || {
             if let Err(Ok(late)) =
                 reply.send(Invocation::begin(&vault, &chain, verb, &wish, id.as_ref()))
             {

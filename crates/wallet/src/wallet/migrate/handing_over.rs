@@ -6,6 +6,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tokio::time::timeout;
 use tonic::Code;
+use veil_disk::files;
 use veil_desk::Sighting;
 use veil_market::{Cause, ExchangeId, OrderId};
 use veil_protocol::Nullifier;
@@ -137,7 +138,7 @@ impl Wallet {
         }
         // These are newer than their own files. One with no file left has been reported.
         let intents = intents.into_iter().filter(|intent| {
-            self.vault.dir().join(&intent.name).exists()
+            files::exists(&self.vault.dir().join(&intent.name))
                 && (intent.id.is_some() || intent.migrated().is_none())
         });
         let outcomes = intents.filter_map(|intent| outcome_of(intent, &orders)).collect();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::{Header, encode};
 use veil_desk::Sighting;
-use veil_disk::durable;
+use veil_disk::{durable, files};
 
 use crate::wallet::accounts::state::{AccountsState, Payout};
 use crate::wallet::loading::{first_checkpoint, saved, scanner};
@@ -24,7 +24,7 @@ impl Wallet {
     /// Call it before the state is saved.
     pub(crate) fn keep_last_checked(&self) -> Result<(), Error> {
         let name = self.last_checked_file();
-        if self.connection.ledger.outvotes_a_liar() || self.vault.dir().join(&name).exists() {
+        if self.connection.ledger.outvotes_a_liar() || files::exists(&self.vault.dir().join(&name)) {
             return Ok(());
         }
         let checked = saved(&self.vault, self.rollup())?.map(|(checkpoint, state)| LastChecked {
@@ -38,7 +38,7 @@ impl Wallet {
     pub(super) async fn recheck(&mut self, finalized: &Header) -> Result<(), Error> {
         let (name, ledger) = (self.last_checked_file(), &self.connection.ledger);
         let path = self.vault.dir().join(&name);
-        if !ledger.outvotes_a_liar() || !path.exists() {
+        if !ledger.outvotes_a_liar() || !files::exists(&path) {
             return Ok(());
         }
         // A file that cannot be read only makes the scan longer.

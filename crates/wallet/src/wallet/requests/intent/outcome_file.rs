@@ -4,10 +4,11 @@
 //! or gave up. Deleting it needs neither the wallet's key nor its directory's lock. Until then it is
 //! the [`tally`] of the outcome's printing.
 
-use std::fs::{self, File, TryLockError};
+use std::fs::TryLockError;
 use std::io;
 use std::path::{Path, PathBuf};
 
+use veil_disk::files::{self, Access, File};
 use veil_disk::{durable, tally};
 use veil_protocol::hash_of;
 
@@ -33,20 +34,20 @@ pub enum Standing {
 impl OutcomeFile {
     pub fn create(path: &Path) -> io::Result<Self> {
         durable::write(path, &[])?;
-        let file = File::open(path).map_err(durable::at(path))?;
+        let file = File::open(path, Access::Read).map_err(durable::at(path))?;
         file.lock().map_err(durable::at(path))?;
         Ok(Self { path: path.to_owned(), file })
     }
 
     /// Only the holder of the directory's lock may ask, or a rerun could mistake it for a live command.
     pub fn take(path: &Path) -> io::Result<Standing> {
-        let file = match File::open(path) {
+        let file = match File::open(path, Access::Read) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Standing::Gone),
             opened => opened.map_err(durable::at(path))?,
         };
         match file.try_lock() {
             // Its last holder may have deleted it just before letting go.
-            Ok(()) if !fs::exists(path)? => Ok(Standing::Gone),
+            Ok(()) if !files::try_exists(path)? => Ok(Standing::Gone),
             Ok(()) if tally::is_printed(&file)? => durable::remove(path).map(|()| Standing::Gone),
             Ok(()) => Ok(Standing::Abandoned(Self { path: path.to_owned(), file })),
             Err(TryLockError::WouldBlock) => Ok(Standing::Held),
@@ -78,18 +79,13 @@ pub fn request_prefix(id: &RequestId) -> String {
 /// Whether a live command has a lock on the file. Only the holder of the directory's lock may ask.
 pub fn is_held(path: &Path) -> bool {
     let probe = |file: File| file.try_lock().map(|()| file.unlock());
-    matches!(File::open(path).map(probe), Ok(Err(TryLockError::WouldBlock)))
+    matches!(File::open(path, Access::Read).map(probe), Ok(Err(TryLockError::WouldBlock)))
 }
 
 /// The names of the files in `dir` that start with `prefix`.
 pub fn names(dir: &Path, prefix: &str) -> io::Result<Vec<String>> {
-    let mut names = Vec::new();
-    for entry in fs::read_dir(dir).map_err(durable::at(dir))? {
-        let name = entry?.file_name().into_string().unwrap_or_default();
-        // One with an extension is a draft that a kill left behind.
-        if name.starts_with(prefix) && !name.contains('.') {
-            names.push(name);
-        }
-    }
+    let mut names = files::names(dir).map_err(durable::at(dir))?;
+    // One with an extension is a draft that a kill left behind.
+    names.retain(|name| name.starts_with(prefix) && !name.contains('.'));
     Ok(names)
 }

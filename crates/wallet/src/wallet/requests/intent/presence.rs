@@ -2,9 +2,9 @@
 //!
 //! Several processes may run one id, and each holds a shared lock. A command without an id has its outcome file.
 
-use std::fs::{self, File, OpenOptions};
-use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
+
+use veil_disk::files::{self, Access, File};
 
 use super::outcome_file;
 
@@ -15,7 +15,7 @@ pub struct Presence(File);
 impl Presence {
     /// Only the holder of the directory's lock may call it. `None` if the disk fails, which costs only a needless warning.
     pub fn announce(dir: &Path, intent: &str) -> Option<Self> {
-        let file = OpenOptions::new().append(true).create(true).mode(0o600).open(path(dir, intent));
+        let file = File::open(&path(dir, intent), Access::Append);
         file.ok().filter(|file| file.try_lock_shared().is_ok()).map(Self)
     }
 
@@ -26,7 +26,7 @@ impl Presence {
             .into_iter()
             .map(|name| dir.join(name));
         for path in paths.filter(|path| !outcome_file::is_held(path)) {
-            let _ = fs::remove_file(path);
+            let _ = files::remove(&path);
         }
     }
 }

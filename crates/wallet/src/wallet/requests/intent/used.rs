@@ -2,12 +2,11 @@
 //!
 //! A missing file would otherwise read as an id that has not been used, and be paid again.
 
-use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::OpenOptionsExt;
+use std::io;
 use std::path::Path;
 
 use veil_disk::durable;
+use veil_disk::files::{self, Access, File};
 
 use super::outcome_file::{self, UNREPORTED, request_prefix};
 use super::request::RequestId;
@@ -26,7 +25,7 @@ pub fn may_have_run(dir: &Path, verb: &str, id: Option<&RequestId>) -> bool {
 /// Whether the directory has had a request file whose name starts with `prefix`.
 pub fn is_listed(dir: &Path, prefix: &str) -> io::Result<bool> {
     let path = dir.join(LIST);
-    let list = match fs::read(&path) {
+    let list = match files::read(&path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(false),
         list => list.map_err(durable::at(&path))?,
     };
@@ -36,7 +35,7 @@ pub fn is_listed(dir: &Path, prefix: &str) -> io::Result<bool> {
 /// Makes the list from the files if there is none, as in a folder of an earlier release.
 pub fn begin_list(dir: &Path) -> io::Result<()> {
     let path = dir.join(LIST);
-    let names = if fs::exists(&path)? { Vec::new() } else { outcome_file::names(dir, "request-")? };
+    let names = if files::try_exists(&path)? { Vec::new() } else { outcome_file::names(dir, "request-")? };
     if names.is_empty() { Ok(()) } else { durable::write(&path, names.join("\n").as_bytes()) }
 }
 
@@ -48,9 +47,9 @@ pub fn list(dir: &Path, name: &str) -> io::Result<()> {
     }
     let path = dir.join(LIST);
     let append = || {
-        let mut file = OpenOptions::new().append(true).create(true).mode(0o600).open(&path)?;
+        let file = File::open(&path, Access::Append)?;
         // The line's end comes first, so that a torn write spoils no later name.
-        file.write_all(format!("\n{name}").as_bytes())?;
+        file.append(format!("\n{name}").as_bytes())?;
         file.sync_data()
     };
     append().map_err(durable::at(&path))

@@ -18,7 +18,6 @@ mod flags;
 mod known_nodes;
 pub mod ledger;
 pub mod load;
-mod market_rules;
 pub mod node;
 pub mod operator;
 mod output;
@@ -33,10 +32,11 @@ mod target;
 mod vectors;
 pub mod wallet;
 
-pub use output::{Output, describe};
+pub use output::Output;
 pub use program::main;
 pub use target::Target;
 pub use vectors::version;
+pub use veil_wallet_api::outcome::describe;
 
 /// The manual's Rust examples must compile.
 #[cfg(doctest)]

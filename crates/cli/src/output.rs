@@ -31,11 +31,3 @@ impl Output {
         Ok(write(&(line + "\n"))?)
     }
 }
-
-/// An error and its causes, leaving out a cause that the message already quotes.
-pub fn describe(error: &anyhow::Error) -> String {
-    let causes = error.chain().skip(1).map(ToString::to_string);
-    causes.fold(error.to_string(), |message, cause| {
-        if message.contains(&cause) { message } else { format!("{message}: {cause}") }
-    })
-}

@@ -6,10 +6,10 @@ use std::num::NonZeroU64;
 use anyhow::{Context, ensure};
 use veil_market::{Market, OperatorCommand, RuleChange, Rules};
 use veil_wallet::Rollup;
+use veil_wallet_api::market_rules::RulesRow;
 
 use crate::Output;
 use crate::cluster::{ClusterDir, OrderTable};
-use crate::market_rules::RulesRow;
 
 #[derive(clap::Args)]
 #[command(

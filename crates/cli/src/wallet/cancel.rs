@@ -6,9 +6,11 @@ use std::time::Duration;
 use tokio::time::timeout;
 use veil_wallet::trader::{Cancel, Order, OrderName};
 use veil_wallet::{Outcome, Verdict};
+use veil_wallet_api::outcome::Failure;
+use veil_wallet_api::trading;
 
-use super::outcome::{self, Ended, Failure, Naming};
-use super::{Session, trading};
+use super::Session;
+use super::outcome::{self, Ended, Naming};
 
 /// A hard cancel leaves its orders on the book for this long, while the wallet catches up.
 const CATCH_UP_PATIENCE: Duration = Duration::from_secs(1);

@@ -5,8 +5,9 @@ use serde_json::json;
 use veil_chain::Refusal;
 use veil_protocol::Asset;
 use veil_wallet::Challenged;
+use veil_wallet_api::funds::Funds;
 
-use super::session::{Funds, Session};
+use super::Session;
 use crate::pasted::read_receipt;
 
 #[derive(clap::Args)]

@@ -1,14 +1,11 @@
 //! Funds in and out: `fund`, `faucet`, `deposit`, `withdraw`, `transfer` and `exit`.
 
-use std::collections::BTreeMap;
-
-use anyhow::{bail, ensure};
-use veil_protocol::{AccountId, Address, Asset, Slot};
-use veil_wallet::{Amount, Effect, Request, Rollup, Wallet, WithdrawRequest};
+use veil_protocol::Address;
+use veil_wallet::{Effect, Request};
+use veil_wallet_api::terms::{deposit, faucet, fund, payment, withdrawal};
 
 use super::Session;
 use super::outcome::{self, Ended, Naming};
-use super::session::amount;
 
 #[derive(clap::Args)]
 pub struct Fund {
@@ -151,67 +148,4 @@ impl Exit {
         };
         outcome::run_and(session, &mut wallet, command, advise).await
     }
-}
-
-pub fn fund(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {
-    minted(rollup, words).map(Request::Fund)
-}
-
-pub fn faucet(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {
-    minted(rollup, words).map(Request::Faucet)
-}
-
-fn minted(rollup: &Rollup, words: &[String]) -> anyhow::Result<Vec<Slot>> {
-    let slot = |(asset, amount)| match amount {
-        Amount::Units(amount) => Ok(Slot { asset, amount }),
-        Amount::All => bail!("the faucet needs an amount, as in 100 USDC"),
-    };
-    read_funds(rollup, words)?.into_iter().map(slot).collect()
-}
-
-pub fn deposit(rollup: &Rollup, words: &[String]) -> anyhow::Result<Request> {
-    Ok(Request::Deposit(match words {
-        [word] if word.trim().eq_ignore_ascii_case("all") => None,
-        words => Some(read_funds(rollup, words)?),
-    }))
-}
-
-pub fn withdrawal(
-    wallet: &Wallet,
-    how_much: &str,
-    symbol: &str,
-    to: Option<Address>,
-) -> anyhow::Result<Request> {
-    let payee = to.map_or(WithdrawRequest::FRESH_ACCOUNT, |address| address.0);
-    payment(wallet.rollup(), how_much, symbol, payee).map(Request::Withdraw)
-}
-
-fn payment(
-    rollup: &Rollup,
-    how_much: &str,
-    symbol: &str,
-    payee: AccountId,
-) -> anyhow::Result<WithdrawRequest> {
-    let asset = rollup.asset(symbol)?;
-    Ok(WithdrawRequest { asset, amount: amount(rollup, how_much, asset)?, payee })
-}
-
-/// Amounts of one asset add up, so the order of the words is no part of the terms.
-fn read_funds(rollup: &Rollup, words: &[String]) -> anyhow::Result<BTreeMap<Asset, Amount>> {
-    let (pairs, rest) = words.as_chunks();
-    ensure!(rest.is_empty(), "give an amount and a symbol for each asset, as in 100 USDC 1 FEE");
-    let mut funds = BTreeMap::new();
-    for [text, symbol] in pairs {
-        let asset = rollup.asset(symbol)?;
-        let sum = match (funds.get(&asset), amount(rollup, text, asset)?) {
-            (None, first) => Some(first),
-            (Some(&Amount::Units(before)), Amount::Units(more)) => {
-                before.checked_add(more).map(Amount::Units)
-            }
-            _ => None,
-        };
-        let Some(sum) = sum else { bail!("name {} only once", rollup.symbol(asset)) };
-        funds.insert(asset, sum);
-    }
-    Ok(funds)
 }

@@ -4,9 +4,10 @@ use std::io::{BufWriter, IsTerminal, Write, stdout};
 use std::time::SystemTime;
 
 use veil_wallet::Selection;
+use veil_wallet_api::history_rows::{HistoryReport, Row};
+use veil_wallet_api::times;
 
-use super::history_rows::{HistoryReport, Row};
-use super::{Session, times};
+use super::Session;
 
 /// What a table shows at a terminal, unless it is asked for something else.
 const SCREENFUL: usize = 30;

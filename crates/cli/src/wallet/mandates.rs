@@ -13,12 +13,14 @@ use veil_market::{Kind, OrderId, Rate, Side};
 use veil_wallet::Rollup;
 use veil_wallet::mandate::{Delegate, DelegateNews, Grant, MandateError};
 use veil_wallet::trader::{Limit, OrderRequest};
+use veil_wallet_api::order_rows;
+use veil_wallet_api::outcome::judge;
+use veil_wallet_api::terms::lifetime_ms;
 
 use super::line_printer::LinePrinter;
 use super::orders::Dating;
-use super::outcome::{self, Ended, Naming, judge};
-use super::session::lifetime_ms;
-use super::{Session, order_rows, passed_files};
+use super::outcome::{self, Ended, Naming};
+use super::{Session, passed_files};
 use crate::describe;
 
 const LINE_BYTES_MAX: u64 = 4096;

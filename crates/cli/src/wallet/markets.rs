@@ -1,16 +1,8 @@
 //! What can be traded: `markets` and `book`.
 
-use std::fmt;
-
-use serde::Serialize;
-use utoipa::ToSchema;
-use veil_market::{ExchangeId, Market, Prices, Rate, Side};
-use veil_protocol::Token;
-use veil_wallet::trader::Trader;
-use veil_wallet::{Error, Rollup, least_amount};
+use veil_wallet_api::markets::{BookReport, MarketsReport};
 
 use super::Session;
-use crate::market_rules::RulesRow;
 
 const TOKENS_SHOWN: usize = 12;
 
@@ -19,63 +11,6 @@ pub struct Book {
     /// The market, as in ETH/USDC.
     #[arg(value_name = "BASE/QUOTE")]
     market: String,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct MarketsReport {
-    tokens: Vec<TokenRow>,
-    /// `null` if the exchange did not answer.
-    markets: Option<Vec<PricesRow>>,
-    /// The exchanges that are so crowded that their prices here may be seconds old.
-    delayed_exchanges: Vec<String>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct TokenRow {
-    symbol: String,
-    decimals: u8,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct PricesRow {
-    market: String,
-    bid: Option<String>,
-    ask: Option<String>,
-}
-
-#[derive(Serialize, ToSchema)]
-pub struct BookReport {
-    /// The one that was named, or else the market's home.
-    exchange: Option<String>,
-    #[serde(flatten)]
-    prices: PricesRow,
-    /// The least amount of the base asset that can be traded at both of those prices.
-    least_amount: Option<String>,
-    rules: RulesRow,
-}
-
-impl BookReport {
-    pub async fn read(
-        trader: &Trader,
-        market: Market,
-        exchange: Option<ExchangeId>,
-    ) -> Result<Self, Error> {
-        let (prices, rules) =
-            tokio::try_join!(trader.prices(market, exchange), trader.rules(market))?;
-        let home = trader.listing().await?.directory.home(market.pair());
-        let exchange = trader.chosen_exchange(exchange).await?.or(home);
-        let rollup = &*trader.rollup();
-        let prices = PricesRow::new(rollup, market, prices);
-        let shown = [&prices.bid, &prices.ask].into_iter().flatten();
-        let shown = Vec::from_iter(shown.filter_map(|price| rollup.price(price, market).ok()));
-        let least = least_amount(&rules, market, &shown, 1).filter(|_| !shown.is_empty());
-        Ok(Self {
-            exchange: exchange.map(|exchange| exchange.to_string()),
-            prices,
-            least_amount: least.map(|units| rollup.decimal(market.base, units)),
-            rules: RulesRow::at(rollup, &rules, if rules.market == market { &shown } else { &[] }),
-        })
-    }
 }
 
 impl Book {
@@ -110,45 +45,4 @@ pub async fn list(session: &Session) -> anyhow::Result<()> {
         _ => format!("Tokens: {}", symbols.join(", ")),
     });
     session.output.print(&report, lines.join("\n"))
-}
-
-impl MarketsReport {
-    pub fn new(
-        rollup: &Rollup,
-        markets: Option<Vec<(Market, Prices)>>,
-        delayed: &[ExchangeId],
-    ) -> Self {
-        let token = |it: &Token| TokenRow { symbol: it.symbol.clone(), decimals: it.decimals };
-        let row = |(market, prices): (Market, Prices)| {
-            let usual = rollup.usual_market([market.base, market.quote]);
-            let turn =
-                |price: Option<Rate>| Rate::new(price?.lot().into(), price?.lot_value().into());
-            match usual == market {
-                true => PricesRow::new(rollup, market, prices),
-                false => PricesRow::new(
-                    rollup,
-                    usual,
-                    Prices { bid: turn(prices.ask), ask: turn(prices.bid) },
-                ),
-            }
-        };
-        let markets = markets.map(|markets| markets.into_iter().map(row).collect());
-        let delayed_exchanges = delayed.iter().map(ToString::to_string).collect();
-        Self { tokens: rollup.tokens().iter().map(token).collect(), markets, delayed_exchanges }
-    }
-}
-
-impl PricesRow {
-    pub fn new(rollup: &Rollup, market: Market, prices: Prices) -> Self {
-        let bid = prices.bid.map(|price| rollup.show_best_price(price, market, Side::Sell));
-        let ask = prices.ask.map(|price| rollup.show_best_price(price, market, Side::Buy));
-        Self { market: rollup.show_market(market), bid, ask }
-    }
-}
-
-impl fmt::Display for PricesRow {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let [bid, ask] = [&self.bid, &self.ask].map(|best| best.as_deref().unwrap_or("none"));
-        write!(f, "{}: bid {bid}, ask {ask}", self.market)
-    }
 }

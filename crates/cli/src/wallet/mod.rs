@@ -3,18 +3,12 @@
 mod balance;
 mod cancel;
 mod challenge;
-mod effects;
-mod error_codes;
 mod funding;
 mod history;
-mod history_rows;
 mod keys;
 mod line_printer;
 mod mandates;
 mod markets;
-mod order_rows;
-mod order_status;
-mod order_terms;
 mod orders;
 mod outcome;
 mod passed_files;
@@ -23,18 +17,16 @@ mod phrase_prompt;
 mod remembered;
 mod serve;
 mod session;
-mod shown;
 mod swaps;
-mod times;
 mod tokens;
-mod trading;
 
 use std::path::PathBuf;
 use std::process::ExitCode;
 
 use veil_market::Side;
+use veil_wallet_api::outcome::Failure;
 
-use self::outcome::{Ended, Failure};
+use self::outcome::Ended;
 use self::session::Session;
 use crate::{Output, Target};
 
@@ -128,7 +120,7 @@ impl Command {
         let session = Session::new(self.wallet, self.target, output);
         match self.verb.run(&session).await {
             Ok(()) => ExitCode::SUCCESS,
-            Err(failure) => failure.print(&session),
+            Err(failure) => outcome::print_failure(&session, failure),
         }
     }
 }

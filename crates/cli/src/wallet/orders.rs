@@ -8,11 +8,13 @@ use veil_market::Side;
 use veil_protocol::Asset;
 use veil_wallet::Amount;
 use veil_wallet::trader::{Limit, OrderName, OrderRequest, Trader};
+use veil_wallet_api::order_rows::{self, OrderDetails};
+use veil_wallet_api::order_terms::{Change, Terms};
+use veil_wallet_api::outcome::Done;
+use veil_wallet_api::{times, trading};
 
-use super::order_rows::{self, OrderDetails};
-use super::order_terms::{Change, Terms};
-use super::outcome::{self, Done, Ended, Naming};
-use super::{Session, times, trading};
+use super::Session;
+use super::outcome::{self, Ended, Naming};
 
 #[derive(clap::Args)]
 pub struct Place {

@@ -5,13 +5,11 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context, anyhow, ensure};
 use veil_disk::durable;
 use veil_wallet::{Effect, InvoiceRequest, Request, Rollup, Wallet};
+use veil_wallet_api::terms::{USUAL_INVOICE_LIFETIME, lifetime_ms};
 
 use super::Session;
 use super::outcome::{self, Ended, Naming};
 use super::passed_files::{self, is_blank};
-use super::session::lifetime_ms;
-
-pub const USUAL_LIFETIME: &str = "7d";
 
 #[derive(clap::Args)]
 pub struct Invoice {
@@ -24,7 +22,7 @@ pub struct Invoice {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// How long the invoice stays open.
-    #[arg(long, value_name = "DURATION", default_value = USUAL_LIFETIME, value_parser = lifetime_ms)]
+    #[arg(long, value_name = "DURATION", default_value = USUAL_INVOICE_LIFETIME, value_parser = lifetime_ms)]
     expires: u64,
     #[command(flatten)]
     naming: Naming,

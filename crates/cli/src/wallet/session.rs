@@ -1,4 +1,4 @@
-//! What every wallet command needs: the passphrase, a connection, and a way to show funds.
+//! What every wallet command needs: the passphrase and a connection.
 
 use std::cell::OnceCell;
 use std::ffi::OsStr;
@@ -6,15 +6,14 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use serde::Serialize;
 use tokio::time::timeout;
 use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_disk::durable;
-use veil_protocol::{Asset, Slot};
+use veil_protocol::Asset;
 use veil_rpc::Directory;
 use veil_wallet::trader::Trader;
-use veil_wallet::{Amount, Connection, Error, Notice, Rollup, Totals, Vault, VaultError, Wallet};
+use veil_wallet::{Connection, Error, Notice, Vault, VaultError, Wallet};
 use zeroize::Zeroizing;
 
 use super::remembered;
@@ -42,15 +41,6 @@ pub struct Session {
     pub auditor: OnceCell<String>,
     passphrase: OnceCell<Zeroizing<String>>,
     connection: OnceCell<Connection>,
-}
-
-/// An amount of an asset, as every JSON result shows it.
-#[derive(Clone, Serialize, utoipa::ToSchema)]
-pub struct Funds {
-    pub asset: String,
-    pub amount: String,
-    /// A string, because JSON readers round large numbers.
-    pub units: String,
 }
 
 fn follow_gateways(known: KnownNodes) -> anyhow::Result<GatewayClient> {
@@ -297,50 +287,9 @@ fn read_passphrase(variable: &str, is_new: bool) -> anyhow::Result<Zeroizing<Str
     Ok(passphrase)
 }
 
-/// Reads a decimal amount of `asset`, or "all".
-pub fn amount(rollup: &Rollup, text: &str, asset: Asset) -> anyhow::Result<Amount> {
-    if text.trim().eq_ignore_ascii_case("all") {
-        return Ok(Amount::All);
-    }
-    Ok(Amount::Units(rollup.funds(text, rollup.symbol(asset))?.amount))
-}
-
-/// Reads how long an offer or order is to last.
-pub fn lifetime_ms(text: &str) -> anyhow::Result<u64> {
-    let lifetime = humantime::parse_duration(text.trim())?.as_millis();
-    ensure!(lifetime > 0, "it must be longer than zero");
-    Ok(lifetime.try_into().unwrap_or(u64::MAX))
-}
-
 /// A word as a shell takes it.
 fn quoted(word: impl AsRef<OsStr>) -> String {
     let text = word.as_ref().to_string_lossy();
     let plain = text.chars().all(|c| c.is_alphanumeric() || "/._-".contains(c));
     if plain { text.into_owned() } else { format!("'{}'", text.replace('\'', r"'\''")) }
-}
-
-impl Funds {
-    pub fn new(rollup: &Rollup, asset: Asset, units: u128) -> Self {
-        let (amount, asset) = (rollup.decimal(asset, units), rollup.symbol(asset).to_owned());
-        Self { asset, amount, units: units.to_string() }
-    }
-
-    pub fn of(rollup: &Rollup, slot: Slot) -> Self {
-        Self::new(rollup, slot.asset, slot.amount.into())
-    }
-
-    pub fn list(rollup: &Rollup, totals: &Totals) -> Vec<Self> {
-        totals.iter().map(|(&asset, &units)| Self::new(rollup, asset, units)).collect()
-    }
-
-    /// As in `1 ETH, 2.5 USDC`.
-    pub fn sentence(list: &[Self]) -> String {
-        list.iter().map(Self::to_string).collect::<Vec<_>>().join(", ")
-    }
-}
-
-impl std::fmt::Display for Funds {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(f, "{} {}", self.amount, self.asset)
-    }
 }

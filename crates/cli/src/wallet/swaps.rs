@@ -4,16 +4,12 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow, ensure};
 use veil_disk::durable;
-use veil_wallet::{
-    Effect, Invoice, InvoiceFileError, OfferRequest, Request, RevokeRequest, Rollup, Swap, Wallet,
-};
+use veil_wallet::{Effect, Invoice, OfferRequest, Request, RevokeRequest, Rollup, Swap, Wallet};
+use veil_wallet_api::terms::{USUAL_OFFER_LIFETIME, lifetime_ms, revocation};
 
 use super::Session;
 use super::outcome::{self, Ended, Naming};
 use super::passed_files::{self, is_blank};
-use super::session::lifetime_ms;
-
-pub const USUAL_LIFETIME: &str = "1h";
 
 #[derive(clap::Args)]
 pub struct Offer {
@@ -27,7 +23,7 @@ pub struct Offer {
     #[arg(long, value_name = "FILE")]
     out: PathBuf,
     /// How long the offer stays open.
-    #[arg(long, value_name = "DURATION", default_value = USUAL_LIFETIME, value_parser = lifetime_ms)]
+    #[arg(long, value_name = "DURATION", default_value = USUAL_OFFER_LIFETIME, value_parser = lifetime_ms)]
     expires: u64,
     #[command(flatten)]
     naming: Naming,
@@ -136,16 +132,6 @@ impl Revoke {
         };
         outcome::run(session, &mut wallet, self.naming.command(request, false)).await
     }
-}
-
-/// The request that ends the offer or the invoice in `text`.
-pub fn revocation(text: &[u8], rollup: &Rollup) -> anyhow::Result<Request> {
-    Ok(match Invoice::from_text(text, rollup) {
-        Err(InvoiceFileError::NotAnInvoice | InvoiceFileError::IsAnOffer) => Request::Revoke(
-            RevokeRequest::Offer(veil_wallet::Offer::from_text(text, rollup)?.into()),
-        ),
-        invoice => Request::RevokeInvoice(invoice?.into()),
-    })
 }
 
 /// Two folders that run one request sign the same swap on one note.

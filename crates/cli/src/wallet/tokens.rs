@@ -5,9 +5,9 @@ use serde::Serialize;
 use serde_json::json;
 use veil_wallet::trader::{MarketPermit, Meter, Trader};
 use veil_wallet::{LimitedToken, Rollup};
+use veil_wallet_api::funds::Funds;
 
 use super::Session;
-use super::session::Funds;
 
 const TOKENS_MAX: usize = 256;
 const NAME_BYTES_MAX: usize = 64;

@@ -5,8 +5,8 @@
 
 use std::time::SystemTime;
 
-use veil_disk::files;
 use veil_desk::Wish;
+use veil_disk::files;
 use veil_protocol::{ChainId, hash_of};
 
 use super::dates::{at_millis, log_time};

@@ -8,10 +8,9 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
-use axum::extract::FromRequestParts;
+use axum::Router;
 use axum::http::HeaderMap;
-use axum::http::request::Parts;
-use axum::{Extension, Router};
+use futures::future::BoxFuture;
 use hyper::body::{Body, Incoming};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
@@ -22,10 +21,10 @@ use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{sleep, sleep_until, timeout};
 use veil_wallet::trader::Trader;
 use veil_wallet::{Daemon, Error};
+use veil_wallet_api::calls::{Limited, Origin};
 
 use super::arrivals::{self, Arrival, LOOK_PERIOD, last_heard};
 use super::connection_quotas::{ConnectionQuotas, CountedConnection};
-use super::limits::Limited;
 use super::sessions::{Session, Sessions};
 
 /// Well under the usual limit of 1,024 open files. Past it, the oldest is closed.
@@ -45,9 +44,6 @@ pub struct Caller {
     socket: RawFd,
     sessions: Sessions,
 }
-
-/// The desk, for a call whose deadline counts from its arrival, and which keeps to its token's limits.
-pub struct Arrived(pub Trader);
 
 pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
     let (mut connections, routes) = (JoinSet::new(), TowerToHyperService::new(routes));
@@ -86,7 +82,9 @@ pub async fn serve(listener: TcpListener, routes: Router) -> Infallible {
         let (routes, its, dater) = (routes.clone(), caller.clone(), RefCell::new(dater));
         let service = service_fn(move |mut request: hyper::Request<Incoming>| {
             let arrived = dater.borrow_mut().date(request.body().size_hint().exact());
-            request.extensions_mut().insert(Caller { arrived, ..its.clone() });
+            let caller = Caller { arrived, ..its.clone() };
+            request.extensions_mut().insert::<Arc<dyn Origin>>(Arc::new(caller.clone()));
+            request.extensions_mut().insert(caller);
             routes.call(request)
         });
         let served = http1::Builder::new().serve_connection(TokioIo::new(stream), service);
@@ -118,21 +116,12 @@ impl Caller {
     }
 }
 
-impl FromRequestParts<Daemon> for Arrived {
-    type Rejection = <Extension<Caller> as FromRequestParts<Daemon>>::Rejection;
-
-    async fn from_request_parts(
-        parts: &mut Parts,
-        daemon: &Daemon,
-    ) -> Result<Self, Self::Rejection> {
-        let Extension(caller) = Extension::<Caller>::from_request_parts(parts, daemon).await?;
-        let (since, feed) =
-            caller.sessions.feed_of(&parts.headers, caller.connected, caller.arrived.latest).await;
-        let trader = daemon.trader().for_call(caller.arrived.latest, since, feed);
-        let trader = trader.waiting_since(caller.arrived.earliest);
-        Ok(Self(match parts.extensions.get::<Limited>() {
-            Some(limited) => trader.limited_by(limited.permit.clone()),
-            None => trader,
-        }))
+impl Origin for Caller {
+    fn dated<'a>(&'a self, trader: &'a Trader, headers: &'a HeaderMap) -> BoxFuture<'a, Trader> {
+        Box::pin(async move {
+            let Arrival { earliest, latest } = self.arrived;
+            let (since, feed) = self.sessions.feed_of(headers, self.connected, latest).await;
+            trader.for_call(latest, since, feed).waiting_since(earliest)
+        })
     }
 }

@@ -2,8 +2,7 @@
 
 use serde::Serialize;
 use veil_explorer::{PageFile, page_files};
-
-use crate::wallet::shown::Shown;
+use veil_wallet_api::shown::Shown;
 
 pub const FILES: &[PageFile] = page_files!("trading":
     "index.html", "style.css", "api.js", "balances.js", "calls.js", "chart.js", "controls.js",

@@ -3,8 +3,8 @@
 use std::io::{self, Read};
 
 use borsh::BorshDeserialize;
-use veil_disk::files;
 use veil_api::ledger::ScanLeg;
+use veil_disk::files;
 use veil_market::{Market, OrderId, Side};
 
 use super::orders::OrderFill;
@@ -41,7 +41,8 @@ pub fn read(vault: &Vault, chain_tag: &str) -> Result<Vec<RecordedFill>, VaultEr
     let newest = format!("fills-{chain_tag}");
     let put_away = (0..).map(|number: u64| format!("{newest}-{number}"));
     let mut fills = Vec::new();
-    for file in put_away.take_while(|name| files::exists(&vault.dir().join(name))).chain([newest.clone()])
+    for file in
+        put_away.take_while(|name| files::exists(&vault.dir().join(name))).chain([newest.clone()])
     {
         for fill in vault.read_log::<RecordedFill>(&file)? {
             if fill.sequence != fills.len() as u64 + 1 {

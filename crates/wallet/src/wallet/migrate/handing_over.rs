@@ -6,8 +6,8 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 
 use tokio::time::timeout;
 use tonic::Code;
-use veil_disk::files;
 use veil_desk::Sighting;
+use veil_disk::files;
 use veil_market::{Cause, ExchangeId, OrderId};
 use veil_protocol::Nullifier;
 

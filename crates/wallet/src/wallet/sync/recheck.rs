@@ -24,7 +24,8 @@ impl Wallet {
     /// Call it before the state is saved.
     pub(crate) fn keep_last_checked(&self) -> Result<(), Error> {
         let name = self.last_checked_file();
-        if self.connection.ledger.outvotes_a_liar() || files::exists(&self.vault.dir().join(&name)) {
+        if self.connection.ledger.outvotes_a_liar() || files::exists(&self.vault.dir().join(&name))
+        {
             return Ok(());
         }
         let checked = saved(&self.vault, self.rollup())?.map(|(checkpoint, state)| LastChecked {

@@ -35,7 +35,8 @@ pub fn is_listed(dir: &Path, prefix: &str) -> io::Result<bool> {
 /// Makes the list from the files if there is none, as in a folder of an earlier release.
 pub fn begin_list(dir: &Path) -> io::Result<()> {
     let path = dir.join(LIST);
-    let names = if files::try_exists(&path)? { Vec::new() } else { outcome_file::names(dir, "request-")? };
+    let names =
+        if files::try_exists(&path)? { Vec::new() } else { outcome_file::names(dir, "request-")? };
     if names.is_empty() { Ok(()) } else { durable::write(&path, names.join("\n").as_bytes()) }
 }
 

@@ -1,50 +1,31 @@
-//! The WebSocket that tells of fills, orders, prices and finality.
+//! The feed that tells of fills, orders, prices and finality.
 
 use std::collections::BTreeSet;
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
-use axum::Extension;
-use axum::extract::State;
-use axum::extract::ws::rejection::WebSocketUpgradeRejection;
-use axum::extract::ws::{self, CloseFrame, WebSocket, WebSocketUpgrade, close_code};
-use axum::http::HeaderMap;
-use axum::response::Response;
-use futures::stream::SplitSink;
-use futures::{SinkExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::sync::broadcast::{self, error::RecvError};
-use tokio::time::{MissedTickBehavior, interval, timeout};
+use tokio::time::{MissedTickBehavior, interval};
 use utoipa::{IntoParams, ToSchema};
 use veil_market::{ExchangeId, Market};
 use veil_protocol::Height;
 use veil_wallet::trader::{News, Reach};
 use veil_wallet::{Daemon, Notice, Rollup};
 
-use super::access::{HEX_TOKEN_SCHEME, TOKEN_SCHEME};
-use super::answers::{Problem, Problems, Query};
-use super::connections::Caller;
+use super::answers::Problem;
 use super::fills::{NumberedFill, check_after};
 use super::limits::Limited;
 use super::quotes::QuoteRow;
 use super::routing::UsualExchange;
-use super::sessions::Session;
-use crate::wallet::markets::PricesRow;
-use crate::wallet::order_rows::OrderRow;
-use crate::wallet::times::shown_exactly;
+use crate::markets::PricesRow;
+use crate::order_rows::OrderRow;
+use crate::times::shown_exactly;
 
 const NOTICES_QUEUED: usize = 256;
-/// A client has nothing to send but pings and pongs.
-const MESSAGE_BYTES_MAX: usize = 1024;
-/// Of pongs that a client does not read. Each message of the feed is flushed by itself.
-const UNWRITTEN_BYTES_MAX: usize = 1 << 20;
 const PING_EVERY: Duration = Duration::from_millis(500);
 /// Few enough that pings and pongs get their turn.
 const REPLAYED_AT_ONCE: usize = 256;
-/// A client whose connection takes nothing for this long counts as gone.
-const WRITE_PATIENCE: Duration = Duration::from_secs(10);
-
-type Writer = SplitSink<WebSocket, ws::Message>;
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -63,7 +44,7 @@ pub struct Subscription {
     /// Cancel this daemon's orders and quotes once the last such feed has closed, or within 4 seconds
     /// if the client answers no pings, the daemon hangs or the exchange is lost.
     #[serde(default)]
-    cancel_on_disconnect: bool,
+    pub cancel_on_disconnect: bool,
 }
 
 /// One message of the feed.
@@ -109,7 +90,16 @@ pub enum Message {
 #[derive(Clone)]
 pub struct Notices(broadcast::Sender<String>);
 
-struct Feed {
+/// Where a feed's messages go. An error ends the feed.
+pub trait Outlet {
+    fn tell(&mut self, message: &Message) -> impl Future<Output = anyhow::Result<()>> + Send;
+
+    /// Asks a client with cancel on disconnect to show that it is there.
+    fn ping(&mut self) -> impl Future<Output = anyhow::Result<()>> + Send;
+}
+
+/// One client's subscription.
+pub struct Feed {
     daemon: Daemon,
     news: broadcast::Receiver<News>,
     notices: broadcast::Receiver<String>,
@@ -123,100 +113,55 @@ struct Feed {
     last_past_fill: u64,
     sends_pings: bool,
     limited: Option<Limited>,
-}
-
-/// A WebSocket of `Message`s. It is closed if the client falls too far behind to be told everything.
-#[utoipa::path(
-    get, path = "/feed", params(Subscription),
-    responses((status = 101, description = "The feed is open"), Problems)
-)]
-pub async fn open(
-    State(daemon): State<Daemon>,
-    Extension(notices): Extension<Notices>,
-    Extension(usual): Extension<UsualExchange>,
-    (Extension(caller), headers): (Extension<Caller>, HeaderMap),
-    limited: Option<Extension<Limited>>,
-    Query(wanted): Query<Subscription>,
-    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
-) -> Result<Response, Problem> {
-    let upgrade = upgrade.map_err(|it| Problem::new(it.status(), it.body_text()))?;
-    let limited = limited.map(|Extension(limited)| limited);
-    if wanted.cancel_on_disconnect {
-        limited.iter().try_for_each(Limited::check_trading)?;
-    }
-    let (rollup, news, notices) = (daemon.trader().rollup(), daemon.news(), notices.0.subscribe());
-    let markets = wanted.markets.split(',').filter(|it| !it.trim().is_empty());
-    let markets: Result<BTreeSet<_>, _> = markets.map(|it| rollup.market(it)).collect();
-    let (markets, last_past_fill) = (markets.context("markets")?, daemon.last_fill());
-    let last_fill = wanted.after.unwrap_or(last_past_fill);
-    check_after(&daemon, last_fill)?;
-    let trader = daemon.trader();
-    let exchange = trader.chosen_exchange(usual.unless(wanted.exchange.as_deref())?).await?;
-    let mut first = status(&daemon.reach(), exchange, last_fill);
-    for &market in &markets {
-        let prices = trader.prices(market, exchange).await?;
-        let exchange = exchange.or(trader.listing().await?.directory.home(market.pair()));
-        let prices = PricesRow::new(&rollup, market, prices);
-        first.push(Message::prices(prices, exchange, Some(SystemTime::now())));
-    }
-    let session = if wanted.cancel_on_disconnect {
-        Some(caller.open_session(&daemon, &headers).await?)
-    } else {
-        None
-    };
-    let feed = Feed {
-        daemon,
-        news,
-        notices,
-        markets,
-        exchange,
-        quiet: wanted.quiet,
-        last_fill,
-        last_past_fill,
-        sends_pings: session.is_some(),
-        limited,
-    };
-    let upgrade = upgrade.protocols([TOKEN_SCHEME, HEX_TOKEN_SCHEME]);
-    let upgrade = upgrade.max_message_size(MESSAGE_BYTES_MAX).max_frame_size(MESSAGE_BYTES_MAX);
-    let upgrade = upgrade.max_write_buffer_size(UNWRITTEN_BYTES_MAX);
-    Ok(upgrade.on_upgrade(|socket| feed.serve(socket, session, first)))
+    first: Vec<Message>,
 }
 
 impl Feed {
-    /// It reads while it writes, as calls wait until a session's messages have been read.
-    async fn serve(self, socket: WebSocket, session: Option<Session>, first: Vec<Message>) {
-        let (mut writer, mut reader) = socket.split();
-        let listen = async {
-            match session {
-                Some(session) => session.keep(&mut reader).await?,
-                None => loop {
-                    reader.next().await.context("it is closed")??;
-                },
-            }
-            Ok("no pong came in time, so the session has ended")
-        };
-        let ended = tokio::select! {
-            biased;
-            ended = listen => ended,
-            ended = self.run(&mut writer, first) => ended,
-        };
-        if let Ok(reason) = ended {
-            // Many libraries hide why a connection was closed.
-            let _ = tell(&mut writer, &Message::Notice { message: reason.into() }).await;
-            let frame = CloseFrame { code: close_code::AGAIN, reason: reason.into() };
-            let _ = send(&mut writer, ws::Message::Close(Some(frame))).await;
-        } else {
-            // A client that has closed the feed waits for the reply to that.
-            let _ = timeout(WRITE_PATIENCE, writer.close()).await;
+    /// Checks what is `wanted`. From now on no news is missed.
+    pub async fn open(
+        daemon: Daemon,
+        notices: &Notices,
+        usual: UsualExchange,
+        limited: Option<Limited>,
+        wanted: Subscription,
+    ) -> Result<Self, Problem> {
+        if wanted.cancel_on_disconnect {
+            limited.iter().try_for_each(Limited::check_trading)?;
         }
+        let (rollup, news, notices) =
+            (daemon.trader().rollup(), daemon.news(), notices.0.subscribe());
+        let markets = wanted.markets.split(',').filter(|it| !it.trim().is_empty());
+        let markets: Result<BTreeSet<_>, _> = markets.map(|it| rollup.market(it)).collect();
+        let (markets, last_past_fill) = (markets.context("markets")?, daemon.last_fill());
+        let last_fill = wanted.after.unwrap_or(last_past_fill);
+        check_after(&daemon, last_fill)?;
+        let trader = daemon.trader();
+        let exchange = trader.chosen_exchange(usual.unless(wanted.exchange.as_deref())?).await?;
+        let mut first = status(&daemon.reach(), exchange, last_fill);
+        for &market in &markets {
+            let prices = trader.prices(market, exchange).await?;
+            let exchange = exchange.or(trader.listing().await?.directory.home(market.pair()));
+            let prices = PricesRow::new(&rollup, market, prices);
+            first.push(Message::prices(prices, exchange, Some(SystemTime::now())));
+        }
+        Ok(Self {
+            daemon,
+            news,
+            notices,
+            markets,
+            exchange,
+            quiet: wanted.quiet,
+            last_fill,
+            last_past_fill,
+            sends_pings: wanted.cancel_on_disconnect,
+            limited,
+            first,
+        })
     }
 
     /// Ends with the connection, or with the reason to close it.
-    async fn run(
-        mut self,
-        socket: &mut Writer,
-        mut unsent: Vec<Message>,
-    ) -> anyhow::Result<&'static str> {
+    pub async fn run(mut self, outlet: &mut impl Outlet) -> anyhow::Result<&'static str> {
+        let mut unsent = std::mem::take(&mut self.first);
         let mut pings = interval(PING_EVERY);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
         loop {
@@ -224,14 +169,14 @@ impl Feed {
                 return Ok("the token has been revoked");
             }
             for message in unsent {
-                tell(socket, &message).await?;
+                outlet.tell(&message).await?;
             }
             let (rollup, is_live) =
                 (self.daemon.trader().rollup(), self.last_fill >= self.last_past_fill);
             let next = tokio::select! {
                 biased;
                 _ = pings.tick(), if self.sends_pings => {
-                    send(socket, ws::Message::Ping(Default::default())).await?;
+                    outlet.ping().await?;
                     Ok(Vec::new())
                 }
                 notice = self.notices.recv() => notice.map(|message| vec![Message::Notice { message }]),
@@ -301,14 +246,6 @@ fn status(reach: &Reach, chosen: Option<ExchangeId>, last_fill: u64) -> Vec<Mess
         .collect()
 }
 
-async fn tell(socket: &mut Writer, message: &Message) -> anyhow::Result<()> {
-    send(socket, ws::Message::text(serde_json::to_string(message)?)).await
-}
-
-async fn send(socket: &mut Writer, message: ws::Message) -> anyhow::Result<()> {
-    Ok(timeout(WRITE_PATIENCE, socket.send(message)).await??)
-}
-
 impl Default for Notices {
     fn default() -> Self {
         Self(broadcast::Sender::new(NOTICES_QUEUED))
@@ -316,13 +253,12 @@ impl Default for Notices {
 }
 
 impl Notices {
-    pub fn listener(&self) -> impl Fn(Notice) + Send + Sync + use<> {
-        let notices = self.0.clone();
-        move |notice| {
-            if !matches!(notice, Notice::Waiting(..)) {
-                notice!("{notice}");
-                let _ = notices.send(notice.to_string());
-            }
+    /// Returns whether it is one for a person. A daemon's waits are not.
+    pub fn pass_on(&self, notice: &Notice) -> bool {
+        let is_told = !matches!(notice, Notice::Waiting(..));
+        if is_told {
+            let _ = self.0.send(notice.to_string());
         }
+        is_told
     }
 }

@@ -9,7 +9,7 @@ use veil_wallet::{
 };
 
 use super::balance::{InvoiceTerms, OpenOffer};
-use super::session::Funds;
+use super::funds::Funds;
 use super::shown::Shown;
 
 #[derive(Serialize)]

@@ -16,13 +16,11 @@ use veil_wallet::{
 };
 
 use super::answers::{Answer, Body, Problems};
-use crate::wallet::balance::InvoiceTerms;
-use crate::wallet::effects::{
-    Accepted, EffectRow, Funded, Invoiced, Offered, Paid, Revoked, Withdrew,
-};
-use crate::wallet::outcome::{Done, Failure, judge_command};
-use crate::wallet::session::{Funds, lifetime_ms};
-use crate::wallet::{funding, payments, swaps};
+use crate::balance::InvoiceTerms;
+use crate::effects::{Accepted, EffectRow, Funded, Invoiced, Offered, Paid, Revoked, Withdrew};
+use crate::funds::Funds;
+use crate::outcome::{Done, Failure, judge_command};
+use crate::terms::{self, lifetime_ms};
 
 /// An invoice's terms are shown after this long, even if the operator has not said whether it is open.
 const INVOICE_PATIENCE: Duration = Duration::from_secs(5);
@@ -134,7 +132,7 @@ pub struct PayCall {
     responses((status = 200, description = "Done", body = Done<Funded>), Problems)
 )]
 pub async fn fund(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -> Ended {
-    let request = funding::fund(&daemon.trader().rollup(), &call.words()?)?;
+    let request = terms::fund(&daemon.trader().rollup(), &call.words()?)?;
     run(&daemon, &call.request_id, call.wait, |_| Ok(request)).await
 }
 
@@ -144,7 +142,7 @@ pub async fn fund(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -> 
     responses((status = 200, description = "Done", body = Done<Funded>), Problems)
 )]
 pub async fn faucet(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -> Ended {
-    let request = funding::faucet(&daemon.trader().rollup(), &call.words()?)?;
+    let request = terms::faucet(&daemon.trader().rollup(), &call.words()?)?;
     run(&daemon, &call.request_id, call.wait, |_| Ok(request)).await
 }
 
@@ -154,7 +152,7 @@ pub async fn faucet(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -
     responses((status = 200, description = "Done", body = Done<Funded>), Problems)
 )]
 pub async fn deposit(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) -> Ended {
-    let request = funding::deposit(&daemon.trader().rollup(), &call.words()?)?;
+    let request = terms::deposit(&daemon.trader().rollup(), &call.words()?)?;
     run(&daemon, &call.request_id, call.wait, |_| Ok(request)).await
 }
 
@@ -166,7 +164,7 @@ pub async fn deposit(State(daemon): State<Daemon>, Body(call): Body<FundsCall>) 
 pub async fn withdraw(State(daemon): State<Daemon>, Body(call): Body<WithdrawCall>) -> Ended {
     let WithdrawCall { request_id, amount, asset, to, wait } = call;
     let to = to.map(|to| to.parse::<Address>()).transpose().context("to")?;
-    let request = move |wallet: &mut Wallet| funding::withdrawal(wallet, &amount, &asset, to);
+    let request = move |wallet: &mut Wallet| terms::withdrawal(wallet, &amount, &asset, to);
     run(&daemon, &request_id, wait, request).await
 }
 
@@ -180,8 +178,8 @@ pub async fn offer(State(daemon): State<Daemon>, Body(call): Body<OfferCall>) ->
     let funds = |it: &AmountOf| rollup.funds(&it.amount, &it.asset);
     let swap =
         Swap { give: funds(&call.give).context("give")?, get: funds(&call.get).context("get")? };
-    let lifetime_ms =
-        lifetime_ms(call.expires.as_deref().unwrap_or(swaps::USUAL_LIFETIME)).context("expires")?;
+    let lifetime_ms = lifetime_ms(call.expires.as_deref().unwrap_or(terms::USUAL_OFFER_LIFETIME))
+        .context("expires")?;
     let request = Request::Offer(OfferRequest { swap, lifetime_ms, label: String::new() });
     run(&daemon, &call.request_id, false, |_| Ok(request)).await
 }
@@ -203,7 +201,7 @@ pub async fn accept(State(daemon): State<Daemon>, Body(call): Body<AcceptCall>) 
 )]
 pub async fn invoice(State(daemon): State<Daemon>, Body(call): Body<InvoiceCall>) -> Ended {
     let funds = daemon.trader().rollup().funds(&call.amount, &call.asset).context("amount")?;
-    let lifetime = call.expires.as_deref().unwrap_or(payments::USUAL_LIFETIME);
+    let lifetime = call.expires.as_deref().unwrap_or(terms::USUAL_INVOICE_LIFETIME);
     let lifetime_ms = lifetime_ms(lifetime).context("expires")?;
     let request = Request::Invoice(InvoiceRequest { funds, lifetime_ms, label: String::new() });
     run(&daemon, &call.request_id, false, |_| Ok(request)).await
@@ -245,7 +243,7 @@ pub async fn pay(State(daemon): State<Daemon>, Body(call): Body<PayCall>) -> End
 pub async fn revoke(State(daemon): State<Daemon>, Body(call): Body<RevokeCall>) -> Ended {
     let request = match (&call.file, call.all) {
         (Some(_), true) => return Err(anyhow::anyhow!("give `file` or `all`, and not both").into()),
-        (Some(file), _) => swaps::revocation(text_of(file).as_bytes(), &daemon.trader().rollup())
+        (Some(file), _) => terms::revocation(text_of(file).as_bytes(), &daemon.trader().rollup())
             .context("file")?,
         (None, true) => Request::Revoke(RevokeRequest::Everything),
         (None, false) => Request::Revoke(RevokeRequest::Offers),

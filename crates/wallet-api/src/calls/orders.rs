@@ -11,14 +11,14 @@ use veil_wallet::trader::{Cancel, OrderRequest};
 use veil_wallet::{Daemon, RequestId};
 
 use super::answers::{Answer, Body, Problems};
-use super::connections::Arrived;
+use super::arrival::Arrived;
 use super::routing::UsualExchange;
-use crate::wallet::order_rows::{OrderDetails, SideName};
-use crate::wallet::order_terms::{Change, Terms, parts_per_million};
-use crate::wallet::outcome::{Done, Judged};
-use crate::wallet::session::lifetime_ms;
-use crate::wallet::times;
-use crate::wallet::trading::{self, Cancelled, Resumed};
+use crate::order_rows::{OrderDetails, SideName};
+use crate::order_terms::{Change, Terms, parts_per_million};
+use crate::outcome::{Done, Judged};
+use crate::terms::lifetime_ms;
+use crate::times;
+use crate::trading::{self, Cancelled, Resumed};
 
 #[derive(Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -11,8 +11,8 @@ use veil_market::RequestFault;
 use veil_wallet::trader::{self, TradeError};
 use veil_wallet::{Error, Verdict};
 
-use crate::wallet::error_codes::ErrorCode;
-use crate::wallet::outcome::{Failure, FailureReport};
+use crate::error_codes::ErrorCode;
+use crate::outcome::{Failure, FailureReport};
 
 pub type Answer<T> = Result<Json<T>, Problem>;
 
@@ -27,7 +27,6 @@ pub struct Query<T>(pub T);
 
 /// How a call can end without a result.
 #[derive(utoipa::IntoResponses)]
-#[expect(dead_code, reason = "it only describes")]
 pub enum Problems {
     /// `failed`: the call is malformed, its request id has other terms, or a payment cannot be made.
     #[response(status = 400)]

@@ -12,12 +12,12 @@ use veil_wallet::Daemon;
 use veil_wallet::trader::Trader;
 
 use super::answers::{Answer, Body, Problem, Problems};
-use super::connections::Arrived;
+use super::arrival::Arrived;
 use super::orders::{self, CancelCall, OrderCall, ReplaceCall};
 use super::routing::UsualExchange;
-use crate::wallet::order_rows::OrderDetails;
-use crate::wallet::outcome::{Done, FailureReport};
-use crate::wallet::trading::Cancelled;
+use crate::order_rows::OrderDetails;
+use crate::outcome::{Done, FailureReport};
+use crate::trading::Cancelled;
 
 const CALLS_MAX: usize = 256;
 

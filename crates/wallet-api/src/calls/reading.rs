@@ -10,12 +10,12 @@ use veil_wallet::{Daemon, Selection};
 
 use super::answers::{Answer, Problems, Query};
 use super::routing::UsualExchange;
+use crate::balance::BalanceReport;
+use crate::history_rows::{HistoryReport, Row};
 use crate::market_rules::RulesRow;
-use crate::wallet::balance::BalanceReport;
-use crate::wallet::history_rows::{HistoryReport, Row};
-use crate::wallet::markets::{BookReport, MarketsReport};
-use crate::wallet::order_rows::{self, OrderDetails, OrdersReport};
-use crate::wallet::times;
+use crate::markets::{BookReport, MarketsReport};
+use crate::order_rows::{self, OrderDetails, OrdersReport};
+use crate::times;
 
 const USUAL_ENTRIES: usize = 1000;
 

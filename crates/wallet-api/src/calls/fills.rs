@@ -10,9 +10,9 @@ use veil_wallet::trader::RecordedFill;
 use veil_wallet::{Daemon, Rollup};
 
 use super::answers::{Answer, Problems, Query};
-use crate::wallet::order_rows::{FillRow, SideName};
-use crate::wallet::session::Funds;
-use crate::wallet::times::shown_exactly;
+use crate::funds::Funds;
+use crate::order_rows::{FillRow, SideName};
+use crate::times::shown_exactly;
 
 const PAGE_MAX: u64 = 1000;
 

@@ -7,7 +7,7 @@ pub struct Shown<T> {
 }
 
 impl<T> Shown<T> {
-    pub(super) fn map<U>(self, change: impl FnOnce(T) -> U) -> Shown<U> {
+    pub(crate) fn map<U>(self, change: impl FnOnce(T) -> U) -> Shown<U> {
         Shown { value: change(self.value), text: self.text }
     }
 }

@@ -15,13 +15,15 @@ use veil_wallet::trader::{Quote, Requote, Requoted, StandingQuote, Status};
 use veil_wallet::{Daemon, Rollup, Verdict};
 
 use super::answers::{Answer, Body, Problems, Query};
-use super::connections::Arrived;
+use super::arrival::Arrived;
 use super::routing::UsualExchange;
-use crate::wallet::error_codes::ErrorCode;
-use crate::wallet::order_rows::SideName;
-use crate::wallet::order_status::Standing;
-use crate::wallet::order_terms::check_fills;
-use crate::wallet::session::{Funds, lifetime_ms};
+use crate::error_codes::ErrorCode;
+use crate::funds::Funds;
+use crate::order_rows::SideName;
+use crate::order_status::Standing;
+use crate::order_terms::check_fills;
+use crate::outcome::describe;
+use crate::terms::lifetime_ms;
 
 const USUAL_LIFETIME: &str = "60s";
 
@@ -157,8 +159,7 @@ pub async fn set(
         // It is read from the text, because a `Value` keeps only the last of a field that is given twice.
         let quote = serde_json::from_str::<NewQuote>(new.get());
         let quote = quote.map_err(Into::into).and_then(|quote| quote.read(&rollup, usual));
-        let quote =
-            quote.map_err(|cause| unreadable.push((changes.len(), crate::describe(&cause))));
+        let quote = quote.map_err(|cause| unreadable.push((changes.len(), describe(&cause))));
         changes.push(Requote { name, quote: quote.ok() });
     }
     let names: Vec<_> = changes.iter().map(|change| change.name.clone()).collect();

@@ -5,7 +5,7 @@ use veil_market::{ExchangeId, Kind, Market, OrderId, Side};
 use veil_wallet::trader::{Limit, OrderRequest, ReplaceRequest};
 use veil_wallet::{Amount, Rollup, parse_amount};
 
-use super::session::{amount, lifetime_ms};
+use super::terms::{amount, lifetime_ms};
 
 /// The greatest limit that an owner can set on the fills of an order.
 const FILLS_MAX: u16 = 2048;

@@ -9,8 +9,8 @@ use veil_protocol::{Asset, Height};
 use veil_wallet::Rollup;
 use veil_wallet::trader::{Order, OrderFill, Orders};
 
+use super::funds::Funds;
 use super::order_status::Standing;
-use super::session::Funds;
 use super::shown::Shown;
 use super::times::shown_exactly;
 

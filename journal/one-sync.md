@@ -58,5 +58,9 @@ Like every layout here, this assumes that a torn write does not harm the earlier
 
 ## Level 2
 
-A node of 0.6.0 must be able to take the data back, so level 2 keeps the single mark. That is now written only between a sync of the log and its own sync, and no longer after a vote. So a torn mark means that the files were whole, and any bad record beside it is damage.
-One case is left, which a single mark cannot close: the mark is torn, and the log has also lost its last file or been cut exactly between two records. Raising the level closes it.
+A node of 0.6.0 must be able to take the data back, so level 2 keeps its mark. That is now written only between a sync of the log and its own sync, and no longer after a vote. So a torn mark means that the files were whole, and any bad record beside it is damage.
+A single mark left one case open: the mark is torn, and the log has also lost its last file or been cut exactly between two records.
+
+So there is a second file, and commits write the two in turn. A power cut tears at most the mark of a commit that was never acknowledged, and the other covers all that were. That costs no further sync, and the exhaustive test now allows no loss at this level either.
+Replacing one mark by a rename would have needed no new file, but a third sync in each commit. Release 0.6.0 ignores the second file, and deletes it with the rest of a log that it discards. Offsets only grow, so the stale mark that it leaves is still true.
+The one price is that 0.6.0, as it takes the data back, may read a mark that is one commit old.

@@ -13,8 +13,10 @@ use crate::types::{Ballot, Payload, Position};
 
 /// The folder of the files of records.
 pub(super) const CHUNKS: &str = "chunks";
-/// The single mark, or from its second version a sign that there is a [ring](super::ring).
+/// The first of two marks, or from its second version a sign that there is a [ring](super::ring).
 pub(super) const SYNCED: &str = "synced";
+/// The second mark. Release 0.6.0 neither reads nor writes it, so it may be far behind.
+pub(super) const SYNCED_TOO: &str = "synced-too";
 pub(super) const RING: &str = "ring";
 
 const KIND_PADDING: [u8; 3] = [0; 3];

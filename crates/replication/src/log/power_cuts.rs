@@ -11,7 +11,7 @@ use std::path::{Path, PathBuf};
 
 use self::Step::*;
 use super::file::BEFORE_SYNC;
-use super::format::{CHUNKS, RING, Record, SYNCED, file_path};
+use super::format::{CHUNKS, RING, Record, SYNCED, SYNCED_TOO, file_path};
 use super::index::Index;
 use super::recovery::{files, recover};
 use super::ring::{BLOCK_BYTES, PIECE_BYTES};
@@ -83,7 +83,7 @@ impl Recording {
 fn read_files(dir: &Path) -> Files {
     let chunks = files(&dir.join(CHUNKS)).unwrap().into_iter();
     let names =
-        chunks.map(|it| file_path(Path::new(CHUNKS), it)).chain([SYNCED.into(), RING.into()]);
+        chunks.map(|it| file_path(Path::new(CHUNKS), it)).chain([SYNCED, SYNCED_TOO, RING].map(PathBuf::from));
     names.filter_map(|name| Some((name.clone(), fs::read(dir.join(name)).ok()?))).collect()
 }
 
@@ -199,10 +199,9 @@ fn recovered(dir: &Path, state: &Files) -> Option<Vec<u8>> {
     Some(records)
 }
 
-/// Returns the states with a single damage in which acknowledged bytes were dropped in silence, each
-/// with the damaged file's bytes before and after.
-fn losses(steps: &[Step]) -> Vec<(Files, PathBuf, Vec<u8>)> {
-    let (dir, mut seen, mut losses) = (scratch(), HashSet::new(), Vec::new());
+/// Counts the states with a single damage in which acknowledged bytes were dropped in silence.
+fn losses(steps: &[Step]) -> usize {
+    let (dir, mut seen, mut losses) = (scratch(), HashSet::new(), 0);
     let mut states = 0;
     for moment in record(steps).0 {
         let written = records_in(&moment.cached);
@@ -223,7 +222,7 @@ fn losses(steps: &[Step]) -> Vec<(Files, PathBuf, Vec<u8>)> {
                     state.remove(name);
                     state.extend(damaged.map(|bytes| (name.clone(), bytes)));
                     if recovered(dir.path(), &state).is_some_and(|it| !is_whole(&it)) {
-                        losses.push((state, name.clone(), bytes.clone()));
+                        losses += 1;
                     }
                     states += 1;
                 }
@@ -237,27 +236,20 @@ fn losses(steps: &[Step]) -> Vec<(Files, PathBuf, Vec<u8>)> {
 #[test]
 fn with_a_ring_no_power_cut_and_single_damage_drop_an_entry_in_silence() {
     let copied = [Entry(1), Entry(1), Entry(1), Entry(2), Entry(3), Entry(3), Entry(2), Vote];
-    assert_eq!(losses(&[&[RenewRing, StartFile], &copied[..]].concat()).len(), 0);
+    assert_eq!(losses(&[&[RenewRing, StartFile], &copied[..]].concat()), 0);
 }
 
 #[test]
 fn nor_do_they_as_the_ring_is_started_or_renewed_or_a_file_is_closed() {
     let first = [StartFile, Entry(1), RenewRing, Entry(1), StartFile, Entry(1), StartFile];
     let steps = [&first[..], &[RenewRing, Vote, Entry(1), Entry(1), Entry(1)]].concat();
-    assert!(losses(&steps).iter().all(is_beyond_a_single_mark));
-}
-
-/// With its only mark torn, nothing shows that a log which ends with a whole record was once longer.
-fn is_beyond_a_single_mark((state, damaged, before): &(Files, PathBuf, Vec<u8>)) -> bool {
-    let is_torn = crate::record::decode::<u64>(&state[Path::new(SYNCED)]).is_err();
-    let is_cut_short = state.get(damaged).is_none_or(|after| before.starts_with(after));
-    !state.contains_key(Path::new(RING)) && is_torn && is_cut_short
+    assert_eq!(losses(&steps), 0);
 }
 
 #[test]
-fn a_torn_single_mark_hides_no_damaged_record() {
+fn nor_do_they_before_there_is_a_ring() {
     let steps = [StartFile, Entry(1), Entry(2), Vote, Entry(1), StartFile, Vote, Entry(1)];
-    assert!(losses(&steps).iter().all(is_beyond_a_single_mark));
+    assert_eq!(losses(&steps), 0);
 }
 
 #[test]

@@ -12,7 +12,7 @@ use veil_disk::durable::{self, at};
 use veil_disk::uncached;
 
 use super::file::OpenFile;
-use super::format::{CHUNKS, RING, Record, SYNCED, file_path, file_start};
+use super::format::{CHUNKS, RING, Record, SYNCED, SYNCED_TOO, file_path, file_start};
 use super::index::Index;
 use super::ring::{Block, Ring};
 use super::store::Store;
@@ -78,15 +78,17 @@ impl LastFile {
 
 /// How far the log is known to have been durable.
 fn durable_end(dir: &Path, ring: &[Block], last: &LastFile) -> io::Result<u64> {
-    let single = match record::read_either(&dir.join(SYNCED), Some::<u64>) {
-        Err(error) if is_damage(&error) => None,
-        single => single?,
+    let read_mark = |name| match record::read_either(&dir.join(name), Some::<u64>) {
+        Err(error) if is_damage(&error) => Ok(None),
+        mark => mark,
     };
-    match (ring.iter().map(|block| block.durable).max(), single) {
-        (Some(end), _) | (None, Some(Some(end))) => Ok(end),
+    let (first, second) = (read_mark(SYNCED)?, read_mark(SYNCED_TOO)?.flatten().unwrap_or(0));
+    match (ring.iter().map(|block| block.durable).max(), first) {
+        (Some(end), _) => Ok(end),
+        (None, Some(Some(end))) => Ok(end.max(second)),
         (None, Some(None)) => Err(damage(format!("{} is missing", dir.join(RING).display()))),
-        // A power cut can tear the single mark, but no write to the files is then under way.
-        (None, None) => Ok(last.start + last.bytes.len() as u64),
+        // A power cut can tear a mark, but no write to the files is then under way.
+        (None, None) => Ok(second.max(last.start + last.bytes.len() as u64)),
     }
 }
 

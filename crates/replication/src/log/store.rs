@@ -5,7 +5,8 @@
 //! | The bytes go into the log's file and the [ring](super::ring), and only that is synced | 1 |
 //! | If they are many, or the ring is full, the file is synced and then the ring gets a mark | 2 |
 //!
-//! Before that level the file is always synced, and then the mark in the file `synced`.
+//! Before that level the file is always synced, and then one of two marks. They take turns, so a power
+//! cut leaves one that covers all that was acknowledged.
 
 use std::io;
 use std::path::{Path, PathBuf};
@@ -13,7 +14,7 @@ use std::path::{Path, PathBuf};
 use veil_disk::durable;
 
 use super::file::OpenFile;
-use super::format::{CHUNKS, RING, SYNCED, file_path};
+use super::format::{CHUNKS, RING, SYNCED, SYNCED_TOO, file_path};
 use super::ring::Ring;
 use crate::record;
 
@@ -28,7 +29,8 @@ pub(super) struct Store {
 }
 
 enum Mark {
-    Single(OpenFile),
+    /// The first is the next to be written.
+    Pair([OpenFile; 2]),
     Ring(Ring),
 }
 
@@ -42,7 +44,7 @@ impl Store {
         has_ring: bool,
     ) -> io::Result<Self> {
         let mark =
-            if has_ring { Mark::ring(dir, ring_blocks, end) } else { Mark::single(dir, end) };
+            if has_ring { Mark::ring(dir, ring_blocks, end) } else { Mark::pair(dir, end) };
         Ok(Self { dir: dir.into(), ring_blocks, open, end, mark: mark? })
     }
 
@@ -54,7 +56,7 @@ impl Store {
         matches!(self.mark, Mark::Ring(_))
     }
 
-    /// Starts a ring that holds no copies, in place of the single mark or of the last ring.
+    /// Starts a ring that holds no copies, in place of the two marks or of the last ring.
     pub fn renew_ring(&mut self) -> io::Result<()> {
         self.open.iter().try_for_each(|(_, file)| file.sync())?;
         self.mark = Mark::ring(&self.dir, self.ring_blocks, self.end)?;
@@ -71,14 +73,15 @@ impl Store {
         match &mut self.mark {
             Mark::Ring(ring) if ring.takes(bytes.len()) => ring.copy(self.end, bytes)?,
             Mark::Ring(ring) => file.sync().and_then(|()| ring.mark(end))?,
-            // Recovery relies on this: the mark can be torn only while the files are whole.
-            Mark::Single(mark) if has_entry => {
+            // Recovery relies on this: a mark can be torn only while the files are whole.
+            Mark::Pair(marks) if has_entry => {
                 file.sync()?;
-                mark.write_at(&record::encode(&end)?, 0)?;
-                mark.sync()?;
+                marks[0].write_at(&record::encode(&end)?, 0)?;
+                marks[0].sync()?;
+                marks.reverse();
             }
             // No confirmed command rests on a vote alone, so an election need not wait for the mark.
-            Mark::Single(_) => file.sync()?,
+            Mark::Pair(_) => file.sync()?,
         }
         self.end = end;
         Ok(())
@@ -101,15 +104,18 @@ impl Store {
 }
 
 impl Mark {
-    fn single(dir: &Path, end: u64) -> io::Result<Self> {
-        record::write(&dir.join(SYNCED), &end)?;
-        OpenFile::open(dir.join(SYNCED)).map(Self::Single)
+    fn pair(dir: &Path, end: u64) -> io::Result<Self> {
+        let start = |name| {
+            record::write(&dir.join(name), &end).and_then(|()| OpenFile::open(dir.join(name)))
+        };
+        Ok(Self::Pair([start(SYNCED)?, start(SYNCED_TOO)?]))
     }
 
     fn ring(dir: &Path, blocks: usize, end: u64) -> io::Result<Self> {
         let ring = Ring::create(dir.join(RING), blocks, end)?;
         // This shows if the ring goes missing, and stops a release that does not know of rings.
         record::write_second(&dir.join(SYNCED), &None::<u64>)?;
+        durable::remove(&dir.join(SYNCED_TOO))?;
         Ok(Self::Ring(ring))
     }
 }

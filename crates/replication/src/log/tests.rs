@@ -91,7 +91,9 @@ async fn whatever_a_power_cut_leaves_after_the_synced_bytes_is_dropped() {
 async fn a_later_file_shows_damage_even_if_a_power_cut_has_taken_the_mark() {
     let dir = tempfile::tempdir().unwrap();
     let before = write_log(dir.path(), SMALL_FILES, 50).await;
-    fs::remove_file(dir.path().join("synced")).unwrap();
+    for mark in [format::SYNCED, format::SYNCED_TOO] {
+        fs::remove_file(dir.path().join(mark)).unwrap();
+    }
     OpenOptions::new().write(true).open(&before[0]).unwrap().write_all_at(&[0xff], 500).unwrap();
     assert!(is_damage(&last_index(dir.path()).unwrap_err()));
     assert_eq!(files(dir.path()), before);

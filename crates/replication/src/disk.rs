@@ -322,13 +322,13 @@ impl Disk {
 
     /// The members according to the last entry held, which may not be committed.
     pub fn lineup(&self) -> Lineup {
-        // The log comes first, as it drops an entry only once a snapshot has it.
-        let logged = self.log().map(|log| log.memberships()).unwrap_or_default();
-        let snapshot = self.snapshots.current();
-        let manifest = snapshot.as_ref().map(|snapshot| &snapshot.manifest);
-        let (covered, base) = manifest.map(|manifest| (manifest.last, manifest.lineup)).unzip();
-        let later = logged.into_iter().filter(|(at, _)| Some(*at) > covered);
-        later.fold(base.unwrap_or(Lineup::founding(self.founders)), Lineup::after)
+        lineup_of(self.log().ok().as_ref(), &self.snapshots, self.founders)
+    }
+
+    /// Reads the [lineup](Self::lineup) for Raft, which keeps one log for as long as it runs.
+    pub fn lineup_reader(&self) -> io::Result<impl Fn() -> Lineup + use<>> {
+        let (log, snapshots, founders) = (self.log()?, self.snapshots.clone(), self.founders);
+        Ok(move || lineup_of(Some(&log), &snapshots, founders))
     }
 
     /// Gives a log that has only its first entry the same one as the rest of its group.
@@ -360,6 +360,16 @@ impl Disk {
         }
         self.lock.release();
     }
+}
+
+fn lineup_of(log: Option<&Log>, snapshots: &Snapshots, founders: Seats) -> Lineup {
+        // The log comes first, as it drops an entry only once a snapshot has it.
+        let logged = log.map(Log::memberships).unwrap_or_default();
+        let snapshot = snapshots.current();
+        let manifest = snapshot.as_ref().map(|snapshot| &snapshot.manifest);
+        let (covered, base) = manifest.map(|manifest| (manifest.last, manifest.lineup)).unzip();
+        let later = logged.into_iter().filter(|(at, _)| Some(*at) > covered);
+        later.fold(base.unwrap_or(Lineup::founding(founders)), Lineup::after)
 }
 
 fn discard_log(dir: &Path) -> io::Result<()> {

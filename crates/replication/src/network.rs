@@ -5,7 +5,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
-use std::{error::Error, sync::Arc};
+use std::{error::Error, io, sync::Arc};
 
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -24,13 +24,13 @@ use parking_lot::Mutex;
 use tonic::Status;
 
 use crate::applier::RaftSnapshot;
+use crate::election::{Election, Grant};
 use crate::fitness::Fitness;
 use crate::node::Node;
 use crate::peers::{Client, Peer};
-use crate::rejoin::survey::ElectionClock;
 use crate::silence::Silence;
 use crate::snapshot::{Snapshot, Snapshots, send::send};
-use crate::types::{Ballot, Types, Vote};
+use crate::types::{Lineup, Types, Vote};
 use crate::wire::{self, Append, AppendReply, Frame, HandOver, VoteReply};
 use crate::{EntryShortener, Tuning, append};
 
@@ -46,30 +46,28 @@ pub(crate) struct Network {
     snapshots: Arc<Snapshots>,
     shortener: Option<Arc<dyn EntryShortener>>,
     tuning: Tuning,
-    election: Arc<Mutex<ElectionClock>>,
+    election: Arc<Election>,
+    lineup: Arc<dyn Fn() -> Lineup + Send + Sync>,
     fitness: Arc<Mutex<Fitness>>,
     silence: Arc<Mutex<Silence>>,
 }
 
 impl Network {
-    pub fn new(node: &Node) -> Self {
-        Self {
+    pub fn new(node: &Node) -> io::Result<Self> {
+        Ok(Self {
             peers: node.peers.clone(),
             snapshots: node.disk.snapshots.clone(),
             shortener: node.shortener.clone(),
             tuning: node.config.tuning.clone(),
-            election: Arc::default(),
+            election: Election::new(node.config.member).into(),
+            lineup: Arc::new(node.disk.lineup_reader()?),
             fitness: node.fitness.clone(),
             silence: node.silence.clone(),
-        }
+        })
     }
 
     fn link(&self, member: usize, for_heartbeats: bool) -> Link {
         Link { member, peer: self.peers[member].clone(), for_heartbeats, network: self.clone() }
-    }
-
-    fn election_is_open(&self, ballot: Ballot) -> bool {
-        self.election.lock().is_open(ballot, Instant::now())
     }
 }
 
@@ -135,14 +133,18 @@ impl NetVote<Types> for Link {
         request: VoteRequest<Types>,
         _: RPCOption,
     ) -> CallResult<VoteResponse<Types>> {
-        let ballot = request.vote.into();
-        if self.network.election_is_open(ballot) {
-            let response = self.ask_for_vote(wire::VoteRequest::new(request, false)).await?;
-            if self.network.election_is_open(ballot) {
-                return Ok(response);
-            }
+        let Network { election, lineup, peers, .. } = &self.network;
+        let (ballot, voters, seat) = (request.vote.into(), lineup().latest, self.member);
+        let mut incarnation = self.peer.known_incarnation();
+        if incarnation.is_none() && !election.is_decided_by(seat, voters) {
+            incarnation = self.peer.incarnation().await;
         }
-        Err(unreachable(Status::deadline_exceeded("the election is over")))
+        let response = self.ask_for_vote(wire::VoteRequest::new(request, false)).await?;
+        let (grant, ask) = (Grant { seat, incarnation }, |seat: usize| peers[seat].incarnation());
+        if response.vote_granted && !election.count(ballot, grant, voters, ask).await {
+            return Err(unreachable(Status::aborted("the election is over")));
+        }
+        Ok(response)
     }
 
     async fn pre_vote(

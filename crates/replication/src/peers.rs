@@ -136,6 +136,19 @@ impl Peer {
         self.call_survey().await.ok()?.report
     }
 
+    /// The id of the member's incarnation, as it was last heard of.
+    pub fn known_incarnation(&self) -> Option<u64> {
+        self.memo.incarnations()[self.member].map(|known| known.id)
+    }
+
+    /// The id of its present one, if it answers. News that cannot be stored must not stop an election.
+    pub async fn incarnation(&self) -> Option<u64> {
+        let reply = self.call_survey().await.ok()?;
+        let id = reply.introduction?.id;
+        let _ = self.take_news(reply).await;
+        Some(id)
+    }
+
     async fn call_survey(&self) -> Result<SurveyReply, Status> {
         let (roster, run) = (self.roster.members.borrow().clone(), self.roster.run);
         let introduction = self.memo.introduction();
@@ -146,8 +159,11 @@ impl Peer {
 
     /// Both ends learn of the changes that the other knows of.
     async fn swap_news(&self) -> Result<(Option<Report>, Option<RunId>), Status> {
-        let SurveyReply { report, parted, roster, introduction, milestone, recollection } =
-            self.call_survey().await?;
+        self.take_news(self.call_survey().await?).await
+    }
+
+    async fn take_news(&self, reply: SurveyReply) -> Result<(Option<Report>, Option<RunId>), Status> {
+        let SurveyReply { report, parted, roster, introduction, milestone, recollection } = reply;
         self.roster.learn(roster).await?;
         self.memo.note_milestone(milestone);
         *self.recollection.lock() = recollection;

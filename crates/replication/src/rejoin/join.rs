@@ -104,7 +104,7 @@ impl<'a> Join<'a> {
 
         let applier =
             Applier::new(disk, self.node.memo.clone(), growth.clone(), applied_index.clone())?;
-        let network = Network::new(self.node);
+        let network = Network::new(self.node)?;
         let settings = Arc::new(config.for_raft().validate().map_err(Error::halted)?);
         let raft = Raft::new(config.member, settings, network, disk.log()?, applier).await;
         let raft = raft.map_err(Error::halted)?;

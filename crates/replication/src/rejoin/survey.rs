@@ -6,7 +6,7 @@
 //! behaves as if it had promised the greatest of each: the [`Floor`].
 
 use std::fmt;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -16,27 +16,14 @@ use crate::membership::{Membership, Seating, Seats};
 use crate::needs::Lacks;
 use crate::types::{Ballot, Incarnations, Lineup, Position};
 
-/// A candidate ignores votes that arrive later than this after it first asked. So once a member has
-/// been up for this long, every election in which it voted before its restart is over.
+/// A candidate of release 0.6.0 does not [confirm its votes](crate::election), but ignores those that arrive
+/// later than this after it first asked. So a member must have been up for this long to rely on a majority.
 const ELECTION_TIME_MAX: Duration = Duration::from_secs(2);
 /// A member that takes longer to answer counts as silent.
 pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 /// What the members of a group that is not new wait for if none has any data.
 pub const ALL_EMPTY: &str = "the group's data, as every member is empty, though the group is not new; \
     mount or bring back a disk, or give up all of it by running `veil cluster trust-disk` on one member";
-
-/// A member's latest candidacy, and when it first asked for a vote.
-#[derive(Default)]
-pub(crate) struct ElectionClock(Option<(Ballot, Instant)>);
-
-impl ElectionClock {
-    /// Whether votes for `ballot` still count. The first call starts its clock.
-    pub fn is_open(&mut self, ballot: Ballot, now: Instant) -> bool {
-        self.0.take_if(|(latest, _)| *latest < ballot);
-        let (latest, started) = *self.0.get_or_insert((ballot, now));
-        latest == ballot && now - started < ELECTION_TIME_MAX
-    }
-}
 
 /// How far a member's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
@@ -365,17 +352,6 @@ mod tests {
         let floor = decide(&[gone_on, promised, old], LONG, false).unwrap();
         assert_eq!(floor.last, last);
         assert_eq!([promised, old].map(|it| it.unwrap().is_before(&floor)), [false, true]);
-    }
-
-    #[test]
-    fn a_candidate_counts_no_vote_that_is_late_or_for_an_earlier_candidacy() {
-        let (mut clock, start) = (ElectionClock::default(), Instant::now());
-        let ballot = |term| Ballot { term, candidate: 0, elected: false };
-        assert!(clock.is_open(ballot(1), start));
-        assert!(clock.is_open(ballot(1), start + LONG / 2));
-        assert!(!clock.is_open(ballot(1), start + LONG));
-        assert!(clock.is_open(ballot(2), start + LONG));
-        assert!(!clock.is_open(ballot(1), start + LONG));
     }
 
     #[test]

@@ -18,7 +18,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | B3 | A refusal binds only its own folder | Open | [Fixed](../bugs/refused_withdrawal_paid_by_standby.md), and now [only `done` uses up an id](../failed-payments.md). Some earlier refusals are left: "Release 0.6.0 refused" |
 | B4 | The last founder never led after newcomers replaced the others | Untried | Its trigger is [refused](../bugs/add_removes_unlisted_members.md), and the cause was not traced |
 | B5 | Only the gateway that saw lost final blocks stops | Fixed | [one_gateway_proves_lost_blocks](../bugs/one_gateway_proves_lost_blocks.md), [exchange_proves_lost_blocks](../bugs/exchange_proves_lost_blocks.md) |
-| B6 | A refused transfer is paid after a restore | Open | Fixed by [a floor under nonces](../nonce-floor.md), except for "A backup from before" and "A ledger starts on a plain copy" |
+| B6 | A refused transfer is paid after a restore | Open | Fixed by [a floor under nonces](../nonce-floor.md), from the seventh rules on |
 | B7 | A restore loses a cancel, and the order trades | Open | [Only its owner resumes an order](../eras.md#orders). Run: `unnoticed_restore_revives_nothing.py`. An owner who resumes what another device cancelled is a [limit](../../docs/limits.md#rollbacks-that-go-unnoticed). "A majority of the sequencers is stopped" |
 | B8 | A new receipt key hides a young backup for a moment | Limit | By reading, it no longer touches [cancels or refusals](../eras.md). A receipt that is given just before a gateway's evidence is judged falls under the [limit](../../docs/limits.md#rollbacks-that-go-unnoticed) on unnoticed rollbacks |
 | B9 | A receipt that only a follower gave is not spread | Refuted | By reading. The follower notes it in its memo, which spreads, and the gateway that asked [remembers it](../bugs/looked_up_receipt_forgotten.md) |
@@ -90,7 +90,7 @@ A source that starts with B was admitted in a bug's file, and one with J elsewhe
 | J26 | The core thread waits for disk reads | Untried | |
 | J27 | A following backup falls behind on an old chain | Untried | |
 | J28 | Resizing was only argued to lose no commit | Not shown | Seeds 802 and 803 of the harness passed once each. Sixteen seeds of the simulator with a resize, a power cut of all and a flipped bit lost nothing, at 30 trades a second. No resize was run at peak load |
-| J29 | The rejoin of five rests on a timer | Open | Sixteen seeds with five sequencers did not show it. By reading, the timer fails only if a candidate's clocks stand still: "In a group of five or seven" |
+| J29 | The rejoin of five rests on a timer | Fixed | Sixteen seeds with five sequencers did not show it. By reading, the timer failed if a candidate's clocks stood still. A candidate now [confirms its votes](../confirmed-votes.md) |
 | J30 | Damage passes for a torn write | Open | [Fixed](../bugs/torn_tail_hides_damage.md), and from format level 3 [for a torn mark too](../one-sync.md). "The cluster is still at format level 2. A power cut" |
 | J31 | Another folder's repeat of a sweep ends later orders | Fixed | [The log remembers its id](../bugs/repeated_cancel_all_sweeps_again.md), even if it [comes late](../late-sweeps.md) |
 | J32 | Two folders share a salt | Limit | It takes a dishonest operator and different orders under one request id, and is listed as a [limit](../../docs/limits.md#dishonest-and-stolen-nodes) |

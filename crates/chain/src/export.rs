@@ -1,9 +1,8 @@
-//! The file that `veil ledger export` writes: genesis and every final block.
+//! The file that `veil ledger export` writes: genesis, every final block, and before the seventh rules the refusals that still bind.
 //!
 //! After 8 magic bytes and a version byte come frames, each a little-endian `u32` length and that
-//! many bytes: genesis, then each block's header and its transactions one by one, and last an empty
-//! frame. That tells a whole export from a cut one. Before it, release 0.6.0 wrote the hash of the
-//! ledger's refusals and each of those.
+//! many bytes: genesis, then each block's header and its transactions one by one, then perhaps the hash
+//! of the refusals and each of those, and last an empty frame. That tells a whole export from a cut one.
 
 use std::io::{self, ErrorKind, Read, Write};
 
@@ -61,6 +60,14 @@ impl<W: Write> Writer<W> {
         block.transactions.iter().try_for_each(|transaction| self.frame(&encode(transaction)))
     }
 
+    /// Call it after the last block. Release 0.5.0 can read no export that has any.
+    pub fn write_refusals(&mut self, refusals: &[Refused]) -> io::Result<()> {
+        if !refusals.is_empty() {
+            self.frame(&hash_of(refusals).0)?;
+        }
+        refusals.iter().try_for_each(|refused| self.frame(&encode(refused)))
+    }
+
     /// Marks the export as whole, and returns the flushed sink.
     pub fn finish(mut self) -> io::Result<W> {
         self.frame(&[])?;
@@ -110,8 +117,7 @@ impl<R: Read> Reader<R> {
                 self.refusals.push(Refused::try_from_slice(&frame).map_err(malformed)?);
                 frame = self.frame()?;
             }
-            let own = Hash::of("veil/ledger/export-refusals", &self.refusals);
-            ensure(hash == own, malformed("its refusals are damaged"))?;
+            ensure(hash == hash_of(&self.refusals), malformed("its refusals are damaged"))?;
         }
         if frame.is_empty() {
             ensure(self.source.read(&mut [0])? == 0, malformed("there are bytes after its end"))?;
@@ -147,6 +153,10 @@ impl<R: Read> Iterator for Reader<R> {
         self.ended = !matches!(next, Some(Ok(_)));
         next
     }
+}
+
+fn hash_of(refusals: &[Refused]) -> Hash {
+    Hash::of("veil/ledger/export-refusals", &refusals)
 }
 
 fn malformed(cause: impl ToString) -> Error {

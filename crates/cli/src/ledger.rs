@@ -200,11 +200,16 @@ async fn write_export(ledger: &LedgerClient, path: &Path) -> anyhow::Result<Heig
     let genesis = ledger.genesis().await?;
     warn_without_floors(ledger).await?;
     let mut writer = export::Writer::new(BufWriter::new(File::create(path)?), &genesis)?;
+    // Release 0.5.0 neither serves nor reads them, and cannot follow a chain with the sixth rules.
+    let has_refusals = ledger.status().await?.charter.version() >= RulesVersion::Sixth;
+    // They come first, so that the blocks show each nonce or decree that ends one meanwhile.
+    let refusals = if has_refusals { ledger.refusals().await? } else { Vec::new() };
     let (mut blocks, mut height) = (ledger.blocks(1), 0);
     while let Some(block) = blocks.try_next().await? {
         writer.write(&block)?;
         height = block.header.height;
     }
+    writer.write_refusals(&refusals)?;
     writer.finish()?.get_ref().sync_all()?;
     Ok(height)
 }
@@ -214,7 +219,7 @@ pub(crate) async fn warn_without_floors(ledger: &LedgerClient) -> anyhow::Result
     if ledger.status().await?.charter.version() < RulesVersion::Seventh {
         notice!(
             "warning: this chain lacks the seventh rules, so a ledger transaction that was refused \
-             after a backup can be paid once that is restored; run `veil operator upgrade`"
+             after a backup and an export can be paid once those are restored; run `veil operator upgrade`"
         );
     }
     Ok(())

@@ -1,10 +1,15 @@
 //! Refused transactions, which must not take effect when a copy arrives later (rule T6).
 
+use std::ops::Bound::{Excluded, Unbounded};
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::export::{Refused, RefusedKey};
 use veil_chain::persistent::Map;
 use veil_chain::{Hash, Refusal, Transaction};
 use veil_protocol::{Charter, RulesVersion};
+
+/// That is under a megabyte.
+const PAGE_REFUSALS: usize = 8192;
 
 /// Each is kept until its nonce is final, and through reorgs, as its sender has heard the refusal.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -22,6 +27,11 @@ impl Barred {
         {
             self.0.insert(key(transaction), refusal.clone());
         }
+    }
+
+    pub fn page_after(&self, after: Option<RefusedKey>) -> Vec<Refused> {
+        let later = self.0.range((after.map_or(Unbounded, Excluded), Unbounded));
+        later.take(PAGE_REFUSALS).map(|(key, refusal)| (*key, refusal.clone())).collect()
     }
 
     /// Returns whether any is new.

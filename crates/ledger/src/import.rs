@@ -59,9 +59,7 @@ pub async fn import(config: Config, export: impl Read) -> Result<Imported, Impor
     let amend = async {
         let (before, after, has_new_refusals) =
             replay(shared.ledger.write().as_mut().ok_or_else(not_restored)?, blocks)?;
-        // A lone replica is never trusted, so only this can begin the reign that raises its floor.
-        let is_alone = amendment.is_alone();
-        let is_changed = after > before || has_new_refusals || is_alone;
+        let (is_changed, is_alone) = (after > before || has_new_refusals, amendment.is_alone());
         if is_changed {
             amendment.save().await.map_err(Error::from)?;
         }

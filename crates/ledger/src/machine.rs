@@ -15,7 +15,7 @@ use veil_protocol::{Encoded, Format, Genesis, before_schnorr};
 use veil_replication::{GrowingFile, Inspector, Saved, SnapshotJob, StateMachine, snapshot_job};
 
 use crate::archive::{Archive, Checksums};
-use crate::floor::NewReign;
+use crate::floor::{Doubt, Floor};
 use crate::index::Index;
 use crate::ledger::{AdminError, Ledger};
 use crate::pool::Luck;
@@ -43,7 +43,7 @@ pub enum Command {
     /// A format level that the cluster was created with, or that its chain's rules need.
     FormatLevel(u32),
     /// Only under the seventh rules, and so from format level 3.
-    Floor(NewReign),
+    Floor(Doubt),
 }
 
 impl Encoded for Command {
@@ -73,8 +73,8 @@ pub struct View {
     pub undoable: Vec<veil_chain::Header>,
     pub archive: Archive,
     pub format_level: u32,
-    /// See [`Ledger::reign`].
-    pub reign: Option<u64>,
+    /// See [`Ledger::floor`].
+    pub floor: Option<Floor>,
     /// By this replica's clock.
     pub last_block_at: Instant,
 }
@@ -98,7 +98,7 @@ impl Shared {
             undoable: ledger.undoable_headers(),
             archive: ledger.archive().clone(),
             format_level: ledger.format_level(),
-            reign: ledger.reign(),
+            floor: ledger.floor(),
             last_block_at,
         };
         self.views.send_replace(Some(Arc::new(view)));
@@ -133,7 +133,7 @@ impl Machine {
 impl StateMachine for Machine {
     type Output = Output;
 
-    async fn apply(&mut self, _index: u64, command: Bytes) -> io::Result<Output> {
+    async fn apply(&mut self, index: u64, command: Bytes) -> io::Result<Output> {
         let decode = || Command::decode(&command);
         let is_before_schnorr = matches!(*command, [1 | 2, ..]);
         // Replicas replay the log of 0.4.0 from different snapshots, and it had only one volume.
@@ -172,8 +172,8 @@ impl StateMachine for Machine {
                 ledger.raise_format_level(level);
                 Output::FormatLevel
             }
-            Command::Floor(new) => {
-                ledger.raise_floor(new)?;
+            Command::Floor(doubt) => {
+                ledger.raise_floor(index, doubt)?;
                 Output::Floor
             }
         };

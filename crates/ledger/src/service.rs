@@ -376,6 +376,16 @@ impl ledger_server::Ledger for Service {
         Ok(Response::new(proto::ClockReply { marks: marks.into() }))
     }
 
+    async fn get_refusals(
+        &self,
+        request: Request<proto::RefusalsRequest>,
+    ) -> Reply<proto::RefusalsReply> {
+        self.meter.charge(&request, PAGE)?;
+        let after = decode(&request.get_ref().after)?;
+        let page = self.reads.state(move |ledger| encode(&ledger.refusals_after(after)));
+        Ok(Response::new(proto::RefusalsReply { refusals: page.await?.into() }))
+    }
+
     async fn get_note_paths(
         &self,
         request: Request<proto::NotePathsRequest>,

@@ -50,7 +50,10 @@ impl TestLedger {
         let urls: Vec<_> =
             addresses.iter().map(|&address| authority.url(Role::Ledger, address)).collect();
         let config = |member: usize| {
+            let memory = dir.join(format!("memory-of-ledger-{member}"));
+            std::fs::create_dir_all(&memory).expect("the folder is writable");
             let dir = dir.join(format!("ledger-{member}"));
+            let group = veil_replication::Config::new(dir.join("raft"), urls.clone(), member);
             Config {
                 listen: addresses[member],
                 genesis: genesis_path.clone(),
@@ -60,7 +63,7 @@ impl TestLedger {
                 reserve_mib: None,
                 cold: Default::default(),
                 identity: authority.identity(Role::Ledger),
-                replication: veil_replication::Config::new(dir.join("raft"), urls.clone(), member),
+                replication: veil_replication::Config { memo_dir: Some(memory), ..group },
                 limits: Default::default(),
                 monitor: None,
             }

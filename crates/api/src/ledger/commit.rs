@@ -104,7 +104,7 @@ impl LedgerClient {
         Ok(answers)
     }
 
-    /// The nonce of a new account's first transaction, which is zero until the ledger is restored (rule T7).
+    /// The nonce of a new account's first transaction, which is zero until the ledger has a floor (rule T7).
     pub async fn first_nonce(&self) -> Result<u64, LedgerError> {
         Ok(self.account(&SigningKey::from_bytes(&rand::random()).public()).await?.next_nonce)
     }

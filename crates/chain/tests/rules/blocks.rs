@@ -96,15 +96,13 @@ fn k1_a_replay_names_the_batch_that_a_dishonest_ledger_let_through() {
 }
 
 #[test]
-fn an_export_of_0_6_0_gives_back_its_refusals_only_if_they_are_whole() {
+fn an_export_gives_back_its_refusals_only_if_they_are_whole() {
     let refusals = [1, 2].map(|nonce| {
         ((HISTORY.0.operator, nonce, veil_chain::Hash([7; 32])), Refusal::InsufficientFunds)
     });
-    let mut good = export::Writer::new(Vec::new(), &HISTORY.0).unwrap().finish().unwrap();
-    let hash = veil_protocol::hash_of("veil/ledger/export-refusals", &refusals.as_slice());
-    let frames = [hash.to_vec()].into_iter().chain(refusals.iter().map(veil_chain::encode));
-    let end = good.len() - 4;
-    good.splice(end..end, frames.flat_map(|frame| veil_chain::encode(&frame)));
+    let mut writer = export::Writer::new(Vec::new(), &HISTORY.0).unwrap();
+    writer.write_refusals(&refusals).unwrap();
+    let good = writer.finish().unwrap();
     let read = |bytes: &[u8]| {
         let (_, mut blocks) = export::Reader::new(bytes).ok()?;
         blocks.next().is_none().then(|| blocks.into_refusals())

@@ -47,7 +47,7 @@ impl Ledger {
 
     /// The head was at `height` before the import, and as in a reorg it never goes back.
     ///
-    /// Returns whether any of the `refusals`, which only an export of 0.6.0 has, is new.
+    /// Returns whether any of the `refusals`, which only an export from before the seventh rules has, is new.
     pub fn end_import(&mut self, height: Height, refusals: Vec<Refused>) -> io::Result<bool> {
         let is_open = |((sender, nonce, _), _): &Refused| *nonce >= self.finalized.nonce(sender);
         let is_any_new = self.barred.import(refusals.into_iter().filter(is_open));

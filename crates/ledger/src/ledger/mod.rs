@@ -1,10 +1,10 @@
 //! The replicated state: the chain, the blocks that can still be undone, the pool and the settings.
 
 mod admin;
+mod doubt;
 mod errand;
 mod import;
 mod present;
-mod reign;
 mod reorg;
 mod snapshot;
 #[cfg(test)]

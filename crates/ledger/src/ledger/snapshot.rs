@@ -30,7 +30,7 @@ const FOURTH_PARTS: [u8; 12] = [0; 12];
 /// What the fifth version adds: the format level is the first, and no volume is full.
 const FIFTH_PARTS: [u8; 8] = [FIRST_LEVEL as u8, 0, 0, 0, 0, 0, 0, 0];
 /// What the sixth version adds: there is no floor.
-const SIXTH_PARTS: [u8; 16] = [0; 16];
+const SIXTH_PARTS: [u8; 24] = [0; 24];
 
 /// How far back a starting replica reads to learn which transactions were included: a day.
 const RECALL_BLOCKS: usize = 7200;

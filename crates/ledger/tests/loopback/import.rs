@@ -30,6 +30,14 @@ impl Cluster {
         veil_ledger::import(self.ledger.configs[0].clone(), &writer.finish().unwrap()[..]).await
     }
 
+    /// Sends the `earlier` transactions, all of which must be below the floor, and returns that.
+    pub async fn floor_that_ends(&self, earlier: &[Transaction]) -> u64 {
+        let outcomes = self.client.commit(earlier, Until::Final).await.unwrap();
+        let floor = self.client.first_nonce().await.unwrap();
+        assert_eq!(outcomes, vec![Err(Refusal::NonceUsed { expected: floor }); earlier.len()]);
+        floor
+    }
+
     /// Orders replica 0 to trust its disk, until the answer is `wanted`.
     pub async fn trust_until(&self, wanted: impl Fn(Result<(), tonic::Status>) -> bool) {
         let (url, admin) = (&self.ledger.urls()[0], self.authority.identity(Role::Admin));
@@ -81,10 +89,7 @@ async fn a_ledger_goes_on_from_an_export_whether_it_has_a_backup_or_nothing() {
         cluster.ledger.start_replica(2);
         cluster.trust_until(|answer| answer.is_ok()).await;
         // What was signed before the import is never taken (rule T7).
-        let earlier =
-            cluster.client.commit(&cluster.payments("cat", 5), Until::Final).await.unwrap();
-        let floor = cluster.client.first_nonce().await.unwrap();
-        assert_eq!(earlier, vec![Err(Refusal::NonceUsed { expected: floor }); 6]);
+        let floor = cluster.floor_that_ends(&cluster.payments("cat", 5)).await;
         cluster.commit(&cluster.payments_from(floor, "cat", 5)).await;
 
         // An old disk that turns up later only catches up.
@@ -109,13 +114,50 @@ async fn an_import_that_is_forged_or_meets_other_final_blocks_changes_nothing() 
     assert!(matches!(refusal, ImportError::Misfit(Misfit::Invalid(..))), "{refusal}");
 
     (0..3).for_each(|replica| cluster.ledger.start_replica(replica));
-    cluster.commit(&cluster.payments("cat", 5)).await;
+    let floor = cluster.floor_that_ends(&cluster.payments("cat", 5)).await;
+    cluster.commit(&cluster.payments_from(floor, "cat", 5)).await;
     assert!(cluster.import(&blocks).await.unwrap_err().to_string().contains("in use"));
     cluster.audit().await;
     assert_eq!(cluster.usdc("sink").await, 25);
     cluster.stop_all().await;
     let refusal = cluster.import(&blocks).await.unwrap_err();
     assert!(matches!(refusal, ImportError::Misfit(Misfit::Diverged(_))), "{refusal}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn t7_a_start_on_plain_copies_raises_the_floor_and_a_restart_with_memos_does_not() {
+    let mut cluster = Cluster::start();
+    cluster.commit(&cluster.payments("cat", 1)).await;
+    let (mut floor, mut paid) = (0, 1);
+    for (who, reboots) in [("ann", false), ("bob", true)] {
+        cluster.stop_all().await;
+        for replica in 0..3 {
+            cluster.replace(&format!("copy-{replica}"), Some(&format!("ledger-{replica}")));
+            cluster.ledger.start_replica(replica);
+        }
+        let sign = |nonce, call| Transaction::sign(&key(who), &cluster.chain, nonce, call);
+        let to = key("sink").public();
+        let transfer = [sign(floor + 1, Call::Transfer { to, asset: USDC, amount: 5 })];
+        let [gas, funds] = [vec![], vec![(USDC, 5)]].map(|it| sign(floor, Call::Faucet(it)));
+        cluster.commit(&[gas]).await;
+        let refused = cluster.client.commit(&transfer, Until::Final).await.unwrap();
+        assert!(matches!(&refused[..], [Err(refusal)] if refusal.is_lasting()), "{refused:?}");
+
+        cluster.stop_all().await;
+        for replica in 0..3 {
+            cluster.replace(&format!("ledger-{replica}"), Some(&format!("copy-{replica}")));
+            if reboots {
+                cluster.replace(&format!("memory-of-ledger-{replica}"), None);
+                std::fs::create_dir(cluster.dir.path().join(format!("memory-of-ledger-{replica}"))).unwrap();
+            }
+            cluster.ledger.start_replica(replica);
+        }
+        let [transfer] = transfer;
+        floor = cluster.floor_that_ends(&[funds, transfer]).await;
+        cluster.commit(&cluster.payments_from(floor, who, 1)).await;
+        paid += 1;
+        assert_eq!(cluster.usdc("sink").await, paid);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

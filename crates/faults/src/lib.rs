@@ -10,6 +10,7 @@ mod cluster;
 mod customers;
 mod daemon;
 mod files;
+mod floors;
 mod makers;
 mod orders;
 mod probes;

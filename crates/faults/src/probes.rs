@@ -7,8 +7,8 @@ use futures::future::join3;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use veil_api::gateway::{GatewayClient, Outcome};
-use veil_api::ledger::{LedgerClient, Until};
-use veil_chain::{Call, NewNote, Transaction};
+use veil_api::ledger::LedgerClient;
+use veil_chain::{Call, NewNote};
 use veil_protocol::{
     Asset, Balances, Genesis, Height, Receipt, Seed, SigningKey, Slot, Submission, Withdrawal,
 };
@@ -17,6 +17,7 @@ use veil_wallet::{OwnedNote, Phrase, Purse, Rollup, Swap};
 
 use crate::cluster::{Held, POLL};
 use crate::files::{RunDir, now_ms, write_csv, write_lines};
+use crate::floors::commit_across_floors;
 use crate::record::{Intent, Owner, PhraseRow, ProbeRow, Request, Side, Signer};
 
 /// Apart from the numbers of the traders in a trace.
@@ -147,23 +148,26 @@ impl Probes {
         let (seed, chain, owner) = (phrase.seed(), self.rollup.chain(), self.enrol(&phrase));
         let (key, funds) = (seed.account_key(), [0, 1, 2].map(|asset| (Asset(asset), amount)));
         let balances = Balances::of(amount, &funds[1..]).expect("three slots fit");
-        let first = self.ledger.first_nonce().await?;
-        let note =
-            OwnedNote::to_deposit(&seed, &self.rollup, (&key.public(), first + 1, 0), balances);
-        let deposit = Call::Deposit(vec![NewNote { lock: note.keys.lock(), balances }]);
-        let calls = [(first, Call::Faucet(funds.into())), (first + 1, deposit)];
-        let transactions = calls.map(|(nonce, call)| Transaction::sign(&key, chain, nonce, call));
         let depositing = async {
-            for outcome in self.ledger.commit(&transactions, Until::Final).await? {
-                outcome?;
-            }
+            let faucet = |_| Call::Faucet(funds.into());
+            let note_of = |nonce| {
+                OwnedNote::to_deposit(&seed, &self.rollup, (&key.public(), nonce, 0), balances)
+            };
+            let deposit =
+                |nonce| Call::Deposit(vec![NewNote { lock: note_of(nonce).keys.lock(), balances }]);
+            let first = self.ledger.first_nonce().await?;
+            let note = note_of(
+                commit_across_floors(&self.ledger, (&key, chain), first, &[&faucet, &deposit])
+                    .await?,
+            );
             let opened = [note.note()];
             while !self.gateways[0].are_live(&opened).await.is_ok_and(|live| live == [true]) {
                 sleep(POLL).await;
             }
-            anyhow::Ok(())
+            anyhow::Ok(note)
         };
-        timeout(self.patience, depositing).await.context("a deposit never became usable")??;
+        let note =
+            timeout(self.patience, depositing).await.context("a deposit never became usable")??;
         Ok(Holder { owner, seed, note })
     }
 

@@ -31,7 +31,8 @@ pub async fn call_for_blocks(
         let mut has_checked_floor = false;
         while leadership.borrow().leading == Some(term) {
             // The rules that have floors may begin in this epoch.
-            let unchecked = shared.view().and_then(|view| view.floor).filter(|_| !has_checked_floor);
+            let unchecked =
+                shared.view().and_then(|view| view.floor).filter(|_| !has_checked_floor);
             if let Some(floor) = unchecked {
                 has_checked_floor = tokio::select! {
                     is_current = renew(floor, term, replica, shared, time, block_time) => is_current,
@@ -41,7 +42,9 @@ pub async fn call_for_blocks(
             sleep_until(due).await;
             // A block could pay what a lost history has refused.
             let view = shared.view().filter(|view| has_checked_floor || view.floor.is_none());
-            if let Some(call) = view.and_then(|view| call_for_block(upgrade, &view, time, block_time)) {
+            if let Some(call) =
+                view.and_then(|view| call_for_block(upgrade, &view, time, block_time))
+            {
                 match replica.propose_in(term, call.encode().into()).await {
                     // An earlier leader's upgrade may have come first.
                     Ok(Output::Upgrade(Err(refusal))) if refusal != Refusal::OtherRules => {
@@ -69,7 +72,9 @@ async fn renew(
     if floor.is_current(replica).await {
         return true;
     }
-    let Some(view) = shared.view().filter(|view| !view.status.settings.stalled) else { return false };
+    let Some(view) = shared.view().filter(|view| !view.status.settings.stalled) else {
+        return false;
+    };
     let unix_ms = time_of_next_block(&view, time, block_time);
     let doubt = Doubt { reign: replica.reign(), unix_ms, draw: rand::random() };
     replica.propose_in(term, Command::Floor(doubt).encode().into()).await.is_ok()

@@ -363,13 +363,13 @@ impl Disk {
 }
 
 fn lineup_of(log: Option<&Log>, snapshots: &Snapshots, founders: Seats) -> Lineup {
-        // The log comes first, as it drops an entry only once a snapshot has it.
-        let logged = log.map(Log::memberships).unwrap_or_default();
-        let snapshot = snapshots.current();
-        let manifest = snapshot.as_ref().map(|snapshot| &snapshot.manifest);
-        let (covered, base) = manifest.map(|manifest| (manifest.last, manifest.lineup)).unzip();
-        let later = logged.into_iter().filter(|(at, _)| Some(*at) > covered);
-        later.fold(base.unwrap_or(Lineup::founding(founders)), Lineup::after)
+    // The log comes first, as it drops an entry only once a snapshot has it.
+    let logged = log.map(Log::memberships).unwrap_or_default();
+    let snapshot = snapshots.current();
+    let manifest = snapshot.as_ref().map(|snapshot| &snapshot.manifest);
+    let (covered, base) = manifest.map(|manifest| (manifest.last, manifest.lineup)).unzip();
+    let later = logged.into_iter().filter(|(at, _)| Some(*at) > covered);
+    later.fold(base.unwrap_or(Lineup::founding(founders)), Lineup::after)
 }
 
 fn discard_log(dir: &Path) -> io::Result<()> {

@@ -162,7 +162,10 @@ impl Peer {
         self.take_news(self.call_survey().await?).await
     }
 
-    async fn take_news(&self, reply: SurveyReply) -> Result<(Option<Report>, Option<RunId>), Status> {
+    async fn take_news(
+        &self,
+        reply: SurveyReply,
+    ) -> Result<(Option<Report>, Option<RunId>), Status> {
         let SurveyReply { report, parted, roster, introduction, milestone, recollection } = reply;
         self.roster.learn(roster).await?;
         self.memo.note_milestone(milestone);

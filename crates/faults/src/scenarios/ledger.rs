@@ -4,14 +4,15 @@ use anyhow::{Result, ensure};
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use tokio::time::timeout_at;
-use veil_api::ledger::{Fate, SettingsChange, Until};
-use veil_chain::{Call, Limits, Transaction};
+use veil_api::ledger::{Fate, SettingsChange};
+use veil_chain::{Call, Limits};
 use veil_protocol::{Asset, SigningKey};
 use veil_rpc::Role;
 
 use super::Stage;
 use crate::cluster::Link;
 use crate::files::now_ms;
+use crate::floors::{CallAt, commit_across_floors};
 use crate::record::FaultKind;
 
 const ADMIN_KEY: &str = "ledger-admin.key";
@@ -108,16 +109,13 @@ impl Stage<'_> {
         let account = ledger.account(&operator.public()).await?;
         let amount = account.balance(Asset::FEE) - LEFT_IN_ACCOUNT;
         let to = SigningKey::from_bytes(&self.rng.random()).public();
-        let away = Call::Transfer { to, asset: Asset::FEE, amount };
-        let drain = [Transaction::sign(
-            &operator,
-            &self.cluster.genesis.rules().chain,
-            account.next_nonce,
-            away,
-        )];
+        let away = |_| Call::Transfer { to, asset: Asset::FEE, amount };
+        let signer = (&operator, &self.cluster.genesis.rules().chain);
+        let calls: [CallAt; 1] = [&away];
+        let drain = commit_across_floors(&ledger, signer, account.next_nonce, &calls);
         // Another fault may keep the ledger down for the whole episode.
-        if let Ok(outcomes) = timeout_at(self.end, ledger.commit(&drain, Until::Final)).await {
-            outcomes?.remove(0)?;
+        if let Ok(outcome) = timeout_at(self.end, drain).await {
+            outcome?;
             let since = now_ms();
             self.until(0.9).await;
             self.record(since, FaultKind::Closed, "the operator cannot pay for posts");

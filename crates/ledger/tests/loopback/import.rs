@@ -148,7 +148,8 @@ async fn t7_a_start_on_plain_copies_raises_the_floor_and_a_restart_with_memos_do
             cluster.replace(&format!("ledger-{replica}"), Some(&format!("copy-{replica}")));
             if reboots {
                 cluster.replace(&format!("memory-of-ledger-{replica}"), None);
-                std::fs::create_dir(cluster.dir.path().join(format!("memory-of-ledger-{replica}"))).unwrap();
+                std::fs::create_dir(cluster.dir.path().join(format!("memory-of-ledger-{replica}")))
+                    .unwrap();
             }
             cluster.ledger.start_replica(replica);
         }

@@ -82,8 +82,9 @@ impl Recording {
 
 fn read_files(dir: &Path) -> Files {
     let chunks = files(&dir.join(CHUNKS)).unwrap().into_iter();
-    let names =
-        chunks.map(|it| file_path(Path::new(CHUNKS), it)).chain([SYNCED, SYNCED_TOO, RING].map(PathBuf::from));
+    let names = chunks
+        .map(|it| file_path(Path::new(CHUNKS), it))
+        .chain([SYNCED, SYNCED_TOO, RING].map(PathBuf::from));
     names.filter_map(|name| Some((name.clone(), fs::read(dir.join(name)).ok()?))).collect()
 }
 

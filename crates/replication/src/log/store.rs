@@ -43,8 +43,7 @@ impl Store {
         end: u64,
         has_ring: bool,
     ) -> io::Result<Self> {
-        let mark =
-            if has_ring { Mark::ring(dir, ring_blocks, end) } else { Mark::pair(dir, end) };
+        let mark = if has_ring { Mark::ring(dir, ring_blocks, end) } else { Mark::pair(dir, end) };
         Ok(Self { dir: dir.into(), ring_blocks, open, end, mark: mark? })
     }
 

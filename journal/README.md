@@ -130,6 +130,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [backups](backups.md) | How is a running cluster backed up and restored? | An image of each group at one moment, in encrypted pieces | Reasoned | |
 | [rolling-upgrades](rolling-upgrades.md) | How do two releases run in one cluster? | A format level that the ledger holds | Reasoned | |
 | [one-sync](one-sync.md) | How does a commit take one sync, and still tell damage from a torn write? | A ring with two copies | Measured | |
+| [confirmed-votes](confirmed-votes.md) | What keeps a paused candidate from winning with forgotten votes? | A second round, which asks for each voter's incarnation | Reasoned | |
 | [cold-parts-of-other-histories](cold-parts-of-other-histories.md) | What becomes of cold parts of a history that was given up? | They are kept apart, and one replay checks the links | Reasoned | |
 
 ## Wallets and exchanges

@@ -43,6 +43,7 @@ def arguments() -> argparse.Namespace:
         add("--aged", type=int, default=0, help="nullifiers at genesis")
         add("--proofs", action="store_true", help="use real proofs and the default ledger")
         add("--kill", action="append", metavar="VICTIM@SECOND", help="a role's leader, or `site`")
+        add("--pause", action="store_true", help="pause those nodes, and do not kill them")
     run.add_argument("--round-trip", type=float, default=0, metavar="MS", help="between any nodes")
     setup.add_argument(
         "--hosts", type=Path, required=True, help="with a `load HOST` for each share"
@@ -80,6 +81,7 @@ def plan_of(options: argparse.Namespace) -> Plan:
         aged=options.aged,
         has_proofs=options.proofs,
         kills=kills,
+        pauses=options.pause,
     )
 
 

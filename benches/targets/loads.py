@@ -24,6 +24,8 @@ class Plan:
     has_proofs: bool
     # Each is a role, whose leader dies, or `site`, and the second at which that happens.
     kills: list[tuple[str, int]]
+    # Whether those nodes are only paused.
+    pauses: bool = False
     # The host of each share of the load.
     senders: list[str] = field(default_factory=list)
 

@@ -3,6 +3,7 @@
 import json
 import os
 import resource
+import signal
 import subprocess
 import sys
 import threading
@@ -122,11 +123,17 @@ class Run:
         nodes = [it for it in self.nodes.values() if it.name == leader or site_of(it.host) == site]
         sleep_until(at)
         for node in nodes:
-            node.kill()
-            print(f"killed {node.name}", file=sys.stderr)
+            if self.plan.pauses:
+                node.process.send_signal(signal.SIGSTOP)
+            else:
+                node.kill()
+            print(f"{'paused' if self.plan.pauses else 'killed'} {node.name}", file=sys.stderr)
         if not self.is_over.wait(DOWN_SECONDS):
             for node in nodes:
-                node.start()
+                if self.plan.pauses:
+                    node.process.send_signal(signal.SIGCONT)
+                else:
+                    node.start()
 
     def await_start(self) -> float:
         started = self.out / self.loads[0].name / "started"

@@ -19,8 +19,6 @@ use crate::term::{Leadership, Pending};
 /// How long takers wait for an order's next replacement, once a fill has overtaken one. A taker that
 /// runs out of patience ends this sooner.
 const REPLACEMENT_HOLD: Duration = Duration::from_secs(2);
-/// How long makers get to state their quotes to a new leader, before others' orders can rest across them.
-const RESTATING: Duration = Duration::from_millis(100);
 /// How long desks take to repeat whatever a new leader may lack.
 const REPEATING: Duration = Duration::from_secs(1);
 
@@ -365,10 +363,8 @@ impl Book {
         let mut leadership = Leadership::new(term, self.now);
         leadership.guards_due = self.now + GUARD_LIFETIME;
         let awaited = in_rank_order(self.tended_orders().filter(|order| self.needs_owner(order)));
-        if !awaited.is_empty() {
-            leadership.matches_from = self.now + RESTATING;
-        }
-        self.watch.roll = Some((self.watch.reading + SHORT_WAIT, awaited.clone()));
+        let roll = (self.watch.reading + SHORT_WAIT, awaited.clone());
+        self.watch.roll = (!awaited.is_empty()).then_some(roll);
         self.await_orders(awaited);
         if std::mem::take(&mut self.may_have_missed_cancels) {
             leadership.matches_from = self.now + REPEATING;

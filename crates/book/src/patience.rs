@@ -39,6 +39,11 @@ impl Book {
         self.watch.reading += Duration::from_micros(until.0.saturating_sub(self.now.0));
     }
 
+    /// Whether the term has only just begun, so that no order may yet rest across an awaited quote.
+    pub(crate) fn is_before_roll(&self) -> bool {
+        self.watch.roll.as_ref().is_some_and(|(due, _)| self.watch.reading < *due)
+    }
+
     /// A new leader's takers wait long only for a maker that `is_signed_in`, which is slow and not gone.
     /// A delegate signs in with its price, so a mandate that has none by now is not in use. Stops
     /// still wait for them all. This does nothing but once in a term, so call it as time passes.

@@ -88,7 +88,7 @@ impl View {
 impl Book {
     /// The taker's plan, if no verdict that is still to come can change it.
     pub(crate) fn certain_plan(&self, taker: &Order) -> Option<Plan> {
-        let waits = taker.ticket.order.kind != Kind::PostOnly
+        let waits = (taker.ticket.order.kind != Kind::PostOnly || self.is_before_roll())
             && self.hindrance(taker.pair()).is_none()
             && !self.is_hurried(taker);
         let walk = |view| self.walk(taker, view, waits);

@@ -516,3 +516,15 @@ fn a_maker_that_always_has_a_replacement_in_flight_is_filled() {
     }
     assert_eq!((paid_by(&scene, TAKER), has_fired(&scene)), (Some(10), false));
 }
+
+#[test]
+fn a_new_leader_matches_a_quote_as_soon_as_it_is_stated_and_lets_no_order_rest_across_it_before() {
+    let mut scene = market(quote);
+    scene.elect(1);
+    scene.place(scene.maker(80, Buy, 1, 10));
+    scene.place(scene.taker(TAKER, Buy, 1, 99));
+    pass(&mut scene, 20);
+    restate(&mut scene);
+    scene.settle();
+    assert_eq!((paid_by(&scene, TAKER), scene.cause(80)), (Some(10), Some(Cause::WouldTake)));
+}

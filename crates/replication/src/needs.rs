@@ -13,6 +13,8 @@ const OUTDONE_FOR: Duration = Duration::from_secs(3);
 /// Something without which a leader cannot do all of its job. Each is graver than those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
+    /// Links with all exchanges, when it has one with some. Only from format level 3 may a member lack it.
+    EveryExchange,
     /// A link with an exchange. Only from format level 2 may a member lack it.
     Exchange,
     /// A port that takes new connections.
@@ -34,7 +36,7 @@ pub enum Need {
 }
 
 impl Need {
-    pub(crate) const ALL: [Self; 9] = [
+    pub(crate) const ALL: [Self; 10] = [
         Self::Callers,
         Self::Lookups,
         Self::Builder,
@@ -44,16 +46,22 @@ impl Need {
         Self::Gateway,
         Self::NewCallers,
         Self::Exchange,
+        Self::EveryExchange,
     ];
 
     /// The first level's needs keep the low byte, which was all that there was.
     fn bit(self) -> u16 {
-        (self as u8).checked_sub(1).map_or(1 << 8, |place| 1 << place)
+        match self {
+            Self::EveryExchange => 1 << 9,
+            Self::Exchange => 1 << 8,
+            _ => 1 << (self as u8 - Self::NewCallers as u8),
+        }
     }
 
     /// How metrics and JSON name it.
     pub fn name(self) -> &'static str {
         match self {
+            Self::EveryExchange => "every_exchange",
             Self::Exchange => "exchange",
             Self::NewCallers => "new_callers",
             Self::Gateway => "gateway",
@@ -70,6 +78,7 @@ impl Need {
 impl fmt::Display for Need {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Self::EveryExchange => "a link with one of the exchanges",
             Self::Exchange => "a link with an exchange",
             Self::NewCallers => "a port that takes new connections",
             Self::Gateway => "a link with a gateway",
@@ -192,6 +201,8 @@ mod tests {
         assert_eq!(gives_way(&[Exchange], |_| &[]), Some(3));
         assert_eq!(gives_way(&[Exchange], |_| &[NewCallers]), None);
         assert_eq!(gives_way(&[Exchange, Gateway], |_| &[Exchange]), Some(3));
+        assert_eq!(gives_way(&[EveryExchange], |_| &[]), Some(3));
+        assert_eq!(gives_way(&[Exchange], |_| &[EveryExchange]), Some(3));
     }
 
     #[test]
@@ -200,6 +211,7 @@ mod tests {
             (&[][..], &[0][..]),
             (&[NewCallers, Callers], &[0x81]),
             (&[Gateway, Exchange], &[0xff, 2, 1]),
+            (&[EveryExchange], &[0xff, 0, 2]),
         ] {
             assert_eq!(borsh::to_vec(&of(needs)).unwrap(), bytes);
             assert_eq!(borsh::from_slice::<Lacks>(bytes).unwrap(), of(needs));

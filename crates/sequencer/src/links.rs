@@ -1,12 +1,16 @@
 //! Watches the links that a leader needs, so that one that has lost any hands over.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use parking_lot::Mutex;
 use veil_api::ledger::LedgerClient;
+use veil_market::ExchangeId;
 use veil_replication::{Need, Replica};
 use veil_rpc::CallersSocket;
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 
 use crate::builders::Builders;
 use crate::driver::CoreHandle;
@@ -18,6 +22,8 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 const STALLS_MAX: u32 = 16;
 /// A caller answers a ping after each quiet second, unless its own end has stalled.
 const QUIET_MAX: Duration = Duration::from_millis(1200);
+/// An exchange can cut itself off from each leader on purpose. While another works, that moves the lead no more often than this.
+const LEAD_MIN: Duration = Duration::from_secs(20);
 
 /// Counts gateways or exchanges' members, which keep a call open to every replica. Clones share the counts.
 #[derive(Clone, Default)]
@@ -45,17 +51,37 @@ impl Callers {
     }
 }
 
-/// Any one sound link is enough, so that no exchange can move the lead while another works.
+/// The members of each exchange. Clones share the counts.
+#[derive(Clone, Default)]
+pub struct ExchangeLinks(Arc<Mutex<BTreeMap<ExchangeId, Callers>>>);
+
+impl ExchangeLinks {
+    pub fn of(&self, exchange: ExchangeId) -> Callers {
+        self.0.lock().entry(exchange).or_default().clone()
+    }
+}
+
+/// One sound link with an exchange is enough. To have none with any is the graver lack, so an exchange
+/// that is down for every replica does not hide that.
 pub async fn watch_exchanges(
     replica: Replica<()>,
     core: CoreHandle,
-    members: Callers,
+    links: ExchangeLinks,
 ) -> Infallible {
-    let lists_any = |it: &OrderingState| !it.orders().table().directory().exchanges.is_empty();
+    let list = |it: &OrderingState| {
+        Vec::from_iter(it.orders().table().directory().exchanges.keys().copied())
+    };
+    let mut followed_at = Instant::now();
     loop {
-        let is_cut_off =
-            Arc::weak_count(&members.sound) == 0 && core.read(lists_any).await == Some(true);
-        replica.set_lacking(Need::Exchange, is_cut_off);
+        let listed = core.read(list).await.unwrap_or_default();
+        let is_linked = |exchange: &&ExchangeId| Arc::weak_count(&links.of(**exchange).sound) > 0;
+        let linked = listed.iter().filter(is_linked).count();
+        let leads = core.leading.borrow().is_some();
+        followed_at = if leads { followed_at } else { Instant::now() };
+        let may_give_way = !leads || followed_at.elapsed() > LEAD_MIN;
+        let lacks_some = (1..listed.len()).contains(&linked) && format_level() >= THIRD_LEVEL;
+        replica.set_lacking(Need::Exchange, linked == 0 && !listed.is_empty());
+        replica.set_lacking(Need::EveryExchange, lacks_some && may_give_way);
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
 }

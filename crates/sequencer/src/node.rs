@@ -19,7 +19,7 @@ use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
 use crate::driver::CoreHandle;
 use crate::history::History;
-use crate::links::Callers;
+use crate::links::{Callers, ExchangeLinks};
 use crate::log::Codec;
 use crate::ordering::Placement;
 use crate::peers::Peers;
@@ -42,7 +42,7 @@ pub struct Node {
     /// The one that runs inside it, once that has started.
     pub own_builder: OnceLock<Builder>,
     pub gateways: Callers,
-    pub exchanges: Callers,
+    pub exchanges: ExchangeLinks,
     /// Those of its batches and its index. The replica watches its log.
     pub disks: DiskWatch,
     pub recovery_room: RecoveryRoom,

@@ -184,7 +184,7 @@ pub async fn start(
 
     let (gateways, member, asked) = (Callers::default(), replica.clone(), ledger.clone());
     shells.spawn(links::watch(member, asked, builders.clone(), gateways.clone()));
-    let exchanges = Callers::default();
+    let exchanges = links::ExchangeLinks::default();
     shells.spawn(links::watch_exchanges(replica.clone(), core.clone(), exchanges.clone()));
     shells.spawn(self_check::watch(
         replica.clone(),

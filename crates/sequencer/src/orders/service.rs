@@ -172,7 +172,7 @@ impl Orders for Service {
         }
         let (outbound, to_send) = mpsc::channel(QUEUED_MESSAGES);
         // The leader answers a witness at each block, so that call alone would leave gaps.
-        let linked = self.node.exchanges.clone().count_in(CallersSocket::of(&request));
+        let linked = self.node.exchanges.of(member.exchange).count_in(CallersSocket::of(&request));
         tokio::spawn(async move {
             tokio::select! {
                 ended = member.follow(reached, &outbound) => drop(outbound.try_send(Err(ended))),
@@ -201,8 +201,8 @@ impl Orders for Service {
     }
 
     async fn witness(&self, request: Request<Packed>) -> Result<Response<Packed>, Status> {
-        let _counted = self.member(&member_name(&request)?).await?;
-        let linked = self.node.exchanges.clone().count_in(CallersSocket::of(&request));
+        let member = self.member(&member_name(&request)?).await?;
+        let linked = self.node.exchanges.of(member.exchange).count_in(CallersSocket::of(&request));
         tokio::select! {
             object = self.node.block_after(&request.get_ref().object) => Ok(Response::new(Packed { object })),
             never = linked => match never {},

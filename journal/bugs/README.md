@@ -712,6 +712,7 @@ These are in the order of their files' names.
 - [A stranded builder posts a lost batch after all](stranded_builder_posts_again.md)
 - [One trader used up the room for marks](stranger_fills_marks.md)
 - [A client with no funds deposes an exchange's leader](stranger_moves_the_lead.md)
+- [A late cancel of all ends orders that were placed long after it](late_cancel_all_ends_later_order.md)
 - [A stranger made a request id pay twice after a reorg](stranger_resends_dropped_payment.md)
 - [A CCXT stream whose first read fails loses news](stream_start_loses_news.md)
 - [A survivor's finished move was called unfinished](survivor_called_unmoved.md)

@@ -332,6 +332,7 @@ These are in the order of their files' names.
 - [A refusal spent a wallet's last fee](last_fee_burnt_by_refusal.md)
 - [A restored wallet called late actions final](late_after_restore.md)
 - [A wait for a larger bond is reported as a backlog](late_batch_waits_for_bond.md)
+- [A late cancel of all ends orders that were placed long after it](late_cancel_all_ends_later_order.md)
 - [A rollback that was noticed late lifted a halt](late_gateway_lifts_halt.md)
 - [A market order traded late, far outside its slippage](late_market_order.md)
 - [Another folder's late repeat of a `replace` stays unknown](late_replace_repeat_unknown.md)
@@ -712,7 +713,6 @@ These are in the order of their files' names.
 - [A stranded builder posts a lost batch after all](stranded_builder_posts_again.md)
 - [One trader used up the room for marks](stranger_fills_marks.md)
 - [A client with no funds deposes an exchange's leader](stranger_moves_the_lead.md)
-- [A late cancel of all ends orders that were placed long after it](late_cancel_all_ends_later_order.md)
 - [A stranger made a request id pay twice after a reorg](stranger_resends_dropped_payment.md)
 - [A CCXT stream whose first read fails loses news](stream_start_loses_news.md)
 - [A survivor's finished move was called unfinished](survivor_called_unmoved.md)

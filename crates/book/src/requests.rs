@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, OffBook, Open, Pair,
-    REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
+    Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, OVERLOADED, OffBook,
+    Open, Pair, REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
 };
 use veil_protocol::{PublicKey, TicketHash};
 
@@ -14,8 +14,6 @@ use crate::queue::Rank;
 use crate::term::Pending;
 use crate::trader::DEADLINE_MARGIN;
 
-/// What a sender is told when the sequencers' credit is used up.
-const OVERLOADED: Decline = Decline::Overloaded { retry_after_ms: 100 };
 /// The most of one trader's guards that are present at once. Each word from one visits them all.
 const GUARDS_MAX: usize = 256;
 

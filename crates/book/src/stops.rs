@@ -31,7 +31,8 @@ impl Book {
         self.touch(pair);
     }
 
-    pub(crate) fn await_all_makers(&mut self) {
+    /// Holds every market's stops back for a while, as makers may have been kept out.
+    pub fn await_all_makers(&mut self) {
         Vec::from_iter(self.markets()).into_iter().for_each(|pair| self.await_makers(pair));
     }
 

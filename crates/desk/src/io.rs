@@ -92,6 +92,8 @@ pub enum Input {
     Exchange(Stream, FromExchange),
     /// The same, for a host that has checked the signatures of many messages together.
     Checked(Stream, Checked),
+    /// The least mean time between new orders that the member asks for. Zero is no limit.
+    Spacing(Stream, Duration),
     /// The host opens it again by itself.
     Closed(Stream),
     /// A gateway's answer to [`Output::ToGateway`].

@@ -21,7 +21,7 @@ mod fellows;
 mod log;
 mod matcher;
 mod metrics;
-mod patience;
+mod overload;
 mod reach;
 mod shared;
 mod traders;

@@ -48,6 +48,12 @@ fn report(shared: &Shared, samples: &mut Samples) {
     if is_leading {
         let in_flight = counts.fills_in_flight.load(Relaxed);
         samples.gauge("exchange_matches_in_flight", "Fills that are not judged yet", in_flight);
+        let is_overloaded = shared.overload.lock().is_on();
+        samples.flag(
+            "exchange_overloaded",
+            "Whether it asks traders to space their orders",
+            is_overloaded,
+        );
         let is_paused = counts.is_paused.load(Relaxed);
         samples.flag("exchange_paused", "Whether the operator refuses its matches", is_paused);
     }

@@ -1,7 +1,7 @@
 //! What a member's threads share.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, watch};
@@ -13,7 +13,7 @@ use crate::audience::Audience;
 use crate::bulletin::Bulletin;
 use crate::counts::Counts;
 use crate::distance::Distance;
-use crate::patience::Patience;
+use crate::overload::Overload;
 use crate::reach::Reach;
 
 pub struct Shared {
@@ -23,7 +23,7 @@ pub struct Shared {
     pub bulletin: watch::Sender<Bulletin>,
     /// It has a permit for each `Open` that the sequencers' credit still allows.
     pub credit: Arc<Semaphore>,
-    pub patience: Arc<Mutex<Patience>>,
+    pub overload: Arc<Mutex<Overload>>,
     pub fitness: watch::Sender<Fitness>,
     pub reach: Mutex<Reach>,
     pub distance: Mutex<Distance>,
@@ -66,7 +66,7 @@ impl Shared {
             audience: Audience::default(),
             bulletin: watch::Sender::default(),
             credit: Arc::new(Semaphore::new(0)),
-            patience: Arc::default(),
+            overload: Arc::new(Mutex::new(Overload::new(Instant::now()))),
             fitness: watch::Sender::new(fitness),
             reach: Mutex::default(),
             distance: Mutex::default(),

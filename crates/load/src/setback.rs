@@ -45,9 +45,11 @@ pub(crate) fn order_of(outcome: Outcome, trader: Trader, funds: Slot) -> Result<
         Failure::Declined(Cancelled | Disconnected | Late | OtherEra)
         | Failure::Cancelled
         | Failure::Deadline => Reason::Undone,
-        Failure::Declined(Decline::Overloaded { .. }) => {
-            Reason::Exchange("it is overloaded".into())
-        }
+        Failure::Declined(Decline::Overloaded { .. }) => overloaded(),
         other => Reason::Exchange(other.to_string()),
     }))
+}
+
+pub(crate) fn overloaded() -> Reason {
+    Reason::Exchange("it is overloaded".into())
 }

@@ -31,6 +31,7 @@ mod request;
 mod row;
 mod rules;
 mod session;
+mod spacing;
 mod stamp;
 mod ticket;
 
@@ -54,5 +55,6 @@ pub use request::{
 pub use row::{Progress, Row};
 pub use rules::{Misfit, RuleChange, Rules};
 pub use session::{FromExchange, GUARD_LIFETIME, OffBook, Set, Setting, ToExchange};
+pub use spacing::{IDLE_MAX, OVERLOADED, Spacer};
 pub use stamp::{AnswerTree, Moment, SignedAnswer, SignedMoment};
 pub use ticket::{BadTicket, DATE_LEAD_MAX, GuardId, TICKET_LIFETIME, Ticket};

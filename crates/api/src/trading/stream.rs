@@ -1,6 +1,7 @@
 //! One stream to one member, from its handshake to its end.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tokio::sync::mpsc;
 use tokio_stream::StreamExt;
@@ -43,6 +44,8 @@ pub struct Heard {
     /// Each with the number of the item, counting all that this stream has sent.
     pub rejected: Vec<(u64, Rejection)>,
     pub has_more_prices: bool,
+    /// That of this stream's new orders, from now on. It is zero unless the member is overloaded.
+    pub spacing: Duration,
 }
 
 /// The member ends the stream once this is dropped, after it has read all that was sent.
@@ -121,7 +124,11 @@ impl Inbound {
 
 impl Heard {
     fn decode(message: &MemberMessage) -> Result<Self, DecodeError> {
-        let mut heard = Self { has_more_prices: message.has_more_prices, ..Self::default() };
+        let mut heard = Self {
+            has_more_prices: message.has_more_prices,
+            spacing: Duration::from_nanos(message.spacing_nanos),
+            ..Self::default()
+        };
         for news in &message.news {
             heard.news.push(FromExchange::decode(news)?);
         }

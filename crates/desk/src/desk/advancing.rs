@@ -130,8 +130,8 @@ impl Desk {
     /// It is over if it has failed, or is known only by fills of long ago.
     fn seek_first_row(&mut self, order: &mut Order) -> Life {
         let is_late = self.now >= order.work.gives_up;
+        self.queue_if_wanting(order);
         if order.work.failure.is_none() && !is_late {
-            self.queue_if_wanting(order);
             // If it has to wait, another folder may have placed it meanwhile.
             self.chase_read(order, order.log_id(), Read::IfSilent);
             return Life::GoesOn;
@@ -199,7 +199,7 @@ impl Desk {
     }
 
     fn queue_if_wanting(&mut self, order: &mut Order) {
-        if !order.work.listing.is_queued && self.wants_note(order) {
+        if !order.work.listing.is_queued && self.wants_note(order) && self.keep_spacing(order) {
             order.work.listing.is_queued = true;
             let (given, _) = order.wanted.order.assets();
             self.enqueue(given, Waiter::Order(order.id));

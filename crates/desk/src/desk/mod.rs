@@ -6,7 +6,7 @@
 //! | `calls`, `placing`, `dating`, `slippage`, `quoting`, `cancelling`, `sweeping`, `permitting` | Turn calls into orders and wishes |
 //! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `stating`, `outcomes`, `accounting` | Take an order's next step, state it if it is a quote, answer its calls, and index it |
-//! | `waiting`, `funding`, `affording`, `replacing`, `signing`, `chores` | Queue for a note, choose one, check that its moves can be paid, sign on it, and make moves |
+//! | `spacing`, `waiting`, `funding`, `affording`, `replacing`, `signing`, `chores` | Keep to an overloaded exchange's spacing, queue for a note, choose one, check that its moves can be paid, sign on it, and make moves |
 //! | `requests`, `searching`, `looking` | Ask the log, the gateways and the exchanges until they answer |
 //! | `taking_back` | Undo the actions of broken receipts |
 
@@ -35,6 +35,7 @@ mod resuming;
 mod searching;
 mod signing;
 mod slippage;
+mod spacing;
 mod state;
 mod stating;
 mod sweeping;
@@ -85,6 +86,7 @@ impl Desk {
             outputs: Vec::new(),
             advancing: Vec::new(),
             links: BTreeMap::new(),
+            spacers: BTreeMap::new(),
             calls: Calls::default(),
             queues: BTreeMap::new(),
             chores: BTreeMap::new(),
@@ -114,7 +116,11 @@ impl Desk {
             Input::WithdrawGuard => self.cover_orders(None),
             Input::Exchange(stream, message) => self.hear(stream, message, None),
             Input::Checked(stream, checked) => self.hear(stream, checked.message, checked.signer),
-            Input::Closed(stream) => self.lose(stream),
+            Input::Spacing(stream, spacing) => self.take_spacing(stream, spacing),
+            Input::Closed(stream) => {
+                self.spacers.remove(&stream);
+                self.lose(stream);
+            }
             Input::Answer(answer) => self.take_answer(*answer, None),
             Input::Receipted(action, receipt) => {
                 self.follow_receipted(&action, &receipt, News::Pushed);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use veil_market::{
-    Era, ExchangeId, GuardId, OrderId, Pair, Set, SignedMoment, SignedRequest, Term, Time,
+    Era, ExchangeId, GuardId, OrderId, Pair, Set, SignedMoment, SignedRequest, Spacer, Term, Time,
     ToExchange,
 };
 use veil_protocol::{
@@ -49,6 +49,8 @@ pub struct Desk {
     /// These go last in a poll, as a quote that backs away may be making room for them.
     pub(super) advancing: Vec<(ExchangeId, Set)>,
     pub(super) links: BTreeMap<ExchangeId, Link>,
+    /// For each member that is overloaded.
+    pub(super) spacers: BTreeMap<Stream, Spacer>,
     pub(super) calls: Calls,
     /// Who waits for a note, by the asset that it gives.
     pub(super) queues: BTreeMap<Asset, Queue>,

@@ -24,6 +24,8 @@ pub(crate) struct Work {
     /// The log has opened a ticket that this start signed.
     pub was_opened_here: bool,
     pub attempt: Option<Attempt>,
+    /// Its next signing has been counted against its exchange's spacing.
+    pub is_spaced: bool,
     /// The nonce of its first salt here, and the number of salts made since.
     pub first_nonce: u16,
     pub signings: u16,
@@ -61,7 +63,7 @@ pub(crate) struct Work {
     pub earlier_cause: Option<Cause>,
     /// Why it will fail, unless the log knows its id.
     pub failure: Option<Failure>,
-    /// The log has said that it does not know its id.
+    /// The log has said that it does not know its id, or need not be asked.
     pub is_absent: bool,
     /// Another start has gone on with it on a note that may not lead to its earlier rows' fills.
     pub has_fills_elsewhere: bool,

@@ -1,104 +1,336 @@
-//! Several leaders' flights and patience against a log of fixed speed, in steps of a millisecond.
+//! Leaders' windows and spacing against a model of the log and of traders, in steps of a millisecond.
 
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use veil_market::Parcel;
+use rand::rngs::StdRng;
+use rand::{RngExt, SeedableRng};
+use veil_market::{Parcel, Spacer};
 
 use super::flight::Flight;
 use super::tests::parcel_of_one_order;
-use crate::patience::Patience;
+use crate::overload::{Overload, Sender};
 
 const MS: Duration = Duration::from_millis(1);
-/// The orders that the log judges in a step.
-const CAPACITY: usize = 16;
-const BURST: Range<u32> = 2_000..12_000;
+/// The orders that the log judges in a step, on average.
+const CAPACITY: f64 = 8.0;
+const DECLINE_COST: f64 = 0.4;
+const BURST: Range<u32> = 3_000..18_000;
+const END: u32 = BURST.end + 4_000;
+
+#[derive(Clone, Copy)]
+struct Plan {
+    exchanges: usize,
+    round_trip: u32,
+    /// Even with no queue, an order takes this many steps more than the round trip.
+    work: u32,
+    /// Those of each exchange.
+    streams: usize,
+    /// Each stream has a message at least this often.
+    news_gap: u32,
+    /// Picks the stream of an order, given the step and a random one.
+    sender: fn(u32, usize) -> usize,
+    obeys: fn(usize) -> bool,
+    /// As multiples of the capacity, in each step.
+    offered: fn(u32) -> f64,
+    speed: fn(u32) -> f64,
+    /// Orders come evenly, and the log keeps its speed.
+    is_even: bool,
+}
+
+const USUAL: Plan = Plan {
+    exchanges: 1,
+    round_trip: 5,
+    work: 0,
+    streams: 8,
+    news_gap: 10,
+    sender: |_, any| any,
+    obeys: |_| true,
+    offered: |step| if BURST.contains(&step) { 4.0 } else { 0.5 },
+    speed: |_| 1.0,
+    is_even: false,
+};
+
+#[derive(Clone, Copy)]
+struct Order {
+    came: u32,
+    stream: usize,
+    fate: Fate,
+    answered: u32,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Fate {
+    Served,
+    Unsigned,
+    Declined,
+    Dropped,
+}
 
 #[derive(Default)]
+struct Stream {
+    spacer: Spacer,
+    sender: Sender,
+    line: VecDeque<Order>,
+}
+
 struct Leader {
     flight: Flight,
-    patience: Patience,
-    /// When each order came that waits here, and each that is at the log.
-    line: VecDeque<u32>,
-    sent: VecDeque<u32>,
+    overload: Overload,
+    streams: Vec<Stream>,
+    /// The streams whose lines hold orders, in the order of their turns.
+    turns: VecDeque<usize>,
+    sent: u64,
     judged: u64,
 }
 
-struct Outcome {
-    came: u32,
-    answered: u32,
-    is_refused: bool,
-}
+struct Run(Vec<Order>);
 
-/// Offers half of the capacity, and four times the capacity in the burst. Even with no queue, an order
-/// takes `work` steps more than the round trip.
-fn run(exchanges: usize, round_trip: u32, work: u32) -> Vec<Outcome> {
-    let start = Instant::now();
-    let pattern = parcel_of_one_order();
-    let mut leaders = Vec::from_iter((0..exchanges).map(|_| Leader::default()));
-    let mut queued = VecDeque::new();
-    let mut committing: VecDeque<(u32, usize)> = VecDeque::new();
-    let mut outcomes = Vec::new();
-    for step in 0..BURST.end + 3_000 {
-        let now = start + step * MS;
-        while let Some((_, exchange)) = committing.pop_front_if(|(due, _)| *due <= step) {
-            let leader = &mut leaders[exchange];
-            leader.judged += 1;
-            leader.flight.land(leader.judged, now);
-            let came = leader.sent.pop_front().unwrap();
-            outcomes.push(Outcome { came, answered: step, is_refused: false });
+impl Leader {
+    fn arrive(&mut self, mut order: Order, now: Instant) {
+        let stream = &mut self.streams[order.stream];
+        if !self.overload.admit(&mut stream.sender, now) {
+            order.fate = Fate::Declined;
         }
-        let offered = if BURST.contains(&step) { 4 * CAPACITY } else { CAPACITY / 2 };
-        for (exchange, leader) in leaders.iter_mut().enumerate() {
-            leader.line.extend(std::iter::repeat_n(step, offered / exchanges));
-            while let Some(&came) = leader.line.front() {
-                leader.patience.backlog = leader.line.len();
-                if leader.patience.is_spent(start + came * MS, now) {
-                    // A decline waits behind the orders that are at the log.
-                    let answered = step + (queued.len() / CAPACITY) as u32 + round_trip;
-                    outcomes.push(Outcome { came, answered, is_refused: true });
-                } else if leader.flight.room_for_orders(round_trip * MS, now) > 0 {
-                    let first = leader.judged + leader.sent.len() as u64;
-                    leader.flight.send(&Parcel { first, ..pattern.clone() }, now);
-                    leader.sent.push_back(came);
-                    queued.push_back(exchange);
-                } else {
-                    break;
-                }
-                leader.line.pop_front();
+        self.turns.extend(stream.line.is_empty().then_some(order.stream));
+        stream.line.push_back(order);
+    }
+
+    /// The next order that leaves the lines.
+    fn next(&mut self, has_room: bool, start: Instant, now: Instant) -> Option<Order> {
+        let Stream { line, sender, .. } = &mut self.streams[*self.turns.front()?];
+        let order = &mut line[0];
+        if order.fate == Fate::Served {
+            if self.overload.has_waited_too_long(start + order.came * MS, now) {
+                order.fate = Fate::Declined;
+                self.overload.forget(sender, 1);
+            } else if has_room {
+                self.overload.serve(sender, now);
+            } else {
+                return None;
             }
         }
-        let checked = queued.drain(..queued.len().min(CAPACITY));
-        committing.extend(checked.map(|exchange| (step + round_trip + work, exchange)));
+        if order.fate == Fate::Declined && !self.overload.take_decline() {
+            order.fate = Fate::Dropped;
+        }
+        let order = line.pop_front()?;
+        if line.is_empty() {
+            self.turns.pop_front();
+        } else if order.fate == Fate::Served {
+            self.turns.rotate_left(1);
+        }
+        Some(order)
     }
-    outcomes
 }
+
+/// Orders come at random, and the log's speed varies by a quarter each way.
+fn run(plan: Plan) -> Run {
+    let (start, mut rng) = (Instant::now(), StdRng::seed_from_u64(1));
+    let pattern = parcel_of_one_order();
+    let mut leaders = Vec::from_iter((0..plan.exchanges).map(|_| Leader {
+        flight: Flight::default(),
+        overload: Overload::new(start),
+        streams: (0..plan.streams).map(|_| Stream::default()).collect(),
+        turns: VecDeque::new(),
+        sent: 0,
+        judged: 0,
+    }));
+    let mut queued: VecDeque<(usize, Order)> = VecDeque::new();
+    let mut committing: VecDeque<(usize, Order)> = VecDeque::new();
+    let (mut done, mut budget, mut luck) = (Vec::new(), 0.0, 1.0);
+    for step in 0..END {
+        let now = start + step * MS;
+        while let Some((exchange, order)) = committing.pop_front_if(|(_, it)| it.answered <= step) {
+            let leader = &mut leaders[exchange];
+            leader.judged += u64::from(order.fate == Fate::Served);
+            leader.flight.land(leader.judged, now);
+            let stream = &mut leader.streams[order.stream];
+            stream.spacer.spacing = leader.overload.tell(&mut stream.sender, now);
+            done.push(order);
+        }
+        let spread = if plan.is_even { 1.0 } else { rng.random_range(0.0..2.0) };
+        let offered = CAPACITY * (plan.offered)(step) * spread;
+        for number in 0..(offered + rng.random::<f64>()) as usize {
+            let leader = &mut leaders[(step as usize + number) % plan.exchanges];
+            let stream = (plan.sender)(step, rng.random_range(0..plan.streams));
+            let order = Order { came: step, stream, fate: Fate::Served, answered: step };
+            let spacer = &mut leader.streams[stream].spacer;
+            match !(plan.obeys)(stream) || spacer.take(step * MS, || rng.random()) {
+                true => leader.arrive(order, now),
+                false => done.push(Order { fate: Fate::Unsigned, ..order }),
+            }
+        }
+        for (exchange, leader) in leaders.iter_mut().enumerate() {
+            let due = leader.streams.iter_mut().skip((step % plan.news_gap) as usize);
+            for stream in due.step_by(plan.news_gap as usize) {
+                stream.spacer.spacing = leader.overload.tell(&mut stream.sender, now);
+            }
+            while let room = leader.flight.room_for_orders(plan.round_trip * MS, now)
+                && let Some(order) = leader.next(room > 0, start, now)
+            {
+                if order.fate == Fate::Served {
+                    leader.flight.send(&Parcel { first: leader.sent, ..pattern.clone() }, now);
+                    leader.sent += 1;
+                }
+                match order.fate {
+                    Fate::Dropped => done.push(Order { answered: step, ..order }),
+                    _ => queued.push_back((exchange, order)),
+                }
+            }
+        }
+        if step % 20 == 0 && !plan.is_even {
+            luck = rng.random_range(0.75..1.25);
+        }
+        budget = f64::min(budget, 0.0) + CAPACITY * luck * (plan.speed)(step);
+        while let Some((exchange, order)) = queued.pop_front_if(|_| budget > 0.0) {
+            budget -= if order.fate == Fate::Served { 1.0 } else { DECLINE_COST };
+            let answered = step + plan.round_trip + plan.work;
+            committing.push_back((exchange, Order { answered, ..order }));
+        }
+    }
+    Run(done)
+}
+
+impl Run {
+    fn served(&self) -> impl Iterator<Item = &Order> {
+        self.0.iter().filter(|order| order.fate == Fate::Served)
+    }
+
+    fn refused(&self) -> impl Iterator<Item = &Order> {
+        self.0.iter().filter(|order| order.fate != Fate::Served)
+    }
+
+    /// The share of the capacity.
+    fn carried(&self) -> f64 {
+        let served = self.served().filter(|order| BURST.contains(&order.answered)).count();
+        served as f64 / CAPACITY / BURST.len() as f64
+    }
+
+    fn assert_no_trace(&self, round_trip: u32) {
+        for order in self.0.iter().filter(|it| !(BURST.start..BURST.end + 2_000).contains(&it.came))
+        {
+            assert!(order.fate == Fate::Served, "an order at {} ms was refused", order.came);
+            let is_usual = order.came < 1_000 || order.answered - order.came <= round_trip + 20;
+            assert!(is_usual, "the burst shows at {} ms", order.came);
+        }
+    }
+}
+
+/// Of the orders that came in the burst.
+fn p99<'a>(orders: impl Iterator<Item = &'a Order>) -> u32 {
+    let orders = orders.filter(|order| BURST.contains(&order.came));
+    let mut waits = Vec::from_iter(orders.map(|order| match order.fate {
+        Fate::Dropped => u32::MAX,
+        _ => order.answered - order.came,
+    }));
+    waits.sort_unstable();
+    waits.get(waits.len() * 99 / 100).copied().unwrap_or(0)
+}
+
+const CROWD: Plan = Plan { streams: 40_000, news_gap: 1_000, ..USUAL };
 
 #[test]
 fn four_times_the_capacity_keeps_the_log_busy_and_answers_quick_and_leaves_no_trace() {
+    for (exchanges, round_trip, streams) in
+        [(1, 5, 1), (1, 5, 8), (1, 5, 1_000), (4, 5, 8), (1, 80, 8), (4, 80, 8)]
+    {
+        let run = run(Plan { exchanges, round_trip, streams, ..USUAL });
+        assert!(run.carried() >= 0.95, "{} was carried", run.carried());
+        let waits = [p99(run.served()), p99(run.refused())];
+        assert!(waits[0] <= 245 + round_trip && waits[1] <= 100, "{waits:?}");
+        let signed = run.refused().filter(|order| order.fate != Fate::Unsigned).count();
+        assert!(signed * 50 < run.refused().count(), "{signed} were signed in vain");
+        run.assert_no_trace(round_trip);
+    }
+}
+
+#[test]
+fn an_even_overload_keeps_every_queue_short_after_its_first_second_and_is_over_in_another() {
     for (exchanges, round_trip) in [(1, 5), (4, 5), (1, 80), (4, 80)] {
-        let outcomes = run(exchanges, round_trip, 0);
-        let carried = outcomes.iter().filter(|order| !order.is_refused);
-        let carried = carried.filter(|order| BURST.contains(&order.answered)).count();
-        assert!(carried >= CAPACITY * BURST.len() * 95 / 100, "{carried} were carried");
-        for Outcome { came, answered, is_refused } in outcomes {
-            let queued = answered - came - round_trip;
+        let plan = Plan { exchanges, round_trip, is_even: true, ..USUAL };
+        let run = run(Plan { speed: |_| 2.0, offered: |step| 2.0 * (USUAL.offered)(step), ..plan });
+        for Order { came, answered, fate, .. } in run.0 {
+            let queued = (answered - came).saturating_sub(round_trip);
             if (BURST.start + 1_000..BURST.end).contains(&came) {
                 assert!(queued <= 95, "an order at {came} ms queued for {queued} ms");
             } else if came >= BURST.end + 1_000 {
-                assert!(queued == 0 && !is_refused, "the burst still shows at {came} ms");
-            } else if came < BURST.start {
-                assert!(!is_refused, "an order was refused before the burst");
+                assert!(queued == 0 && fate == Fate::Served, "the burst still shows at {came} ms");
             }
         }
+    }
+}
+
+#[test]
+fn many_senders_with_an_order_now_and_then_are_an_overload_too() {
+    let run = run(CROWD);
+    assert!(run.carried() >= 0.9, "{} was carried", run.carried());
+    run.assert_no_trace(CROWD.round_trip);
+}
+
+#[test]
+fn senders_that_ignore_the_spacing_leave_the_log_to_orders() {
+    for plan in [USUAL, CROWD] {
+        let run = run(Plan { obeys: |_| false, ..plan });
+        assert!(run.carried() >= 0.9, "{} was carried", run.carried());
+        run.assert_no_trace(plan.round_trip);
+    }
+}
+
+#[test]
+fn one_streams_flood_is_refused_in_place_of_others_whether_or_not_it_keeps_the_spacing() {
+    let sender = |step, any| if BURST.contains(&step) && any >= 100 { 0 } else { any % 100 };
+    for obeys in [|_| true, |stream| stream != 0] {
+        let run = run(Plan { streams: 1_000, sender, obeys, ..USUAL });
+        // A few wait too long behind the flood's first declines.
+        let others = Vec::from_iter(run.refused().filter(|order| order.stream != 0));
+        assert!(others.len() < 10 && others.iter().all(|order| order.came < BURST.start + 500));
+        assert!(run.carried() >= 0.9, "{} was carried", run.carried());
+    }
+}
+
+#[test]
+fn a_queue_that_will_drain_by_itself_refuses_nothing() {
+    const PAUSE: Range<u32> = 3_000..5_000;
+    let steady = Plan { offered: |_| 0.9, ..USUAL };
+    let busy_second = Plan { offered: |step| if step / 1_000 == 4 { 0.99 } else { 0.33 }, ..USUAL };
+    let plans = [
+        ("a busy second", busy_second),
+        ("a busy second far away", Plan { round_trip: 80, ..busy_second }),
+        (
+            "a hiccup in it",
+            Plan { speed: |step| f64::from(!(3_990..4_200).contains(&step)), ..busy_second },
+        ),
+        (
+            "a second of too much",
+            Plan { offered: |step| if step / 1_000 == 4 { 1.7 } else { 0.5 }, ..USUAL },
+        ),
+        ("a lump", Plan { offered: |step| if step / 50 == 81 { 10.0 } else { 0.5 }, ..USUAL }),
+        (
+            "a cold start",
+            Plan { speed: |step| (0.1 + f64::from(step) / 2_000.0).min(1.0), ..steady },
+        ),
+        ("a stall of the log", Plan { speed: |step| f64::from(!PAUSE.contains(&step)), ..steady }),
+        (
+            "no leader",
+            Plan {
+                offered: |step| match step {
+                    3_000..5_000 => 0.0,
+                    5_000..5_400 => 0.9 * 6.0,
+                    _ => 0.9,
+                },
+                ..USUAL
+            },
+        ),
+    ];
+    for (cause, plan) in plans {
+        assert_eq!(run(plan).refused().count(), 0, "{cause}");
     }
 }
 
 #[test]
 fn no_order_is_held_back_from_a_log_that_keeps_up_but_takes_time_over_its_checks() {
-    let (round_trip, work) = (5, 25);
-    let outcomes = run(1, round_trip, work);
-    let steady = outcomes.iter().filter(|order| (1_000..BURST.start).contains(&order.came));
-    assert_eq!(steady.map(|order| order.answered - order.came).max(), Some(round_trip + work));
+    let run = run(Plan { work: 25, offered: |_| 0.5, speed: |_| 2.0, ..USUAL });
+    let steady = run.0.iter().filter(|order| order.came >= 1_000);
+    assert_eq!(steady.map(|order| order.answered - order.came).max(), Some(USUAL.round_trip + 25));
 }

@@ -70,6 +70,10 @@ impl Matcher {
             if self.book.next_alarm().is_some_and(|alarm| alarm + OVERSLEPT < now) {
                 self.book.skip_to(now);
             }
+            // Makers' wallets turn their own orders away then, and the book does not hear of it.
+            if self.shared.overload.lock().take_notice(Instant::now()) {
+                self.book.await_all_makers();
+            }
             self.book.advance(now);
             if self.started.elapsed() > REDISCOVERY {
                 self.book.call_roll(|trader| self.shared.audience.has(trader));
@@ -119,7 +123,6 @@ impl Matcher {
             let is_new_term = bulletin.term() != term;
             if is_new_term {
                 tracing::info!("{}", if term.is_some() { "leading" } else { "standing by" });
-                self.shared.patience.lock().term_began = Some(Instant::now());
                 *bulletin = Bulletin::of_term(term);
                 let markets = self.book.markets().filter(|_| term.is_some());
                 prices = markets.map(|pair| (pair, self.book.prices(pair))).collect();

@@ -7,14 +7,13 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::Status;
 use veil_api::trading::Rejection;
-use veil_market::{Decline, ToExchange};
+use veil_market::{OVERLOADED, ToExchange};
 use veil_monitor::Stage;
 
 use super::line::{Turn, Waiting};
 use super::stream::Stream;
 use crate::matcher::{Checked, Chunk, Verdict};
 
-const OVERLOADED: Decline = Decline::Overloaded { retry_after_ms: 100 };
 /// An `Open` that waits for credit is looked at this often, to see whether its time is up.
 const RECHECK: Duration = Duration::from_millis(10);
 /// The sequencers remember a declined ticket, and no note pays for that.
@@ -24,8 +23,12 @@ const DECLINE_COST: usize = 10;
 pub async fn check(stream: &Stream, matcher: &mpsc::Sender<Chunk>) -> Result<(), Status> {
     while poll_fn(|context| stream.line.lock().poll_any(context)).await {
         let turn = poll_fn(|context| stream.line.lock().poll_turn(context, Instant::now()));
-        let Ok(Turn { items, signatures, credit }) = timeout(RECHECK, turn).await else { continue };
-        let (came, began) = (items[0].since, Instant::now());
+        let Ok(Turn { items, dropped, signatures, credit }) = timeout(RECHECK, turn).await else {
+            continue;
+        };
+        dropped.into_iter().for_each(|number| stream.reject(number, Rejection::Overloaded));
+        let Some(first) = items.first() else { continue };
+        let (came, began) = (first.since, Instant::now());
         Stage::Line.record(began - came, items.len());
         let judged = judge(stream, items).await;
         Stage::FirstCheck.record_since(began, signatures);

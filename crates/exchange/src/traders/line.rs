@@ -3,16 +3,17 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
+use foldhash::HashSet;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::PollSemaphore;
 use veil_api::trading::Rejection;
-use veil_market::{Ask, ToExchange};
+use veil_market::{Ask, OrderId, ToExchange};
 use veil_protocol::PublicKey;
 
-use crate::patience::Patience;
+use crate::overload::{Overload, Sender};
 
 /// The most items that wait in each of a line's two queues.
 const WAITING_MAX: usize = 1 << 15;
@@ -20,13 +21,16 @@ const WAITING_MAX: usize = 1 << 15;
 const TURN_SIGNATURES: usize = 64;
 const TURN_ITEMS: usize = 512;
 
+/// It tells one of a trader's tickets from the others.
+type Attempt = (PublicKey, OrderId, u32);
+
 pub struct Waiting {
     pub number: u64,
     pub trader: PublicKey,
     pub message: ToExchange,
     pub is_over_limit: bool,
     pub since: Instant,
-    /// It is an `Open` that has waited too long, and is to be declined unchecked.
+    /// It is an `Open` that an overload leaves no room for, and is to be declined unchecked.
     pub is_shed: bool,
     /// Its sender has signed in with a mandate.
     pub is_delegated: bool,
@@ -36,7 +40,10 @@ pub struct Line {
     /// Cancels, sweeps and timers, which overtake whatever has to wait.
     urgent: VecDeque<Waiting>,
     others: VecDeque<Waiting>,
-    patience: Arc<Mutex<Patience>>,
+    /// The orders among those that are not shed.
+    orders: HashSet<Attempt>,
+    overload: Arc<Mutex<Overload>>,
+    sender: Sender,
     credit: PollSemaphore,
     is_closed: bool,
     waker: Waker,
@@ -46,36 +53,50 @@ pub struct Line {
 #[derive(Default)]
 pub struct Turn {
     pub items: Vec<Waiting>,
+    /// The numbers of shed orders that the log has no time even to decline.
+    pub dropped: Vec<u64>,
     pub signatures: usize,
     pub credit: Option<OwnedSemaphorePermit>,
 }
 
 impl Line {
-    pub fn new(credit: Arc<Semaphore>, patience: Arc<Mutex<Patience>>) -> Self {
+    pub fn new(credit: Arc<Semaphore>, overload: Arc<Mutex<Overload>>) -> Self {
         Self {
             urgent: VecDeque::new(),
             others: VecDeque::new(),
-            patience,
+            orders: HashSet::default(),
+            overload,
+            sender: Sender::default(),
             credit: PollSemaphore::new(credit),
             is_closed: false,
             waker: Waker::noop().clone(),
         }
     }
 
-    pub fn push(&mut self, item: Waiting) -> Result<(), Rejection> {
+    pub fn push(&mut self, mut item: Waiting) -> Result<(), Rejection> {
         let is_urgent = matches!(&item.message, ToExchange::Request(signed) if !matches!(signed.request.ask, Ask::Read(_)));
         let queue = if is_urgent { &mut self.urgent } else { &mut self.others };
         if queue.len() >= WAITING_MAX {
             return Err(Rejection::Overloaded);
         }
-        if item.is_order() {
-            self.patience.lock().backlog += 1;
+        if let Some(attempt) = item.attempt() {
+            // Wallets repeat what has waited a second, which would double the backlog of a pause.
+            if self.orders.contains(&attempt) {
+                return Ok(());
+            }
+            item.is_shed = !self.overload.lock().admit(&mut self.sender, item.since);
+            self.orders.extend(Some(attempt).filter(|_| !item.is_shed));
         }
         queue.push_back(item);
         if queue.len() == 1 {
             self.waker.wake_by_ref();
         }
         Ok(())
+    }
+
+    /// The spacing, which this stream is about to be told.
+    pub fn tell_spacing(&mut self, now: Instant) -> Duration {
+        self.overload.lock().tell(&mut self.sender, now)
     }
 
     pub fn close(&mut self) {
@@ -103,52 +124,50 @@ impl Line {
         turn.items.extend(self.urgent.drain(..self.urgent.len().min(TURN_SIGNATURES)));
         turn.signatures = turn.items.len();
         while turn.signatures < TURN_SIGNATURES
-            && turn.items.len() < TURN_ITEMS
+            && turn.items.len() + turn.dropped.len() < TURN_ITEMS
             && let Some(next) = self.others.front_mut()
         {
-            match next.message {
-                ToExchange::Open(_) if self.patience.lock().is_spent(next.since, now) => {
-                    next.is_shed = true;
+            if let Some(attempt) = next.attempt().filter(|_| !next.is_shed) {
+                next.is_shed = self.overload.lock().has_waited_too_long(next.since, now);
+                if next.is_shed {
                     // This gives up any place in the queue for credit.
                     self.credit = self.credit.clone();
-                }
-                ToExchange::Open(_) => {
-                    let Poll::Ready(Some(permit)) = self.credit.poll_acquire(context) else {
-                        break;
-                    };
+                    self.overload.lock().forget(&mut self.sender, 1);
+                } else if let Poll::Ready(Some(permit)) = self.credit.poll_acquire(context) {
                     turn.add_credit(permit);
                     turn.signatures += 1;
+                    self.overload.lock().serve(&mut self.sender, now);
+                } else {
+                    break;
                 }
-                ToExchange::Request(_) => turn.signatures += 1,
-                ToExchange::Set(_)
-                | ToExchange::Present { .. }
-                | ToExchange::Look(_)
-                | ToExchange::Price(_) => {}
+                self.orders.remove(&attempt);
             }
-            turn.items.extend(self.others.pop_front());
+            turn.signatures += usize::from(matches!(next.message, ToExchange::Request(_)));
+            let is_dropped = next.is_shed && !self.overload.lock().take_decline();
+            let item = self.others.pop_front();
+            match is_dropped {
+                true => turn.dropped.extend(item.map(|item| item.number)),
+                false => turn.items.extend(item),
+            }
         }
-        self.count_out(&turn.items);
         // Within one turn nothing has to wait, so nothing overtakes.
         turn.items.sort_by_key(|item| item.number);
-        if turn.items.is_empty() { Poll::Pending } else { Poll::Ready(turn) }
-    }
-
-    fn count_out<'a>(&self, items: impl IntoIterator<Item = &'a Waiting>) {
-        if let orders @ 1.. = items.into_iter().filter(|item| item.is_order()).count() {
-            self.patience.lock().backlog -= orders;
-        }
+        let is_empty = turn.items.is_empty() && turn.dropped.is_empty();
+        if is_empty { Poll::Pending } else { Poll::Ready(turn) }
     }
 }
 
 impl Drop for Line {
     fn drop(&mut self) {
-        self.count_out(&self.others);
+        self.overload.lock().forget(&mut self.sender, self.orders.len());
     }
 }
 
 impl Waiting {
-    fn is_order(&self) -> bool {
-        matches!(self.message, ToExchange::Open(_))
+    /// `None` unless it is an `Open`.
+    fn attempt(&self) -> Option<Attempt> {
+        let ToExchange::Open(open) = &self.message else { return None };
+        Some((self.trader, open.ticket.id, open.ticket.attempt))
     }
 }
 
@@ -163,8 +182,6 @@ impl Turn {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
-
     use veil_market::{ExchangeId, Kind, LimitOrder, Market, Rate, Side};
     use veil_orders::testing::{MemoryLog, Trader};
     use veil_protocol::{Asset, Balances};
@@ -186,10 +203,12 @@ mod tests {
             expiry: 9,
         };
         let held = trader.note(Balances::of(0, &[(market.base, 9)]).unwrap());
-        let ticket = trader.ticket(ExchangeId(0), order, log.table.moment());
-        let mut messages = vec![ToExchange::Open(trader.sign(ticket, &held).into()); orders];
+        let mut messages = Vec::from_iter((0..orders).map(|_| {
+            let ticket = trader.ticket(ExchangeId(0), order, log.table.moment());
+            ToExchange::Open(trader.sign(ticket, &held).into())
+        }));
         messages.push(ToExchange::Request(trader.request(Ask::Sweep(None), log.table.moment())));
-        let mut line = Line::new(credit.clone(), Arc::default());
+        let mut line = Line::new(credit.clone(), Arc::new(Mutex::new(Overload::new(since))));
         for (message, number) in messages.into_iter().zip(0..) {
             let trader = trader.key;
             line.push(Waiting {
@@ -216,28 +235,20 @@ mod tests {
     }
 
     #[test]
-    fn many_senders_with_one_order_each_are_an_overload_too() {
-        let credit = Arc::new(Semaphore::new(0));
-        let start = Instant::now();
-        let order = line(&credit, 1, start).others[0].message.clone();
-        let patience = Arc::<Mutex<Patience>>::default();
-        let is_shed_after_300_ms = |tenths| {
-            let since = start + tenths * Duration::from_millis(100);
-            let mut line = Line::new(credit.clone(), patience.clone());
-            line.push(Waiting {
-                number: 0,
-                trader: PublicKey([0; 32]),
-                message: order.clone(),
-                is_over_limit: false,
-                since,
-                is_shed: false,
-                is_delegated: false,
-            })
-            .unwrap();
-            turn(&mut line, since + Duration::from_millis(300)) == [(0, true)]
-        };
-        assert_eq!((0..30).position(is_shed_after_300_ms), Some(21));
-        assert_eq!(patience.lock().backlog, 0);
+    fn the_repeat_of_an_order_that_still_waits_takes_no_second_place() {
+        let (credit, start) = (Arc::new(Semaphore::new(9)), Instant::now());
+        let mut line = line(&credit, 1, start);
+        let Waiting { trader, message, .. } = &line.others[0];
+        let [early, late] = [2, 3].map(|number| Waiting {
+            number,
+            trader: *trader,
+            message: message.clone(),
+            ..line.others[0]
+        });
+        line.push(early).unwrap();
+        assert_eq!(turn(&mut line, start), [(0, false), (1, false)]);
+        line.push(late).unwrap();
+        assert_eq!(turn(&mut line, start), [(3, false)]);
     }
 
     #[test]
@@ -251,7 +262,7 @@ mod tests {
         credit.add_permits(3);
         assert_eq!(turn(&mut large, start), [(0, false), (1, false)]);
         assert_eq!(turn(&mut small, start), [(0, false)]);
-        assert_eq!(turn(&mut large, start + Duration::from_secs(2)), [(2, true), (3, true)]);
+        assert_eq!(turn(&mut large, start + Duration::from_secs(4)), [(2, true), (3, true)]);
         credit.add_permits(1);
         assert_eq!(credit.available_permits(), 1);
     }

@@ -2,7 +2,7 @@
 //!
 //! Each stream reads, checks and writes side by side, so it never stops reading. Streams take turns
 //! for the sequencers' credit and for the cores, and each has a line of its own. So under overload
-//! the largest senders wait longest, and theirs are the orders that are turned away.
+//! the largest senders wait longest, and theirs are the orders that the spacing turns away.
 
 mod checking;
 mod lanes;

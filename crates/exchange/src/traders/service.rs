@@ -119,7 +119,7 @@ impl Service {
             client: self.clients.of(request)?,
             workers: self.workers.clone(),
             lanes: self.lanes.clone(),
-            line: Mutex::new(Line::new(self.shared.credit.clone(), self.shared.patience.clone())),
+            line: Mutex::new(Line::new(self.shared.credit.clone(), self.shared.overload.clone())),
             outbox,
         };
         let mut reading = Reading {

@@ -48,6 +48,8 @@ pub async fn write(stream: &Stream, mut challenge: Bytes, mut reader: Reader, me
             bulletin.mark_changed();
         }
         if message != MemberMessage::default() {
+            message.spacing_nanos =
+                stream.line.lock().tell_spacing(now.into_std()).as_nanos() as u64;
             room.send(Ok(message));
         }
         drop((answers, news));

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Instant;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
 use veil_api::trading::{Event, Guest, Link, Member, Traders};
 use veil_desk::{Chain, Checked, Stream};
-use veil_market::{FromExchange, Term, ToExchange};
+use veil_market::{FromExchange, Kind, Pair, Spacer, Term, ToExchange};
 
 use super::route::Route;
 
@@ -18,6 +19,9 @@ pub(super) struct Exchanges {
     pub chain: watch::Sender<Chain>,
     pub leaders: watch::Sender<Leaders>,
     pub clock: RwLock<Option<(Stream, Checked)>>,
+    /// For each member that is overloaded. A spacing is for a whole stream, so no one desk could keep to it.
+    spacers: Mutex<BTreeMap<Stream, Spacer>>,
+    opened: Instant,
 }
 
 /// The streams whose members say that they lead.
@@ -38,6 +42,8 @@ impl Exchanges {
             chain: watch::Sender::new(route.chain()),
             leaders: watch::Sender::default(),
             clock: RwLock::default(),
+            spacers: Mutex::default(),
+            opened: Instant::now(),
         };
         exchanges.follow(route);
         exchanges
@@ -60,9 +66,14 @@ impl Exchanges {
     /// Takes note of the news for all, and returns the messages for single traders.
     pub fn hear(&self, stream: Stream, event: Event) -> Vec<(usize, Checked)> {
         let Event::Heard(heard) = event else {
+            self.spacers.lock().remove(&stream);
             self.note_role(stream, None);
             return Vec::new();
         };
+        match heard.spacing.is_zero() {
+            true => drop(self.spacers.lock().remove(&stream)),
+            false => self.spacers.lock().entry(stream).or_default().spacing = heard.spacing,
+        }
         let charter = self.chain.borrow().charter.clone();
         for news in heard.news {
             match news {
@@ -92,8 +103,25 @@ impl Exchanges {
         self.links.read().keys().copied().collect()
     }
 
+    /// Whether the spacing allows one more immediate order in this market, which is then counted.
+    /// `None` if there is no spacing.
+    pub fn take_room(&self, market: Pair) -> Option<bool> {
+        let mut spacers = self.spacers.lock();
+        let is_home =
+            |stream: &Stream| self.chain.borrow().directory.home(market) == Some(stream.exchange);
+        let spacer = spacers.iter_mut().find(|(stream, _)| is_home(stream));
+        spacer.map(|(_, spacer)| spacer.take(self.opened.elapsed(), rand::random))
+    }
+
     /// Nothing comes between the `messages`.
     pub fn send(&self, stream: Stream, messages: Vec<(Guest, ToExchange)>) {
+        for (_, message) in &messages {
+            if matches!(message, ToExchange::Open(open) if open.ticket.order.kind != Kind::ImmediateOrCancel)
+                && let Some(spacer) = self.spacers.lock().get_mut(&stream)
+            {
+                spacer.owe(self.opened.elapsed());
+            }
+        }
         if let Some((_, link)) = self.links.read().get(&stream) {
             link.send_as(messages);
         }

@@ -19,6 +19,7 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::task::AbortOnDropHandle;
 use veil_api::trading;
 use veil_desk::{Input, Outcome, Stream, Wish};
+use veil_market::Market;
 use veil_protocol::{HeldNote, Seed};
 
 use self::client::Client;
@@ -26,7 +27,8 @@ use self::exchanges::Exchanges;
 pub use self::route::{Route, Venues};
 use self::session::Office;
 pub use self::session::{Letter, Session};
-use crate::events::{Event, Events};
+use crate::events::{Event, Events, Reason};
+use crate::setback::overloaded;
 use crate::workload::Trader;
 
 /// The messages of members that can wait to be passed on to desks.
@@ -61,6 +63,15 @@ impl Brokerage {
         let job = Box::new(move |session: &mut Session| drop(done.send(work(session))));
         self.clients[trader as usize].give(job, &self.office);
         session::promised(result)
+    }
+
+    /// Fails a taker's order unsigned if its exchange is overloaded and has no room for it, as a
+    /// wallet's desk does. Returns whether it has been counted against a spacing.
+    pub(crate) fn take_room(&self, market: Market) -> Result<bool, Reason> {
+        match self.office.exchanges.take_room(market.pair()) {
+            Some(false) => Err(overloaded()),
+            room => Ok(room.is_some()),
+        }
     }
 
     /// Starts the trader's desk if it is not running, so that it catches up while others work.

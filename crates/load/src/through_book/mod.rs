@@ -125,6 +125,7 @@ impl Venue for ThroughBook {
         let brokerage = &self.books.brokerage;
         let taker = trade.taker.trader;
         let placement @ Placement { market, side, size, .. } = self.placement(trade);
+        brokerage.take_room(market)?;
         let placed = Instant::now();
         departure.sent = Some(*departure.asked.get_or_insert(placed - self.pit.events.start));
         let outcome = brokerage.insist(taker, &new_request_id(), &Wish::Place(placement)).await;

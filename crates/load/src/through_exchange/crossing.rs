@@ -42,6 +42,7 @@ impl ThroughExchange {
         quote: Arc<Quote>,
         departure: &mut Departure,
     ) -> Result<Deal, Setback> {
+        self.keep_spacing(&sale)?;
         departure.asked.get_or_insert_with(|| self.pit.events.start.elapsed());
         let number = self.offers.lock().begin_taker();
         let request_id = new_request_id();

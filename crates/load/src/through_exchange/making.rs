@@ -151,6 +151,7 @@ impl ThroughExchange {
         sale: &Sale,
         ask: Rate,
     ) -> Result<Arc<Quote>, Setback> {
+        self.keep_spacing(sale)?;
         // Its desk may have stopped since its last quote, and so have forgotten the guard.
         self.guard(sale.maker);
         let share = FIRST_SHARE.saturating_sub(stand.signings).max(GREATEST_SHARE);

@@ -39,7 +39,8 @@ impl Venue for ThroughExchange {
     ) -> Result<Receipt, Reason> {
         let swap = self.pit.swap(trade);
         swap.need(Fee::ZERO)?;
-        let sale = Sale::new(trade.maker.trader, trade.taker.trader, swap);
+        let mut sale = Sale::new(trade.maker.trader, trade.taker.trader, swap);
+        sale.is_spaced = self.brokerage.take_room(sale.market)?;
         self.brokerage.wake(sale.taker);
         let made = self.make(sale, departure).await;
         self.brokerage.report_moves(&self.pit.events);

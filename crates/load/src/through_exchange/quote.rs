@@ -27,6 +27,8 @@ pub(super) struct Sale {
     pub price: Rate,
     pub sold: Slot,
     pub paid: Slot,
+    /// It has been counted against an overloaded exchange's spacing.
+    pub is_spaced: bool,
 }
 
 /// What a quote is signed for.
@@ -70,6 +72,7 @@ impl Sale {
             price: Rate::new(get.amount.into(), give.amount.into()).expect("both are above zero"),
             sold: give,
             paid: get,
+            is_spaced: false,
         }
     }
 }

@@ -9,7 +9,7 @@ use veil_market::{Market, OrderId};
 
 use super::markets::Markets;
 use super::offers::Offers;
-use super::quote::Stand;
+use super::quote::{Sale, Stand};
 use super::sold::Sold;
 use crate::brokerage::Brokerage;
 use crate::events::{Event, Reason};
@@ -74,6 +74,14 @@ impl ThroughExchange {
             offers: Mutex::default(),
             sold: Arc::default(),
             signed_requotes,
+        }
+    }
+
+    /// A trade may have waited since before an overload began.
+    pub(super) fn keep_spacing(&self, sale: &Sale) -> Result<(), Setback> {
+        match sale.is_spaced {
+            true => Ok(()),
+            false => self.brokerage.take_room(sale.market).map(drop).map_err(Setback::Other),
         }
     }
 

@@ -13,6 +13,7 @@ mod giving_up;
 mod moves;
 mod notes;
 mod other_devices;
+mod overload;
 mod permits;
 mod pipelining;
 mod placing;

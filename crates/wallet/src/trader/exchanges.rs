@@ -118,7 +118,7 @@ impl Exchanges {
         let leader = self.leader(stream.exchange).map(|(leader, _)| leader);
         let Some(line) = self.lines.get_mut(&stream) else { return };
         line.is_closed = matches!(event, Event::Closed(_));
-        let Event::Heard(Heard { news, has_more_prices, rejected, .. }) = event else {
+        let Event::Heard(Heard { news, has_more_prices, rejected, spacing, .. }) = event else {
             line.lead = None;
             return self.inputs.push(Input::Closed(stream));
         };
@@ -142,6 +142,7 @@ impl Exchanges {
         }
         messages.extend(news);
         self.inputs.extend(messages.into_iter().map(|message| Input::Exchange(stream, message)));
+        self.inputs.push(Input::Spacing(stream, spacing));
         self.inputs.extend(items.into_iter().map(|item| Input::Checked(stream, item)));
         self.announce(stream.exchange, (leader == Some(stream) && !is_new_term).then_some(pairs));
     }

@@ -1,0 +1,94 @@
+//! A desk keeps to the spacing that an overloaded exchange asks for.
+
+use std::time::Duration;
+
+use veil_desk::{Input, Outcome, Status, Wish};
+use veil_market::OVERLOADED;
+use veil_market::Side::{Buy, Sell};
+use veil_order_sim::wishes::*;
+use veil_order_sim::{Device, World};
+
+use super::scene::*;
+
+/// A desk that is asked for this gets no new order through.
+const NEVER: Duration = Duration::from_hours(1_000_000);
+
+fn ask_for_spacing(world: &mut World, device: Device, spacing: Duration) {
+    let leader = world.leader(world.home(ETH_USDC));
+    world.input(device, Input::Spacing(leader, spacing));
+}
+
+#[test]
+fn orders_beyond_the_spacing_fail_at_once_and_the_rest_trade() {
+    let (mut world, alice, bob) = scene();
+    place(&mut world, alice, "ask", limit(Sell, 100, 2000));
+    ask_for_spacing(&mut world, bob, ms(100));
+    let calls = Vec::from_iter((0..200).map(|call| {
+        world.run(ms(10));
+        world.call(bob, &call.to_string(), Wish::Place(immediate(Buy, 1, 2000)))
+    }));
+    for call in calls {
+        let answered = world.wait(call);
+        if let Outcome::Failed(failure) = answered.outcome {
+            assert!(failure == OVERLOADED.into() && answered.after < ms(2) && answered.moves == 0);
+        }
+    }
+    assert!((20..=25).contains(&world.trades()), "{} traded", world.trades());
+    world.settle();
+}
+
+#[test]
+fn an_order_that_fails_for_the_spacing_needs_no_sequencer_and_keeps_its_request_id() {
+    let (mut world, alice, _) = scene();
+    world.run(ms(200));
+    ask_for_spacing(&mut world, alice, NEVER);
+    world.set_sequencers_up(false);
+    let order = limit(Sell, 1, 2000);
+    assert!(failure(&world.ask(alice, "ask", Wish::Place(order)).outcome) == OVERLOADED.into());
+    let quoted = parts(world.ask(alice, "quote", set([("ask", Some(quote(Sell, 1, 2000)))])));
+    assert!(failure(&quoted[0]) == OVERLOADED.into());
+    world.set_sequencers_up(true);
+    assert_eq!((world.moves(), available(&world, alice, ETH)), (0, 100));
+
+    ask_for_spacing(&mut world, alice, Duration::ZERO);
+    assert_eq!(place(&mut world, alice, "ask", order).status, Status::Open);
+    world.settle();
+}
+
+#[test]
+fn orders_that_wait_for_a_note_as_the_overload_begins_fail_unsigned_too() {
+    let (mut world, alice, bob) = scene();
+    place(&mut world, alice, "ask", limit(Sell, 100, 2000));
+    let buy = Wish::Place(immediate(Buy, 1, 2000));
+    let calls = ["first", "second", "third"].map(|id| world.call(bob, id, buy.clone()));
+    world.run(ms(1));
+    ask_for_spacing(&mut world, bob, NEVER);
+    let [first, later @ ..] = calls.map(|call| world.wait(call).outcome);
+    assert_eq!(done(&first).status, FILLED);
+    assert!(later.iter().all(|outcome| failure(outcome) == OVERLOADED.into()));
+    world.settle();
+}
+
+#[test]
+fn no_spacing_holds_up_a_cancel_a_repeat_or_a_quote_that_is_signed_anew() {
+    let (mut world, alice, bob) = scene();
+    let order = place(&mut world, alice, "order", limit(Sell, 1, 3000));
+    world.ask(alice, "first", set([("ask", Some(quote(Sell, 1, 2000)))]));
+    ask_for_spacing(&mut world, alice, NEVER);
+    done(&parts(world.ask(alice, "far", set([("ask", Some(quote(Sell, 1, 1000)))])))[0]);
+    assert!(ask(&world, bob) == Some(price(1000)));
+    assert_eq!(place(&mut world, alice, "order", limit(Sell, 1, 3000)).id, order.id);
+    assert_eq!(done(&world.ask(alice, "cancel", cancel(order.id)).outcome).status, CANCELLED);
+    world.settle();
+}
+
+#[test]
+fn a_spacing_ends_with_the_leader_that_asked_for_it() {
+    let (mut world, alice, _) = scene();
+    world.run(ms(200));
+    ask_for_spacing(&mut world, alice, NEVER);
+    world.stop_member(world.leader(world.home(ETH_USDC)));
+    world.run(ms(20));
+    assert_eq!(place(&mut world, alice, "ask", limit(Sell, 1, 2000)).status, Status::Open);
+    world.settle();
+}

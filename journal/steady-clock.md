@@ -35,7 +35,7 @@ The price is that a right step needs the operator, as after a virtual machine wa
 If most ledger replicas and the leading sequencer have all rebooted, only their clocks say how long they were off. In one past they were off for two days. In another they were off for a minute, and their clocks gained two days. They see the same in both.
 A one-day order must not trade in the first, so it expires in the second too. That costs its owner a place in the queue, and no funds.
 
-Two things are left that a design could fix. The log's time [stays ahead](bugs/clock_ahead_at_break.md#when-most-clocks-are-ahead) after such a boot. And the other sequencers are not asked, although they may have run on.
+After such a boot the operator can [set the date back](bugs/clock_ahead_at_break.md#when-most-clocks-are-ahead). The other sequencers are not asked, although they may have run on. That would only raise the number of clocks that must be wrong.
 
 ## Tests
 

@@ -24,12 +24,25 @@ Running replicas [follow no step](../steady-clock.md). But if the leader and mos
 **No design prevents the step.** In one past, every machine is off for a year. In another, they are off for a second, and their clocks gain a year. The nodes see the same in both. Fills must get the clocks' date in the first, so they do in the second.
 Asking more clocks only raises the number that must be wrong.
 
-**That it lasts could be fixed.** One number is both the table's clock, which must never go back, and the date of each order and fill.
+**That it lasted is fixed.** One number was both the table's clock, which must never go back, and the date of each order and fill. Now the date is that number modulo 2^44 ms, which is a *cycle* of 557 years.
+`veil operator orders set-date-back` steps the clock forward, to the true date in the next cycle. Every node and wallet already copes with a step forward, and each stored time carries its own offset, so no message or record has a new field.
 
-| Design | Price |
+Four things needed more than that.
+
+- The horizon starts again, and a desk drops one from an earlier cycle. Otherwise every old date would count as after it, and a forgotten id would be placed again.
+- A stored outcome has room only for dates. It is read as the last time that had that date.
+- A mandate's expiry is made from its order's date, so it takes the order's cycle too.
+- A rebuild or a restore would return to an earlier cycle, and wallets would ignore its answers as old. The first design missed that. The ledger's replicas now keep the cycle beside the count of breaks.
+
+**Cost.** The command ends every open order, as their deadlines are signed in the old cycle. Fills from before it keep their wrong dates, since the chain has those.
+An id that was dated by the wrong clock is remembered like any other. If the log has lost it by the time that its date comes true, a repeat passes for new.
+
+| Not chosen | Why |
 |---|---|
-| Each entry also says how far the clock is ahead of the date | This is the one to build. It changes the entry, the signed moment, the time that a fill posts, the outcomes of ended orders and the wallet's records, all in the order path |
+| Each entry says how far the clock is ahead of the date | It would keep open orders. But it changes the entry, the signed moment, the outcomes of ended orders and the wallet's records, as each stored time needs the offset of its day. It needs the ledger's memory too. It was not built |
+| A break sets the clock back | Desks, exchanges and wallets' records order everything by time alone, across eras. Each would have to compare eras first, and stored times name none |
+| The leader starts a cycle by itself, when its clock and the ledger's are far behind the log | A boot with clocks that are behind looks the same, and ends no order today |
 | The clock returns faster than at 1% | Cancel timers and deadlines would run long by as much, which risks money to mend a display |
 | A wallet shows no time later than its own clock | A wallet whose clock is behind would misdate sound fills, and one that was away would still be wrong |
 
-None was built, so it stays among the known issues.
+**Test.** A model wrote `tests/repro/clock_ahead_at_boot.py`. Without the fix, it shows a fill that is two days ahead after the clocks were corrected, and a true date that fails as `too_old`.

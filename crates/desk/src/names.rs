@@ -100,7 +100,7 @@ pub(crate) fn move_salt(
     let salt = Moment::salt(
         dating_seed,
         name,
-        SystemTime::UNIX_EPOCH + Duration::from_micros(time.0),
+        SystemTime::UNIX_EPOCH + Duration::from_micros(time.date().0),
         random,
     );
     if is_shown { Mark::Order.stamped(seed, name, salt) } else { salt }

@@ -36,7 +36,10 @@ pub struct MemberId(pub u64);
 )]
 pub struct Era(pub u64);
 
-/// The log's clock, in microseconds since 1970. Each entry's is greater than the one before.
+/// The log's clock, in microseconds. Each entry's is greater than the one before.
+///
+/// It is the date since 1970, plus one *cycle* for each time that the operator has set the date back.
+/// So the clock rises even then.
 #[derive(
     Clone,
     Copy,
@@ -80,8 +83,31 @@ impl RowId {
 impl Time {
     pub const NEVER: Self = Self(u64::MAX);
 
+    /// The dates of a cycle last until the year 2527.
+    const CYCLE: u64 = 1000 << 44;
+
+    pub fn cycle(self) -> u32 {
+        (self.0 / Self::CYCLE) as u32
+    }
+
+    /// The time with the same date in the first cycle.
+    pub fn date(self) -> Self {
+        if self == Self::NEVER { self } else { Self(self.0 % Self::CYCLE) }
+    }
+
+    /// The time at which `cycle` has this date.
+    pub fn in_cycle(self, cycle: u32) -> Self {
+        Self(self.0.saturating_add(Self::CYCLE.saturating_mul(cycle.into())))
+    }
+
+    /// The last time up to `now` that had this date, if any did.
+    pub fn last_by(self, now: Self) -> Self {
+        self.in_cycle(now.cycle().saturating_sub((self > now.date()).into()))
+    }
+
+    /// Its date, in milliseconds since 1970.
     pub fn millis(self) -> u64 {
-        self.0 / 1000
+        self.date().0 / 1000
     }
 }
 

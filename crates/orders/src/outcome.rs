@@ -24,18 +24,18 @@ impl Outcome {
         Self(bytes)
     }
 
-    /// It fails only for bytes that [`Self::new`] did not make.
-    pub(crate) fn ended(self, trader: PublicKey, id: OrderId) -> std::io::Result<Ended> {
+    /// It fails only for bytes that [`Self::new`] did not make. It keeps only dates, so `now` gives their cycles.
+    pub(crate) fn ended(self, trader: PublicKey, id: OrderId, now: Time) -> std::io::Result<Ended> {
         let bits = u128::from_le_bytes(self.0);
         let time = |shift: u32| Time(((bits >> shift) as u64 & TIME_MASK) * 1000);
-        let dated = Some(time(40)).filter(|time| time.0 > 0);
+        let dated = Some(time(40)).filter(|date| date.0 > 0).map(|date| date.last_by(now));
         Ok(Ended {
             trader,
             id,
             cause: borsh::from_slice(&self.0[..1])?,
             request_tag: dated.map(|_| (bits >> 8) as u32),
             dated,
-            ended: time(40 + TIME_BITS),
+            ended: time(40 + TIME_BITS).last_by(now),
             row: None,
         })
     }
@@ -50,13 +50,23 @@ mod tests {
         let opening = Some((Time(0x0123_4567_89ab * 1000 + 999), 0xc0de_f00d));
         let outcome = Outcome::new(Cause::Replaced, opening, Time(0x0fed_cba9_8765 * 1000));
         assert_eq!(u128::from_le_bytes(outcome.0), 0xfedc_ba98_7651_2345_6789_abc0_def0_0d02);
-        let ended = outcome.ended(PublicKey([1; 32]), OrderId(2)).unwrap();
+        let ended = outcome.ended(PublicKey([1; 32]), OrderId(2), Time(0)).unwrap();
         assert_eq!((ended.cause, ended.request_tag), (Cause::Replaced, Some(0xc0de_f00d)));
         assert_eq!(ended.dated, Some(Time(0x0123_4567_89ab * 1000)));
         assert_eq!(ended.ended, Time(0x0fed_cba9_8765 * 1000));
 
         let barred = Outcome::new(Cause::Cancelled, None, Time(5000));
-        let ended = barred.ended(PublicKey([1; 32]), OrderId(2)).unwrap();
+        let ended = barred.ended(PublicKey([1; 32]), OrderId(2), Time(0)).unwrap();
         assert_eq!((ended.dated, ended.request_tag, ended.ended), (None, None, Time(5000)));
+    }
+
+    #[test]
+    fn its_times_stay_in_the_past_when_the_date_is_set_back() {
+        let now = Time(7000).in_cycle(2);
+        for at in [Time(9000).in_cycle(1), Time(5000).in_cycle(2)] {
+            let outcome = Outcome::new(Cause::Filled, Some((at, 1)), at);
+            let ended = outcome.ended(PublicKey([1; 32]), OrderId(2), now).unwrap();
+            assert_eq!((ended.dated, ended.ended), (Some(at), at));
+        }
     }
 }

@@ -22,6 +22,7 @@ impl Desk {
     /// Why the call must not place an order in this `era`. `None` if it has to wait.
     pub(super) fn check_date(&mut self, call: &Call, era: Era) -> Option<Result<(), Failure>> {
         let Some(date) = call.first_sent else { return Some(Ok(())) };
+        let date = date.in_cycle(self.clock.at(self.now).cycle());
         let is_patient = self.now < call.arrived + patience_of(call) / 2;
         let horizon = match self.horizon_in(era)? {
             Some(stated) => stated,
@@ -55,7 +56,9 @@ impl Desk {
 
     /// It asks the log if it has no recent answer.
     fn horizon_in(&mut self, era: Era) -> Option<Option<Time>> {
-        let known = self.horizon.filter(|known| known.era == era);
+        let cycle = self.clock.at(self.now).cycle();
+        let holds = |known: &Horizon| known.time.is_none_or(|time| time.cycle() >= cycle);
+        let known = self.horizon.filter(|known| known.era == era).filter(holds);
         let younger_than = |age| known.filter(|known| self.now < known.heard + age);
         let (fresh, good) = (younger_than(REFRESH_AFTER), younger_than(GOOD_FOR));
         let mut asks = self.errands.values().map(|errand| &errand.signed.request.ask);

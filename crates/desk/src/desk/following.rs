@@ -51,7 +51,8 @@ impl Desk {
         signer: Option<PublicKey>,
     ) -> bool {
         let leg = &fill.leg;
-        let news = News::PushedAt(fill.time.min(self.clock.at(self.now) + CLOCK_LAG_MAX));
+        let news =
+            News::PushedAt(fill.time.date().min(self.clock.at(self.now).date() + CLOCK_LAG_MAX));
         self.notes.named(&leg.key).is_some()
             && self.believes(receipt, signer, std::slice::from_ref(leg))
             && !self.follow(std::slice::from_ref(leg), None, Some(receipt), news).is_empty()

@@ -51,7 +51,7 @@ impl<R: Rollup> Entry<'_, R> {
                 None => self.applied.news.push((Audience::Only(sender), news)),
             }
         } else if let Some(outcome) = self.rollup.recall(row)? {
-            let mut ended = outcome.ended(trader, id)?;
+            let mut ended = outcome.ended(trader, id, self.now())?;
             if ended.dated.is_some() {
                 let mask = Mask::new((trader, id), outcome);
                 let row = self.rollup.recall_row(&mask.key)?.map(|kept| mask.uncover(&kept));

@@ -52,7 +52,14 @@ impl Table {
         inputs: &[Prepared],
     ) -> io::Result<Applied> {
         // Rule M1.
-        self.moment.time = time.max(Time(self.moment.time.0.saturating_add(1)));
+        let time = time.max(Time(self.moment.time.0.saturating_add(1)));
+        // Rule M27. The earlier dates of a new cycle have all been used before.
+        if let Some(third) = &mut self.level.third
+            && time.cycle() > self.moment.time.cycle()
+        {
+            third.horizon = Horizon::new(time, time);
+        }
+        self.moment.time = time;
         self.moment.height = rollup.height();
         let (moment, usage) = (self.moment, self.room.total);
         let applied = Applied::new(moment);
@@ -232,6 +239,7 @@ impl<R: Rollup> Entry<'_, R> {
                 }
             }
             OperatorCommand::End(_) => self.void_below(self.table.suspended_below, Cause::Restored),
+            OperatorCommand::SetDateBack => {}
         }
     }
 

@@ -197,7 +197,7 @@ impl<R: Rollup> Entry<'_, R> {
         if let Some((row, id)) = name.filter(|_| self.table.level.third.is_some())
             && let Some(first) = self.rollup.recall(&row)?
         {
-            return Ok(Some(Reply::SweptBefore { at: first.ended(trader, id)?.ended }));
+            return Ok(Some(Reply::SweptBefore { at: first.ended(trader, id, self.now())?.ended }));
         }
         if self.is_stale(&prepared.signed.request) {
             return Ok(Some(Reply::Rejected(RequestFault::Stale)));

@@ -129,6 +129,7 @@ impl Core {
             rules: *ordering.rules(),
             table: TableSummary {
                 status: TableStatus { era: table.moment().era, suspended: table.suspended_rows() },
+                time: table.moment().time,
                 is_settled: self
                     .leader
                     .iter()

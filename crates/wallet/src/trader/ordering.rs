@@ -129,7 +129,7 @@ impl Trader {
     /// when the order is `lifetime` old.
     pub fn grant(&self, order: &Order, lifetime: Duration) -> Result<Grant, Error> {
         let placed = Duration::from_millis(order.unix_ms.unwrap_or_default());
-        let expiry = Time(0) + placed + lifetime;
+        let expiry = (Time(0) + placed + lifetime).in_cycle(order.cycle);
         Ok(Grant::new(
             &self.seed()?,
             self.rollup().chain(),

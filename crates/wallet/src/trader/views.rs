@@ -20,6 +20,8 @@ pub struct Order {
     pub unix_ms: Option<u64>,
     /// When its time is up, if that is known. Its signature lasts a few blocks longer.
     pub expires_unix_ms: Option<u64>,
+    /// The cycle of the log's clock in which it was placed.
+    pub cycle: u32,
     pub exchange: ExchangeId,
     /// A quote has the price at which it stands, and a size that includes what it has traded.
     pub terms: LimitOrder,
@@ -162,6 +164,7 @@ impl Order {
             id: summary.id,
             request_id: summary.request_id.clone().filter(|id| !is_made_up(id)),
             unix_ms: summary.times.placed.map(Time::millis),
+            cycle: summary.times.placed.map_or(0, Time::cycle),
             expires_unix_ms: summary.times.deadline.map(Time::millis),
             exchange,
             terms,

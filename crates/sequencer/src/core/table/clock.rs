@@ -25,9 +25,15 @@ impl LogClock {
         let elapsed = now - self.at;
         let steady = self.time + elapsed;
         let slew = elapsed / SLEW_PARTS;
-        let goal = (Time(0) + wall).min(steady.max(Time(0) + ledger + LEAD_MAX));
+        let start = Time(0).in_cycle(steady.cycle());
+        let goal = (start + wall).min(steady.max(start + ledger + LEAD_MAX));
         let steered = goal.clamp(steady - slew, steady + slew);
-        steered.max(Time(0) + wall.min(ledger))
+        steered.max(start + wall.min(ledger))
+    }
+
+    /// It never steps back.
+    pub fn step_to(&mut self, time: Time, now: Instant) {
+        *self = Self { time: time.max(self.time + (now - self.at)), at: now };
     }
 }
 

@@ -140,6 +140,10 @@ impl TableLeader {
             Call::Operator(command) => {
                 self.waiting.push_back((Input::Operator(command), origin(ENTRY_WEIGHT)));
             }
+            Call::SetDateBack(time) => {
+                self.clock.step_to(time, now);
+                self.waiting.push_back((Input::Operator(OperatorCommand::SetDateBack), origin(1)));
+            }
             Call::Listing => self.listing_calls.push(call),
         }
     }
@@ -148,8 +152,7 @@ impl TableLeader {
     /// clock catches up with `time` now, before a timer can be set by it.
     pub fn learn_of_break(&mut self, is_unbroken: bool, time: Time, next_era: Era, now: Instant) {
         self.breaks.learn(is_unbroken, next_era);
-        let steady = self.clock.time + (now - self.clock.at);
-        self.clock = LogClock { time: steady.max(time), at: now };
+        self.clock.step_to(time, now);
     }
 
     /// Who waits for `entry`, if it is this leader's. One that has not yet heard of its fall applies

@@ -284,6 +284,7 @@ impl From<Order> for trader::Order {
             request_id: None,
             unix_ms: None,
             expires_unix_ms: None,
+            cycle: 0,
             is_fill_or_kill: false,
             fees: 0,
             id,

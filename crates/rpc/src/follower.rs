@@ -51,6 +51,10 @@ impl Follower {
         self.routes.iter().map(|(route, _)| route).filter(|route| !route.is_vacant())
     }
 
+    fn is_of_ledger(&self) -> bool {
+        self.routes[0].0.url().role() == Role::Ledger
+    }
+
     /// Listens to one member, but turns to the next while any is out of reach: this one may be cut off
     /// from the news.
     pub async fn run(mut self, sources: Vec<Channel>, alarm: Arc<Notify>) {
@@ -136,7 +140,7 @@ impl Follower {
         let mut seated = members.iter().filter(|member| member.stage() != Stage::Left).peekable();
         let is_complete = seated.peek().is_some()
             && seated.all(|member| self.taken().any(|route| leads_to(route, member)));
-        if !self.is_wary || self.routes[0].0.url().role() != Role::Ledger || !is_complete {
+        if !self.is_of_ledger() || !is_complete {
             return;
         }
         for (route, known) in self.routes.iter_mut().filter(|(route, _)| !route.is_vacant()) {
@@ -161,7 +165,7 @@ impl Follower {
 
     /// Wallets put reads to a vote, so a replica that could name more replicas could win it alone.
     async fn confirm(&self, sources: &[Channel], newcomer: &Member) -> bool {
-        if !self.is_wary || self.routes[0].0.url().role() != Role::Ledger {
+        if !self.is_wary || !self.is_of_ledger() {
             return true;
         }
         let names_it = async |source: Channel| {
@@ -200,9 +204,10 @@ impl Follower {
             if route.is_vacant() || (self.is_wary && !route.is_broken()) {
                 continue;
             }
-            // One that may never start would count against a wallet's majority.
-            let is_absent =
-                known.stage() == Stage::Left || (self.is_wary && known.stage() == Stage::Joining);
+            // One that may never start would count against the majority that a wallet or a sequencer needs.
+            let may_never_start = known.stage() == Stage::Joining && route.is_broken();
+            let is_absent = known.stage() == Stage::Left
+                || (may_never_start && (self.is_wary || self.is_of_ledger()));
             // A caller may have been given the addresses of two members that have had one seat.
             let is_twin = route.url().address() != known.address
                 && self.taken().any(|other| other.url().address() == known.address);
@@ -273,15 +278,16 @@ mod tests {
     }
 
     #[test]
-    fn a_wallet_leaves_out_a_silent_replica_of_which_the_whole_group_has_not_heard() {
-        let wallet = &mut follower(true);
-        wallet.routes[0].0.note_attempt(true);
-        wallet.learn(&["a:1", "other-name-of-b:1"].map(Member::at));
-        assert_eq!(wallet.urls.borrow().len(), 2);
-        wallet.learn(&[Member::at("a:1")]);
-        assert_eq!(wallet.urls.borrow().len(), 1);
-        let voter = Member { stage: Stage::Joined.into(), ..Member::at("b:1") };
-        assert_eq!(wallet.newcomers(std::slice::from_ref(&voter)), [&voter]);
+    fn a_wallet_or_a_node_leaves_out_a_silent_replica_of_which_the_whole_group_has_not_heard() {
+        for caller in &mut [true, false].map(follower) {
+            caller.routes[0].0.note_attempt(true);
+            caller.learn(&["a:1", "other-name-of-b:1"].map(Member::at));
+            assert_eq!(caller.urls.borrow().len(), 2);
+            caller.learn(&[Member::at("a:1")]);
+            assert_eq!(caller.urls.borrow().len(), 1);
+            let voter = Member { stage: Stage::Joined.into(), ..Member::at("b:1") };
+            assert_eq!(caller.newcomers(std::slice::from_ref(&voter)), [&voter]);
+        }
     }
 
     #[test]

@@ -2,7 +2,7 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::future::join3;
 use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
@@ -153,16 +153,28 @@ impl Probes {
             let note_of = |nonce| {
                 OwnedNote::to_deposit(&seed, &self.rollup, (&key.public(), nonce, 0), balances)
             };
-            let deposit =
-                |nonce| Call::Deposit(vec![NewNote { lock: note_of(nonce).keys.lock(), balances }]);
+            let signed = Mutex::new(Vec::new());
+            let deposit = |nonce| {
+                let note = note_of(nonce);
+                signed.lock().push(note.note());
+                Call::Deposit(vec![NewNote { lock: note.keys.lock(), balances }])
+            };
             let first = self.ledger.first_nonce().await?;
             let note = note_of(
                 commit_across_floors(&self.ledger, (&key, chain), first, &[&faucet, &deposit])
                     .await?,
             );
-            let opened = [note.note()];
-            while !self.gateways[0].are_live(&opened).await.is_ok_and(|live| live == [true]) {
-                sleep(POLL).await;
+            let opened = signed.into_inner();
+            let ended = loop {
+                match self.gateways[0].are_live(&opened).await.as_deref() {
+                    Ok([ended @ .., true]) => break ended.to_vec(),
+                    _ => sleep(POLL).await,
+                }
+            };
+            // The model takes deposits from the chain, so only this notices a call that was paid twice.
+            if !ended.is_empty() {
+                let left = self.ledger.account(&key.public()).await?.balance(Asset(1));
+                ensure!(!ended.contains(&true) && left == 0, "a call that a floor ended was paid");
             }
             anyhow::Ok(note)
         };

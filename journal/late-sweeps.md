@@ -13,19 +13,29 @@ So the other orders traded, and a repeat ended later ones. `repeated_cancel_all_
 | Let a sweep cover only the orders from before its date | Not built. A date from a slow clock, or from before another device's order, leaves orders open after `done` |
 | Take every named sweep whose id is unknown | A dishonest node could replay each sweep once its id is forgotten |
 | The same, with a date from the exchange | Only a leader has a signed time, and there is none in an outage. That was our first plan |
-| **The same, with the date of the folder's listing** | Every folder that can reach an exchange has a listing, and the log signed its time. No message changes |
-
-**The rule.** From format level 3, the log takes a named sweep of any era, if it is as of a time since which no id has been forgotten. The sweep then takes effect wholly and once.
-A command's first copy now counts too, which saves the round trip in which it was refused for lack of a clock.
-
-**Cost.** A cancel that ended as `unknown` can take effect as late as its exchange comes back, and then ends what was placed meanwhile at another. A daemon's own retries already did that.
-A standby that alone had heard a sweep kept it for as long as its orders stood, and would now have ended all newer ones at a change of leader days later. So a member drops a sweep after a minute or two in which the log ran.
-A break does not bound the date, because outages end in breaks. So whoever has kept a sweep that a restore lost can have it taken once more.
+| The same, with the date of the folder's listing | Built, and replaced. A sweep that lay at a hung exchange [ended orders that were placed long after it](bugs/late_cancel_all_ends_later_order.md) |
 
 **At format level 2.** That log must decide as 0.6.0 does, and takes every repeat. So the desk reads the id first, as 0.6.0 did, and waits a second at most. Unlike 0.6.0, it does so for a program's own orders too, which costs a maker one round trip during the upgrade.
 A desk learns the level only by a round trip, so it goes by the seventh rules, which start after the level is raised.
 
-**What is left.** The log still refuses a late sweep from a folder whose last listing is older than the horizon. That takes 2^27 ids, or the rise to level 3, since the folder's last use.
+## Sparing later orders
+
+A late sweep should end only what its owner had asked for before it. Each ticket already says when that was, so the sweep needs such a date too.
+
+| Option | Result |
+|---|---|
+| The exchange says when it heard the sweep, and the log spares later rows | Not built. A dishonest exchange could use up the id with an early date, so the owner would get `done` while orders lived. An exchange that hangs with the sweep unread would date it too late |
+| The wallet dates it, and the log spares later rows | Not built. A slow clock does the same harm |
+| The log remembers each trader's last sweep | Not built. It needs more state, and helps only an owner who has cancelled again |
+| **The wallet dates it, and the log refuses it if a later row is open** | A sweep that the log takes still ends every row, so no date can make `done` untrue. No message and no stored state changes |
+
+**The rule.** A desk dates a sweep by the log's clock, or by its machine's until it has heard the log. From format level 3, the log takes a named sweep of any era and age, unless it is over 5 s late and would end a row that was asked for after it.
+The 5 s let a trader get out while another device keeps placing. A refusal bars no id. A desk whose call still waits signs again with the log's time, and one whose call has ended cancels only the orders that it had.
+An exchange ends its orders from before the date, as it does after any refusal. This needs no horizon, because a replay whose id is forgotten finds only later rows or none. So the listing's date went.
+
+**What is left.** [The limits](../docs/limits.md#commands) have it: a refused sweep's rerun counts as its first run, a command in an outage relies on its machine's clock, and a late sweep turns away an order that is on its way just then.
+A trader with over 65,536 rows gets no late sweep from the log, since the table has no index by date. Its exchanges still end their earlier orders.
 
 **Tests.** `a_sweep_that_an_exchange_has_kept_through_an_outage_ends_all_earlier_orders_and_only_once`, `the_repeat_of_a_sweep_ends_no_later_order_at_the_second_level_either`,
-`m23_a_named_sweep_is_taken_however_late_if_the_log_would_remember_its_id` and `a_standby_keeps_a_named_sweep_through_an_outage_but_not_while_the_log_runs_without_it`. Each failed without the change.
+`a_sweep_that_comes_after_its_call_has_ended_spares_later_orders`, `a_sweep_from_a_wrong_clock_ends_all_orders_and_bars_no_later_one`,
+`m23_a_named_sweep_is_taken_however_late_unless_a_row_was_asked_for_since` and `a_standby_keeps_a_named_sweep_through_an_outage_but_not_while_the_log_runs_without_it`.

@@ -332,7 +332,7 @@ These are in the order of their files' names.
 - [A refusal spent a wallet's last fee](last_fee_burnt_by_refusal.md)
 - [A restored wallet called late actions final](late_after_restore.md)
 - [A wait for a larger bond is reported as a backlog](late_batch_waits_for_bond.md)
-- [A late cancel of all ends orders that were placed long after it](late_cancel_all_ends_later_order.md)
+- [A late cancel of all ended orders that were placed long after it](late_cancel_all_ends_later_order.md)
 - [A rollback that was noticed late lifted a halt](late_gateway_lifts_halt.md)
 - [A market order traded late, far outside its slippage](late_market_order.md)
 - [Another folder's late repeat of a `replace` stays unknown](late_replace_repeat_unknown.md)

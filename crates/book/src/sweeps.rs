@@ -3,18 +3,26 @@
 //! Only the log knows whether such a sweep is a repeat, which must end nothing. Until its verdict the
 //! sweep's orders are only off the book. Each new term asks again, so the log takes the sweep with no desk.
 
-use veil_market::Reply;
+use std::time::Duration;
+
+use veil_market::{Reply, Request};
 use veil_protocol::PublicKey;
 
 use crate::book::Book;
 
 impl Book {
-    /// Any verdict but that it is a repeat lets the sweep end its orders. A log below format level 3
-    /// refuses it as stale after an outage, which its desk may not have lived through.
+    /// Any verdict but that it is a repeat lets the sweep end the orders that were asked for before it.
+    /// The log may refuse it as stale after an outage, which its desk may not have lived through.
     pub(crate) fn judge_sweep(&mut self, trader: PublicKey, nonce: u64, reply: &Reply) {
         let Some((signed, scope)) = self.unjudged.take(trader, nonce) else { return };
-        if !matches!(reply, Reply::SweptBefore { .. }) {
-            self.cancel_swept(&signed.request, scope);
+        // Its date may be from a clock that is ahead, and must not cover what follows the verdict.
+        let latest = match *reply {
+            Reply::SweptBefore { .. } => None,
+            Reply::Swept { at, .. } => Some(at - Duration::from_micros(1)),
+            _ => Some(self.now),
+        };
+        if let Some(as_of) = latest.map(|latest| latest.min(signed.request.as_of)) {
+            self.cancel_swept(&Request { as_of, ..signed.request.clone() }, scope);
         }
         self.mark_trader(&trader, scope);
     }

@@ -61,7 +61,7 @@ impl Unjudged {
     }
 
     /// Drops each sweep that the log has done without for a minute or two, and says whose they were.
-    /// No leader has heard such a sweep, and a much later term must not end newer orders with it.
+    /// No leader has heard such a sweep, so no verdict would ever free its room.
     pub fn see_entry(&mut self, now: Time) -> Vec<Name> {
         let last_entry = std::mem::replace(&mut self.last_entry, now);
         self.untidied += Duration::from_micros(now.0.saturating_sub(last_entry.0)).min(SILENCE_MAX);

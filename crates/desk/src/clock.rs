@@ -7,8 +7,9 @@ use veil_market::{Era, Moment, Time};
 /// An order is decided only as of a moment that was heard this lately.
 const FRESH_FOR: Duration = Duration::from_secs(5);
 
-#[derive(Default)]
 pub(crate) struct Clock {
+    /// The machine's time of day at the local time zero.
+    origin: Time,
     /// The latest moment, and when it was first heard.
     latest: Option<(Moment, Duration)>,
     first_heard: Option<Duration>,
@@ -17,6 +18,10 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
+    pub fn new(time_of_day: Time, now: Duration) -> Self {
+        Self { origin: time_of_day - now, latest: None, first_heard: None, before_break: None }
+    }
+
     pub fn hear(&mut self, moment: Moment, now: Duration) {
         if self.moment().is_none_or(|latest| latest.time < moment.time) {
             if let Some((last, heard)) = self.latest.filter(|(last, _)| last.era != moment.era) {
@@ -48,5 +53,10 @@ impl Clock {
     /// towards the past, and a deadline that is made from it is never late.
     pub fn at(&self, local: Duration) -> Time {
         self.latest.map_or(Time(0), |(moment, heard)| moment.time + local - heard)
+    }
+
+    /// The same, but by the machine's time of day until the log has been heard. That may err either way.
+    pub fn guess_at(&self, local: Duration) -> Time {
+        if self.latest.is_some() { self.at(local) } else { self.origin + local }
     }
 }

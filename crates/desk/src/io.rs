@@ -28,6 +28,8 @@ pub struct Setup {
     pub folder: u64,
     /// Fresh random bytes, from which it draws all of its randomness.
     pub entropy: [u8; 32],
+    /// The machine's, as the desk starts. It dates a sweep that is made before the log has been heard.
+    pub time_of_day: Time,
     pub history: Box<dyn History + Send>,
 }
 
@@ -49,8 +51,6 @@ pub struct Chain {
     pub decimals: Vec<u8>,
     /// Orders' moves are sealed to it. It is `None` until the wallet has had a listing.
     pub move_key: Option<SealingKey>,
-    /// The log's time in the listing, which may be from an earlier start.
-    pub listed: Time,
 }
 
 impl Chain {

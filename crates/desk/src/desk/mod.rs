@@ -66,7 +66,7 @@ impl Desk {
     /// Starts from the latest checkpoint and the `records` after it, or from all of them if there
     /// has been none. `now` is by any clock that never goes back.
     pub fn start(setup: Setup, records: &[Record], now: Duration) -> Self {
-        let Setup { seed, chain, folder, entropy, history } = setup;
+        let Setup { seed, chain, folder, entropy, time_of_day, history } = setup;
         let mut rng = StdRng::from_seed(entropy);
         let mut desk = Self {
             trader: trader_key(&seed, chain.charter.chain()),
@@ -74,7 +74,7 @@ impl Desk {
             chain,
             folder,
             now,
-            clock: Clock::default(),
+            clock: Clock::new(time_of_day, now),
             horizon: None,
             first_term: None,
             stamps: VecDeque::new(),

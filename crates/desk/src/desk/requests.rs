@@ -75,6 +75,12 @@ impl Desk {
             {
                 Outcome::Unknown
             }
+            Reply::Rejected(RequestFault::Stale)
+                if let [call] = errand.callers[..]
+                    && self.has_outlived_call(call) =>
+            {
+                return self.give_up_sweep(call);
+            }
             Reply::Rejected(RequestFault::Stale) => {
                 let request = &errand.signed.request;
                 self.run_errand_as(

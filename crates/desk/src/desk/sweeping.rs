@@ -54,8 +54,7 @@ impl Desk {
         targets.extend(self.orders.in_market(market));
         self.save_targets(request, &targets);
         let id = Request::id_of_sweep(memo_id(request, &format!("sweep {}", self.tag_of(call))));
-        // The level is raised before the seventh rules start, and nothing else shows it with no round trip.
-        let read = (self.chain.charter.version() < RulesVersion::Seventh).then(|| {
+        let read = (!self.is_at_third_level()).then(|| {
             let nonce = self.run_errand_as(None, Time(0), Ask::Read(vec![id]), Vec::new());
             (nonce, call.arrived + READ_PATIENCE.min(patience_of(call) / 4))
         });
@@ -82,13 +81,39 @@ impl Desk {
         due.into_iter().for_each(|call| self.send_sweep(call));
     }
 
-    /// A new start may have no clock yet. But the log takes no sweep from before its horizon, and an
-    /// exchange holds only the orders from before a sweep. So it is as of the latest time that the folder knows.
+    /// The log takes it late only if no open order was asked for after its date, and an exchange holds
+    /// only the orders from before that. So it is as of when its owner asked.
     fn send_sweep(&mut self, call: CallId) {
-        let Sweep { id, market, ref targets, .. } = self.calls.unswept[&call];
+        let Sweep { id, market, arrived, ref targets, .. } = self.calls.unswept[&call];
+        // An exchange of release 0.6.0 would turn new orders away until a date that is ahead.
+        let asked = if self.is_at_third_level() { self.clock.guess_at(arrived) } else { Time(0) };
         let orders = targets.iter().filter_map(|id| self.orders.get(*id));
-        let latest = orders.map(|order| order.seen.time).fold(self.chain.listed, Time::max);
-        self.run_errand_as(Some(id), latest, Ask::Sweep(market), vec![call]);
+        let date = orders.map(|order| order.seen.time).fold(asked, Time::max);
+        self.run_errand_as(Some(id), date, Ask::Sweep(market), vec![call]);
+    }
+
+    /// The level is raised before the seventh rules start, and nothing else shows it with no round trip.
+    fn is_at_third_level(&self) -> bool {
+        self.chain.charter.version() >= RulesVersion::Seventh
+    }
+
+    /// Whether the call is a sweep that must not get a new date. Its owner no longer waits, and may have
+    /// placed orders elsewhere since.
+    pub(super) fn has_outlived_call(&self, call: CallId) -> bool {
+        self.is_at_third_level()
+            && self.calls.unswept.contains_key(&call)
+            && self.calls.pending.get(&call).is_none_or(|pending| pending.deadline <= self.now)
+    }
+
+    /// Ends only what the desk had when the call came. The call stays unknown.
+    pub(super) fn give_up_sweep(&mut self, call: CallId) {
+        let Some(Sweep { market, arrived, mut targets, .. }) = self.calls.unswept.remove(&call)
+        else {
+            return;
+        };
+        self.stop(Stopped::All, market, arrived);
+        targets.retain(|id| self.orders.stir(*id).is_some());
+        self.await_ends(call, targets);
     }
 
     /// Whether a sweep that covers `market` waits for its verdict.

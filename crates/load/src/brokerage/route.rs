@@ -81,7 +81,6 @@ impl Route {
             rules: self.listing.rules.clone(),
             decimals: self.rollup.tokens().iter().map(|token| token.decimals).collect(),
             move_key: Some(self.listing.move_key),
-            listed: self.listing.moment.time,
         }
     }
 

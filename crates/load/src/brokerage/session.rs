@@ -1,7 +1,7 @@
 //! A running desk, and what a wallet would do with its outputs.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use foldhash::HashMap;
 use parking_lot::Mutex;
@@ -14,7 +14,7 @@ use veil_desk::{
     Call, CallId, Chain, Desk, Exposure, Fill, Input, Outcome, Output, Record, Report, Setup,
     Stream, Wish, order_id, trader_key,
 };
-use veil_market::{FromExchange, OrderId, ToExchange};
+use veil_market::{FromExchange, OrderId, Time, ToExchange};
 use veil_protocol::{ChainId, HeldNote, Receipt, Seed};
 
 use super::errands::{Courier, Errands};
@@ -108,6 +108,7 @@ impl Session {
             chain: chain.borrow().clone(),
             folder: 0,
             entropy: rand::random(),
+            time_of_day: Time(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default(),
             history: Box::new(history.clone()),
         };
         let mut desk = Desk::start(setup, &[], now);

@@ -50,11 +50,17 @@ impl World {
     }
 
     pub fn start(&mut self, device: Device) {
+        self.start_with_clock(device, 0);
+    }
+
+    /// The machine's time of day is `ahead_ms` ahead of the log's.
+    pub fn start_with_clock(&mut self, device: Device, ahead_ms: i64) {
         if self.devices[device.0].desk.is_some() {
             return;
         }
         let start = self.next_number();
         let entropy = self.rng.random();
+        let time_of_day = Time(self.time().0.saturating_add_signed(ahead_ms * 1000));
         let host = &mut self.devices[device.0];
         let trader = &self.traders[host.trader];
         let history = Box::new(host.disk.facts.clone());
@@ -63,6 +69,7 @@ impl World {
             chain: self.chain.clone(),
             folder: host.folder,
             entropy,
+            time_of_day,
             history,
         };
         host.desk = Some(Desk::start(setup, &host.disk.records(), self.now));

@@ -52,7 +52,6 @@ impl World {
                 rules: Vec::new(),
                 decimals: memory.rollup.decimals.clone(),
                 move_key: Some(memory.move_key.public()),
-                listed: memory.table.moment().time,
             },
             log: Sequencers {
                 began: memory.now,

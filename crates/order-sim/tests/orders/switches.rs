@@ -2,7 +2,7 @@
 
 use veil_desk::{Failure, Input, Outcome, Placement, Status, Wish};
 use veil_market::Side::{Buy, Sell};
-use veil_market::{Cause, Decline};
+use veil_market::{Cause, Decline, ExchangeId};
 use veil_order_sim::World;
 use veil_order_sim::wishes::*;
 
@@ -396,6 +396,58 @@ fn a_sweep_that_an_exchange_has_kept_through_an_outage_ends_all_earlier_orders_a
         world.start(phone);
         assert!(world.ask(phone, "all", CANCEL_ALL).is_repeat, "{case}");
         assert!(world.open_orders(alice).into_keys().eq([later.id]), "{case}");
+        world.settle();
+    }
+}
+
+/// A standby alone has kept the sweep, or its program was cut off and lives on.
+#[test]
+fn a_sweep_that_comes_after_its_call_has_ended_spares_later_orders() {
+    for is_cut_off in [false, true] {
+        let (mut world, alice, _) = scene();
+        let phone = world.restore_phrase(alice);
+        let leader = world.leader(ExchangeId(0));
+        place(&mut world, phone, "earlier", limit(Sell, 1, 2000));
+        world.set_sequencers_up(false);
+        world.set_online(phone, !is_cut_off);
+        assert!(world.ask(phone, "all", CANCEL_ALL).outcome == Outcome::Unknown);
+        if !is_cut_off {
+            world.crash(phone);
+        }
+        world.stop_member(leader);
+        world.start_member(leader);
+        world.set_sequencers_up(true);
+        world.run(ms(3000));
+        let later = place(&mut world, alice, "later", limit(Sell, 1, 2100));
+        assert_eq!(world.open_orders(alice).len(), 2);
+
+        world.stop_member(leader);
+        world.set_online(phone, true);
+        world.run(ms(5000));
+        assert!(world.open_orders(alice).into_keys().eq([later.id]), "cut off: {is_cut_off}");
+        world.start(phone);
+        place(&mut world, phone, "last", limit(Sell, 1, 2200));
+        world.settle();
+    }
+}
+
+#[test]
+fn a_sweep_from_a_wrong_clock_ends_all_orders_and_bars_no_later_one() {
+    for ahead_ms in [-3_600_000, 3_600_000] {
+        let (mut world, alice, _) = scene();
+        let phone = world.restore_phrase(alice);
+        world.crash(phone);
+        place(&mut world, alice, "unseen", limit(Sell, 1, 2000));
+        world.set_sequencers_up(false);
+        world.start_with_clock(phone, ahead_ms);
+        let call = world.call(phone, "all", CANCEL_ALL);
+        world.run(ms(1000));
+        world.set_sequencers_up(true);
+        assert!(matches!(world.wait(call).outcome, Outcome::Done(_)));
+        assert!(world.open_orders(alice).is_empty());
+        let later = place(&mut world, phone, "later", limit(Sell, 1, 2100));
+        world.run(ms(1000));
+        assert!(world.open_orders(alice).into_keys().eq([later.id]));
         world.settle();
     }
 }

@@ -34,6 +34,8 @@ struct Entry<'a, R> {
     legs: Vec<PendingLeg>,
     /// The nullifiers of those legs.
     spending: HashSet<Nullifier>,
+    /// How many rows it has looked at to judge late sweeps.
+    late_visits: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -71,6 +73,7 @@ impl Table {
             trades: Vec::new(),
             legs: Vec::new(),
             spending: HashSet::default(),
+            late_visits: 0,
         };
         entry.announce_chain();
         entry.end_overdue();

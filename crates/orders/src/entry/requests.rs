@@ -1,6 +1,7 @@
 //! Traders' requests: cancels, sweeps, timers and reads.
 
 use std::io;
+use std::time::Duration;
 
 use veil_market::{
     Answer, Ask, Cause, Event, OrderId, Pair, REQUEST_IDS_MAX, Reply, Request, RequestFault, RowId,
@@ -11,8 +12,14 @@ use veil_protocol::PublicKey;
 use super::Entry;
 use super::marks::Mark;
 use crate::prepared::PreparedRequest;
+use crate::row::Row;
 use crate::sweeps::Sweep;
-use crate::{Audience, Outcome, Rollup, Sender};
+use crate::{Audience, Outcome, Rollup, Sender, Table};
+
+/// A named sweep that comes this soon ends all rows, so that a busy device cannot keep its owner from getting out.
+const PROMPT: Duration = Duration::from_secs(5);
+/// The most rows that one entry looks at to judge the sweeps that come later.
+const LATE_VISITS_MAX: usize = 1 << 16;
 
 impl<R: Rollup> Entry<'_, R> {
     pub(super) fn serve(&mut self, prepared: &PreparedRequest, sender: Sender) -> io::Result<()> {
@@ -199,7 +206,12 @@ impl<R: Rollup> Entry<'_, R> {
         {
             return Ok(Some(Reply::SweptBefore { at: first.ended(trader, id, self.now())?.ended }));
         }
-        if self.is_stale(&prepared.signed.request) {
+        // Its id shows a replay, so an exchange can bring it after an outage that its desk did not outlive.
+        let is_stale = match (name, &self.table.level.third) {
+            (Some(_), Some(_)) => self.is_overtaken(&prepared.signed.request, market),
+            _ => self.is_stale(&prepared.signed.request),
+        };
+        if is_stale {
             return Ok(Some(Reply::Rejected(RequestFault::Stale)));
         }
         // No flood may keep a trader from ending its rows, each of which pays for one such sweep.
@@ -213,6 +225,17 @@ impl<R: Rollup> Entry<'_, R> {
             self.remember_sweep(row)?;
         }
         Ok(None)
+    }
+
+    /// Rule M23: whether a late sweep may end a row that was asked for after it. To spare that row and
+    /// bar the id would let a slow clock, or a node that holds the sweep up, leave orders open after `done`.
+    fn is_overtaken(&mut self, sweep: &Request, market: Option<Pair>) -> bool {
+        self.now() > sweep.as_of + PROMPT
+            && self.table.rows.all_of(&sweep.trader).any(|row| {
+                self.late_visits += 1;
+                self.late_visits > LATE_VISITS_MAX
+                    || (row.ticket().as_of > sweep.as_of && self.table.would_sweep(row, market))
+            })
     }
 
     /// The id goes straight to the disk, so it needs no room beside that of its sweep.
@@ -231,10 +254,11 @@ impl<R: Rollup> Entry<'_, R> {
             None => usize::from(market.is_none()),
             Some(_) => REQUEST_IDS_MAX,
         };
-        self.table.rows.all_of(trader).take(rows_tried).any(|row| {
-            market.is_none_or(|market| market == row.ticket().order.market.pair())
-                && self.table.lapse_of(row).is_none()
-        })
+        self.table
+            .rows
+            .all_of(trader)
+            .take(rows_tried)
+            .any(|row| self.table.would_sweep(row, market))
     }
 
     /// Rule M26.
@@ -287,11 +311,15 @@ impl<R: Rollup> Entry<'_, R> {
 
     /// Rule M23. The log could not tell such a request from a replay.
     fn is_stale(&self, request: &Request) -> bool {
-        // Its id shows a replay, so an exchange can bring it after an outage that its desk did not outlive.
-        if let (Some(third), Some(_)) = (&self.table.level.third, request.sweep_id()) {
-            return !(third.horizon.time..=self.now()).contains(&request.as_of);
-        }
         let lifetime = request.as_of..=request.as_of + TICKET_LIFETIME;
         request.era != self.table.moment.era || !lifetime.contains(&self.now())
+    }
+}
+
+impl Table {
+    /// Whether a sweep of its trader's orders in `market` would end `row`.
+    fn would_sweep(&self, row: &Row, market: Option<Pair>) -> bool {
+        market.is_none_or(|market| market == row.ticket().order.market.pair())
+            && self.lapse_of(row).is_none()
     }
 }

@@ -34,7 +34,7 @@ fn m23_a_sweep_or_a_timer_that_could_be_a_forgotten_replay_is_stale() {
 }
 
 #[test]
-fn m23_a_named_sweep_is_taken_however_late_if_the_log_would_remember_its_id() {
+fn m23_a_named_sweep_is_taken_however_late_unless_a_row_was_asked_for_since() {
     let mut scene = Scene::new();
     let chain = scene.log.chain();
     let named = |scene: &Scene, name: u64, Moment { era, time, .. }| {
@@ -46,19 +46,25 @@ fn m23_a_named_sweep_is_taken_however_late_if_the_log_would_remember_its_id() {
     };
     let stale = [Seen::Rejected(RequestFault::Stale)];
     scene.log.commit([Input::Level(2)]);
-    let forgotten = named(&scene, 1, scene.log.table.moment());
-    scene.wait(3600 * SECOND);
-    let then = scene.log.table.moment();
-    let late = named(&scene, 2, Moment { era: Era(0), ..then });
+    let too_late = named(&scene, 3, scene.log.table.moment());
     scene.wait(61 * SECOND);
-    assert_eq!(scene.resend(&late), stale);
+    assert_eq!(scene.resend(&too_late), stale);
 
     scene.log.commit([Input::Level(3)]);
-    let ahead = named(&scene, 3, Moment { time: scene.log.now + 60 * SECOND, ..then });
-    let maker = scene.open_maker(|_| {});
-    assert_eq!(scene.resend(&forgotten), stale);
-    assert_eq!(scene.resend(&ahead), stale);
-    assert_eq!(scene.resend(&late), [maker.ended(Cause::Cancelled), Seen::Swept(1)]);
+    let earlier = scene.open_maker(|_| {});
+    let late = named(&scene, 1, Moment { era: Era(0), ..scene.log.table.moment() });
+    scene.wait(61 * SECOND);
+    // The refusal ends nothing, and bars no id.
+    let later = scene.open_maker(|_| {});
+    assert_eq!(scene.resend(&late), stale);
+    let cancel = scene.signed(ANN, Ask::Cancel(vec![later.id()]));
+    scene.resend(&cancel);
+    assert_eq!(scene.resend(&late), [earlier.ended(Cause::Cancelled), Seen::Swept(1)]);
+
+    let prompt = named(&scene, 2, scene.log.table.moment());
+    scene.wait(2 * SECOND);
+    let later = scene.open_maker(|_| {});
+    assert_eq!(scene.resend(&prompt), [later.ended(Cause::Cancelled), Seen::Swept(1)]);
     scene.wait(61 * SECOND);
     scene.open_maker(|_| {});
     assert_eq!(scene.resend(&late), [Seen::SweptBefore]);

@@ -101,7 +101,6 @@ pub(super) fn chain_of(rollup: &Rollup, ago: Duration, listing: Option<&Listing>
         rules: listing.map(|listing| listing.rules.clone()).unwrap_or_default(),
         decimals: rollup.tokens().iter().map(|token| token.decimals).collect(),
         move_key: listing.map(|listing| listing.move_key),
-        listed: listing.map(|listing| listing.moment.time).unwrap_or_default(),
     }
 }
 

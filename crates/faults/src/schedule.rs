@@ -84,6 +84,8 @@ const TRADING_BLOCKS_WITH_RESTORE: f64 = 54.0;
 const RESTARTED_EXCHANGE_SEEDS: Range<u64> = 640..652;
 /// These seeds restore the sequencers under orders, in the same way.
 const RESTORED_ORDERS_SEEDS: Range<u64> = 660..672;
+/// These seeds take the sequencers' leader from under an exchange, in the same way.
+const RESUMED_TERM_SEEDS: Range<u64> = 680..692;
 /// These seeds are those of wallet commands, with devices that race each other.
 const RACE_SEEDS: Range<u64> = 700..724;
 /// These seeds resize a group or back the cluster up: alone, and then with each partner in turn.
@@ -221,6 +223,8 @@ pub enum Scenario {
     Resize,
     /// Backups are made again and again, and many are killed. The last must be whole.
     BackUp,
+    /// The sequencers' leader is killed, paused and cut off in turn, each time with an exchange's matches in flight.
+    LoseLeaderUnderMatches,
 }
 
 /// A scenario's place in a schedule.
@@ -323,6 +327,10 @@ impl Schedule {
             let restore = [Scenario::RestoreUnderOrders];
             return Self::in_turn(seed, RESTORED_ORDERS_SEEDS, &restore, &RECOVERY_PARTNERS);
         }
+        if RESUMED_TERM_SEEDS.contains(&seed) {
+            let loss = [Scenario::LoseLeaderUnderMatches];
+            return Self::in_turn(seed, RESUMED_TERM_SEEDS, &loss, &RECOVERY_PARTNERS);
+        }
         if RACE_SEEDS.contains(&seed) {
             let partners =
                 WALLET_PARTNERS[(seed - RACE_SEEDS.start) as usize % WALLET_PARTNERS.len()];
@@ -391,7 +399,7 @@ impl Schedule {
 
     pub(crate) fn has_exchange(&self) -> bool {
         use Scenario::*;
-        [KillExchange, KillWallets, KillMakers, RestoreUnderOrders, Resize, BackUp]
+        [KillExchange, KillWallets, KillMakers, RestoreUnderOrders, Resize, BackUp, LoseLeaderUnderMatches]
             .into_iter()
             .any(|scenario| self.has(scenario))
     }
@@ -450,7 +458,7 @@ mod tests {
 
     #[test]
     fn the_makers_and_racers_seeds_play_each_of_their_scenarios() {
-        let seeds = MAKER_SEEDS.chain(RESTARTED_EXCHANGE_SEEDS).chain(RACE_SEEDS);
+        let seeds = MAKER_SEEDS.chain(RESTARTED_EXCHANGE_SEEDS).chain(RESUMED_TERM_SEEDS).chain(RACE_SEEDS);
         let schedules = Vec::from_iter(
             seeds.chain(RESTORED_ORDERS_SEEDS).chain(OPERATING_SEEDS).map(Schedule::of_seed),
         );

@@ -92,6 +92,12 @@ fn no_fill_is_lost_or_doubled_when_the_exchange_and_the_leader_die() {
 }
 
 #[test]
+#[ignore = "`.ci/long` runs it"]
+fn no_fill_is_lost_or_doubled_when_an_exchange_resumes_its_term() {
+    play(680, &[LoseLeaderUnderMatches]);
+}
+
+#[test]
 fn no_order_or_cancel_is_undone_when_the_exchange_dies_and_a_sequencer_has_an_old_disk() {
     play(203, &[KillExchange, OldDisk]);
 }

@@ -1,4 +1,4 @@
-//! An exchange whose leader dies with matches in flight.
+//! An exchange whose leader dies with matches in flight, or loses the sequencers' leader.
 
 use std::time::Duration;
 
@@ -32,6 +32,26 @@ impl<'a> Stage<'a> {
             drop(killed);
             self.until(at(0.5)).await;
             drop(leader_killed);
+            self.until(at(1.0)).await;
+        }
+    }
+
+    /// The exchange resumes its term, and must neither lose those matches nor make them twice.
+    pub(super) async fn lose_leader_under_matches(&mut self) {
+        for round in 0..3 {
+            let exchange = self.leader(Role::Exchange).await;
+            let leader = self.leader(Role::Sequencer).await;
+            let (flow, held) = self.catch_matches(exchange).await;
+            let (how, lost) = match round {
+                0 => ("killed", leader.kill()),
+                1 => ("paused", leader.pause()),
+                _ => ("cut off", self.cluster.cut_off(leader)),
+            };
+            self.note(format!("{} is {how} with the exchange's {flow:?} held", leader.name));
+            let at = |share: f64| (f64::from(round) + share) / 3.0;
+            drop(held);
+            self.until(at(0.4)).await;
+            drop(lost);
             self.until(at(1.0)).await;
         }
     }

@@ -99,6 +99,7 @@ impl<'a> Stage<'a> {
             DropReplies => self.drop_replies().await,
             LoseGateway => self.lose_gateway().await,
             KillExchange => self.kill_exchange().await,
+            LoseLeaderUnderMatches => self.lose_leader_under_matches().await,
             LoseExchange => self.lose_exchange().await,
             MoveExchange => self.move_exchange().await?,
             RotateKey => self.rotate_receipt_key().await?,

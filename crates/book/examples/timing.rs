@@ -8,8 +8,8 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use veil_book::Book;
 use veil_market::{
-    ChainTerms, Entry, Era, Event, ExchangeId, Image, Kind, LimitOrder, Market, MemberId, Moment,
-    OrderId, Progress, Rate, Row, Set, Side, Term, Ticket, Time, ToExchange,
+    ChainTerms, Entry, Era, Event, ExchangeId, GuardId, Image, Kind, LimitOrder, Market, MemberId,
+    Moment, OrderId, Progress, Rate, Row, Set, Side, Term, Ticket, Time, ToExchange,
 };
 use veil_protocol::{Asset, Elements, Fee, PublicKey, Salt, TicketHash};
 
@@ -17,6 +17,7 @@ const ROWS: u64 = 1_000_000;
 const QUOTES: u64 = 60_000;
 const MARKETS: u64 = 1500;
 const CHANGES: u64 = 2_000_000;
+const GUARD: GuardId = GuardId(1);
 const MOMENT: Moment = Moment { era: Era(1), time: Time(1 << 50), height: 0 };
 
 /// Twenty makers have all the quotes.
@@ -57,7 +58,7 @@ fn row(number: u64, random: &mut StdRng) -> Row {
         is_fill_or_kill: false,
         may_self_trade: false,
         stop: None,
-        guard: None,
+        guard: is_quote.then_some(GUARD),
         replaces: None,
         max_fee: Fee::ZERO,
         fee_budget: 0,
@@ -107,13 +108,27 @@ fn main() {
     book.take_output();
     println!("taking over: {:.2?}", start.elapsed());
 
+    let until = MOMENT.time + Duration::from_secs(60);
+    let start = Instant::now();
+    for maker in 0..20 {
+        book.receive(trader(maker), ToExchange::Present { guard: GUARD, term, until });
+    }
+    println!("hearing the makers' guards: {:.2?}", start.elapsed());
+
+    let start = Instant::now();
+    for quote in 0..QUOTES {
+        let price = price(quote, random.random_range(1..50));
+        let set = Set { id: OrderId(quote), term, revision: 1, price, total: 100, until };
+        book.receive(trader(quote), ToExchange::Set(set));
+    }
+    println!("stating {} quotes: {:.2?}", book.take_output().notices.len(), start.elapsed());
+
     book.advance(MOMENT.time + Duration::from_secs(2));
     let start = Instant::now();
     let mut results = 0;
-    for revision in 1..=CHANGES {
+    for revision in 2..CHANGES + 2 {
         let quote = random.random_range(0..QUOTES);
         let price = price(quote, random.random_range(1..50));
-        let until = MOMENT.time + Duration::from_secs(60);
         let set = Set { id: OrderId(quote), term, revision, price, total: 100, until };
         book.receive(trader(quote), ToExchange::Set(set));
         if revision.is_multiple_of(64) {

@@ -3,7 +3,11 @@
 //! An order is off the book while it is signed again for more fees, or stated to a new leader. That is no
 //! move of the market, so stops go by its price meanwhile, and takers wait for it. `patience.rs`
 //! bounds what that can cost them.
+//!
+//! A standby keeps an absence for each order that needs its owner. Making them as its term begins would
+//! stop every market for about a second.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use veil_market::{Cause, GUARD_LIFETIME, Kind, Misfit, OffBook, Pair, RowId};
@@ -26,6 +30,7 @@ impl Absence {
         let awaited = if self.is_passed { Weight::Late } else { Weight::Awaited };
         let weighs = |weight, span| Some((weight, self.since + span)).filter(|(_, end)| now < *end);
         match self.outlook {
+            _ if self.is_inherited => Some((awaited, Duration::MAX)),
             Outlook::Due => Some((awaited, Duration::MAX)),
             Outlook::Awaited => weighs(awaited, AWAITED_MAX),
             Outlook::Withdrawn => {
@@ -74,11 +79,25 @@ impl Book {
     pub(crate) fn note_absence(&mut self, id: RowId, outlook: Outlook) {
         let order = &self.orders[&id];
         if outlook == Outlook::Gone || order.is_immediate() || order.awaits_stop().is_some() {
-            self.end_absence(id);
-            return;
+            return self.end_absence(id);
+        }
+        if outlook == Outlook::Awaited && self.needs_owner(order) {
+            let listing = order.listing();
+            if self.absences.get(&id).is_some_and(|it| it.is_inherited && it.listing == listing) {
+                return;
+            }
+            if self.leadership.is_none() {
+                let absence = self.absence_of(order, listing);
+                self.orders.get_mut(&id).expect("it was just read").is_late = false;
+                return self.put_absence(Absence {
+                    is_inherited: true,
+                    stood: WITHDRAWN_MAX,
+                    ..absence
+                });
+            }
         }
         let new = order.stage.shown().map(|listing| self.absence_of(order, listing));
-        let Some(absence) = new.or(self.absences.get(&id).copied()) else { return };
+        let Some(absence) = new.or_else(|| self.dated_absence(id)) else { return };
         let listing = if order.has_price() { order.listing() } else { absence.listing };
         // The time for which the exchange kept it waiting is not its owner's.
         let since =
@@ -89,6 +108,9 @@ impl Book {
     /// Comes before an order that the log has ended is dropped.
     pub(crate) fn note_end(&mut self, id: RowId, cause: Cause) {
         let Some(order) = self.orders.get(&id).filter(|order| order.is_confirmed()) else { return };
+        if self.leadership.is_none() && self.needs_owner(order) {
+            return self.end_absence(id);
+        }
         let next = || next_row(&order.ticket.trader, order.ticket.id);
         let next = self.is_to_go_on(order, cause).then(next);
         let next = next.filter(|next| self.orders.get(next).is_none_or(|it| !it.is_confirmed()));
@@ -98,7 +120,8 @@ impl Book {
 
     /// From now on it is the row `to` that is to bring the price back.
     pub(crate) fn hand_absence_on(&mut self, from: RowId, to: RowId) {
-        if let Some(absence) = self.end_absence(from) {
+        if let Some(absence) = self.dated_absence(from) {
+            self.end_absence(from);
             self.put_absence(Absence { listing: Listing { id: to, ..absence.listing }, ..absence });
         }
     }
@@ -116,10 +139,31 @@ impl Book {
 
     /// No taker waits for it any longer.
     pub(crate) fn pass_absence(&mut self, id: RowId) {
-        self.put_absence(Absence { is_passed: true, ..self.absences[&id] });
+        let absence = self.dated_absence(id).expect("a taker was waiting for it");
+        self.put_absence(Absence { is_passed: true, ..absence });
+    }
+
+    /// An order's absence, with times of its own.
+    pub(crate) fn dated_absence(&self, id: RowId) -> Option<Absence> {
+        let absence = *self.absences.get(&id)?;
+        let since = self.watch.inherited_at.unwrap_or(self.watch.reading);
+        let dated = Absence { since, left_at: since, is_inherited: false, ..absence };
+        Some(if absence.is_inherited { dated } else { absence })
+    }
+
+    /// From now on the absences that this term has inherited age like any other.
+    pub(crate) fn date_inherited(&mut self) {
+        let inherited = self.absences.iter().filter(|(_, absence)| absence.is_inherited);
+        for id in BTreeSet::from_iter(inherited.map(|(id, _)| *id)) {
+            self.put_absence(self.dated_absence(id).expect("it was just listed"));
+        }
+        self.watch.inherited_at = None;
     }
 
     pub(crate) fn age_absences(&mut self) {
+        if self.watch.inherited_at.is_some_and(|began| began + AWAITED_MAX <= self.watch.reading) {
+            self.date_inherited();
+        }
         while let Some(&(until, id)) = self.watch.deadlines.first()
             && until <= self.watch.reading
         {
@@ -127,13 +171,12 @@ impl Book {
         }
     }
 
-    pub(crate) fn end_absence(&mut self, id: RowId) -> Option<Absence> {
-        let absence = self.absences.remove(&id)?;
+    pub(crate) fn end_absence(&mut self, id: RowId) {
+        let Some(absence) = self.absences.remove(&id) else { return };
         let (weight, until) = absence.filed;
         self.queue_of(absence.pair).absent[absence.side][weight as usize].remove(&absence.listing);
         self.watch.deadlines.remove(&(until, id));
         self.touch(absence.pair);
-        Some(absence)
     }
 
     /// The absent prices of this weight on one side of a market, the best first.
@@ -156,6 +199,7 @@ impl Book {
             left_at: self.watch.reading,
             stood: self.watch.reading - order.staged_at,
             is_passed: false,
+            is_inherited: false,
             filed: (Weight::Left, Duration::ZERO),
         }
     }
@@ -177,7 +221,7 @@ impl Book {
             });
         };
         self.queue_of(pair).absent[side][weight as usize].insert(listing);
-        self.watch.deadlines.insert((until, id));
+        self.watch.deadlines.extend((until < Duration::MAX).then_some((until, id)));
         self.absences.insert(id, Absence { filed, ..absence });
     }
 }

@@ -38,6 +38,8 @@ pub enum Alarm {
     Trader(PublicKey),
     /// A pause at the start of a term is over.
     Markets,
+    /// The guards that this term has not heard are due.
+    Guards,
     /// It comes for as long as any price is absent, or any order waits.
     Tick,
 }
@@ -54,6 +56,8 @@ pub struct Watch {
     pub deadlines: BTreeSet<(Duration, RowId)>,
     /// Until then owners are stating their orders again, and nobody runs out of patience.
     pub restating_until: Duration,
+    /// When this term began, for as long as it may have inherited absences.
+    pub inherited_at: Option<Duration>,
     /// The orders that this term began by awaiting, and the reading at which it asks who is there.
     pub roll: Option<(Duration, Vec<RowId>)>,
     /// The markets in which a missing price has held back a stop since the last tick.

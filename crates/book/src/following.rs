@@ -10,6 +10,7 @@ use veil_market::{
 };
 use veil_protocol::{Fee, TicketHash};
 
+use crate::absences::AWAITED_MAX;
 use crate::book::{Alarm, Book};
 use crate::order::Order;
 use crate::patience::SHORT_WAIT;
@@ -340,6 +341,8 @@ impl Book {
     /// only if the term that `continues` it is this member's too.
     fn step_down(&mut self, continues: bool) {
         let Some(leadership) = self.leadership.take() else { return };
+        self.watch.roll = None;
+        self.date_inherited();
         leadership.into_pending().for_each(|pending| self.conclude(pending));
         // It may have decided these after another member had taken over, or for fills that were lost.
         let is_stale = |order: &&Order| order.ending.is_some() && !order.is_cancelled;
@@ -362,21 +365,42 @@ impl Book {
     fn lead(&mut self, term: Term) {
         let mut leadership = Leadership::new(term, self.now);
         leadership.guards_due = self.now + GUARD_LIFETIME;
-        let awaited = in_rank_order(self.tended_orders().filter(|order| self.needs_owner(order)));
-        let roll = (self.watch.reading + SHORT_WAIT, awaited.clone());
-        self.watch.roll = (!awaited.is_empty()).then_some(roll);
-        self.await_orders(awaited);
         if std::mem::take(&mut self.may_have_missed_cancels) {
             leadership.matches_from = self.now + REPEATING;
         }
         self.alarms.insert((leadership.matches_from, Alarm::Markets));
+        self.alarms.insert((leadership.guards_due, Alarm::Guards));
         self.leadership = Some(leadership);
+        self.inherit();
         self.ask_for_verdicts();
-        let is_due = |order: &&Order| {
-            order.ending.is_some() || order.ticket.guard.is_some() || order.inherits_trigger
-        };
-        self.marked.extend(in_rank_order(self.tended_orders().filter(is_due)));
         self.await_all_makers();
+    }
+
+    /// Every market waits for this, so it looks at each quote once and stages few.
+    fn inherit(&mut self) {
+        let (mut awaited, mut unready, mut due) = (Vec::new(), Vec::new(), Vec::new());
+        for order in self.tended_orders() {
+            let is_ready = self.absences.get(&order.id).is_some_and(|it| it.is_inherited);
+            if is_ready || self.needs_owner(order) {
+                awaited.push(order.id);
+                unready.extend((!is_ready).then_some(order));
+            }
+            due.extend((order.ending.is_some() || order.inherits_trigger).then_some(order));
+        }
+        let [unready, due] = [unready, due].map(|orders| in_rank_order(orders.into_iter()));
+        self.await_orders(unready);
+        self.marked.extend(due);
+        let watch = &mut self.watch;
+        watch.inherited_at = Some(watch.reading);
+        if !awaited.is_empty() {
+            watch.restating_until = watch.reading + AWAITED_MAX;
+            watch.roll = Some((watch.reading + SHORT_WAIT, awaited));
+        }
+    }
+
+    pub(crate) fn mark_unguarded(&mut self) {
+        let unguarded = self.tended_orders().filter(|order| !self.is_guard_present(order));
+        self.marked.extend(in_rank_order(unguarded));
     }
 
     /// Whether it cannot stand until its owner has spoken to this leader.

@@ -49,14 +49,17 @@ impl Book {
     /// still wait for them all. This does nothing but once in a term, so call it as time passes.
     pub fn call_roll(&mut self, is_signed_in: impl Fn(&PublicKey) -> bool) {
         let now = self.watch.reading;
-        let Some((_, awaited)) = self.watch.roll.take_if(|(due, _)| *due <= now) else { return };
+        let Some((_, mut awaited)) = self.watch.roll.take_if(|(due, _)| *due <= now) else {
+            return;
+        };
+        awaited.retain(|id| self.absences.contains_key(id));
+        awaited.sort_unstable();
         for id in awaited {
             let is_gone = |order: &Order| {
                 self.needs_owner(order)
                     && (order.is_mandate() || !is_signed_in(&order.ticket.trader))
             };
-            if self.absences.contains_key(&id) && self.orders.get(&id).is_some_and(|it| is_gone(it))
-            {
+            if self.orders.get(&id).is_some_and(|order| is_gone(order)) {
                 self.pass_absence(id);
             }
         }

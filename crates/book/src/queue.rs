@@ -100,6 +100,8 @@ pub struct Absence {
     pub stood: Duration,
     /// Whether a taker has given up waiting for it.
     pub is_passed: bool,
+    /// A standby has made it ready for its next term, whose start then stands for its times.
+    pub is_inherited: bool,
     /// The weight under which its queue has it, and when that changes.
     pub filed: (Weight, Duration),
 }

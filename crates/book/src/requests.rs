@@ -226,7 +226,9 @@ impl Book {
             return;
         }
         if guards.insert(guard, until).is_none() {
-            self.mark_trader(&key, None);
+            // A maker has thousands of quotes, which each wait for a `Set` anyway.
+            let is_stated = |id: &RowId| !self.orders[id].is_unstated_quote();
+            self.marked.extend(Vec::from_iter(self.orders_of(&key, None).filter(is_stated)));
         }
         self.review_trader(key);
     }

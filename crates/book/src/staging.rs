@@ -28,6 +28,7 @@ impl Book {
                 Alarm::Order(id) => self.change(id, |order| order.alarm = Time::NEVER),
                 Alarm::Trader(key) => self.review_trader(key),
                 Alarm::Tick => self.tick(),
+                Alarm::Guards => self.mark_unguarded(),
                 Alarm::Markets => self.unmatched.extend(self.queues.keys()),
             }
         }
@@ -229,8 +230,8 @@ impl Book {
     /// Moves an order to its `due` stage, or off the book, and says whether its price still counts.
     fn place(&mut self, id: RowId, due: Result<Stage, Off>) {
         match due {
-            Ok(Stage::Suspended(_)) => _ = self.end_absence(id),
-            Ok(stage) if stage.shown().is_some() => _ = self.end_absence(id),
+            Ok(Stage::Suspended(_)) => self.end_absence(id),
+            Ok(stage) if stage.shown().is_some() => self.end_absence(id),
             Ok(_) if self.orders[&id].is_confirmed() => self.note_absence(id, Outlook::Due),
             Err(reason) if self.orders[&id].is_confirmed() => {
                 self.note_absence(id, self.outlook(&self.orders[&id], reason));
@@ -264,12 +265,10 @@ impl Book {
     /// alone, which spares most changes to quotes the work.
     fn set_alarm(&mut self, id: RowId) {
         let Some(order) = self.orders.get_mut(&id) else { return };
-        let guards_due = self.leadership.as_ref().map(|led| led.guards_due);
         let times = [
             Some(order.held_until),
             Some(last_match(order)),
             order.statement.map(|statement| statement.until),
-            order.ticket.guard.and(guards_due),
         ];
         let next = times.into_iter().flatten().filter(|time| *time > self.now).min();
         if let Some(time) = next.filter(|time| *time < order.alarm) {

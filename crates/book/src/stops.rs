@@ -119,7 +119,8 @@ impl Book {
     /// Whether the price that holds `stop` back has left so lately that every taker still waits for it.
     fn is_as_good_as_there(&self, stop: &Listing) -> bool {
         let best = self.absent_before(stop, Weight::Awaited);
-        best.is_some_and(|best| self.watch.reading < self.absences[&best.id].left_at + SHORT_WAIT)
+        let absence = best.and_then(|best| self.dated_absence(best.id));
+        absence.is_some_and(|absence| self.watch.reading < absence.left_at + SHORT_WAIT)
     }
 
     /// The best absent price of this weight, if `stop` would not be reached with it.

@@ -399,9 +399,17 @@ impl Schedule {
 
     pub(crate) fn has_exchange(&self) -> bool {
         use Scenario::*;
-        [KillExchange, KillWallets, KillMakers, RestoreUnderOrders, Resize, BackUp, LoseLeaderUnderMatches]
-            .into_iter()
-            .any(|scenario| self.has(scenario))
+        [
+            KillExchange,
+            KillWallets,
+            KillMakers,
+            RestoreUnderOrders,
+            Resize,
+            BackUp,
+            LoseLeaderUnderMatches,
+        ]
+        .into_iter()
+        .any(|scenario| self.has(scenario))
     }
 
     pub(crate) fn trading_blocks(&self) -> f64 {
@@ -458,7 +466,8 @@ mod tests {
 
     #[test]
     fn the_makers_and_racers_seeds_play_each_of_their_scenarios() {
-        let seeds = MAKER_SEEDS.chain(RESTARTED_EXCHANGE_SEEDS).chain(RESUMED_TERM_SEEDS).chain(RACE_SEEDS);
+        let seeds =
+            MAKER_SEEDS.chain(RESTARTED_EXCHANGE_SEEDS).chain(RESUMED_TERM_SEEDS).chain(RACE_SEEDS);
         let schedules = Vec::from_iter(
             seeds.chain(RESTORED_ORDERS_SEEDS).chain(OPERATING_SEEDS).map(Schedule::of_seed),
         );

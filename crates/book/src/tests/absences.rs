@@ -528,3 +528,20 @@ fn a_new_leader_matches_a_quote_as_soon_as_it_is_stated_and_lets_no_order_rest_a
     scene.settle();
     assert_eq!((paid_by(&scene, TAKER), scene.cause(80)), (Some(10), Some(Cause::WouldTake)));
 }
+
+#[test]
+fn a_standby_has_the_absences_of_its_next_term_ready_and_keeps_none_of_an_ended_order() {
+    for best in [quote, guarded] {
+        let mut scene = market(best);
+        let is_ready = |scene: &Scene| {
+            Vec::from_iter(scene.books[1].absences.values().map(|absence| absence.is_inherited))
+        };
+        pass(&mut scene, 3000);
+        assert_eq!(is_ready(&scene), [true]);
+        scene.elect(1);
+        assert_eq!(is_ready(&scene), [true]);
+        scene.elect(0);
+        cancel(&mut scene);
+        assert!(is_ready(&scene).is_empty());
+    }
+}

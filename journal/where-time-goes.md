@@ -4,3 +4,75 @@
 
 One machine of 32 cores carries about 9,000 trades a second, as the traders' wallets use half of it. So it cannot show which process limits
 30,000 a second, or what the slowest 1% wait for at that rate. That takes about 27 machines of 8 cores: one for each node that can be a limit, and twelve for the traders.
+
+## Method
+
+There were 26 virtual machines of 8 AMD EPYC cores, 2 ms apart: three sequencers, two builders, two gateways, one for the ledger and the prover, six exchanges of one member each, and twelve loads.
+The chain began with 200 million nullifiers. Proofs were the stand-in and blocks took 4 s, so nothing here is about settlement. The build was for AVX2.
+
+```sh
+python3 benches/targets init all-exchanges --rate RATE --seconds 80 --aged 200000000 --hosts hosts.txt --out cluster
+```
+
+That offers a third of the rate for 20 s and then all of it for 60 s, from 400,000 traders who are all new. The figures are of those 60 s, and each run was made once.
+The machines' hosts were shared and took up to 4.3 of a machine's cores. Their network passes through a tunnel that uses the machine's own cores, about one of the leader's.
+Threads' times are the kernel's counts of running and of waiting for a core, and the shares of functions are from six seconds of `perf`.
+
+## Before the speed work, at b3d2c542
+
+**The sequencers' leader runs out of cores near 15,000 trades a second, and 30,000 collapses.**
+
+| | 15,000 offered | 30,000 offered | The limit |
+|---|---|---|---|
+| Receipts a second | 14,783 | About 11,000 | 95,000, from the leader's cryptography below |
+| Refused | 1.3% | About 40%. The loads were stopped a minute after their last trade was due | 0 |
+| Wait for a receipt: p50, p90 and p99 | 138, 380 and 1,000 ms | 0.7, 52 and 83 s, of those recorded | 7 ms |
+| The taker's own part | 102, 279 and 810 ms | 0.3, 1.2 and 53 s | 7 ms |
+| Moves a trade | 0.45 | About 0.5 | |
+| Cores that the leader used, and that its host took | 5.1 and 0.5 | 4.0 and 3.2 | |
+| Balances | All exact, and no receipt late | Not checked | |
+
+The limit of the wait is three round trips of 2 ms and one sync: wallet to exchange, exchange to leader, and leader to follower.
+The limit of the rate is six cores over 63 µs, which is one signed receipt, 1.25 orders checked in full lanes, and 27 µs for the table and the log.
+
+### Where a request waited, at 15,000
+
+| Phase | Mean ms | p50 | p99 | What it waits for |
+|---|---|---|---|---|
+| Before the taker is asked | | 0 | 490 | The maker's quote to open, which is a pass of its own |
+| The exchange's line | 4 to 19 | 0.1 | 108 to 362 | The window, which the leader's pace sets |
+| The exchange's check and inbox | 0.7 to 2.5 | | 6 to 19 | A core |
+| From the exchange to the leader and back | 88 to 93 | 76 | 256 | The rows below, and the leader's sending |
+| The leader's round | 2.3 | 2.0 | 13 | The 2 ms gap between entries |
+| The leader's check | 7.8 | 5.7 | 38 | A core |
+| The leader's inbox | 24 | 16 | 108 | The core thread |
+| The log | 37 | 32 | 128 | A core. A sync took 3 ms |
+| Signing | 7.1 | 4.8 | 38 | A core |
+
+The twelve loads differed little. Half of them had a p99 under 0.90 s, eleven under 1.2 s, and the last had 1.3 s. Its host took 3.7 of its cores.
+The tail is in time and not in machines: four fifths of the refusals came in one stretch of five seconds.
+
+### What the machines did, at 15,000
+
+| Machines | Cores computing | Cores idle | MB/s sent | MB/s written, and the disk's busy share |
+|---|---|---|---|---|
+| The sequencers' leader | 5.1 | 1.4 | 85 | 70, and 19% |
+| Its followers | 1.8 to 2.0 | 1.5 to 4.6 | 25 | 69, and 16% |
+| Exchanges | 1.4 to 1.7 | 2.5 to 4.5 | 11 | |
+| Gateways | 0.8 to 1.0 | 6.0 to 6.4 | 5 | |
+| Builders | 1.7 to 2.2 | 5.2 to 5.9 | | |
+| Loads | 2.0 to 2.8 | 1.4 to 5.0 | 5 | |
+
+| The leader's threads | Seconds running, in 60 | Seconds waiting for a core |
+|---|---|---|
+| Workers | 168 | 173 |
+| Network | 42 | 46 |
+| Core | 31 | 15 |
+| Clerk | 19 | 10 |
+| Consensus | 18 | 33 |
+| Keeper | 16 | 20 |
+| Log writer | 5 | 6 |
+
+So the leader was busy, and all the others waited for it. Its threads waited for a core as long as they ran, also those that every request passes in turn.
+It spent 345 µs, sent 5.7 KB and wrote 4.7 KB for each trade. In its workers, checking orders' signatures took about a quarter of the time, signing an eighth, and unsealing moves an eighth.
+It must be given less to do: fewer moves, fewer signatures and fewer bytes.

@@ -193,6 +193,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [one-mode](one-mode.md) | Under which levels and rules does a release trade? | Level 2 and the sixth rules, or later | Reasoned | |
 | [quick-gate](quick-gate.md) | What must every change pass? | The tests that guard data and payments, with a stand-in for most proofs | Measured | |
 | [before-speed-work](before-speed-work.md) | Where does a trade's time go at 5,000 a second on one exchange? | None: it is the point of comparison | Measured | |
+| [where-time-goes](where-time-goes.md) | What limits 30,000 trades a second on separate machines? | None: it says what to speed up | Measured | |
 
 ## Reviews
 

@@ -18,7 +18,7 @@ A model designed and built this. Each time is from one run on a 32-core EPYC tha
 The gate has the README's tests, the simulators, four fault schedules, the fixtures of old releases, and the scripts about lost data and double payments. `.ci/full` is defined as all that the gate leaves, so a new test cannot fall between them, and both still count what ran.
 The list of scripts has a limit of 100. Each test on real processes can fail by chance, so a list that only grew would bring the old failures back.
 
-On an idle machine and a clean checkout, the build took 2.8 minutes, the README's tests 2.3 and the simulators 5.7. `.ci/full` took 26 minutes after its build.
+The first timings were wrong. A stray Cargo configuration in a parent folder had built the workspace at opt-level 1, so the build seemed to take 2.8 minutes, and the tests ran slower than they do. `.ci/full` took 26 minutes after its build.
 
 ## The stand-in for proofs
 

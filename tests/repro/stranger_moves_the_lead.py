@@ -1,6 +1,6 @@
-"""A client with no funds, which opens streams only to an exchange's standbys, makes a healthy leader give way.
+"""A client with no funds, which opens streams only to an exchange's standbys, must not make a healthy leader give way.
 
-A maker's daemon is served by the leader throughout. Its quote leaves the book at the change, and comes back behind a later order
+A maker's daemon is served by the leader throughout. Its quote would leave the book at the change, and come back behind a later order
 at its price. `control` opens the same streams to all members.
 """
 

@@ -3,9 +3,12 @@
 //! A leader's own calls to the sequencers would keep it in the lead for ever behind a firewall. But
 //! traders and members call every member, so each should see the signs that the others see.
 
+use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use veil_api::trading::proto::MemberStatus;
+use veil_rpc::Client;
 
 /// One caller's signs reach all members within this time.
 const SPREAD: Duration = Duration::from_secs(2);
@@ -13,6 +16,9 @@ const SPREAD: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(6);
 /// This is longer than a caller takes to come back, and than the lead takes to pass every member.
 const MEMORY: Duration = Duration::from_secs(60);
+/// Anyone can open streams to the standbys alone. So it takes this many clients to move the lead away
+/// from traders who are being served.
+const CROWD: usize = 4;
 
 #[derive(Clone, Copy)]
 pub enum Sign {
@@ -25,7 +31,13 @@ pub enum Sign {
 }
 
 #[derive(Default)]
-pub struct Reach([Record; 3]);
+pub struct Reach {
+    signs: [Record; 3],
+    /// The last clients that have opened streams here, the latest first.
+    newcomers: VecDeque<(Arc<Client>, Instant)>,
+    /// A whole crowd has opened streams at another member since then.
+    crowd_elsewhere: Option<Instant>,
+}
 
 /// What is known of one kind of sign.
 #[derive(Default)]
@@ -37,35 +49,58 @@ struct Record {
 
 impl Reach {
     pub fn see(&mut self, sign: Sign, now: Instant) {
-        self.0[sign as usize] = Record { seen: Some(now), missed: None };
+        self.signs[sign as usize] = Record { seen: Some(now), missed: None };
+    }
+
+    /// The `client` has opened a stream.
+    pub fn greet(&mut self, client: &Arc<Client>, now: Instant) {
+        self.see(Sign::Arrival, now);
+        self.newcomers.retain(|(other, _)| !Arc::ptr_eq(other, client));
+        self.newcomers.truncate(CROWD - 1);
+        self.newcomers.push_front((client.clone(), now));
+    }
+
+    pub fn crowd_age_ms(&self, now: Instant) -> Option<u64> {
+        self.newcomers.get(CROWD - 1).map(|(_, came)| (now - *came).as_millis() as u64)
     }
 
     pub fn age_ms(&self, sign: Sign, now: Instant) -> Option<u64> {
-        self.0[sign as usize].seen.map(|seen| (now - seen).as_millis() as u64)
+        self.signs[sign as usize].seen.map(|seen| (now - seen).as_millis() as u64)
     }
 
     /// Takes the answer of a member that was `asked` at that time.
     pub fn compare(&mut self, other: &MemberStatus, asked: Instant) {
         let ages = [other.knock_age_ms, other.arrival_age_ms, other.presence_age_ms];
-        for (record, age_ms) in self.0.iter_mut().zip(ages) {
-            if let Some(time) = age_ms.and_then(|ms| asked.checked_sub(Duration::from_millis(ms))) {
+        let time_of = |age_ms: Option<u64>| asked.checked_sub(Duration::from_millis(age_ms?));
+        for (record, age_ms) in self.signs.iter_mut().zip(ages) {
+            if let Some(time) = time_of(age_ms) {
                 record.compare(time);
             }
         }
+        self.crowd_elsewhere = self.crowd_elsewhere.max(time_of(other.crowd_age_ms));
     }
 
     pub fn is_shut_off(&self, now: Instant) -> bool {
-        self.0.iter().any(|record| record.missed_for(now) > PATIENCE)
+        let [_, arrival, presence] = &self.signs;
+        self.misses_knocks(now) || arrival.missed_for(now).max(presence.missed_for(now)) > PATIENCE
     }
 
-    /// Anyone can open streams to the standbys alone. So that moves the lead away from traders who
-    /// are being served at most once a minute.
+    /// A member that serves traders holds out for a minute, and against any one client for good.
     pub fn should_give_way(&self, now: Instant) -> bool {
-        let [knock, arrival, presence] = &self.0;
-        let is_serving = presence.seen.is_some_and(|seen| now - seen < PATIENCE);
-        let patience = if is_serving { MEMORY } else { PATIENCE };
-        knock.missed_for(now).max(presence.missed_for(now)) > PATIENCE
-            || arrival.missed_for(now) > patience
+        let [_, arrival, presence] = &self.signs;
+        if !presence.is_recent(now) {
+            return self.is_shut_off(now);
+        }
+        let is_missed = |time| arrival.missed.is_some_and(|(first, _)| time + SPREAD >= first);
+        self.misses_knocks(now)
+            || (arrival.missed_for(now) > MEMORY && self.crowd_elsewhere.is_some_and(is_missed))
+    }
+
+    /// While thousands of traders connect, a knock can wait behind them until it is given up. But
+    /// their streams show just as well that the port is open.
+    fn misses_knocks(&self, now: Instant) -> bool {
+        let [knock, arrival, _] = &self.signs;
+        knock.missed_for(now) > PATIENCE && !arrival.is_recent(now)
     }
 }
 
@@ -79,6 +114,10 @@ impl Record {
         }
     }
 
+    fn is_recent(&self, now: Instant) -> bool {
+        self.seen.is_some_and(|seen| now - seen < PATIENCE)
+    }
+
     fn missed_for(&self, now: Instant) -> Duration {
         let recent = self.missed.filter(|(_, last)| now - *last < MEMORY);
         recent.map_or(Duration::ZERO, |(first, last)| last - first)
@@ -87,22 +126,28 @@ impl Record {
 
 #[cfg(test)]
 mod tests {
+    use veil_rpc::{ClientLimits, Clients};
+
     use super::*;
 
-    /// The first and last seconds in which a member would give way, given those in which traders
-    /// arrive at another member and at this one.
+    /// The first and last seconds in which a member would give way, given those in which one of so
+    /// many `clients` arrives at another member, and those in which one arrives at this one.
     fn gives_way(
+        clients: u64,
         elsewhere: fn(u64) -> bool,
         here: fn(u64) -> bool,
         is_serving: bool,
     ) -> Option<(u64, u64)> {
         let start = Instant::now();
-        let mut reach = Reach::default();
+        let (mut reach, mut other) = (Reach::default(), Reach::default());
+        let known = Clients::new(ClientLimits::default());
         let seconds = Vec::from_iter((0..200).filter(|second| {
             let now = start + Duration::from_secs(*second);
-            let last = (0..=*second).rev().find(|earlier| elsewhere(*earlier));
-            let arrival_age_ms = last.map(|last| 1000 * (second - last));
-            reach.compare(&MemberStatus { arrival_age_ms, ..MemberStatus::default() }, now);
+            let client = known.get([10, 0, 0, (second % clients) as u8].into(), now).unwrap();
+            elsewhere(*second).then(|| other.greet(&client, now));
+            let arrival_age_ms = other.age_ms(Sign::Arrival, now);
+            let crowd_age_ms = other.crowd_age_ms(now);
+            reach.compare(&MemberStatus { arrival_age_ms, crowd_age_ms, ..MemberStatus::default() }, now);
             here(*second).then(|| reach.see(Sign::Arrival, now));
             is_serving.then(|| reach.see(Sign::Presence, now));
             reach.should_give_way(now)
@@ -113,14 +158,33 @@ mod tests {
     #[test]
     fn traders_who_reach_only_others_count_against_a_member_while_none_reaches_it() {
         let twice = |second| [10, 30].contains(&second);
-        assert_eq!(gives_way(|second| [10, 12, 100].contains(&second), |_| false, false), None);
-        assert_eq!(gives_way(twice, |_| false, false), Some((30, 89)));
-        assert_eq!(gives_way(twice, |second| second == 40, false), Some((30, 39)));
-        assert_eq!(gives_way(|_| true, |second| second % 5 == 0, false), None);
+        assert_eq!(gives_way(1, |second| [10, 12, 100].contains(&second), |_| false, false), None);
+        assert_eq!(gives_way(1, twice, |_| false, false), Some((30, 89)));
+        assert_eq!(gives_way(1, twice, |second| second == 40, false), Some((30, 39)));
+        assert_eq!(gives_way(1, |_| true, |second| second % 5 == 0, false), None);
     }
 
     #[test]
     fn a_member_that_serves_traders_holds_out_for_a_minute() {
-        assert_eq!(gives_way(|_| true, |_| false, true), Some((61, 199)));
+        assert_eq!(gives_way(4, |_| true, |_| false, true), Some((61, 199)));
+    }
+
+    #[test]
+    fn a_few_clients_that_call_only_others_never_depose_a_member_that_serves_traders() {
+        assert_eq!(gives_way(1, |_| true, |_| false, true), None);
+        assert_eq!(gives_way(3, |_| true, |_| false, true), None);
+    }
+
+    #[test]
+    fn knocks_that_are_lost_behind_connecting_traders_count_only_once_those_have_stopped() {
+        let (start, mut reach) = (Instant::now(), Reach::default());
+        let first = (0..60).find(|second| {
+            let now = start + Duration::from_secs(*second);
+            reach.compare(&MemberStatus { knock_age_ms: Some(0), ..MemberStatus::default() }, now);
+            reach.see(Sign::Presence, now);
+            (*second <= 30).then(|| reach.see(Sign::Arrival, now));
+            reach.is_shut_off(now) || reach.should_give_way(now)
+        });
+        assert_eq!(first, Some(36));
     }
 }

@@ -96,6 +96,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
         orders: OrderRequests::start(
             rules.chain,
             OrdersClient::new(&config.sequencers, &config.identity)?,
+            config.limits,
         ),
         forwarder,
         last_receipt,

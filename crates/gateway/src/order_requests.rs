@@ -1,22 +1,27 @@
 //! Carries traders' cancels, sweeps, timers and reads to the order table, so that they need no exchange.
 
+use std::num::NonZeroU32;
 use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
 use tokio::time::timeout;
-use tonic::Status;
+use tonic::{Request, Status};
 use veil_api::limits::ANSWER_TIME_MAX;
 use veil_api::orders::{OrdersClient, Packed};
-use veil_market::{Fault, GatewayRequest, REQUEST_IDS_MAX};
+use veil_market::{Ask, Fault, GatewayRequest, REQUEST_IDS_MAX};
 use veil_protocol::ChainId;
-use veil_rpc::Client;
+use veil_rpc::{Client, ClientLimits, Clients};
 
 use crate::gatherer::Gatherer;
 
 /// What a call costs a client, in actions, beside the orders that it names. It may share its signature
 /// check and its message to the leader with no other.
 const CALL_COST: usize = 8;
+/// A client may make one request that can leave a mark in the order table for so many actions of its
+/// rate. Marks need no funds, and all gateways share their room (rule M33).
+const ACTIONS_A_MARK: u32 = 200;
+const MARKS_PER_SECOND_MIN: NonZeroU32 = NonZeroU32::new(100).unwrap();
 
 pub type Answers = BoxStream<'static, Result<Packed, Status>>;
 
@@ -24,25 +29,30 @@ pub struct OrderRequests {
     chain: ChainId,
     pub sequencers: OrdersClient,
     questions: Gatherer<GatewayRequest, Vec<Packed>>,
+    /// It is apart from a client's other rate, so that its cancels and its actions cannot keep each other out.
+    marking: Clients,
 }
 
 impl OrderRequests {
-    pub fn start(chain: ChainId, sequencers: OrdersClient) -> Self {
+    pub fn start(chain: ChainId, sequencers: OrdersClient, limits: ClientLimits) -> Self {
         let shared = sequencers.clone();
         let questions = Gatherer::start(move |asked| {
             let sequencers = shared.clone();
             async move { sequencers.read_log(&asked).await }
         });
-        Self { chain, sequencers, questions }
+        Self { chain, sequencers, questions, marking: marking_within(limits) }
     }
 
     /// Only a request that its trader signed reaches the sequencers.
-    pub async fn pass_on(&self, client: &Client, request: &Packed) -> Result<Answers, Status> {
+    pub async fn pass_on(&self, client: &Client, request: &Request<Packed>) -> Result<Answers, Status> {
         client.charge(CALL_COST, Instant::now())?;
-        let asked: GatewayRequest = request.parse()?;
+        let asked: GatewayRequest = request.get_ref().parse()?;
         if asked.signed.request.ask.ids().len() > REQUEST_IDS_MAX {
             let advice = format!("name at most {REQUEST_IDS_MAX} orders in one request");
             return Err(Status::invalid_argument(advice));
+        }
+        if can_mark(&asked.signed.request.ask) {
+            self.marking.of(request)?.charge(1, Instant::now())?;
         }
         // The client pays for the orders with its later calls, so a low limit cannot bar a large cancel.
         client.take(asked.signed.request.ask.weight(), Instant::now());
@@ -75,6 +85,16 @@ impl OrderRequests {
         client.take(signed.listing.rules.len(), Instant::now());
         Ok(Packed::new(&signed))
     }
+}
+
+fn marking_within(limits: ClientLimits) -> Clients {
+    let rate = NonZeroU32::new(limits.actions_per_second.get() / ACTIONS_A_MARK);
+    Clients::with_rate(rate.map_or(MARKS_PER_SECOND_MIN, |it| it.max(MARKS_PER_SECOND_MIN)), 0)
+}
+
+/// Even a cancel can, as it bars an id that the log does not know.
+fn can_mark(ask: &Ask) -> bool {
+    !matches!(ask, Ask::Read(_) | Ask::List { .. } | Ask::Resume(_))
 }
 
 /// A leader that hangs must not keep the client's turns.

@@ -206,7 +206,7 @@ impl Gateway for Service {
 
     async fn ask_log(&self, request: Request<Packed>) -> Result<Response<Answers>, Status> {
         let client = self.clients.of(&request)?;
-        Ok(Response::new(self.orders.pass_on(&client, request.get_ref()).await?))
+        Ok(Response::new(self.orders.pass_on(&client, &request).await?))
     }
 
     async fn get_listing(

@@ -2,7 +2,8 @@
 
 use std::time::Duration;
 
-use veil_orders::testing::MemoryLog;
+use veil_orders::Limits;
+use veil_orders::testing::{MemoryLog, MemoryRollup};
 use veil_protocol::{
     Aged, Charter, Fee, Genesis, LedgerParams, RollupState, RulesVersion, UnsealingKey,
 };
@@ -11,8 +12,8 @@ pub const FLAT_FEE: u64 = 800;
 pub(crate) const BLOCK_TIME: Duration = Duration::from_secs(12);
 
 /// A log, and the charter by which desks check what it signs.
-pub(crate) fn log_and_charter(level: u32) -> (MemoryLog, Charter) {
-    let mut log = MemoryLog::default();
+pub(crate) fn log_and_charter(level: u32, limits: Limits) -> (MemoryLog, Charter) {
+    let mut log = MemoryLog::new(MemoryRollup::default(), limits);
     let key = log.receipt_key();
     let charter = Charter::at_genesis(&Genesis {
         fee: Fee::new(FLAT_FEE as i64).expect("the fee is in range"),

@@ -16,6 +16,8 @@ use crate::pace::Pace;
 
 /// A request that has no reply after this long goes to everyone.
 const FIRST_GAP: Duration = Duration::from_millis(100);
+/// A timer fails for lack of room only after this many tries, which take 0.7 s.
+const TRIES_FOR_ROOM: u32 = 3;
 /// A reply that comes this soon was not held up, so a timer that it outlasts is simply short.
 const PROMPT_REPLY: Duration = Duration::from_millis(500);
 
@@ -63,6 +65,10 @@ impl Desk {
             (Ask::List { .. }, Reply::Page { rows, .. }) => self.has_seen_rows(rows),
             // A trader must be able to get out, so a sweep waits for room.
             (Ask::Sweep(_), Reply::Rejected(RequestFault::NoRoom)) => false,
+            // Each exchange has its own share of the room, and the next tries also go to a gateway.
+            (Ask::Timer { .. }, Reply::Rejected(RequestFault::NoRoom)) => {
+                errand.pace.tries > TRIES_FOR_ROOM
+            }
             _ => true,
         };
         let Some(errand) = is_accepted.then(|| self.errands.remove(&nonce)).flatten() else {

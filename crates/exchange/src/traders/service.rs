@@ -56,7 +56,7 @@ impl Trading for Service {
         let client = self.clients.of(&request)?;
         client.charge(1, Instant::now())?;
         let counted = client.open_stream()?;
-        self.shared.reach.lock().see(Sign::Arrival, Instant::now());
+        self.shared.reach.lock().greet(&client, Instant::now());
         let (messages, stream) = mpsc::channel(1);
         let service = self.clone();
         tokio::spawn(async move {
@@ -90,6 +90,7 @@ impl Trading for Service {
             is_shut_off: reach.is_shut_off(now),
             knock_age_ms: reach.age_ms(Sign::Knock, now),
             arrival_age_ms: reach.age_ms(Sign::Arrival, now),
+            crowd_age_ms: reach.crowd_age_ms(now),
             presence_age_ms: reach.age_ms(Sign::Presence, now),
         }))
     }

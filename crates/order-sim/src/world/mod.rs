@@ -32,7 +32,11 @@ impl World {
     }
 
     pub fn at_level(seed: u64, exchanges: u32, level: u32) -> Self {
-        let (mut memory, charter) = log_and_charter(level);
+        Self::within(veil_orders::Limits::default(), seed, exchanges, level)
+    }
+
+    pub fn within(limits: veil_orders::Limits, seed: u64, exchanges: u32, level: u32) -> Self {
+        let (mut memory, charter) = log_and_charter(level, limits);
         memory.commit((level > 1).then_some(veil_orders::Input::Level(level)));
         let ids = Vec::from_iter((0..exchanges).map(ExchangeId));
         let mut world = Self {

@@ -1,12 +1,14 @@
-//! A desk keeps to the spacing that an overloaded exchange asks for.
+//! A desk keeps to the spacing that an overloaded exchange asks for, and gets round a share of the
+//! table that others have filled.
 
 use std::time::Duration;
 
-use veil_desk::{Input, Outcome, Status, Wish};
-use veil_market::OVERLOADED;
+use veil_desk::{Failure, Input, Outcome, Status, Wish};
+use veil_market::{OVERLOADED, RequestFault};
 use veil_market::Side::{Buy, Sell};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
+use veil_orders::Limits;
 
 use super::scene::*;
 
@@ -91,4 +93,17 @@ fn a_spacing_ends_with_the_leader_that_asked_for_it() {
     world.run(ms(20));
     assert_eq!(place(&mut world, alice, "ask", limit(Sell, 1, 2000)).status, Status::Open);
     world.settle();
+}
+
+#[test]
+fn a_timer_that_finds_no_room_at_its_exchange_takes_the_gateways() {
+    // Traders with no row get half of each share, which is two marks.
+    let mut world = World::within(Limits { marks: 8, ..Limits::default() }, 1, 1, super::LEVEL);
+    let [set @ .., last] = [(); 5].map(|()| {
+        let trader = world.trader(&FUNDS);
+        world.run(ms(200));
+        world.ask(trader, "timer", Wish::Timer { after_ms: Some(30_000) }).outcome
+    });
+    assert!(set.iter().all(|outcome| matches!(outcome, Outcome::Done(_))));
+    assert!(failure(&last) == Failure::Rejected(RequestFault::NoRoom));
 }

@@ -1,10 +1,15 @@
 //! Each refusal names its cause, and changes nothing.
 
+use std::time::Instant;
+
 use veil_api::gateway::proto::gateway_client::GatewayClient as RawClient;
 use veil_api::gateway::proto::{SubmitRequest, SubmittedAction};
 use veil_api::gateway::{MESSAGE_ITEMS_MAX, Outcome};
+use veil_api::orders::Packed;
 use veil_api::sequencer::SequencerClient;
 use veil_api::sequencer::proto::sequencer_client::SequencerClient as RawSequencer;
+use veil_market::{Ask, OrderId};
+use veil_orders::testing::{MemoryLog, Trader};
 use veil_protocol::{Action, Breach, Encoded, Refusal, Submission, Unavailable};
 use veil_rpc::Role;
 
@@ -96,6 +101,33 @@ async fn past_its_rate_a_client_is_refused_but_its_resends_are_only_put_off() {
     else {
         panic!("{answers:?}");
     };
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_can_leave_far_fewer_marks_than_it_can_read_orders() {
+    let mut cluster = Cluster::planned();
+    cluster.gateway_configs[0].limits.actions_per_second = 20_000.try_into().unwrap();
+    let cluster = cluster.started();
+    let gateway = RawClient::new(veil_rpc::channel(&cluster.gateway_url(0), None).unwrap());
+    eventually("the gateway", async || send_raw(&cluster, Vec::new()).await.ok()).await;
+    // It signs for another chain, so a request that is within the rate ends at the gateway's next check.
+    let log = MemoryLog::default();
+    let mut stranger = Trader::new(1, log.chain());
+    let mut within_rate = async |ask| {
+        let signed = stranger.request(ask, log.table.moment());
+        let request = Packed::new(&stranger.for_gateway(signed));
+        let send = async |_| gateway.clone().ask_log(request.clone()).await.err().unwrap().code();
+        let codes = futures::future::join_all((0..400).map(send)).await;
+        codes.into_iter().filter(|code| *code == tonic::Code::Unauthenticated).count() as u128
+    };
+    let began = Instant::now();
+    let ids = || vec![OrderId(7)];
+    let mut passed = 0;
+    for ask in [Ask::Bar(ids()), Ask::Cancel(ids()), Ask::Timer { name: 0, deadline: None }] {
+        passed += within_rate(ask).await;
+    }
+    assert!((100..=101 + began.elapsed().as_millis() / 10).contains(&passed), "{passed} passed");
+    assert_eq!(within_rate(Ask::Read(ids())).await, 400);
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -147,7 +147,10 @@ mod tests {
             elsewhere(*second).then(|| other.greet(&client, now));
             let arrival_age_ms = other.age_ms(Sign::Arrival, now);
             let crowd_age_ms = other.crowd_age_ms(now);
-            reach.compare(&MemberStatus { arrival_age_ms, crowd_age_ms, ..MemberStatus::default() }, now);
+            reach.compare(
+                &MemberStatus { arrival_age_ms, crowd_age_ms, ..MemberStatus::default() },
+                now,
+            );
             here(*second).then(|| reach.see(Sign::Arrival, now));
             is_serving.then(|| reach.see(Sign::Presence, now));
             reach.should_give_way(now)

@@ -44,7 +44,11 @@ impl OrderRequests {
     }
 
     /// Only a request that its trader signed reaches the sequencers.
-    pub async fn pass_on(&self, client: &Client, request: &Request<Packed>) -> Result<Answers, Status> {
+    pub async fn pass_on(
+        &self,
+        client: &Client,
+        request: &Request<Packed>,
+    ) -> Result<Answers, Status> {
         client.charge(CALL_COST, Instant::now())?;
         let asked: GatewayRequest = request.get_ref().parse()?;
         if asked.signed.request.ask.ids().len() > REQUEST_IDS_MAX {

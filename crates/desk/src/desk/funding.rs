@@ -55,7 +55,6 @@ impl Desk {
 
     /// Signs the order if it still wants that. So many are `waiting` for its asset.
     pub(super) fn fund_order(&mut self, id: OrderId, waiting: usize) -> Result<(), Obstacle> {
-        self.keep_spacing_of(id);
         let Some(order) = self.orders.get(id).filter(|order| self.wants_note(order)) else {
             return Ok(());
         };

@@ -150,7 +150,6 @@ impl Desk {
             order.wanted.order.size = draft.terms.size;
         }
         order.work.signings += 1;
-        order.work.is_spaced = false;
         order.work.filled_at_signing = order.traded.filled(draft.terms.side);
         order.work.is_absent = false;
         order.work.failure = None;

@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use rand::RngExt;
-use veil_market::{OVERLOADED, OrderId};
+use veil_market::OVERLOADED;
 
-use super::state::Desk;
+use super::state::{Desk, Waiter};
 use crate::io::Stream;
 use crate::order::Order;
 
@@ -13,15 +13,39 @@ impl Desk {
     pub(super) fn take_spacing(&mut self, stream: Stream, spacing: Duration) {
         if spacing.is_zero() {
             self.spacers.remove(&stream);
-        } else {
-            self.spacers.entry(stream).or_default().spacing = spacing;
+            return;
+        }
+        let is_new = !self.spacers.contains_key(&stream);
+        self.spacers.entry(stream).or_default().spacing = spacing;
+        if is_new {
+            self.space_waiting_orders(stream);
+        }
+    }
+
+    /// Those that wait for a note are the overload's first, and may be seconds of work for the log.
+    fn space_waiting_orders(&mut self, stream: Stream) {
+        let waiters = self.queues.values().flat_map(|queue| &queue.waiters);
+        let ids = Vec::from_iter(waiters.filter_map(|waiter| match waiter {
+            Waiter::Order(id) => Some(*id),
+            Waiter::Loan(..) | Waiter::HardCancel(_) => None,
+        }));
+        for id in ids {
+            let is_due =
+                |order: &Order| order.wanted.exchange == stream.exchange && self.wants_note(order);
+            if self.orders.get(id).is_some_and(is_due)
+                && let Some(mut order) = self.orders.take(id)
+            {
+                self.keep_spacing(&mut order);
+                self.put_back(order);
+                self.orders.stir(id);
+            }
         }
     }
 
     /// Returns whether the order may go on to be signed. One that is under way always may, so that
     /// an overload ends no order halfway.
     pub(super) fn keep_spacing(&mut self, order: &mut Order) -> bool {
-        let leader = self.leader(order.wanted.exchange).filter(|_| !order.work.is_spaced);
+        let leader = self.leader(order.wanted.exchange);
         let Some(spacer) = leader.and_then(|(stream, _)| self.spacers.get_mut(&stream)) else {
             return true;
         };
@@ -33,17 +57,6 @@ impl Desk {
             order.work.is_absent = true;
             return false;
         }
-        order.work.is_spaced = true;
         true
-    }
-
-    /// The same for an order that may have begun to wait for its note before the overload.
-    pub(super) fn keep_spacing_of(&mut self, id: OrderId) {
-        let is_due =
-            !self.spacers.is_empty() && self.orders.get(id).is_some_and(|it| self.wants_note(it));
-        if let Some(mut order) = is_due.then(|| self.orders.take(id)).flatten() {
-            self.keep_spacing(&mut order);
-            self.put_back(order);
-        }
     }
 }

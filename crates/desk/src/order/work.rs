@@ -24,8 +24,6 @@ pub(crate) struct Work {
     /// The log has opened a ticket that this start signed.
     pub was_opened_here: bool,
     pub attempt: Option<Attempt>,
-    /// Its next signing has been counted against its exchange's spacing.
-    pub is_spaced: bool,
     /// The nonce of its first salt here, and the number of salts made since.
     pub first_nonce: u16,
     pub signings: u16,

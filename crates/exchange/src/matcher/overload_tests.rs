@@ -262,6 +262,25 @@ fn an_even_overload_keeps_every_queue_short_after_its_first_second_and_is_over_i
 }
 
 #[test]
+fn a_surge_that_hardly_exceeds_what_a_slowed_log_has_taken_is_seen_within_a_second() {
+    let offered = |step| if BURST.contains(&step) { 1.3 } else { 0.5 };
+    let speed = |step| if (BURST.start + 200..BURST.end).contains(&step) { 0.4 } else { 1.0 };
+    let first = run(Plan { offered, speed, ..USUAL }).refused().map(|order| order.answered).min();
+    assert!(first.is_some_and(|first| first < BURST.start + 1_000), "{first:?}");
+}
+
+#[test]
+fn an_overload_outlasts_a_spell_in_which_the_log_was_slow() {
+    let speed = |step| if (6_000..9_000).contains(&step) { 0.1 } else { 1.0 };
+    let run = run(Plan { speed, ..USUAL });
+    let mut signed = run.refused().filter(|order| order.fate != Fate::Unsigned);
+    assert!(signed.all(|order| order.came < 9_000), "the overload has begun anew");
+    let later = 11_500..BURST.end;
+    let served = run.served().filter(|order| later.contains(&order.came)).count();
+    assert!(served as f64 > 0.95 * CAPACITY * later.len() as f64, "{served} were served");
+}
+
+#[test]
 fn many_senders_with_an_order_now_and_then_are_an_overload_too() {
     let run = run(CROWD);
     assert!(run.carried() >= 0.9, "{} was carried", run.carried());

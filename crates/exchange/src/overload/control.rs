@@ -12,52 +12,45 @@ const DRAIN_S: f64 = 0.15;
 const SHARE_MIN: f64 = 0.25;
 /// The log does not keep up its best rate, and aiming at that would leave a longer queue. So the aim
 /// moves by a step in each period, down to this share of it.
-const STEADINESS_MIN: f64 = 0.8;
-const STEADINESS_STEP: f64 = 0.005;
+const AIM_MIN: f64 = 0.8;
+const AIM_STEP: f64 = 0.005;
+/// The log may also have become faster. So with no queue, an aim above its best rate grows by this factor.
+const PROBE: f64 = 1.015;
+/// The overload is over once so many times that rate may come, and less does.
+const AIM_MAX: f64 = 2.0;
 /// The weight of the latest period in the number of senders.
 const NEWS: f64 = 0.3;
 /// An idle stream then gets one order in twenty through.
 const SPACING_MAX_S: f64 = 20.0;
-/// An overload is over once the lines have stayed short and shed nothing for this long, although more was let in than
-/// the log takes.
-const CALM: Duration = Duration::from_millis(1500);
 
 pub struct Control {
     pub spacing: Duration,
     pub began: Instant,
     /// As many streams that each kept to the spacing would send what all of them do.
     senders: f64,
-    /// The share of its best rate that the log keeps up.
-    steadiness: f64,
-    queued_at: Instant,
+    /// The multiple of the log's best rate that is let in.
+    aim: f64,
 }
 
 impl Control {
     /// The first guess of the senders is the number of `lines` that hold orders.
     pub fn new(lines: usize, period: &Period, capacity: f64, now: Instant) -> Self {
         let senders = lines as f64;
-        Self {
-            spacing: spacing(senders, period, capacity),
-            began: now,
-            senders,
-            steadiness: 1.0,
-            queued_at: now,
-        }
+        Self { spacing: spacing(senders, period, capacity), began: now, senders, aim: 1.0 }
     }
 
     /// Takes the `period` that has just ended, and the orders a second that the log takes. Returns
     /// whether the overload goes on.
-    pub fn adjust(&mut self, period: &Period, capacity: f64, now: Instant) -> bool {
+    pub fn adjust(&mut self, period: &Period, capacity: f64) -> bool {
         let fullness = period.backlog as f64 / capacity / QUEUE_S;
-        if fullness > 0.5 || period.has_shed {
-            self.queued_at = now;
-        }
-        let step = STEADINESS_STEP * (1.0 - fullness).max(-1.0);
-        self.steadiness = (self.steadiness + step).clamp(STEADINESS_MIN, 1.0);
+        self.aim = match self.aim >= 1.0 && fullness < 1.0 && !period.has_shed {
+            true => (self.aim * PROBE).min(AIM_MAX),
+            false => (self.aim + AIM_STEP * (1.0 - fullness).max(-1.0)).clamp(AIM_MIN, 1.0),
+        };
         let senders = period.spacings.div_duration_f64(period.length);
         self.senders = (self.senders + NEWS * (senders - self.senders)).max(1.0);
-        self.spacing = spacing(self.senders, period, capacity * self.steadiness);
-        now < self.queued_at + CALM
+        self.spacing = spacing(self.senders, period, capacity * self.aim);
+        self.aim < AIM_MAX || period.arrived as f64 > capacity * period.length.as_secs_f64()
     }
 }
 

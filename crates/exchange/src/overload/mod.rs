@@ -171,7 +171,7 @@ impl Overload {
         let period = Period { length, backlog: self.backlog, ..std::mem::take(&mut self.period) };
         let is_overloaded = self.onset.judge(period, now);
         let capacity = self.onset.capacity();
-        self.control.take_if(|control| !control.adjust(&period, capacity, now));
+        self.control.take_if(|control| !control.adjust(&period, capacity));
         if is_overloaded && !self.is_on() {
             self.control = Some(Control::new(self.lines, &period, capacity, now));
             self.declines = DECLINES_S * capacity;

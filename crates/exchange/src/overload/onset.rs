@@ -13,6 +13,9 @@ const EXCESS_RATES: [f64; 2] = [1.6, 4.1];
 const EXCESS_LIMIT: Duration = Duration::from_millis(225);
 /// Or once an order has waited this long. Its wallet then asks after it, which adds to the load.
 pub const WAIT_LIMIT: Duration = Duration::from_secs(1);
+/// Wallets whose notes are all in use hold their orders back, which hides most of a surge. So half of
+/// that wait is enough while the queue grows, and orders come this many times as fast as before.
+const SURGE: f64 = 1.5;
 /// If no order has gone on for this long, the log has stalled, or the member was idle or a standby.
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 /// Both limits rise by the length of such a pause, up to this.
@@ -94,7 +97,8 @@ impl Onset {
         self.periods.push_front(period);
         if period.served > 0 {
             let periods = self.periods.make_contiguous();
-            let rates = periods.windows(RATE_PERIODS.min(periods.len())).map(service_rate);
+            let rates = periods.windows(RATE_PERIODS.min(periods.len()));
+            let rates = rates.map(|periods| rate(periods.iter(), |period| period.served));
             self.capacity = rates.fold(1.0, f64::max);
         }
         let [least, most] =
@@ -108,9 +112,17 @@ impl Onset {
             let queue = self.time_for(period.backlog as f64).max(period.wait);
             self.excused = self.excused.saturating_sub(period.length.mul_f64(DRAIN_MIN)).min(queue);
         }
+        let wait_limit = if self.is_surging() { WAIT_LIMIT / 2 } else { WAIT_LIMIT };
         period.backlog >= BACKLOG_MIN
             && (self.time_for(self.excess) > EXCESS_LIMIT + self.excused
-                || period.wait > WAIT_LIMIT + self.excused)
+                || period.wait > wait_limit + self.excused)
+    }
+
+    fn is_surging(&self) -> bool {
+        let (latest, earliest) = (self.periods.iter(), self.periods.iter().rev());
+        let arrivals = rate(latest.clone(), |period| period.arrived);
+        arrivals > rate(latest, |period| period.served)
+            && arrivals > SURGE * rate(earliest, |period| period.arrived)
     }
 
     /// The length of the pause that has lasted until `now`, if there is one.
@@ -124,7 +136,11 @@ impl Onset {
     }
 }
 
-fn service_rate(periods: &[Period]) -> f64 {
-    let served: usize = periods.iter().map(|period| period.served).sum();
-    served as f64 / periods.iter().map(|period| period.length).sum::<Duration>().as_secs_f64()
+/// The `orders` a second, in the first of the `periods`.
+fn rate<'a>(periods: impl Iterator<Item = &'a Period>, orders: fn(&Period) -> usize) -> f64 {
+    let add = |(sum, length): (usize, Duration), period: &Period| {
+        (sum + orders(period), length + period.length)
+    };
+    let (sum, length) = periods.take(RATE_PERIODS).fold(Default::default(), add);
+    sum as f64 / length.as_secs_f64()
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{mpsc, watch};
@@ -21,6 +21,8 @@ pub(super) struct Exchanges {
     pub clock: RwLock<Option<(Stream, Checked)>>,
     /// For each member that is overloaded. A spacing is for a whole stream, so no one desk could keep to it.
     spacers: Mutex<BTreeMap<Stream, Spacer>>,
+    /// The stream of the member that has last become overloaded.
+    pub overloaded: watch::Sender<Option<Stream>>,
     opened: Instant,
 }
 
@@ -43,6 +45,7 @@ impl Exchanges {
             leaders: watch::Sender::default(),
             clock: RwLock::default(),
             spacers: Mutex::default(),
+            overloaded: watch::Sender::default(),
             opened: Instant::now(),
         };
         exchanges.follow(route);
@@ -66,14 +69,11 @@ impl Exchanges {
     /// Takes note of the news for all, and returns the messages for single traders.
     pub fn hear(&self, stream: Stream, event: Event) -> Vec<(usize, Checked)> {
         let Event::Heard(heard) = event else {
-            self.spacers.lock().remove(&stream);
+            self.note_spacing(stream, Duration::ZERO);
             self.note_role(stream, None);
             return Vec::new();
         };
-        match heard.spacing.is_zero() {
-            true => drop(self.spacers.lock().remove(&stream)),
-            false => self.spacers.lock().entry(stream).or_default().spacing = heard.spacing,
-        }
+        self.note_spacing(stream, heard.spacing);
         let charter = self.chain.borrow().charter.clone();
         for news in heard.news {
             match news {
@@ -125,6 +125,19 @@ impl Exchanges {
         if let Some((_, link)) = self.links.read().get(&stream) {
             link.send_as(messages);
         }
+    }
+
+    fn note_spacing(&self, stream: Stream, spacing: Duration) {
+        let mut spacers = self.spacers.lock();
+        if spacing.is_zero() {
+            spacers.remove(&stream);
+            return;
+        }
+        let begin = || {
+            self.overloaded.send_replace(Some(stream));
+            Spacer::default()
+        };
+        spacers.entry(stream).or_insert_with(begin).spacing = spacing;
     }
 
     fn note_role(&self, stream: Stream, term: Option<Term>) {

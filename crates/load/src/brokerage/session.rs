@@ -54,6 +54,7 @@ pub struct Session {
     chain: watch::Receiver<Chain>,
     leaders: watch::Receiver<Leaders>,
     told_leaders: Leaders,
+    overloaded: watch::Receiver<Option<Stream>>,
     last_call: u64,
     callers: HashMap<u64, oneshot::Sender<Outcome>>,
     diverted: HashMap<OrderId, oneshot::Sender<Letter>>,
@@ -129,6 +130,7 @@ impl Session {
                 key: trader_key(&seed, &office.chain).into(),
                 mandate: None,
             },
+            overloaded: office.exchanges.overloaded.subscribe(),
             office,
             seed,
             history,
@@ -240,6 +242,13 @@ impl Session {
                 self.handle(Input::Exchange(stream, FromExchange::Leading(Some(lead.term))));
             }
             self.told_leaders = leaders;
+        }
+        // The stream's room goes to new calls, so the orders that wait as an overload begins have none.
+        if self.overloaded.has_changed().unwrap_or(false)
+            && let Some(stream) = { *self.overloaded.borrow_and_update() }
+        {
+            self.handle(Input::Spacing(stream, Duration::MAX));
+            self.handle(Input::Spacing(stream, Duration::ZERO));
         }
     }
 

@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use veil_desk::{Failure, Input, Outcome, Status, Wish};
-use veil_market::{OVERLOADED, RequestFault};
 use veil_market::Side::{Buy, Sell};
+use veil_market::{OVERLOADED, RequestFault};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
 use veil_orders::Limits;

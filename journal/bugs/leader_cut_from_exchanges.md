@@ -13,6 +13,6 @@ That is the mildest need, so a dead exchange hides no other reason to give way. 
 A cluster's only exchange can move the sequencers' lead on purpose, by cutting itself off from each leader.
 
 **Not chosen.** Counting it as the lack of a gateway needs no new form, but with every exchange down it would hide a real lack of gateways.
-Giving way whenever one of several exchanges is cut off would let any dishonest exchange move the lead. So that case remains, and is a known issue.
+Giving way whenever one of several exchanges is cut off would let any dishonest exchange move the lead. [That case has since been covered](../failover-at-the-peak.md#one-of-several-exchanges-is-cut-off), with a bound on how often.
 
 **Tests.** `tests/repro/leader_cut_from_exchanges.py`, the sweep's cases `S>exchange` and `exchange>S`, and the tests in `crates/replication/src/needs.rs`.

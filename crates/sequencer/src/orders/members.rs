@@ -179,7 +179,13 @@ impl MemberStream {
                 let mut summary = self.node.core.summary.clone();
                 let sure = summary.wait_for(|it| it.as_ref().is_some_and(is_sure));
                 sure.await.map_err(|_| Node::loading())?;
-                (Call::Resume(self.exchange, term), Some(reached))
+                // A member that wakes from a pause must hear this before all that it has missed.
+                let exchange = self.exchange;
+                let lead = self.node.core.read(move |it| it.orders().table().lead(exchange)).await;
+                if lead.ok_or_else(Node::loading)?.is_none_or(|lead| lead.term != term) {
+                    return Err(Status::failed_precondition("that term is over"));
+                }
+                (Call::Resume(exchange, term), Some(reached))
             }
             ToLog::Parcel(_) | ToLog::Pulse => return Err(out_of_turn()),
         };
@@ -188,7 +194,6 @@ impl MemberStream {
     }
 
     /// An earlier leader may have died before it sent these, and they have the only word of their fills.
-    /// If the member's term is over, they show that too.
     async fn send_missed(&self, reached: Moment, outbound: &Outbound) -> Result<(), Status> {
         let (node, exchange) = (&self.node, self.exchange);
         let unknown = || Status::failed_precondition("the term's last entry is not known here");

@@ -268,10 +268,14 @@ async fn a_term_goes_on_under_a_new_leader_which_signs_what_was_missed_and_takes
     assert_eq!(faults, [Fault::OutOfOrder { next: 1 }]);
     assert_eq!(market.receipts().await[1..], receipts);
 
-    let mut stream = market.exchange.seek_leader().await;
-    let reached = Moment { era: veil_market::Era(!leader.moment.era.0), ..leader.moment };
-    assert!(stream.to_log.send(ToLog::Resume { term: leader.term, reached }).is_ok());
-    assert_eq!(stream.from_log.receive().await.err().unwrap().code(), Code::FailedPrecondition);
+    let unknown = Moment { era: veil_market::Era(!leader.moment.era.0), ..leader.moment };
+    let other = Term { era: unknown.era, ..leader.term };
+    for (term, reached) in [(leader.term, unknown), (other, leader.moment)] {
+        let mut stream = market.exchange.seek_leader().await;
+        assert!(stream.to_log.send(ToLog::Resume { term, reached }).is_ok());
+        let refusal = stream.from_log.receive().await.err();
+        assert_eq!(refusal.unwrap().code(), Code::FailedPrecondition);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -42,6 +42,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [order-desk](order-desk.md) | How does a wallet run all its orders and notes? | One engine, without I/O | Partly | |
 | [table-in-the-sequencers](table-in-the-sequencers.md) | How does the table run in a sequencer? | On the core's thread, with a second copy for snapshots | Reasoned | |
 | [diskless-exchange](diskless-exchange.md) | What is left of an exchange's node? | A book that follows the log | Reasoned | |
+| [failover-at-the-peak](failover-at-the-peak.md) | How does the loss of a leader cost an exchange less? | Its term outlasts the sequencers' leader, and a standby is ready | Partly | |
 | [exchange-directory](exchange-directory.md) | How do sequencers and wallets know the exchanges? | From a directory in the log | Reasoned | |
 | [order-host](order-host.md) | Who runs a folder's desk? | One process, which the others call | Reasoned | |
 | [wallet-and-desk](wallet-and-desk.md) | How do offers, withdrawals and exits share the notes? | They borrow them from the desk | Reasoned | |

@@ -219,8 +219,8 @@ pub async fn read_invoice(
     let rollup = daemon.trader().rollup();
     let invoice = invoice_in(&rollup, &call.file)?;
     let terms = InvoiceTerms::of(&rollup, &invoice);
-    let asked = daemon.with_wallet(async move |wallet| wallet.is_payable(&invoice).await);
-    let payable = timeout(INVOICE_PATIENCE, asked).await.ok().and_then(|it| it.flatten().ok());
+    let asked = daemon.read(async move |wallet| wallet.is_payable(&invoice).await);
+    let payable = timeout(INVOICE_PATIENCE, asked).await.ok().and_then(Result::ok);
     let fee = Funds::new(&rollup, Asset::FEE, rollup.fee().into());
     Ok(Json(InvoiceReport { terms, fee, payable }))
 }
@@ -264,7 +264,8 @@ async fn run(
         anyhow::Ok((command.clone(), wallet.run(command).await))
     };
     let unstarted = |error: Error| Failure::unstarted(error.into(), || daemon.may_have_run(&rerun));
-    let (command, outcome) = daemon.with_wallet(command).await.map_err(unstarted)??;
+    let (command, outcome) =
+        daemon.run(rerun.clone(), wait, command).await.map_err(unstarted)??;
     let (shown, _) = judge_command(&daemon.trader().rollup(), &command, outcome, |_, _| Ok(()))?;
     Ok(Json(shown.value))
 }

@@ -24,6 +24,8 @@ use crate::times::shown_exactly;
 
 const NOTICES_QUEUED: usize = 256;
 const PING_EVERY: Duration = Duration::from_millis(500);
+/// A client answers a ping once it has read all before it, so one that is behind must meet them often.
+const MESSAGES_BETWEEN_PINGS: usize = 32;
 /// Few enough that pings and pongs get their turn.
 const REPLAYED_AT_ONCE: usize = 256;
 
@@ -164,12 +166,17 @@ impl Feed {
         let mut unsent = std::mem::take(&mut self.first);
         let mut pings = interval(PING_EVERY);
         pings.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut told = 0;
         loop {
             if self.limited.as_ref().is_some_and(Limited::is_revoked) {
                 return Ok("the token has been revoked");
             }
             for message in unsent {
                 outlet.tell(&message).await?;
+                told += 1;
+                if self.sends_pings && told % MESSAGES_BETWEEN_PINGS == 0 {
+                    outlet.ping().await?;
+                }
             }
             let (rollup, is_live) =
                 (self.daemon.trader().rollup(), self.last_fill >= self.last_past_fill);

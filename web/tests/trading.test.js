@@ -153,6 +153,16 @@ test("a double click places one order, and cancels one", async () => {
   await cancelAll();
 });
 
+test("the chart has the exchange's candles once the market has both prices", async () => {
+  await veil("wallet buy 0.1 ETH/USDC --price 900");
+  // This browser has no prices of its own for that span.
+  await choose("1y");
+  await page.locator("#chart .candle").first().waitFor({ state: "attached" });
+  await shows("#chart text", "1,45");
+  await choose("5m");
+  await cancelAll();
+});
+
 test("an order whose answer is lost is unknown, and a reload does not place it twice", async () => {
   await page.route("**/orders", async (route) => {
     if (route.request().method() !== "POST") return route.continue();

@@ -1,6 +1,7 @@
-// The chart of the best bid and ask.
+// The chart of the midpoint's candles, and of the best bid and ask.
 
 import { byId, show } from "../shared/dom.js";
+import { candlesOf, lengthOf } from "./candles.js";
 import { choiceOf } from "./controls.js";
 import { samplesOf, stepOf } from "./samples.js";
 import { state } from "./state.js";
@@ -42,6 +43,8 @@ export function paintChart() {
   const span = Number(choiceOf("span"));
   const samples = samplesOf(state.market, span);
   const prices = samples.flatMap(([, ...sides]) => sides.filter((price) => price !== null));
+  const candles = candlesOf(state.market, span);
+  prices.push(...candles.flatMap(({ high, low }) => [high, low]));
   if (!prices.length) {
     return show("chart", [
       shape("text", { x: "50%", y: "50%", "text-anchor": "middle" }, "No prices yet"),
@@ -53,8 +56,8 @@ export function paintChart() {
   const levels = levelsAround(prices);
   const lowest = Math.min(...levels);
   const now = Date.now();
-  // A new page has little to show, so the chart widens to its span as time passes.
-  const start = Math.min(samples[0]?.[0] ?? now, now - 10 * stepOf(span));
+  // A new market has little to show, so the chart widens to its span as time passes.
+  const start = Math.min(candles[0]?.time ?? now, samples[0]?.[0] ?? now, now - 10 * stepOf(span));
   /** @param {number} time */
   const x = (time) => Math.round((right * (time - start)) / (now - start));
   /** @param {number} price */
@@ -76,8 +79,22 @@ export function paintChart() {
     return shape(
       "text",
       { x: x(time), y: height - 4, "text-anchor": anchor },
-      new Date(time).toLocaleTimeString("en-GB"),
+      new Date(time)[span > 1440 ? "toLocaleDateString" : "toLocaleTimeString"]("en-GB"),
     );
+  });
+  const bars = candles.flatMap(({ time, open, high, low, close }) => {
+    const [from, to] = [x(time), x(Math.min(time + lengthOf(span) * 60_000, now))];
+    const tone = close < open ? "candle bad" : "candle good";
+    /** @param {number} width @param {number} one @param {number} other */
+    const bar = (width, one, other) =>
+      shape("rect", {
+        class: tone,
+        x: (from + to - width) / 2,
+        y: y(Math.max(one, other)),
+        width,
+        height: Math.max(Math.abs(y(one) - y(other)), 1),
+      });
+    return [bar(1, high, low), bar(Math.max(0.7 * (to - from), 1), open, close)];
   });
 
   /**
@@ -99,5 +116,5 @@ export function paintChart() {
       : [];
     return [shape("path", { class: tone, d: strokes.join("") }), ...tip];
   }
-  show("chart", [...grid, ...times, ...line("good", 1), ...line("bad", 2)]);
+  show("chart", [...grid, ...times, ...bars, ...line("good", 1), ...line("bad", 2)]);
 }

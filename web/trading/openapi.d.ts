@@ -106,6 +106,23 @@ export interface paths {
         patch?: never;
         trace?: never;
     };
+    "/candles": {
+        parameters: {
+            query?: never;
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        /** Candles of the midpoint of a market's best prices, a page at a time. */
+        get: operations["candles"];
+        put?: never;
+        post?: never;
+        delete?: never;
+        options?: never;
+        head?: never;
+        patch?: never;
+        trace?: never;
+    };
     "/deposit": {
         parameters: {
             query?: never;
@@ -598,6 +615,28 @@ export interface components {
             hard: boolean;
             orders: components["schemas"]["OrderRow"][];
         };
+        /** @description The midpoints of the best bid and ask, to 14 digits. The last candle may still be open. */
+        CandleRow: {
+            close: string;
+            high: string;
+            low: string;
+            open: string;
+            /**
+             * Format: date-time
+             * @description When it starts.
+             */
+            time: string;
+        };
+        CandlesReport: {
+            /** @description Oldest first. An interval in which the market never had both a bid and an ask has none. */
+            candles: components["schemas"]["CandleRow"][];
+            exchange: string;
+            market: string;
+            /** @description The limit has left out later ones, or earlier ones if the call gave no `since`. */
+            more: boolean;
+            /** @description If not, no member of the exchange could confirm them, so some may be missing or incomplete. */
+            up_to_date: boolean;
+        };
         /** @description A command that has taken effect. */
         Done_Accepted: {
             /** @description The orders that it took off a book. */
@@ -1043,6 +1082,8 @@ export interface components {
         MarketsReport: {
             /** @description The exchanges that are so crowded that their prices here may be seconds old. */
             delayed_exchanges: string[];
+            /** @description What the taker pays for each fill, in any market and whatever its size. */
+            fee: components["schemas"]["Funds"];
             /** @description `null` if the exchange did not answer. */
             markets?: components["schemas"]["PricesRow"][] | null;
             tokens: components["schemas"]["TokenRow"][];
@@ -2022,6 +2063,102 @@ export interface operations {
                 };
                 content: {
                     "application/json": components["schemas"]["Timer"];
+                };
+            };
+            /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */
+            400: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The token is missing or wrong */
+            401: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The caller is a web page, or --trade-only or the token's limits forbid the call */
+            403: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `refused`: it has not taken effect, and never will. */
+            409: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description The body is too large */
+            413: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `failed`: it could not start. Try again, with the same request id. */
+            503: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+            /** @description `unknown`: it may have taken effect, or may yet. Repeat it, with the same request id. */
+            504: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["FailureReport"];
+                };
+            };
+        };
+    };
+    candles: {
+        parameters: {
+            query: {
+                /** @description As in ETH/USDC. */
+                market: string;
+                /** @description Each candle's length: 1m, 3m, 5m, 15m, 30m, 1h, 2h, 4h, 6h, 8h, 12h or 1d [default: 1m]. */
+                every?: string;
+                /** @description Start with this day in UTC, or with this time in RFC 3339 [default: give the latest candles]. */
+                since?: string;
+                /** @description End with this day or time, and include it. */
+                until?: string;
+                /** @description The most candles to list. A page never has more than 1,000. */
+                limit?: number;
+                /** @description As in "exchange-0" [default: the daemon's `--exchange`, or else the market's home]. */
+                exchange?: string;
+            };
+            header?: never;
+            path?: never;
+            cookie?: never;
+        };
+        requestBody?: never;
+        responses: {
+            /** @description Done */
+            200: {
+                headers: {
+                    [name: string]: unknown;
+                };
+                content: {
+                    "application/json": components["schemas"]["CandlesReport"];
                 };
             };
             /** @description `failed`: the call is malformed, its request id has other terms, or a payment cannot be made. */

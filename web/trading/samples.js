@@ -1,4 +1,4 @@
-// The best prices that this browser has seen. Nobody else keeps a record of them.
+// The best prices that this browser has seen. The exchange keeps only their midpoint.
 
 import { account } from "./state.js";
 

@@ -4,6 +4,10 @@ pub mod building {
     tonic::include_proto!("veil.v1.building");
 }
 
+pub mod candles {
+    tonic::include_proto!("veil.v1.candles");
+}
+
 pub mod custody {
     tonic::include_proto!("veil.v1.custody");
 }

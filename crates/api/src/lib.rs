@@ -1,11 +1,12 @@
 //! The gRPC services and their typed clients.
 //!
 //! Each service is one file in `proto/veil/v1` and one module here. Traders call `gateway`,
-//! `trading` and `ledger`, whose messages `docs/spec/wire.md` specifies.
+//! `trading`, `candles` and `ledger`, whose messages `docs/spec/wire.md` specifies.
 
 #![cfg_attr(not(test), deny(clippy::disallowed_methods))]
 
 pub mod building;
+pub mod candles;
 pub mod custody;
 pub mod gateway;
 pub mod gateways;

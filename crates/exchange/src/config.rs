@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 use veil_market::ExchangeId;
 use veil_rpc::{ClientLimits, Identity, NodeUrl};
 
+use crate::candles::CandlesConfig;
+
 /// Everything that one member of an exchange needs. It holds none of the operator's keys.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -27,6 +29,9 @@ pub struct Config {
     /// What one client may use.
     #[serde(default)]
     pub limits: ClientLimits,
+    /// Where it keeps past prices.
+    #[serde(default, skip_serializing_if = "CandlesConfig::is_default")]
+    pub candles: CandlesConfig,
     /// Health checks and metrics.
     pub monitor: Option<veil_monitor::Config>,
 }

@@ -20,8 +20,11 @@ const INTERVAL: Duration = Duration::from_secs(1);
 /// leader's window must soon follow a log that has become slower.
 const LISTING_INTERVAL: Duration = Duration::from_secs(1);
 
-pub async fn compare(config: &Config, shared: &Shared) -> Result<Infallible, Error> {
-    let urls = watch::Sender::new(Vec::new());
+pub async fn compare(
+    config: &Config,
+    shared: &Shared,
+    urls: watch::Sender<Vec<NodeUrl>>,
+) -> Result<Infallible, Error> {
     let comparing = async {
         loop {
             let fellows = urls.borrow().clone();

@@ -148,7 +148,7 @@ impl ErrorCode {
             CannotLookUp | NoListing => Self::OperatorUnavailable,
             OrderUnknown(_) | Unconfirmed | ResumeUnconfirmed | HostSilent => Self::Timeout,
             PlacedElsewhere(_) => Self::RequestIdReused,
-            ExchangeSilent(_) => Self::ExchangeUnavailable,
+            ExchangeSilent(_) | NoCandles(..) => Self::ExchangeUnavailable,
             Unsaved(_) | Unreadable(_) | OnlyCancelled(_) => Self::Storage,
             _ => Self::Other,
         }

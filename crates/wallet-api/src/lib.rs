@@ -6,6 +6,7 @@
 
 pub mod balance;
 pub mod calls;
+pub mod candles;
 pub mod effects;
 pub mod error_codes;
 pub mod funds;

@@ -5,10 +5,11 @@ use std::fmt;
 use serde::Serialize;
 use utoipa::ToSchema;
 use veil_market::{ExchangeId, Market, Prices, Rate, Side};
-use veil_protocol::Token;
+use veil_protocol::{Asset, Token};
 use veil_wallet::trader::Trader;
 use veil_wallet::{Error, Rollup, least_amount};
 
+use crate::funds::Funds;
 use crate::market_rules::RulesRow;
 
 #[derive(Serialize, ToSchema)]
@@ -18,6 +19,8 @@ pub struct MarketsReport {
     pub markets: Option<Vec<PricesRow>>,
     /// The exchanges that are so crowded that their prices here may be seconds old.
     delayed_exchanges: Vec<String>,
+    /// What the taker pays for each fill, in any market and whatever its size.
+    fee: Funds,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -90,7 +93,13 @@ impl MarketsReport {
         };
         let markets = markets.map(|markets| markets.into_iter().map(row).collect());
         let delayed_exchanges = delayed.iter().map(ToString::to_string).collect();
-        Self { tokens: rollup.tokens().iter().map(token).collect(), markets, delayed_exchanges }
+        let fee = Funds::new(rollup, Asset::FEE, rollup.fee().into());
+        Self {
+            tokens: rollup.tokens().iter().map(token).collect(),
+            markets,
+            delayed_exchanges,
+            fee,
+        }
     }
 }
 

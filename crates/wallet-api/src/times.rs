@@ -43,6 +43,17 @@ pub fn end_of(text: &str) -> anyhow::Result<SystemTime> {
     Ok(start.checked_add(length)?.into())
 }
 
+/// The start and the end that a call's `since` and `until` give.
+pub fn range(
+    since: Option<&str>,
+    until: Option<&str>,
+) -> anyhow::Result<(Option<SystemTime>, Option<SystemTime>)> {
+    let since = since.map(start_of).transpose().context("since")?;
+    let before = until.map(end_of).transpose().context("until")?;
+    anyhow::ensure!(before.is_none() || since < before, "`until` is before `since`");
+    Ok((since, before))
+}
+
 fn period(text: &str) -> anyhow::Result<(Timestamp, SignedDuration)> {
     let (text, second) = (text.trim(), SignedDuration::from_secs(1));
     let in_utc = |time: DateTime| TimeZone::UTC.to_timestamp(time).ok();

@@ -305,7 +305,7 @@ impl Rollup {
         format!("{} {}", self.decimal(asset, units), self.symbol(asset))
     }
 
-    pub(crate) fn decimals(&self, asset: Asset) -> u8 {
+    pub fn decimals(&self, asset: Asset) -> u8 {
         self.tokens.get(usize::from(asset.0)).map_or(0, |token| token.decimals)
     }
 }

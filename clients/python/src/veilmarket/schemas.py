@@ -24,6 +24,22 @@ class CancelCall(TypedDict):
     request_id: str
 
 
+class CandleRow(TypedDict):
+    close: str
+    high: str
+    low: str
+    open: str
+    time: str
+
+
+class CandlesReport(TypedDict):
+    candles: list[CandleRow]
+    exchange: str
+    market: str
+    more: bool
+    up_to_date: bool
+
+
 EndCause: TypeAlias = Literal[
     "filled",
     "cancelled",
@@ -467,6 +483,7 @@ class Invoiced(TypedDict):
 
 class MarketsReport(TypedDict):
     delayed_exchanges: list[str]
+    fee: Funds
     markets: NotRequired[list[PricesRow] | None]
     tokens: list[TokenRow]
 

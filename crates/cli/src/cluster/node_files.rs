@@ -171,6 +171,7 @@ impl NodeFiles<'_> {
                 ledgers: self.cluster.urls(Role::Ledger),
                 identity,
                 limits: Default::default(),
+                candles: Default::default(),
                 monitor,
             }),
             role @ Role::Admin => bail!("{role} is not a kind of node"),

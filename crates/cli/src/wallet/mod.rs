@@ -2,6 +2,7 @@
 
 mod balance;
 mod cancel;
+mod candles;
 mod challenge;
 mod funding;
 mod history;
@@ -99,6 +100,8 @@ enum Verb {
     /// Show the best prices at which a market can be traded.
     #[command(visible_alias = "prices")]
     Book(markets::Book),
+    /// List a market's past prices, as candles of the midpoint of its best bid and ask.
+    Candles(candles::Command),
     /// List every change of funds, with its time and status.
     History(history::Command),
     /// Take all funds out to the ledger: by withdrawals if the operator works, and else by force.
@@ -165,6 +168,7 @@ impl Verb {
             Self::Quote(command) => command.run(session).await?,
             Self::Markets => markets::list(session).await?,
             Self::Book(command) => command.run(session).await?,
+            Self::Candles(command) => command.run(session).await?,
             Self::History(command) => command.run(session).await?,
             Self::Token(command) => command.run(session).await?,
             Self::Challenge(command) => command.run(session).await?,

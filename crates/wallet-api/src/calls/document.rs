@@ -10,13 +10,14 @@ macro_rules! decimal {
 }
 const DURATION: &str = "[1-9][0-9]{0,8}(ms|s|m|h|d)";
 /// The forms that are always understood, by the name of a call's field or parameter.
-const PATTERNS: [(&str, &str); 12] = [
+const PATTERNS: [(&str, &str); 13] = [
     ("amount", concat!(decimal!(), "|all")),
     ("price", decimal!()),
     ("limit", decimal!()),
     ("stop", decimal!()),
     ("exchange", "exchange-[0-9]{1,9}"),
     ("slippage", r"[0-9]{1,2}(\.[0-9]{1,4})?%"),
+    ("every", "(1|3|5|15|30)m|(1|2|4|6|8|12)h|1d"),
     ("expires", DURATION),
     ("after", DURATION),
     ("asset", "[A-Za-z0-9]{1,32}"),

@@ -3,6 +3,7 @@
 mod answers;
 mod arrival;
 mod batch;
+mod candles;
 mod clock;
 mod commands;
 mod document;
@@ -77,6 +78,7 @@ pub fn router(
         .routes(routes!(reading::markets))
         .routes(routes!(reading::book))
         .routes(routes!(reading::rules))
+        .routes(routes!(candles::candles))
         .routes(routes!(reading::order))
         .routes(routes!(reading::outcome))
         .routes(routes!(reading::orders, orders::place))

@@ -112,11 +112,7 @@ pub async fn history(
     State(daemon): State<Daemon>,
     Query(latest): Query<Latest>,
 ) -> Answer<LatestHistory> {
-    let since = latest.since.as_deref().map(times::start_of).transpose().context("since")?;
-    let before = latest.until.as_deref().map(times::end_of).transpose().context("until")?;
-    if before.is_some() && since >= before {
-        return Err(anyhow::anyhow!("`until` is before `since`").into());
-    }
+    let (since, before) = times::range(latest.since.as_deref(), latest.until.as_deref())?;
     let usual = since.or(before).is_none().then_some(USUAL_ENTRIES);
     let count = latest.last.map(|last| last as usize).or(usual);
     let last = count.map(|count| count.saturating_add(1));

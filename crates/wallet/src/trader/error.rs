@@ -63,6 +63,8 @@ pub enum TradeError {
          the operator has run `veil operator upgrade` for this release"
     )]
     ResumeUnconfirmed,
+    #[error("{0} has given no candles: {1}")]
+    NoCandles(ExchangeId, String),
 }
 
 impl TradeError {

@@ -169,7 +169,7 @@ fn assert_gathered(records: &[Record]) {
     for role in ["ledger", "sequencer", "gateway", "prover", "exchange"] {
         assert!(bytes_in(&format!("metrics of {role}")) > 200, "{role}");
     }
-    assert_eq!(bytes_in("exchange-0/data"), 0, "an exchange keeps nothing on disk");
+    assert_eq!(bytes_in("exchange-0/data"), 0, "an exchange keeps no orders on disk");
     assert!(bytes_in("snapshot") > 0 && bytes_in("batch-") > 0);
     let mut events = Needles::default();
     for event in ["\"level\":\"TRACE", "refused a piece", "reorganized", "installed a snapshot"] {

@@ -92,6 +92,14 @@ def result_of(status: int, body: bytes) -> Any:
         raise NoOutcome(f"the answer, with status {status}, is not a wallet's") from None
 
 
+def is_open(result: schemas.BatchResult | None) -> bool:
+    return result is None or result["status"] >= 500
+
+
+def cancelled_rows(done: Mapping[str, Any]) -> list[schemas.OrderRow]:
+    return cast(list[schemas.OrderRow], done.get("orders", [done]))
+
+
 class Client(ABC):
     """Amounts, prices and durations are strings, as `GET /openapi.json` describes."""
 
@@ -101,6 +109,7 @@ class Client(ABC):
         self._session_name: str | None = None
         self._doubted: OrderedDict[object, None] = OrderedDict()
         self._log_ahead_ms = 0
+        self._is_told_time = False
 
     def new_request_id(self) -> str:
         """A UUID of version 7. It has its date, so a wallet never takes a forgotten id for a new one.
@@ -113,7 +122,9 @@ class Client(ABC):
         return FreshId(self.new_request_id())
 
     def _note_time(self, headers: Mapping[str, str]) -> None:
-        if (told := headers.get("Veil-Time", "")).isdecimal():
+        told = headers.get("Veil-Time", "")
+        self._is_told_time = told.isdecimal()
+        if self._is_told_time:
             self._log_ahead_ms = int(told) - own_time_ms()
 
     def configure(self, url: str, token: str, timeout: float, repeat_for: float) -> None:
@@ -219,6 +230,27 @@ class Client(ABC):
     async def book(self, market: str, exchange: str | None = None) -> schemas.BookReport:
         return cast(schemas.BookReport, await self._get("/book", market=market, exchange=exchange))
 
+    async def candles(
+        self,
+        market: str,
+        every: str = "1m",
+        since: str | None = None,
+        until: str | None = None,
+        limit: int | None = None,
+        exchange: str | None = None,
+    ) -> schemas.CandlesReport:
+        """The first page from `since`, or else the last."""
+        span = {"since": since, "until": until, "limit": limit}
+        report = await self._get("/candles", market=market, every=every, exchange=exchange, **span)
+        return cast(schemas.CandlesReport, report)
+
+    async def time_ms(self) -> int:
+        """The Unix time by the sequencers' clock."""
+        await self._get("/wallet")
+        if not self._is_told_time:
+            raise Unavailable("the wallet does not hear the sequencers' clock")
+        return own_time_ms() + self._log_ahead_ms
+
     async def rules(self, market: str) -> schemas.RulesRow:
         return cast(schemas.RulesRow, await self._get("/rules", market=market))
 
@@ -252,8 +284,33 @@ class Client(ABC):
 
     async def cancel(self, **call: Unpack[schemas.CancelCall]) -> list[schemas.OrderRow]:
         """Returns the orders as they have ended, which may have been in another way first."""
-        done = await self._post("/cancel", call)
-        return cast(list[schemas.OrderRow], done.get("orders", [done]))
+        return cancelled_rows(await self._post("/cancel", call))
+
+    async def batch(self, calls: Sequence[Mapping[str, Any]]) -> list[schemas.BatchResult]:
+        """Each of the `calls` has its request id, and is repeated until it is done or refused."""
+        results: dict[int, schemas.BatchResult] = {}
+        ids, deadline = list(request_ids_in(calls)), time.monotonic() + self.repeat_for
+        try:
+            with self.repeating(None, ids):
+                while left := [nth for nth in range(len(calls)) if is_open(results.get(nth))]:
+                    if results and time.monotonic() >= deadline:
+                        raise OutcomeUnknown(None, NoOutcome("some of its calls have no outcome"))
+                    if results:
+                        await self.pause(PAUSE_SECONDS)
+                    try:
+                        report = await self.call(
+                            "POST", "/batch", {"calls": [calls[it] for it in left]}
+                        )
+                    except (Unavailable, Denied):
+                        # That says nothing of the attempts before it.
+                        if results:
+                            continue
+                        raise
+                    results.update(zip(left, report["results"], strict=True))
+        except OutcomeUnknown as error:
+            error.request_ids = list(map(str, ids))
+            raise
+        return list(results.values())
 
     async def resume(self, ids: Sequence[str]) -> list[schemas.OrderRow]:
         """Lets suspended orders trade again. It is never repeated, as another break may come between."""

@@ -39,5 +39,7 @@ class OutcomeUnknown(WalletError):
     def __init__(self, request_id: str | None, cause: WalletError) -> None:
         subject = request_id or "the call"
         super().__init__(f"the outcome of {subject} is unknown: {cause}", cause.details)
+        # Those of all the calls in a batch.
+        self.request_ids: list[str] = []
         # Whoever is given the id can send it again, so it is a plain string from here on.
         self.request_id = None if request_id is None else str(request_id)

@@ -8,12 +8,12 @@ import ccxt
 
 from ..client import PAUSE_SECONDS, Client
 from ..errors import Unavailable, WalletError
-from ..schemas import BalanceReport, OrdersReport
+from ..schemas import BalanceReport, NumberedFill, OrdersReport
 from . import structures
 from .base import Base, Cursor, Params, Structure, read_params
+from .fill_index import FILLS_IN_PAGE, FillIndex, read_fills, read_page
 from .markets import load
 
-FILLS_IN_PAGE = 1000
 CURSORS_REMEMBERED = 10_000
 # A wallet is often unsure for a moment, as while it checks a fill.
 DOUBT_SECONDS = 3
@@ -154,32 +154,29 @@ async def fetch_canceled_orders(
     )
 
 
-async def latest_trades(
-    exchange: Base, is_wanted: Callable[[Structure], bool], enough: int | None, start: Cursor
-) -> tuple[list[Structure], int]:
-    """Reads the record back from its last fill, whose number it gives, until it has `enough` wanted ones."""
+async def indexed(exchange: Base, symbol: str | None, enough: int | None) -> FillIndex:
+    """Brings the index up to the last fill, and back until it has `enough` of the market's, or all."""
+    known = exchange.fill_index.end if exchange.fill_index else 0
     last = await confirmed(exchange, "trades", last_fill)
-    found: list[Structure] = []
-    for after in reversed(range(0, last, FILLS_IN_PAGE)):
-        # A reversal and the trade that it takes back both go uncounted.
-        reversals = sum(trade["info"].get("voids") is not None for trade in found)
-        if enough is not None and len(found) - 2 * reversals >= enough:
-            break
-        # A fill can be found late, so times do not rise with the numbers. But a full page is fixed.
-        latest = exchange.page_times.get(after)
-        if latest is not None and not start.precedes(after + FILLS_IN_PAGE, latest, latest):
-            continue
-        page = await exchange.wallet().fills(after, min(FILLS_IN_PAGE, last - after))
-        trades = [structures.trade(exchange, fill) for fill in page["fills"]]
-        if len(trades) == FILLS_IN_PAGE:
-            exchange.page_times[after] = max(map(structures.latest_time, page["fills"]))
-        new = [
-            it
-            for it in trades
-            if start.precedes(int(it["id"]), it["timestamp"], structures.latest_time(it["info"]))
-        ]
-        found[:0] = filter(is_wanted, new)
-    return found, last
+    # A record that has become shorter is another directory's.
+    if exchange.fill_index is None or last < known:
+        exchange.fill_index = FillIndex(last)
+    index = exchange.fill_index
+    await index.read_on(exchange.wallet(), last)
+    while index.start and (enough is None or index.count(symbol) < enough):
+        await index.read_back(exchange.wallet())
+    return index
+
+
+def candidates(index: FillIndex, symbol: str | None, start: Cursor, limit: int | None) -> list[int]:
+    """The fills of the page at `start`, and those from before its time that it may have to give."""
+    earliest = start.first_time - structures.BATCH_LIFE_MS
+    if start.sequence:
+        new = range(start.sequence + 1, index.end + 1)
+        late = [it for it in new if earliest <= index.time_of(it) < start.time]
+    else:
+        late = list(index.between(symbol, earliest, start.time))
+    return [*late, *index.page(symbol, start.time, limit)]
 
 
 async def fetch_my_trades(
@@ -193,12 +190,26 @@ async def fetch_my_trades(
     await load(exchange, symbol)
     limit = FILLS_IN_PAGE if limit is None and since is None else limit
     start = exchange.cursors.get((symbol, since or 0), Cursor.at(since or 0))
-    trades, last = await latest_trades(
-        exchange,
-        lambda trade: symbol in (None, trade["symbol"]),
-        limit if since is None else None,
-        start,
-    )
+    index = await indexed(exchange, symbol, limit if since is None else None)
+    last, wanted = index.end, index.by_time(symbol)
+    if since is not None:
+        wanted = candidates(index, symbol, start, limit)
+    elif limit is not None:
+        wanted = wanted[max(len(wanted) - limit, 0) :]
+    fills = await read_fills(exchange.wallet(), wanted)
+    for fill in fills:
+        # A receipt that comes late can lower an approximate time, and must not move a fill between pages.
+        if fill["approximate_time"]:
+            fill["time"] = exchange.iso8601(index.time_of(fill["sequence"]))
+    trades = [
+        trade
+        for trade in (
+            structures.trade(exchange, it) for it in fills if symbol in (None, it["market"])
+        )
+        if start.precedes(
+            int(trade["id"]), trade["timestamp"], structures.latest_time(trade["info"])
+        )
+    ]
     late = [trade for trade in trades if trade["timestamp"] < start.time]
     page = structures.select(late, None, None, None)
     timely = [trade for trade in trades if trade["timestamp"] >= start.time]
@@ -223,8 +234,14 @@ async def fetch_order_trades(
     params: Params = None,
 ) -> list[Structure]:
     order = await fetch_order(exchange, id, symbol, params)
-    count = len(order["info"]["fills"])
-    trades, _ = await latest_trades(
-        exchange, lambda trade: trade["order"] == order["id"], count, Cursor.at(0)
-    )
+    last = await confirmed(exchange, "trades", last_fill)
+    fills: list[NumberedFill] = []
+    for after in reversed(range(0, last, FILLS_IN_PAGE)):
+        # A reversal and the trade that it takes back both go uncounted.
+        reversals = sum(fill.get("voids") is not None for fill in fills)
+        if len(fills) - 2 * reversals >= len(order["info"]["fills"]):
+            break
+        page = await read_page(exchange.wallet(), after, min(FILLS_IN_PAGE, last - after))
+        fills[:0] = (fill for fill in page if fill.get("order") == order["id"])
+    trades = [structures.trade(exchange, fill) for fill in fills]
     return structures.select(trades, symbol, since, limit)

@@ -7,7 +7,7 @@ from typing import Any, ParamSpec, TypeVar
 import ccxt.async_support
 
 from ..wallet import Wallet
-from . import account, markets, trading
+from . import account, batches, candles, markets, trading
 from .base import Base, ccxt_errors
 
 Arguments = ParamSpec("Arguments")
@@ -30,7 +30,10 @@ class veilmarket(Base, ccxt.async_support.Exchange):
 
     def wallet(self) -> Wallet:
         settings = self.settings()
-        self._wallet = self._wallet or Wallet(*settings)
+        if self._wallet is None:
+            # Some programs close only an exchange that has opened CCXT's own session.
+            self.open()
+            self._wallet = Wallet(*settings)
         # The daemon has a new token at each start.
         self._wallet.configure(*settings)
         return self._wallet
@@ -46,6 +49,11 @@ class veilmarket(Base, ccxt.async_support.Exchange):
     fetch_ticker = method(markets.fetch_ticker)
     fetch_tickers = method(markets.fetch_tickers)
     fetch_order_book = method(markets.fetch_order_book)
+    fetch_ohlcv = method(candles.fetch_ohlcv)
+    fetch_trading_fee = method(markets.fetch_trading_fee)
+    fetch_trading_fees = method(markets.fetch_trading_fees)
+    fetch_time = method(markets.fetch_time)
+    fetch_status = method(markets.fetch_status)
     fetch_balance = method(account.fetch_balance)
     fetch_order = method(account.fetch_order)
     fetch_orders = method(account.fetch_orders)
@@ -55,8 +63,10 @@ class veilmarket(Base, ccxt.async_support.Exchange):
     fetch_my_trades = method(account.fetch_my_trades)
     fetch_order_trades = method(account.fetch_order_trades)
     create_order = method(trading.create_order)
+    create_orders = method(batches.create_orders)
     edit_order = method(trading.edit_order)
     cancel_order = method(trading.cancel_order)
+    cancel_orders = method(batches.cancel_orders)
     cancel_all_orders = method(trading.cancel_all_orders)
     cancel_all_orders_after = method(trading.cancel_all_orders_after)
     fetch_bids_asks = fetch_tickers

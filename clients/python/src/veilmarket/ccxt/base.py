@@ -12,6 +12,7 @@ from ccxt.base.exchange import BaseExchange
 from ..client import REPEAT_FOR_SECONDS, Client
 from ..errors import Denied, Malformed, OutcomeUnknown, Refused, WalletError
 from ..schemas import OrderRow, RulesRow
+from .fill_index import FillIndex
 
 Structure = dict[str, Any]
 Params = dict[str, Any] | None
@@ -26,8 +27,11 @@ SUPPORTED = """
     createStopLossOrder createStopOrder createTriggerOrder editOrder editOrderWithClientOrderId
     fetchBalance fetchBidsAsks fetchCanceledOrders fetchClosedOrders fetchCurrencies fetchMarkets
     fetchMyTrades fetchOpenOrders fetchOrder fetchOrderBook fetchOrders fetchOrderTrades
-    fetchOrderWithClientOrderId fetchTicker fetchTickers
+    fetchOrderWithClientOrderId fetchTicker fetchTickers cancelOrders createOrders fetchOHLCV
+    fetchStatus fetchTime fetchTradingFee fetchTradingFees
 """
+TIMEFRAMES = ("1m", "3m", "5m", "15m", "30m", "1h", "2h", "4h", "6h", "8h", "12h", "1d")
+CANDLES_IN_PAGE = 1000
 
 # By the `code` of the wallet's error.
 CAUSES = {
@@ -69,8 +73,9 @@ class Cursor(NamedTuple):
 class Base(BaseExchange):
     def __init__(self, config: Structure | None = None) -> None:
         super().__init__(config or {})
-        # The latest time in each full page of fills that has been read, by the number before it.
-        self.page_times: dict[int, int] = {}
+        # Many programs keep only the usual credentials out of their logs.
+        self.token: str = self.token or self.secret
+        self.fill_index: FillIndex | None = None
         # Where the latest pages of trades have ended, by the symbol and `since` of the next page.
         self.cursors: OrderedDict[tuple[str | None, int], Cursor] = OrderedDict()
         # The latest orders by their ids, as the bot was last given them.
@@ -93,9 +98,9 @@ class Base(BaseExchange):
                 "dex": True,
                 "rateLimit": 1,
                 "has": dict.fromkeys(SUPPORTED.split(), True)
-                | dict.fromkeys(
-                    ["margin", "swap", "future", "option", "fetchTrades", "fetchOHLCV"], False
-                ),
+                | dict.fromkeys(["margin", "swap", "future", "option", "fetchTrades"], False),
+                "timeframes": {it: it for it in TIMEFRAMES},
+                "features": {"spot": {"fetchOHLCV": {"limit": CANDLES_IN_PAGE}}},
                 "urls": {"api": "http://127.0.0.1:7878"},
                 "requiredCredentials": {"apiKey": False, "secret": False, "token": True},
                 "precisionMode": ccxt.TICK_SIZE,
@@ -105,12 +110,29 @@ class Base(BaseExchange):
                 },
                 "options": {
                     "markets": [],
+                    "hiddenAmount": None,
                     "defaultSlippage": 0.005,
                     "repeatFor": REPEAT_FOR_SECONDS * 1000,
                 },
             },
         )
         return description
+
+    def calculate_fee(
+        self,
+        symbol: str,
+        type: str,
+        side: str,
+        amount: Number,
+        price: Number,
+        takerOrMaker: str = "taker",
+        params: Params = None,
+    ) -> Structure:
+        """That of one fill, as of when the markets were loaded. It is flat, so it has no rate."""
+        self.market(symbol)
+        role = "taker" if type == "market" else takerOrMaker
+        fee = self.currencies["FEE"]["info"]["fee"] if role == "taker" else "0"
+        return {"type": role, "currency": "FEE", "rate": None, "cost": self.parse_number(fee)}
 
     def price_to_precision(self, symbol: str, price: Number) -> str:
         return self.price_on_tick(symbol, positive("price", price), ROUND_HALF_UP)
@@ -168,6 +190,7 @@ def ccxt_errors() -> Iterator[None]:
         translated = class_of(error)(f"veilmarket: {error}")
         if isinstance(error, OutcomeUnknown):
             translated.client_order_id = error.request_id
+            translated.client_order_ids = error.request_ids
         raise translated from error
 
 

@@ -13,7 +13,7 @@ import ccxt
 from urllib3.exceptions import MaxRetryError, NewConnectionError
 
 from ..client import Client, result_of, silence
-from . import account, markets, trading
+from . import account, batches, candles, markets, trading
 from .base import Base, ccxt_errors
 
 Arguments = ParamSpec("Arguments")
@@ -76,6 +76,11 @@ class veilmarket(Base, ccxt.Exchange):
     fetch_ticker = method(markets.fetch_ticker)
     fetch_tickers = method(markets.fetch_tickers)
     fetch_order_book = method(markets.fetch_order_book)
+    fetch_ohlcv = method(candles.fetch_ohlcv)
+    fetch_trading_fee = method(markets.fetch_trading_fee)
+    fetch_trading_fees = method(markets.fetch_trading_fees)
+    fetch_time = method(markets.fetch_time)
+    fetch_status = method(markets.fetch_status)
     fetch_balance = method(account.fetch_balance)
     fetch_order = method(account.fetch_order)
     fetch_orders = method(account.fetch_orders)
@@ -85,8 +90,10 @@ class veilmarket(Base, ccxt.Exchange):
     fetch_my_trades = method(account.fetch_my_trades)
     fetch_order_trades = method(account.fetch_order_trades)
     create_order = method(trading.create_order)
+    create_orders = method(batches.create_orders)
     edit_order = method(trading.edit_order)
     cancel_order = method(trading.cancel_order)
+    cancel_orders = method(batches.cancel_orders)
     cancel_all_orders = method(trading.cancel_all_orders)
     cancel_all_orders_after = method(trading.cancel_all_orders_after)
     fetch_bids_asks = fetch_tickers

@@ -11,8 +11,10 @@ TOKENS_LISTED = 8
 
 async def fetch_currencies(exchange: Base, params: Params = None) -> dict[str, Structure]:
     read_params(params)
-    tokens = (await exchange.wallet().markets())["tokens"]
-    return {token["symbol"]: structures.currency(exchange, token) for token in tokens}
+    report = await exchange.wallet().markets()
+    currencies = {it["symbol"]: structures.currency(exchange, it) for it in report["tokens"]}
+    currencies[report["fee"]["asset"]]["info"]["fee"] = report["fee"]["amount"]
+    return currencies
 
 
 async def fetch_markets(exchange: Base, params: Params = None) -> list[Structure]:
@@ -71,4 +73,35 @@ async def fetch_tickers(
 async def fetch_order_book(
     exchange: Base, symbol: str, limit: int | None = None, params: Params = None
 ) -> Structure:
-    return structures.order_book(await fetch_ticker(exchange, symbol, params))
+    return structures.order_book(exchange, await fetch_ticker(exchange, symbol, params))
+
+
+async def fetch_trading_fees(exchange: Base, params: Params = None) -> dict[str, Structure]:
+    """The fee is an amount of FEE for each fill. CCXT's rates are of the trade's value, so they are 0."""
+    read_params(params)
+    await load(exchange)
+    info = {"taker_fee": (await exchange.wallet().markets())["fee"]}
+    return {it: {"symbol": it, **exchange.fees["trading"], "info": info} for it in exchange.symbols}
+
+
+async def fetch_trading_fee(exchange: Base, symbol: str, params: Params = None) -> Structure:
+    await load(exchange, symbol)
+    return (await fetch_trading_fees(exchange, params))[symbol]
+
+
+async def fetch_time(exchange: Base, params: Params = None) -> int:
+    read_params(params)
+    return await exchange.wallet().time_ms()
+
+
+async def fetch_status(exchange: Base, params: Params = None) -> Structure:
+    """It is `ok` while every exchange that the wallet uses has a leader that answers."""
+    read_params(params)
+    report = await exchange.wallet().markets()
+    return {
+        "status": "error" if report.get("markets") is None else "ok",
+        "updated": exchange.milliseconds(),
+        "eta": None,
+        "url": None,
+        "info": {"delayed_exchanges": report["delayed_exchanges"]},
+    }

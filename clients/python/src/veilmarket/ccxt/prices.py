@@ -96,7 +96,7 @@ class Prices(Follower):
         self._changes = max(self._changes, change)
         self._latest[symbol] = Latest(change, home, ticker)
         self.exchange.tickers[symbol] = self.exchange.bidsasks[symbol] = ticker
-        self.exchange.orderbooks[symbol] = structures.order_book(ticker)
+        self.exchange.orderbooks[symbol] = structures.order_book(self.exchange, ticker)
         self.has_news.set()
 
     def _drop(self, silent_exchanges: Sequence[str]) -> None:

@@ -87,7 +87,9 @@ class veilmarket(async_support.veilmarket):
     async def watch_order_book(
         self, symbol: str, limit: int | None = None, params: Params = None
     ) -> Structure:
-        return structures.order_book((await self._watch_prices("book", [symbol], params))[symbol])
+        return structures.order_book(
+            self, (await self._watch_prices("book", [symbol], params))[symbol]
+        )
 
     async def watch_balance(self, params: Params = None) -> Structure:
         return (await self._watch(Balances, [], params))[-1]

@@ -91,9 +91,12 @@ def ticker(exchange: Base, prices: schemas.PricesRow, time: int | None) -> Struc
     return Structure(exchange.safe_ticker(fields))
 
 
-def order_book(ticker: Structure) -> Structure:
+def order_book(exchange: Base, ticker: Structure) -> Structure:
     """Depth is private, so each side has its best price and no amount."""
-    sides = {f"{side}s": [[ticker[side], None]] if ticker[side] else [] for side in ("bid", "ask")}
+    amount = exchange.options["hiddenAmount"]
+    sides = {
+        f"{side}s": [[ticker[side], amount]] if ticker[side] else [] for side in ("bid", "ask")
+    }
     return {
         **sides,
         "nonce": None,

@@ -30,6 +30,20 @@ async def create_order(
     price: Number | None = None,
     params: Params = None,
 ) -> Structure:
+    call = await order_call(exchange, symbol, type, side, amount, price, params)
+    trader = await exchange.trader()
+    return await as_it_stands(exchange, await trader.place(**call))
+
+
+async def order_call(
+    exchange: Base,
+    symbol: str,
+    type: str,
+    side: str,
+    amount: Number,
+    price: Number | None,
+    params: Params,
+) -> OrderCall:
     given = read_params(params, *OPTIONS)
     force = str(given.get("timeInForce", "GTC")).upper()
     stops = {meant(name, given[name]) for name in STOPS if name in given}
@@ -74,8 +88,7 @@ async def create_order(
         if "stopLossPrice" not in given:
             with exchange.wallet().preparing(chosen_id):
                 await check_trigger(exchange, call, Decimal(stop), "stopPrice" in given)
-    trader = await exchange.trader()
-    return await as_it_stands(exchange, await trader.place(**call))
+    return call
 
 
 def id_to_send(exchange: Base, chosen_id: str | None) -> str:
@@ -174,13 +187,17 @@ async def cancel_order(
     else:
         call["id"] = await id_of(exchange, id, options)
     with exchange.wallet().repeating_unchanged("cancel", call.get("id"), call.get("placed_as")):
-        if symbol and (market := await market_of(exchange, call)) not in (symbol, None):
-            raise ccxt.BadSymbol(f"veilmarket: that order is in {market}, so it was not cancelled")
+        await check_market(exchange, call, symbol)
         trader = await exchange.trader()
         ended = await trader.cancel(**call)
     if not ended or ended[0]["status"] != "cancelled":
         raise ccxt.OrderNotFound("veilmarket: the order had already ended in another way")
     return structures.order(exchange, ended[0])
+
+
+async def check_market(exchange: Base, call: CancelCall, symbol: str | None) -> None:
+    if symbol and (market := await market_of(exchange, call)) not in (symbol, None):
+        raise ccxt.BadSymbol(f"veilmarket: that order is in {market}, so it was not cancelled")
 
 
 async def market_of(exchange: Base, call: CancelCall) -> str | None:

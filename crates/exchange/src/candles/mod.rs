@@ -10,6 +10,7 @@
 //! | `page`, `service` | Answer callers |
 
 mod candle;
+mod config;
 mod page;
 mod recent;
 mod record;
@@ -20,11 +21,9 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::sleep;
 use tokio_util::sync::CancellationToken;
@@ -33,6 +32,7 @@ use veil_market::FromExchange;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{Identity, NodeUrl};
 
+pub use self::config::CandlesConfig;
 use self::record::Record;
 use self::sampler::Sampler;
 use self::service::Service;
@@ -45,33 +45,10 @@ const SAMPLE_EVERY: Duration = Duration::from_millis(100);
 /// If all members die at once, they lose this much.
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 
-/// Where a member keeps its candles.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct CandlesConfig {
-    pub dir: PathBuf,
-    /// None is saved while less is free there. Other nodes on that disk keep less, so candles stop before trades.
-    pub reserve_mib: u64,
-}
-
-#[derive(Clone)]
 pub struct Candles {
     shared: Arc<Shared>,
     record: Arc<Record>,
     sharing: Arc<Sharing>,
-}
-
-impl Default for CandlesConfig {
-    fn default() -> Self {
-        Self { dir: "candles".into(), reserve_mib: 4096 }
-    }
-}
-
-impl CandlesConfig {
-    /// Then it is not written, as release 0.6.0 would refuse the file.
-    pub(crate) fn is_default(&self) -> bool {
-        *self == Self::default()
-    }
 }
 
 impl Candles {
@@ -82,7 +59,8 @@ impl Candles {
     }
 
     pub fn add_routes(&self, routes: Routes) -> Routes {
-        routes.add_service(Service::server(self.clone()))
+        let Self { shared, record, sharing } = self;
+        routes.add_service(Service::server(shared.clone(), record.clone(), sharing.clone()))
     }
 
     /// Samples, shares and saves until `leave`. It never fails, as trades must go on without candles.

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::num::NonZeroU32;
+use std::sync::Arc;
 use std::time::Instant;
 
 use tonic::{Request, Response, Status};
@@ -13,17 +14,20 @@ use veil_protocol::Asset;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{Clients, Role, require_role};
 
-use super::Candles;
 use super::candle::{Candle, MINUTE_MS, Minutes};
 use super::page::{self, Wanted};
-use super::sharing;
+use super::record::Record;
+use super::sharing::{self, Sharing};
+use crate::shared::Shared;
 
 /// One client's. They have an allowance of their own, so reading candles never costs it an order.
 const PAGES_PER_SECOND: NonZeroU32 = NonZeroU32::new(500).unwrap();
 const REQUEST_BYTES_MAX: usize = 256;
 
 pub struct Service {
-    candles: Candles,
+    shared: Arc<Shared>,
+    record: Arc<Record>,
+    sharing: Arc<Sharing>,
     clients: Clients,
 }
 
@@ -38,7 +42,7 @@ impl candles_server::Candles for Service {
         let request = request.into_inner();
         self.check(request.exchange)?;
         let (wanted, way) = read(&request)?;
-        let Candles { record, sharing, .. } = &self.candles;
+        let Self { record, sharing, .. } = self;
         let was_caught_up = sharing.is_caught_up();
         let leaders = sharing.leaders_latest(wanted.pair).await;
         let is_current = was_caught_up && leaders.is_some();
@@ -66,20 +70,25 @@ impl candles_server::Candles for Service {
         self.check(exchange)?;
         let question = borsh::from_slice(&question)
             .map_err(|_| Status::invalid_argument("this release does not know the question"))?;
-        let Candles { record, shared, .. } = &self.candles;
+        let Self { record, shared, .. } = self;
         let answer = sharing::answer(record, shared.is_leading(), question).await;
         Ok(Response::new(ShareReply { answer: answer.map_err(unreadable)?.into() }))
     }
 }
 
 impl Service {
-    pub fn server(candles: Candles) -> CandlesServer<Self> {
-        let service = Self { candles, clients: Clients::with_rate(PAGES_PER_SECOND, 0) };
+    pub fn server(
+        shared: Arc<Shared>,
+        record: Arc<Record>,
+        sharing: Arc<Sharing>,
+    ) -> CandlesServer<Self> {
+        let service =
+            Self { shared, record, sharing, clients: Clients::with_rate(PAGES_PER_SECOND, 0) };
         CandlesServer::new(service).max_decoding_message_size(REQUEST_BYTES_MAX)
     }
 
     fn check(&self, exchange: u32) -> Result<(), Status> {
-        if exchange != self.candles.shared.exchange.0 {
+        if exchange != self.shared.exchange.0 {
             return Err(Status::unavailable("a member of another exchange is at its address"));
         }
         if format_level() < THIRD_LEVEL {

@@ -13,8 +13,8 @@ use veil_disk::durable::at;
 use veil_market::{Market, Pair};
 use veil_protocol::Asset;
 
-use super::CandlesConfig;
 use super::candle::{Candle, DAY, HOUR, Minutes, start_of};
+use super::config::CandlesConfig;
 
 pub const PERIOD: Minutes = 32 * DAY;
 /// The current one, and a year before it.

@@ -13,8 +13,8 @@ use tempfile::TempDir;
 use veil_market::{Era, Market, Pair, Prices, Rate, Term, Time};
 use veil_protocol::Asset;
 
-use super::CandlesConfig;
 use super::candle::{Candle, DAY, HOUR, Minutes, midpoints, start_of};
+use super::config::CandlesConfig;
 use super::page::{Page, Wanted, find};
 use super::record::Record;
 use super::sampler::Sampler;

@@ -73,6 +73,11 @@ impl<R: Algebra<Element> + PackedValue<Value = Element>> Coordinates for Septic<
         Septic::times(self, other)
     }
 
+    #[inline(always)]
+    fn squared(&self) -> Self {
+        self.squared_quickly()
+    }
+
     fn inverse(&self) -> Self {
         Septic::inverse(self)
     }

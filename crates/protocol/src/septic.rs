@@ -98,6 +98,30 @@ impl<R: PrimeCharacteristicRing> Septic<R> {
 }
 
 impl<R: Algebra<Element> + Copy> Septic<R> {
+    /// [`Self::squared`] in 30 products and not 49. The circuits' constraints keep to the other.
+    #[inline]
+    pub(crate) fn squared_quickly(&self) -> Self {
+        let a = &self.cells;
+        let two: [R; 7] = from_fn(|i| a[i].double());
+        let three: [R; 7] = from_fn(|i| two[i] + a[i]);
+        let five = |i: usize| three[i] + two[i];
+        // What a product with `a[i]` and one with `a[i - 1]` leave in one cell once they wrap.
+        let w = |i: usize| five(i) + three[i - 1];
+        macro_rules! cell {
+            ($($left:expr, $right:expr);+) => { R::dot_product(&[$($left),+], &[$($right),+]) };
+        }
+        let cells = [
+            cell!(a[0], a[0]; two[4], five(3); two[5], five(2); two[6], five(1)),
+            cell!(two[0], a[1]; a[4], w(4) + three[3]; two[5], w(3); two[6], w(2)),
+            cell!(two[0], a[2]; a[1], a[1]; a[4], three[4]; two[5], w(4); two[6], w(3)),
+            cell!(two[0], a[3]; two[1], a[2]; a[5], w(5) + three[4]; two[6], w(4)),
+            cell!(two[0], a[4]; two[1], a[3]; a[2], a[2]; a[5], three[5]; two[6], w(5)),
+            cell!(two[0], a[5]; two[1], a[4]; two[2], a[3]; a[6], w(6) + three[5]),
+            cell!(two[1], a[5]; two[2], a[4]; a[3], a[3]; a[6], three[6] + two[0]),
+        ];
+        Self { cells }
+    }
+
     fn frobenius(&self) -> Self {
         Self::new(|k| R::dot_product(&self.cells, &FROBENIUS[k].map(R::from)))
     }

@@ -4,7 +4,7 @@ use std::array::from_fn;
 
 use p3_field::PackedValue;
 
-use super::scheme::{Claim, KEY_MARK, NONCE_MARK, OFFSET, Signature, TERMS, blocks, nibble};
+use super::scheme::{Claim, KEY_MARK, NONCE_MARK, OFFSET, Signature, TERMS, blocks, nibbles};
 use crate::coordinates::{Coordinates, Spread};
 use crate::curve::Point;
 use crate::field::compress_lanes;
@@ -13,7 +13,7 @@ use crate::lanes::{Lanes, pack, unpack};
 use crate::septic::Septic;
 
 /// Signatures cost less spread over the lanes, while they take no more than this many turns.
-const SPREAD_TURNS_MAX: usize = 3;
+const SPREAD_TURNS_MAX: usize = 2;
 
 impl Signature {
     /// `R`. `None` if the key is not on the curve, or if `R` is neutral, which no proof can show.
@@ -69,10 +69,7 @@ fn nonces(signatures: &[&Signature]) -> Vec<Point> {
 
 /// Takes the same rungs as the proof's ladder, and so adds the same offsets.
 fn climb<C: Coordinates>(all: &[&Signature]) -> Vec<Point> {
-    let key = Jacobian::<C>::of(Affine::gather(|index| &in_lane(all, index).key));
-    let twice = key.doubled(1);
-    let odd = std::iter::successors(Some(key), |it| Some(it.plus_jacobian(&twice)));
-    let odd = Jacobian::all_affine(&Vec::from_iter(odd.take(8)));
+    let odd = Jacobian::<C>::odd_multiples(Affine::gather(|index| &in_lane(all, index).key), 8);
     // What four bits add: from -15 to 15 times the key.
     let multiples = Vec::from_iter((0..all.len()).map(|index| {
         from_fn::<_, 16, _>(|nibble| match nibble {
@@ -80,17 +77,17 @@ fn climb<C: Coordinates>(all: &[&Signature]) -> Vec<Point> {
             _ => odd[7 - nibble].get(index).negated(),
         })
     }));
-    let digits = Vec::from_iter(all.iter().map(|signature| signature.digits()));
+    let picks = Vec::from_iter(all.iter().map(|it| (nibbles(&it.challenge), it.digits())));
+    let pair = |(rung, terms): (usize, &Vec<Point>)| {
+        let multiple = |i| &in_lane(&multiples, i)[usize::from(in_lane(&picks, i).0[rung])];
+        let term = |i| &terms[usize::from(in_lane(&picks, i).1[rung])];
+        [Affine::<C>::gather(multiple), Affine::gather(term)]
+    };
+    // What a rung adds does not depend on the rungs before it, so all share one inversion.
+    let (added, runs) = Affine::sums(&Vec::from_iter(TERMS.iter().enumerate().map(pair)));
 
-    let (mut sum, mut points) = (Jacobian::<C>::of(Affine::gather(|_| &*OFFSET)), Vec::new());
-    for (rung, terms) in TERMS.iter().enumerate() {
-        points.clear();
-        points.extend((0..all.len()).map(|i| {
-            [&multiples[i][nibble(&all[i].challenge, rung)], &terms[usize::from(digits[i][rung])]]
-        }));
-        let [multiple, term] = from_fn(|i| Affine::gather(|index| in_lane(&points, index)[i]));
-        sum = sum.doubled(4).plus(&multiple).plus(&term);
-    }
-    let nonces = sum.affine();
-    (0..all.len()).map(|index| nonces.get(index)).collect()
+    let start = Jacobian::of(Affine::gather(|_| &*OFFSET));
+    let nonces = added.iter().fold(start, |sum, added| sum.doubled(4).plus(added)).affine();
+    let nonce = |i| if runs.get(i).is_zero() { Point::default() } else { nonces.get(i) };
+    (0..all.len()).map(nonce).collect()
 }

@@ -97,13 +97,13 @@ pub fn bits(challenge: &Elements<4>, rung: usize) -> [u32; 4] {
     challenge.0.map(|element| element.as_canonical_u32() >> (RUNGS - 1 - rung) & 1)
 }
 
-/// Those bits as a number, with the first as the most significant.
-pub(super) fn nibble(challenge: &Elements<4>, rung: usize) -> usize {
-    bits(challenge, rung).into_iter().fold(0, |value, bit| 2 * value + bit as usize)
+/// Each rung's bits as a number, with the first as the most significant.
+pub(super) fn nibbles(challenge: &Elements<4>) -> [u8; RUNGS] {
+    from_fn(|rung| bits(challenge, rung).into_iter().fold(0, |value, bit| value << 1 | bit as u8))
 }
 
 /// Rule V6: the multiple of the key that all the rungs add up to.
 pub(super) fn weight(challenge: &Elements<4>) -> Scalar {
-    let woven = (0..RUNGS).fold(0, |sum, rung| 16 * sum + nibble(challenge, rung) as u128);
+    let woven = nibbles(challenge).into_iter().fold(0, |sum, nibble| 16 * sum + u128::from(nibble));
     Scalar::from(2 * woven + 1) - Scalar::from(1 << (4 * RUNGS))
 }

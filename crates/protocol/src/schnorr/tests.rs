@@ -47,6 +47,14 @@ fn v1_the_field_inverts_and_the_group_has_the_stated_order() {
 }
 
 #[test]
+fn v1_a_square_is_the_product_of_a_value_with_itself() {
+    let random = (0..50).map(|seed| Elements::from_stream(&mut stream(seed)).0);
+    for value in random.chain([[Element::NEG_ONE; 7]]).map(|cells| Septic { cells }) {
+        assert_eq!(value.squared_quickly(), value.times(&value));
+    }
+}
+
+#[test]
 fn v2_the_fixed_points_are_on_the_curve() {
     assert!(generator().is_on_curve() && OFFSET.is_on_curve());
     assert!(TERMS.iter().flatten().all(Point::is_on_curve));
@@ -123,6 +131,19 @@ fn v7_a_neutral_nonce_is_refused_whatever_it_is_hashed_as() {
         let signature = Signature { key: *key.point(), challenge, s };
         assert_eq!(signature.nonce(), None);
         assert!(!verdict(Claim { name: key.name(), message, signature: &signature }));
+    }
+}
+
+#[test]
+fn v7_a_key_that_meets_a_term_is_refused_and_spoils_no_other() {
+    // The first rung of this challenge adds the key once, beside the term of this digit.
+    let (mut challenge, s) = (Elements::ZERO, Scalar::from(5));
+    challenge.0[0] = Element::from_u32(1 << 30);
+    for key in [TERMS[0][5], TERMS[0][5].negated()] {
+        let signature = Signature { key, challenge, s };
+        assert_eq!(signature.nonce(), None);
+        let (name, message) = (key_hash(&key).start(), signer(0).1);
+        assert!(!verdict(Claim { name, message, signature: &signature }));
     }
 }
 

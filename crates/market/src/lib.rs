@@ -47,7 +47,7 @@ pub use ids::{Era, ExchangeId, MemberId, OrderId, RowId, Term, Time};
 pub use listing::{Listing, SignedListing};
 pub use mandate::Mandate;
 pub use meeting::{MAKER, Meeting, Offer, TAKER};
-pub use open::Open;
+pub use open::{Funding, Open};
 pub use order::{Flaw, Kind, LimitOrder, Market, Pair, Prices, Rate, Side};
 pub use request::{
     Ask, GatewayRequest, REQUEST_IDS_MAX, Request, SignedRequest, TIMER_SPAN_MAX, TIMERS_MAX,

@@ -1,5 +1,7 @@
 //! The message that places an order.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
     Action, Balances, Breach, ChainId, CheckedAction, Commitment, Rules, SignedStandingOrder, Step,
@@ -17,6 +19,14 @@ pub struct Open {
     pub balances: Balances,
     /// A swap that makes that note. It takes effect only if the row opens.
     pub funding_move: Option<FundingMove>,
+}
+
+/// Where an order's funds are.
+pub struct Funding {
+    /// The commitment of its first note.
+    pub note: Commitment,
+    /// The move that makes that note, which has been executed.
+    pub action: Option<Arc<CheckedAction>>,
 }
 
 impl Open {
@@ -44,84 +54,90 @@ impl Open {
 
     /// [`Self::check`] for each, at a fraction of the cost.
     pub fn check_each(opens: &[&Self], rules: &Rules) -> Vec<Result<(), Decline>> {
-        let mut orders = Self::check_orders(opens, &rules.chain);
-        // No proof from before the sixth rules could cover a fill under a pin.
-        for (open, verdict) in opens.iter().zip(&mut orders) {
+        let orders = Self::check_unsigned_orders(opens, &rules.chain);
+        let moves = Self::execute_moves(opens, &orders, rules);
+        let (moves, signed) =
+            CheckedAction::confirm_beside(moves, &Self::sound_orders(opens, &orders), rules);
+        let (mut moves, mut signed) = (moves.into_iter(), signed.into_iter());
+        let verdict = |(open, order): (&&Self, Result<Commitment, BadTicket>)| {
+            let funded = order.map(|note| open.take_move(note, &mut moves));
+            let order = confirm(order, &mut signed);
+            // No proof from before the sixth rules could cover a fill under a pin.
             if open.signed.order.pin.is_some() && !rules.version.has_pins() {
-                *verdict = Err(BadTicket::from(Breach::LineTooNew).into());
+                return Err(BadTicket::from(Breach::LineTooNew).into());
             }
-        }
-        let moves = Self::check_moves(opens, orders, |moves| Action::check_all(moves, rules));
-        moves.into_iter().map(|verdict| verdict.map(drop)).collect()
+            order.and(funded?.map(drop))
+        };
+        opens.iter().zip(orders).map(verdict).collect()
     }
 
     /// [`Self::check_each`] without the moves, which are not an exchange's to check.
     pub fn check_orders(opens: &[&Self], chain: &ChainId) -> Vec<Result<(), Decline>> {
-        let unsigned = Self::check_unsigned_orders(opens, chain);
-        let sound = opens.iter().zip(&unsigned).filter(|(_, verdict)| verdict.is_ok());
-        let orders = Vec::from_iter(sound.map(|(open, _)| &open.signed));
-        let mut signed = SignedStandingOrder::each_is_signed(&orders, chain).into_iter();
-        let confirm = |verdict: Result<(), BadTicket>| {
-            verdict?;
-            let is_signed = signed.next() == Some(true);
-            is_signed.then_some(()).ok_or(BadTicket::from(Breach::Unsigned).into())
-        };
-        unsigned.into_iter().map(confirm).collect()
+        let orders = Self::check_unsigned_orders(opens, chain);
+        let sound = Self::sound_orders(opens, &orders);
+        let mut signed = SignedStandingOrder::each_is_signed(&sound, chain).into_iter();
+        orders.into_iter().map(|order| confirm(order, &mut signed)).collect()
     }
 
-    /// [`Self::check`] without the signatures. Returns the move, which it has executed.
-    pub fn check_unsigned(&self, rules: &Rules) -> Result<Option<CheckedAction>, Decline> {
+    /// [`Self::check`] without the signatures.
+    pub fn check_unsigned(&self, rules: &Rules) -> Result<Funding, Decline> {
         Self::check_each_unsigned(&[self], rules).remove(0)
     }
 
-    /// [`Self::check_unsigned`] for each, with the moves' hashes in vector lanes.
-    pub fn check_each_unsigned(
-        opens: &[&Self],
-        rules: &Rules,
-    ) -> Vec<Result<Option<CheckedAction>, Decline>> {
+    /// [`Self::check_unsigned`] for each, with the hashes in vector lanes.
+    pub fn check_each_unsigned(opens: &[&Self], rules: &Rules) -> Vec<Result<Funding, Decline>> {
         let orders = Self::check_unsigned_orders(opens, &rules.chain);
-        let orders = orders.into_iter().map(|verdict| Ok(verdict?)).collect();
-        Self::check_moves(opens, orders, |moves| Action::execute_all(moves, rules))
+        let mut moves = Self::execute_moves(opens, &orders, rules).into_iter();
+        opens.iter().zip(orders).map(|(open, note)| open.take_move(note?, &mut moves)).collect()
     }
 
-    /// Nothing checks a pin again at a fill, and a fill under a false one could not be proven (rule L16).
-    fn check_unsigned_orders(opens: &[&Self], chain: &ChainId) -> Vec<Result<(), BadTicket>> {
-        let check = |(open, note): (&&Self, Commitment)| {
-            open.check_order(chain)?;
-            let is_for_note = open.signed.order.pin.is_none_or(|pin| pin == note);
-            is_for_note.then_some(()).ok_or(Breach::Unsigned.into())
-        };
-        opens.iter().zip(Self::first_notes(opens)).map(check).collect()
-    }
-
-    /// The commitment of each one's first note.
-    fn first_notes(opens: &[&Self]) -> Vec<Commitment> {
+    /// Gives the commitment of each one's first note. Nothing checks a pin again at a fill, and a
+    /// fill under a false one could not be proven (rule L16).
+    fn check_unsigned_orders(
+        opens: &[&Self],
+        chain: &ChainId,
+    ) -> Vec<Result<Commitment, BadTicket>> {
         let steps = Step::of_each(opens.iter().map(|open| open.signed.order.head));
         let notes = steps.iter().zip(opens).map(|(step, open)| (step.id, open.balances));
-        Step::commitments(&Vec::from_iter(notes))
+        let notes = Step::commitments(&Vec::from_iter(notes));
+        let check = |((open, step), note): ((&&Self, &Step), Commitment)| {
+            open.check_order(step, chain)?;
+            let is_for_note = open.signed.order.pin.is_none_or(|pin| pin == note);
+            is_for_note.then_some(note).ok_or(Breach::Unsigned.into())
+        };
+        opens.iter().zip(&steps).zip(notes).map(check).collect()
     }
 
-    /// Runs `check` once, on the moves of all whose `orders` have passed.
-    fn check_moves(
+    fn sound_orders<'a>(
+        opens: &[&'a Self],
+        orders: &[Result<Commitment, BadTicket>],
+    ) -> Vec<&'a SignedStandingOrder> {
+        sound(opens, orders).map(|open| &open.signed).collect()
+    }
+
+    /// The moves of all whose `orders` have passed, for [`Self::take_move`].
+    fn execute_moves(
         opens: &[&Self],
-        orders: Vec<Result<(), Decline>>,
-        check: impl FnOnce(Vec<Action>) -> Vec<Result<CheckedAction, Breach>>,
-    ) -> Vec<Result<Option<CheckedAction>, Decline>> {
-        let moves = opens.iter().zip(orders).map(|(open, order)| order.and(open.plain_move()));
-        let moves = Vec::from_iter(moves);
-        let moving = opens.iter().zip(&moves).filter(|(_, action)| matches!(action, Ok(Some(_))));
-        let notes = Self::first_notes(&Vec::from_iter(moving.map(|(open, _)| *open)));
-        let actions = moves.iter().flatten().flatten().copied().cloned().collect();
-        let mut checked = check(actions).into_iter().zip(notes);
-        let confirm = |(open, action): (&&Self, Result<Option<&Action>, Decline>)| {
-            let Some(_) = action? else { return Ok(None) };
-            let (action, note) = checked.next().expect("each move was checked");
-            let action = action.map_err(|breach| Decline::Move(breach.into()))?;
-            open.is_funded_by(&action, note)
-                .then_some(Some(action))
-                .ok_or(BadTicket::Mismatched.into())
-        };
-        opens.iter().zip(moves).map(confirm).collect()
+        orders: &[Result<Commitment, BadTicket>],
+        rules: &Rules,
+    ) -> Vec<Result<CheckedAction, Breach>> {
+        let moves = sound(opens, orders).filter_map(|open| open.plain_move().ok()?);
+        Action::execute_all(moves.cloned().collect(), rules)
+    }
+
+    /// Takes the next of `moves`, if it has one that was executed.
+    fn take_move(
+        &self,
+        note: Commitment,
+        moves: &mut impl Iterator<Item = Result<CheckedAction, Breach>>,
+    ) -> Result<Funding, Decline> {
+        let Some(_) = self.plain_move()? else { return Ok(Funding { note, action: None }) };
+        let action = moves.next().expect("each move was executed");
+        let action = action.map_err(|breach| Decline::Move(breach.into()))?;
+        match self.is_funded_by(&action, note) {
+            true => Ok(Funding { note, action: Some(Arc::new(action)) }),
+            false => Err(BadTicket::Mismatched.into()),
+        }
     }
 
     fn plain_move(&self) -> Result<Option<&Action>, Decline> {
@@ -130,14 +146,14 @@ impl Open {
         Ok(Some(action))
     }
 
-    fn check_order(&self, chain: &ChainId) -> Result<(), BadTicket> {
+    fn check_order(&self, first: &Step, chain: &ChainId) -> Result<(), BadTicket> {
         let (ticket, order) = (&self.ticket, &self.signed.order);
         ticket.check()?;
         order.check()?;
         self.signed.signature.schnorr().ok_or(Breach::Unsigned)?;
         let terms = ticket.terms(&self.balances, order.terms.give_slot, order.terms.get_slot)?;
         let is_bound = order.ticket == ticket.hash(chain)
-            && order.head.posted_key() == ticket.note
+            && first.posted_key == ticket.note
             && order.terms == terms;
         is_bound.then_some(()).ok_or(BadTicket::Mismatched)
     }
@@ -150,4 +166,21 @@ impl Open {
             && legs.iter().all(|leg| leg.key != self.ticket.note);
         makes_note && action.posted().withdrawal().is_none()
     }
+}
+
+/// Those whose `orders` have passed.
+fn sound<'a>(
+    opens: &[&'a Open],
+    orders: &[Result<Commitment, BadTicket>],
+) -> impl Iterator<Item = &'a Open> {
+    opens.iter().zip(orders).filter(|(_, order)| order.is_ok()).map(|(open, _)| *open)
+}
+
+/// An `order` that has passed so far takes the next of `signed`.
+fn confirm(
+    order: Result<Commitment, BadTicket>,
+    signed: &mut impl Iterator<Item = bool>,
+) -> Result<(), Decline> {
+    order?;
+    (signed.next() == Some(true)).then_some(()).ok_or(BadTicket::from(Breach::Unsigned).into())
 }

@@ -155,6 +155,16 @@ impl SignedRequest {
     pub fn is_signed(&self, chain: &ChainId) -> bool {
         self.request.trader.has_signed(REQUEST_DOMAIN, &(chain, &self.request), &self.signature)
     }
+
+    /// [`Self::is_signed`] for each, at about half the cost if all are.
+    pub fn each_is_signed(all: &[&Self], chain: &ChainId) -> Vec<bool> {
+        let mut batch = SignatureBatch::default();
+        for Self { request, signature } in all {
+            batch.add(request.trader, REQUEST_DOMAIN, &(chain, request), *signature);
+        }
+        let are_signed = all.len() > 1 && batch.holds();
+        all.iter().map(|it| are_signed || it.is_signed(chain)).collect()
+    }
 }
 
 #[cfg(test)]
@@ -180,6 +190,9 @@ mod tests {
             let mut all = good.clone();
             spoil(&mut all[at]);
             assert!(!GatewayRequest::are_signed(&all, &chain) && !all[at].is_signed(&chain));
+            let signed = Vec::from_iter(all.iter().map(|it| &*it.signed));
+            let is_unspoilt = all.iter().zip(&good).map(|(it, good)| it.signed == good.signed);
+            assert_eq!(SignedRequest::each_is_signed(&signed, &chain), Vec::from_iter(is_unspoilt));
         }
     }
 }

@@ -77,22 +77,30 @@ impl VerifiedParcel {
         Ok(Self::each(vec![BoundedParcel::new(parcel)?], rules, move_key).remove(0))
     }
 
-    /// Rule M3. It unseals the parcels' moves, and checks all of their orders' signatures at once.
+    /// Rule M3. It unseals the parcels' moves, and checks all of their signatures at once.
     pub fn each(parcels: Vec<BoundedParcel>, rules: Rules, move_key: &MoveKey) -> Vec<Self> {
         let parcels = Vec::from_iter(parcels.into_iter().map(|parcel| parcel.unseal(move_key)));
         let commands = parcels.iter().flat_map(|parcel| &parcel.commands);
-        let opens = commands.filter_map(|command| match command {
+        let opens = commands.clone().filter_map(|command| match command {
             Command::Open(open) => Some(&**open),
             _ => None,
         });
         let mut verdicts = Open::check_each(&Vec::from_iter(opens), &rules).into_iter();
+        let requests = commands.filter_map(|command| match command {
+            Command::Request(request) => Some(&**request),
+            _ => None,
+        });
+        let mut signed =
+            SignedRequest::each_is_signed(&Vec::from_iter(requests), &rules.chain).into_iter();
         let mut verify = |command: Command| match &command {
             Command::Open(open) => Some(match verdicts.next().expect("each open has a verdict") {
                 Ok(()) => command,
                 Err(reason) => Command::Decline { ticket: Box::new(open.ticket), reason },
             }),
-            Command::Request(request) if matches!(request.request.ask, Ask::Resume(_)) => None,
-            Command::Request(request) => request.is_signed(&rules.chain).then_some(command),
+            Command::Request(request) => {
+                let is_for_gateways = matches!(request.request.ask, Ask::Resume(_));
+                (signed.next() == Some(true) && !is_for_gateways).then_some(command)
+            }
             _ => Some(command),
         };
         let verified = |Parcel { exchange, term, first, commands }| {

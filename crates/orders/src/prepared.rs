@@ -3,11 +3,11 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Cause, Claim, Command, Decline, Era, ExchangeId, MakerFill, Open, OperatorCommand,
+    Cause, Claim, Command, Decline, Era, ExchangeId, Funding, MakerFill, Open, OperatorCommand,
     REQUEST_IDS_MAX, RowId, SignedRequest, Term, Ticket,
 };
 use veil_protocol::{
-    Balances, CheckedAction, Commitment, Nullifier, Refusal, Rules, SignedStandingOrder, Step,
+    Balances, CheckedAction, Commitment, Nullifier, Refusal, Rules, SignedStandingOrder,
     TicketHash, hash_of,
 };
 
@@ -86,17 +86,32 @@ pub(crate) struct PreparedRequest {
     pub rows: Vec<RowId>,
 }
 
-impl Prepared {
-    /// The most actions that it can add to the open batch.
-    pub fn actions_max(&self) -> usize {
-        if let PreparedInput::Parcel(parcel) = &self.0 { parcel.actions_max } else { 0 }
-    }
-}
+/// One for each `Open`, in order.
+type Verdicts = std::vec::IntoIter<Result<Funding, Decline>>;
 
-impl From<Input> for Prepared {
-    fn from(input: Input) -> Self {
+impl Prepared {
+    /// Prepares an entry's inputs together, as one parcel seldom fills the vector lanes.
+    pub fn all(inputs: Vec<Input>) -> Vec<Self> {
+        let parcels = Vec::from_iter(inputs.iter().filter_map(|input| match input {
+            Input::Parcel(parcel) => Some(parcel),
+            _ => None,
+        }));
+        let check = |parcels: &[&VerifiedParcel]| {
+            let commands = parcels.iter().flat_map(|parcel| &parcel.commands);
+            let opens = commands.filter_map(|command| match command {
+                Some(Command::Open(open)) => Some(&**open),
+                _ => None,
+            });
+            Open::check_each_unsigned(&Vec::from_iter(opens), &parcels[0].rules)
+        };
+        let verdicts = parcels.chunk_by(|a, b| a.rules == b.rules).flat_map(check);
+        let mut verdicts = Vec::from_iter(verdicts).into_iter();
+        inputs.into_iter().map(|input| Self::new(input, &mut verdicts)).collect()
+    }
+
+    fn new(input: Input, verdicts: &mut Verdicts) -> Self {
         Self(match input {
-            Input::Parcel(parcel) => PreparedInput::Parcel(parcel.into()),
+            Input::Parcel(parcel) => PreparedInput::Parcel(PreparedParcel::new(parcel, verdicts)),
             Input::Request(request) => PreparedInput::Request(request.0.into()),
             Input::Claim(claim) => PreparedInput::Claim(claim),
             Input::Operator(command) => PreparedInput::Operator(command),
@@ -106,20 +121,24 @@ impl From<Input> for Prepared {
             Input::Level(number) => PreparedInput::Level(number),
         })
     }
+
+    /// The most actions that it can add to the open batch.
+    pub fn actions_max(&self) -> usize {
+        if let PreparedInput::Parcel(parcel) = &self.0 { parcel.actions_max } else { 0 }
+    }
 }
 
-impl From<VerifiedParcel> for PreparedParcel {
-    fn from(parcel: VerifiedParcel) -> Self {
+impl From<Input> for Prepared {
+    fn from(input: Input) -> Self {
+        Self::all(vec![input]).remove(0)
+    }
+}
+
+impl PreparedParcel {
+    fn new(parcel: VerifiedParcel, verdicts: &mut Verdicts) -> Self {
         let actions_max = parcel.actions_max();
         let VerifiedParcel { exchange, term, first, commands, rules, refusal } = parcel;
-        let opens = Vec::from_iter(commands.iter().filter_map(|command| match command {
-            Some(Command::Open(open)) => Some(&**open),
-            _ => None,
-        }));
-        let mut verdicts = Open::check_each_unsigned(&opens, &rules).into_iter();
-        let prepare = |command| prepare(command, &rules, &mut verdicts);
-        let mut commands = Vec::from_iter(commands.into_iter().map(prepare));
-        hash_notes(&mut commands);
+        let commands = commands.into_iter().map(|it| prepare(it, &rules, verdicts)).collect();
         Self { exchange, term, first, commands, actions_max, rules, refusal }
     }
 }
@@ -134,18 +153,14 @@ impl From<Arc<SignedRequest>> for PreparedRequest {
 }
 
 /// An `Open` takes the next of `verdicts`.
-fn prepare(
-    command: Option<Command>,
-    rules: &Rules,
-    verdicts: &mut impl Iterator<Item = Result<Option<CheckedAction>, Decline>>,
-) -> PreparedCommand {
+fn prepare(command: Option<Command>, rules: &Rules, verdicts: &mut Verdicts) -> PreparedCommand {
     let decline = |ticket: Ticket, reason| {
         let (id, hash) = (ticket.row_id(), ticket.hash(&rules.chain));
         PreparedCommand::Decline(Box::new(Declining { id, ticket, hash, reason }))
     };
     match command {
         Some(Command::Open(open)) => match verdicts.next().expect("each open has a verdict") {
-            Ok(funding_move) => PreparedCommand::Open(Box::new(opening(&open, funding_move))),
+            Ok(funding) => PreparedCommand::Open(Box::new(opening(&open, funding))),
             Err(reason) => decline(open.ticket, reason),
         },
         Some(Command::Decline { ticket, reason }) => decline(*ticket, reason),
@@ -157,23 +172,7 @@ fn prepare(
     }
 }
 
-/// Hashes the first notes of all orders together, in vector lanes.
-fn hash_notes(commands: &mut [PreparedCommand]) {
-    let openings = Vec::from_iter(commands.iter_mut().filter_map(|command| match command {
-        PreparedCommand::Open(opening) => Some(opening),
-        _ => None,
-    }));
-    let steps = Step::of_each(openings.iter().map(|opening| opening.signed.order.head));
-    let notes = Vec::from_iter(
-        steps.iter().map(|step| step.id).zip(openings.iter().map(|opening| opening.balances)),
-    );
-    for (opening, note) in openings.into_iter().zip(Step::commitments(&notes)) {
-        opening.note = note;
-    }
-}
-
-/// Its note is left to [`hash_notes`].
-fn opening(open: &Open, funding_move: Option<CheckedAction>) -> Opening {
+fn opening(open: &Open, Funding { note, action }: Funding) -> Opening {
     let Open { ticket, balances, ref signed, .. } = *open;
     let order = &signed.order;
     let listing = Listing {
@@ -184,16 +183,16 @@ fn opening(open: &Open, funding_move: Option<CheckedAction>) -> Opening {
         salt: order.salt,
         last_step: order.last_step,
     };
-    let funding_move = funding_move.map(|action| FundingMove {
+    let funding_move = action.map(|action| FundingMove {
         keys: action.action().legs().iter().map(|leg| key_of(&leg.signed.order.head)).collect(),
-        action: Arc::new(action),
+        action,
     });
     Opening {
         listing: Arc::new(listing),
         signed: Arc::new(signed.clone()),
         replaces: ticket.replaces.map(|old| RowId::of(&ticket.trader, old)),
         step: order.first_step(),
-        note: Commitment::ZERO,
+        note,
         nullifier: Nullifier::of_key(&ticket.note),
         key: key_of(&order.head),
         balances,

@@ -1,6 +1,8 @@
 //! Checking many actions at once. Most of a fill's time is Poseidon2, so that is left until all are
 //! filled, and then done for one leg in each vector lane.
 
+use std::cell::LazyCell;
+
 use crate::field::compress_lanes;
 use crate::lanes::{Lanes, compress_pairs, pack, put, unpack};
 use crate::run::MaskSource;
@@ -8,7 +10,7 @@ use crate::schnorr;
 use crate::signature::all_signed;
 use crate::{
     Action, Breach, ChainId, CheckedAction, Commitment, Digest, FilledLeg, Leg, Nullifier, Order,
-    OrderDigest, Pad, Rules, RunSecrets, SignedOrder, Withdrawal,
+    OrderDigest, Pad, Rules, RunSecrets, SignedOrder, SignedStandingOrder, Standing, Withdrawal,
 };
 use p3_field::PackedValue;
 
@@ -52,7 +54,7 @@ impl CheckedAction {
     pub fn are_signed<'a>(actions: impl Iterator<Item = &'a Self>, rules: &Rules) -> bool {
         let actions = Vec::from_iter(actions);
         long_legs_are_signed(&actions, rules)
-            && !short_legs_signed(&actions, rules).contains(&false)
+            && !short_legs_signed(&actions, &[], rules).contains(&false)
     }
 
     /// Refuses the actions that are not signed.
@@ -60,15 +62,27 @@ impl CheckedAction {
         checked: Vec<Result<Self, Breach>>,
         rules: &Rules,
     ) -> Vec<Result<Self, Breach>> {
+        Self::confirm_beside(checked, &[], rules).0
+    }
+
+    /// Refuses the actions that are not signed, and says whether a Schnorr key signed each of
+    /// `orders`. Both kinds share the lanes, which a few actions would not fill.
+    pub fn confirm_beside(
+        checked: Vec<Result<Self, Breach>>,
+        orders: &[&SignedStandingOrder],
+        rules: &Rules,
+    ) -> (Vec<Result<Self, Breach>>, Vec<bool>) {
         let actions = Vec::from_iter(checked.iter().flatten());
         let all_long = long_legs_are_signed(&actions, rules);
-        let mut short = short_legs_signed(&actions, rules).into_iter();
+        let orders = Vec::from_iter(orders.iter().map(|order| order.first()));
+        let mut short = short_legs_signed(&actions, &orders, rules).into_iter();
         let mut confirm = |action: Self| {
             let is_signed =
                 short.next() == Some(true) && (all_long || long_legs_are_signed(&[&action], rules));
             is_signed.then_some(action).ok_or(Breach::Unsigned)
         };
-        checked.into_iter().map(|action| action.and_then(&mut confirm)).collect()
+        let actions = checked.into_iter().map(|action| action.and_then(&mut confirm)).collect();
+        (actions, short.collect())
     }
 }
 
@@ -90,17 +104,24 @@ fn long_legs_are_signed(actions: &[&CheckedAction], rules: &Rules) -> bool {
     all_signed(signatures.map(|(item, signature)| (item.key, item.message, signature)))
 }
 
-/// For each action, whether all its short legs are signed.
-fn short_legs_signed(actions: &[&CheckedAction], rules: &Rules) -> Vec<bool> {
+/// For each action, whether all its short legs are signed, and then the same for each of `others`.
+fn short_legs_signed(
+    actions: &[&CheckedAction],
+    others: &[SignedOrder],
+    rules: &Rules,
+) -> Vec<bool> {
     fn short(action: &CheckedAction) -> impl Iterator<Item = (&SignedOrder, Option<&Withdrawal>)> {
         let legs = action.action().legs().iter().zip(action.posted().legs());
         let legs = legs.filter(|(_, posted)| posted.is_short());
         legs.map(|(leg, _)| (&leg.signed, action.posted().withdrawal()))
     }
     let orders = actions.iter().flat_map(|action| short(action));
+    let orders = orders.chain(others.iter().map(|order| (order, None)));
     let mut verdicts = schnorr_verdicts(orders, &rules.chain).into_iter();
     let refused = |action| short(action).filter(|_| verdicts.next() != Some(true)).count();
-    actions.iter().copied().map(refused).map(|count| count == 0).collect()
+    let mut signed = Vec::from_iter(actions.iter().copied().map(refused).map(|count| count == 0));
+    signed.extend(verdicts);
+    signed
 }
 
 /// For each order, whether a Schnorr key signed it, for a swap or for its withdrawal.
@@ -108,14 +129,20 @@ fn schnorr_verdicts<'a>(
     orders: impl Iterator<Item = (&'a SignedOrder, Option<&'a Withdrawal>)>,
     chain: &ChainId,
 ) -> Vec<bool> {
-    let mut claims = Vec::new();
+    let (mut claims, standing) = (Vec::new(), LazyCell::new(|| Standing::rest_of_message(chain)));
     for part in Vec::from_iter(orders).chunks(Lanes::WIDTH) {
         let orders = || part.iter().map(|(signed, _)| &signed.order);
-        // The id of a line's note does not depend on its nullifier, which would cost a hash.
-        let ids = ids(orders().map(|order| (order, Nullifier::of_key(&order.head.key))));
+        let ids = match orders().all(|order| order.carried_id().is_some()) {
+            true => Default::default(),
+            // The id of a line's note does not depend on its nullifier, which would cost a hash.
+            false => ids(orders().map(|order| (order, Nullifier::of_key(&order.head.key)))),
+        };
         let digests = digests(orders(), &ids);
         claims.extend(part.iter().enumerate().map(|(lane, (signed, withdrawal))| {
-            let rest = signed.order.rest_of_message(chain, *withdrawal);
+            let rest = match signed.order.standing {
+                Some(_) => *standing,
+                None => signed.order.rest_of_message(chain, *withdrawal),
+            };
             signed.claim([unpack(&digests, lane), rest])
         }));
     }

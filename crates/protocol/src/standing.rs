@@ -106,7 +106,8 @@ impl StandingOrder {
 
     /// The order of its first fill, which is what its key signs.
     pub(crate) fn first(&self) -> Order {
-        self.on(self.head, self.salt, self.head.id())
+        // A pin takes the id's place in all that is signed.
+        self.on(self.head, self.salt, self.pin.unwrap_or_else(|| self.head.id()))
     }
 
     fn on(&self, head: NoteHead, salt: Salt, first_id: Digest) -> Order {
@@ -148,12 +149,7 @@ impl SignedStandingOrder {
 
     /// [`Self::is_signed`] for each, at a fraction of the cost.
     pub fn each_is_signed(orders: &[&Self], chain: &ChainId) -> Vec<bool> {
-        let steps = Step::of_each(orders.iter().map(|signed| signed.order.head));
-        let first = |(Self { order, signature }, step): (&Self, Step)| SignedOrder {
-            order: order.on(order.head, order.salt, step.id),
-            signature: *signature,
-        };
-        let firsts = Vec::from_iter(orders.iter().copied().zip(steps).map(first));
+        let firsts = Vec::from_iter(orders.iter().map(|order| order.first()));
         SignedOrder::each_is_signed(&Vec::from_iter(&firsts), chain)
     }
 
@@ -175,7 +171,7 @@ impl SignedStandingOrder {
         Leg { signed: SignedOrder { order, signature: self.signature }, balances }
     }
 
-    fn first(&self) -> SignedOrder {
+    pub(crate) fn first(&self) -> SignedOrder {
         SignedOrder { order: self.order.first(), signature: self.signature }
     }
 }

@@ -89,7 +89,7 @@ impl MemoryLog {
 
     /// Applies one entry. One with no inputs gives a signed clock, and ends the rows that have lapsed.
     pub fn commit(&mut self, inputs: impl IntoIterator<Item = Input>) -> Committed {
-        let inputs = Vec::from_iter(inputs.into_iter().map(Prepared::from));
+        let inputs = Prepared::all(inputs.into_iter().collect());
         let mut applied =
             self.table.apply(&mut self.rollup, self.now, &inputs).expect("memory works");
         let (moment, faults) = (applied.moment, std::mem::take(&mut applied.faults));

@@ -43,7 +43,7 @@ impl TableEntry {
         let break_has_lost = losses.max();
         let sets_rules =
             inputs.iter().any(|input| matches!(input, Input::Operator(OperatorCommand::Rules(_))));
-        let inputs = inputs.into_iter().map(Prepared::from).collect();
+        let inputs = Prepared::all(inputs);
         CommittedEntry {
             index,
             epoch,

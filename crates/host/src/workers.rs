@@ -30,7 +30,8 @@ pub struct Workers {
 struct Pool {
     threads: usize,
     resting: Vec<oneshot::Sender<Job>>,
-    waiting: VecDeque<Job>,
+    /// Those that [go first](Workers::run_first), and the others.
+    waiting: [VecDeque<Job>; 2],
     /// When a job last found three quarters of the cores taken.
     crowded_at: Option<Instant>,
 }
@@ -69,9 +70,27 @@ impl Workers {
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
+        self.run_from(1, job)
+    }
+
+    /// Like [`Self::run`], but ahead of the jobs which that has queued. It is for work that earlier
+    /// jobs have brought about, which so cannot keep those out for long.
+    pub fn run_first<T, F>(&self, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        self.run_from(0, job)
+    }
+
+    fn run_from<T, F>(&self, queue: usize, job: F) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
         let (done, result) = oneshot::channel();
         let job = || owning_panics(job);
-        self.start(Box::new(move || drop(done.send(catch_unwind(AssertUnwindSafe(job))))));
+        self.start(queue, Box::new(move || drop(done.send(catch_unwind(AssertUnwindSafe(job))))));
         async {
             match result.await {
                 Ok(ended) => ended.unwrap_or_else(|panic| resume_unwind(panic)),
@@ -81,7 +100,7 @@ impl Workers {
         }
     }
 
-    fn start(&self, job: Job) {
+    fn start(&self, queue: usize, job: Job) {
         let mut pool = self.pool.lock();
         if 4 * (pool.threads - pool.resting.len()) >= 3 * self.cores {
             pool.crowded_at = Some(Instant::now());
@@ -95,7 +114,7 @@ impl Workers {
             let started = crate::thread("worker", work(Arc::downgrade(&self.pool), job));
             started.expect("the system allows a thread for each core");
         } else {
-            pool.waiting.push_back(job);
+            pool.waiting[queue].push_back(job);
         }
     }
 }
@@ -114,7 +133,7 @@ async fn work(pool: Weak<Mutex<Pool>>, mut job: Job) -> Option<()> {
 /// It has no hold on the pool, whose end must end the wait.
 fn next_job(pool: &Mutex<Pool>) -> oneshot::Receiver<Job> {
     let ((give, next), mut pool) = (oneshot::channel(), pool.lock());
-    match pool.waiting.pop_front() {
+    match pool.waiting.iter_mut().find_map(VecDeque::pop_front) {
         Some(job) => drop(give.send(job)),
         None => pool.resting.push(give),
     }
@@ -128,6 +147,23 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn jobs_that_go_first_overtake_the_others_and_keep_their_own_order() {
+        let (workers, order) =
+            (Workers { cores: 1, ..Workers::new() }, Arc::new(Mutex::new(vec![])));
+        let (release, released) = std::sync::mpsc::channel();
+        drop(workers.run(move || released.recv()));
+        let job = |number: u8| {
+            let order = order.clone();
+            move || order.lock().push(number)
+        };
+        let last = workers.run(job(3));
+        drop([1, 2].map(|number| workers.run_first(job(number))));
+        release.send(()).unwrap();
+        last.await;
+        assert_eq!(*order.lock(), [1, 2, 3]);
+    }
 
     #[tokio::test]
     async fn a_flood_of_jobs_and_a_panic_use_no_more_threads_than_cores() {

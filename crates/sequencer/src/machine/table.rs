@@ -89,7 +89,7 @@ impl TableFeed {
         let read = move || Ok(Input::Table(codec.decode_for_table(&entry)?.committed(index, room)));
         Ok(match bytes <= READ_IN_PLACE_BYTES {
             true => std::future::ready(read()).boxed(),
-            false => workers.run(read).boxed(),
+            false => workers.run_first(read).boxed(),
         })
     }
 

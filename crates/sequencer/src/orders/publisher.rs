@@ -113,7 +113,7 @@ impl Publisher {
         readers: Arc<Readers>,
     ) -> BoxFuture<'static, Edition> {
         let (node, since) = (self.node.clone(), Instant::now());
-        self.node.workers.run(move || write(&node, entry, &readers, since)).boxed()
+        self.node.workers.run_first(move || write(&node, entry, &readers, since)).boxed()
     }
 
     fn take(&mut self, post: Post, readers: &Readers) {

@@ -17,9 +17,9 @@ use crate::core::{Call, CallId, Input};
 use crate::node::Node;
 use crate::rounds::ROUND_GAP;
 
-/// A round is split into jobs of about this weight, which take a worker a millisecond or two each.
-/// Larger ones would leave cores idle while orders wait, and smaller ones would leave vector lanes empty.
-const JOB_WEIGHT: usize = 48;
+/// A round is split evenly into jobs of up to about this weight, which take a worker a millisecond or two
+/// each. Larger ones would leave cores idle while orders wait, and smaller ones would leave vector lanes empty.
+const JOB_WEIGHT: usize = 128;
 
 /// Each sender has a bound of its own on what it has here.
 pub type Intake = mpsc::UnboundedSender<Arrival>;
@@ -70,15 +70,20 @@ async fn next_round(arrivals: &mut mpsc::UnboundedReceiver<Arrival>, due: Instan
 }
 
 fn split(round: Vec<Arrival>) -> Vec<Vec<Arrival>> {
+    let weight_of = |arrival: &Arrival| match arrival.content {
+        Content::Unchecked { weight, .. } => weight,
+        Content::Checked(_) => 0,
+    };
+    let total: usize = round.iter().map(weight_of).sum();
+    let share = total.div_ceil(total.div_ceil(JOB_WEIGHT).max(1));
     let (mut jobs, mut job, mut job_weight) = (Vec::new(), Vec::new(), 0);
     for arrival in round {
-        if let Content::Unchecked { weight, .. } = arrival.content {
-            if job_weight >= JOB_WEIGHT {
-                jobs.push(std::mem::take(&mut job));
-                job_weight = 0;
-            }
-            job_weight += weight;
+        let weight = weight_of(&arrival);
+        if weight > 0 && job_weight >= share {
+            jobs.push(std::mem::take(&mut job));
+            job_weight = 0;
         }
+        job_weight += weight;
         job.push(arrival);
     }
     jobs.push(job);

@@ -74,12 +74,17 @@ impl AnswerTree {
 
     /// Gives the answer at `index` what its trader needs to check it.
     pub fn attach(&self, index: u32, answer: Answer, stamp: SignedMoment) -> SignedAnswer {
+        let (salt, path) = self.opening(index);
+        SignedAnswer { answer, index, salt, path: path.collect(), stamp }
+    }
+
+    /// The salt of the answer at `index`, and its siblings from the bottom.
+    pub fn opening(&self, index: u32) -> (LeafSalt, impl Iterator<Item = Hash>) {
         let below_root = self.levels[..self.levels.len() - 1].iter().enumerate();
-        let sibling = |(depth, level): (usize, &Vec<Hash>)| {
+        let sibling = move |(depth, level): (usize, &Vec<Hash>)| {
             level.get((index as usize >> depth) ^ 1).copied().unwrap_or_default()
         };
-        let salt = self.salts[index as usize];
-        SignedAnswer { answer, index, salt, path: below_root.map(sibling).collect(), stamp }
+        (self.salts[index as usize], below_root.map(sibling))
     }
 }
 

@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
-    Claim, Credit, Entry, Event, Fault, FromExchange, Moment, Parcel, SignedAnswer, SignedMoment,
-    SignedRequest, Term,
+    AnswerTree, Claim, Credit, Entry, Event, Fault, FromExchange, Moment, Parcel, SignedAnswer,
+    SignedMoment, SignedRequest, Term,
 };
 use veil_protocol::{PublicKey, Receipt};
 
@@ -54,7 +54,17 @@ pub struct SignedEntry {
 pub struct AnswerPath {
     pub index: u32,
     pub salt: [u8; 16],
+    /// From format level 3 it leaves out the end that it shares with the path before it.
     pub path: Vec<[u8; 32]>,
+}
+
+impl AnswerPath {
+    /// It is whole, unless it names the index of the path that it comes `after`.
+    pub fn new(tree: &AnswerTree, index: u32, after: Option<u32>) -> Self {
+        let unshared = after.map_or(u32::BITS, |last| u32::BITS - (last ^ index).leading_zeros());
+        let (salt, path) = tree.opening(index);
+        Self { index, salt, path: path.take(unshared as usize).collect() }
+    }
 }
 
 impl From<SignedAnswer> for AnswerPath {
@@ -66,13 +76,15 @@ impl From<SignedAnswer> for AnswerPath {
 impl SignedEntry {
     /// The answers, moves and fills, in order, each with the only trader who may see it.
     pub fn into_messages(self) -> Vec<(PublicKey, FromExchange)> {
-        let mut paths = self.paths.into_iter();
+        let (mut paths, mut last_path) = (self.paths.into_iter(), Vec::new());
         let mut receipts = self.receipts.into_iter();
         let mut messages = Vec::new();
         for event in self.entry.events {
             match event {
                 Event::Answer(answer) => {
-                    let Some(AnswerPath { index, salt, path }) = paths.next() else { continue };
+                    let Some(AnswerPath { index, salt, mut path }) = paths.next() else { continue };
+                    path.extend_from_slice(last_path.get(path.len()..).unwrap_or_default());
+                    last_path.clone_from(&path);
                     let signed = SignedAnswer { answer, index, salt, path, stamp: self.stamp };
                     messages.push((*signed.answer.trader(), FromExchange::Answer(signed.into())));
                 }
@@ -91,5 +103,35 @@ impl SignedEntry {
             }
         }
         messages
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_market::{Answer, Era, OrderId, Time};
+    use veil_protocol::{ChainId, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn traders_get_whole_paths_from_an_entry_with_either_kind() {
+        let (key, moment) =
+            (SigningKey::from_bytes(&[1; 32]), Moment { era: Era(1), time: Time(2), height: 3 });
+        let absent = |id: u32| Answer::Absent { trader: key.public(), id: OrderId(id.into()) };
+        let tree = AnswerTree::new(&Vec::from_iter((0..200).map(absent)), moment, &key);
+        let stamp = tree.sign(moment, &ChainId([2; 32]), &key);
+        let indexes = Vec::from_iter((5..70).chain([127, 128, 199]));
+        for (is_short, hashes) in [(false, 8 * 68), (true, 156)] {
+            let path = |(at, index): (usize, &u32)| {
+                AnswerPath::new(&tree, *index, (is_short && at > 0).then(|| indexes[at - 1]))
+            };
+            let paths = Vec::from_iter(indexes.iter().enumerate().map(path));
+            assert_eq!(paths.iter().map(|it| it.path.len()).sum::<usize>(), hashes);
+            let events = indexes.iter().map(|index| Event::Answer(absent(*index))).collect();
+            let entry = Entry { moment, events };
+            let messages = SignedEntry { entry, stamp, paths, receipts: vec![] }.into_messages();
+            let is_proven = |(_, message): &(_, FromExchange)| matches!(message, FromExchange::Answer(answer) if answer.is_under_stamp());
+            assert_eq!(Vec::from_iter(messages.iter().map(is_proven)), [true; 68]);
+        }
     }
 }

@@ -2,12 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use veil_api::orders::{Followed, FromLog, Packed, SignedEntry};
+use veil_api::orders::{AnswerPath, Followed, FromLog, Packed, SignedEntry};
 use veil_market::{
     Answer, AnswerTree, Entry, Event, ExchangeId, Moment, Reply, SignedMoment, Time,
 };
 use veil_orders::{Audience, Sender};
 use veil_protocol::Receipt;
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 
 use crate::core::{AppliedEntry, CallId, CallVerdict, Callers, DueListing};
 use crate::receipt_signer::{LacksKey, ReceiptSigner};
@@ -101,7 +102,7 @@ impl Signed {
     }
 }
 
-/// What the leader that logged an entry has signed for `exchange`, or would have. Every replica gives the same bytes.
+/// What the leader that logged an entry has signed for `exchange`, or would have. Every replica gives the same signatures.
 pub fn sign_again(
     exchange: ExchangeId,
     (moment, events): &WholeEntry,
@@ -122,12 +123,13 @@ fn sign_part(
     (tree, stamp): (&AnswerTree, SignedMoment),
     signer: &ReceiptSigner,
 ) -> Result<SignedEntry, LacksKey> {
-    let mut sign = signer.signing();
+    let (mut sign, are_paths_short) = (signer.signing(), format_level() >= THIRD_LEVEL);
     let mut signed = SignedEntry { entry, stamp, paths: Vec::new(), receipts: Vec::new() };
     for (index, event) in heard_by(exchange, events) {
         match event {
-            Event::Answer(answer) => {
-                signed.paths.push(tree.attach(index, answer.clone(), stamp).into());
+            Event::Answer(_) => {
+                let after = signed.paths.last().filter(|_| are_paths_short).map(|it| it.index);
+                signed.paths.push(AnswerPath::new(tree, index, after));
             }
             Event::Moved { promise, .. } => signed.receipts.push(sign(promise.clone())?),
             Event::Traded(trade) => signed.receipts.push(sign(trade.promise.clone())?),

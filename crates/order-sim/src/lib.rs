@@ -22,6 +22,7 @@ mod random;
 mod referee;
 mod testimony;
 mod trace;
+pub mod traffic;
 pub mod wishes;
 mod world;
 

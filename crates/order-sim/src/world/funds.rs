@@ -10,6 +10,19 @@ use super::state::{Device, World};
 use crate::chain::FLAT_FEE;
 
 impl World {
+    /// Gives the chain so many tokens. It must come before the first trader.
+    pub fn list_tokens(&mut self, count: usize) {
+        self.chain.decimals = vec![6; count];
+        self.log.memory.rollup.decimals = self.chain.decimals.clone();
+    }
+
+    /// How many moves and withdrawals of the device's trader the log has placed.
+    pub fn moves_of(&self, device: Device) -> usize {
+        let signed = &self.trader_of(device).actions;
+        let placed = self.log.memory.rollup.placed().iter();
+        placed.filter(|(action, _)| action.posted().legs().iter().all(|leg| signed.contains(&leg.nullifier()))).count()
+    }
+
     /// Deposits one note with these base units.
     pub fn deposit(&mut self, device: Device, funds: &[(Asset, u64)]) {
         let note = self.new_note(device, funds, KeyKind::Schnorr);

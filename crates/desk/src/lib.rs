@@ -69,6 +69,7 @@ mod pool;
 mod prices;
 mod record;
 mod rehearsal;
+mod round_trip;
 mod times;
 
 pub use call::{

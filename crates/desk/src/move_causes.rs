@@ -13,7 +13,7 @@ pub enum MoveCause {
     TopUp,
     /// An open order gives up funds that it can spare.
     TakeBack,
-    /// A note is split before any order stands on it, as when many orders wait.
+    /// A note is split to have more of them, as when many orders wait.
     Spread,
     /// Funds or fees are gathered in one note.
     Merge,
@@ -21,12 +21,13 @@ pub enum MoveCause {
 
 impl MoveCause {
     /// For a move that goes with an order, which stands on its sending note or else on the other.
-    pub(crate) fn with_order(step: &Move, is_on_sender: bool) -> Self {
+    pub(crate) fn with_order(step: &Move, is_on_sender: bool, replaces_row: bool) -> Self {
         match (is_on_sender, Self::alone(step)) {
             (true, Self::Renewal) => Self::Renewal,
-            (true, _) => Self::TakeBack,
-            (false, Self::Merge) => Self::TopUp,
-            (false, _) => Self::Split,
+            (true, _) if replaces_row => Self::TakeBack,
+            (false, Self::Merge) if replaces_row => Self::TopUp,
+            (false, Self::Spread | Self::Renewal) => Self::Split,
+            (_, cause) => cause,
         }
     }
 

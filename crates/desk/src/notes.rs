@@ -28,6 +28,8 @@ pub(crate) enum Holder {
     Order(OrderId),
     Chore(u64),
     Loan(LoanId),
+    /// It is kept for a waiter that others pass, until all queues have been served.
+    Queue,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -4,14 +4,12 @@
 
 use veil_protocol::{Asset, Balances, Fee, Slot};
 
-use crate::pool::{Entry, Fitness, Key, Pool, Use, held, slot_for};
+use crate::pool::{Entry, Fitness, Key, Pool, Use, changed, held, slot_for};
 
 /// How many of the fullest notes are looked at before one of them is made to fit.
 const PROBES: usize = 16;
 /// The most merges that are sent without waiting for a receipt.
 const MERGES_MAX: usize = 64;
-/// A note serves one order at a time, and this many carry 5,000 a second at round trips of 25 ms.
-const SPREAD_MAX: usize = 128;
 
 /// What one note must hold.
 #[derive(Clone, Copy)]
@@ -116,13 +114,30 @@ impl Move {
     pub fn renewing(from: Key, fee: u64) -> Self {
         Self::giving(from, None, Slot::default(), 0, fee)
     }
+
+    /// What it leaves of its sender's `balances`, if those allow it.
+    pub fn sent_from(&self, balances: &Balances) -> Option<Balances> {
+        let Slot { asset, amount } = self.send.unwrap_or_default();
+        let balances = changed(balances, asset, -i128::from(amount))?;
+        changed(&balances, Asset::FEE, -i128::from(self.from_pays))
+    }
+
+    /// What it makes of its receiver's `balances` at this flat `fee`, if those allow it.
+    pub fn received_by(&self, balances: &Balances, fee: u64) -> Option<Balances> {
+        let Slot { asset, amount } = self.send.unwrap_or_default();
+        let balances = changed(balances, asset, amount.into())?;
+        changed(&balances, Asset::FEE, i128::from(self.from_pays) - i128::from(fee))
+    }
 }
 
 impl Planner<'_> {
     pub fn find(&self, need: &Need, patience: Patience) -> Result<Key, Obstacle> {
         let fitting = |usage| {
-            let mut fullest = self.pool.fullest(usage, need.funds.asset).take(PROBES);
-            fullest.find(|note| need.is_met_by(&note.balances))
+            let Slot { asset, amount } = need.funds;
+            let fullest = self.pool.fullest(usage, asset).take(PROBES);
+            fullest
+                .take_while(|note| note.held(asset) >= amount)
+                .find(|note| need.is_met_by(&note.balances))
         };
         match fitting(Use::Free) {
             Some(note) => Ok(note.key),
@@ -131,6 +146,45 @@ impl Planner<'_> {
             }
             None => Err(self.gather(need)),
         }
+    }
+
+    /// The smallest note on which an immediate order can stand as it is, so that the large ones stay
+    /// free for large orders. A note is last if the proceeds would open a third token's slot in it,
+    /// since a token that lies in many notes takes many merges to sell.
+    pub fn snug(&self, need: &Need) -> Option<Key> {
+        let fits = |note: &&Entry| note.fitness == Fitness::Ready && need.is_met_by(&note.balances);
+        let scatters = |note: &Entry| {
+            let tokens = note.balances.held().filter(|slot| slot.asset != Asset::FEE);
+            need.room.is_some_and(|room| note.held(room.asset) == 0) && tokens.count() > 1
+        };
+        let smallest = self.pool.holding(need.funds).take(2 * PROBES).find(fits);
+        let best = smallest.filter(|note| !scatters(note)).or_else(|| {
+            self.homes(need).filter(fits).min_by_key(|note| note.held(need.funds.asset))
+        });
+        best.or(smallest).map(|note| note.key)
+    }
+
+    /// Whether the note that receives `step` then meets `need`.
+    pub fn completes(&self, step: &Move, need: &Need) -> bool {
+        let receiver = step.to.and_then(|key| self.pool.get(&key));
+        let after =
+            step.received_by(receiver.map_or(&Balances::EMPTY, |it| &it.balances), self.fee);
+        after.is_some_and(|balances| need.is_met_by(&balances))
+    }
+
+    /// The free ones among the fewest free and busy notes that hold these `funds` between them.
+    pub fn to_gather(&self, Slot { asset, amount }: Slot) -> Vec<Key> {
+        let [mut free, mut busy] =
+            [Use::Free, Use::Busy].map(|usage| self.pool.fullest(usage, asset).peekable());
+        let (mut keys, mut lacks) = (Vec::new(), amount);
+        while lacks > 0 {
+            let rival = busy.peek().map_or(0, |note| note.held(asset));
+            let next = free.next_if(|note| note.held(asset) > rival).or_else(|| busy.next());
+            let Some(note) = next else { break };
+            keys.extend((note.usage == Use::Free).then_some(note.key));
+            lacks = lacks.saturating_sub(note.held(asset));
+        }
+        keys
     }
 
     /// The smallest note on which an order can rest as it is, if the wallet `can_spare` all that it holds.
@@ -151,7 +205,6 @@ impl Planner<'_> {
     /// Halves the note `key` if fewer than `wanted` notes could meet `need`, and both halves would.
     pub fn spread(&self, key: &Key, need: &Need, wanted: usize) -> Option<Move> {
         let asset = need.funds.asset;
-        let wanted = wanted.min(SPREAD_MAX);
         let large = |usage| {
             let fullest = self.pool.fullest(usage, asset).take(wanted);
             fullest.take_while(|note| note.held(asset) >= need.of(asset)).count()
@@ -190,12 +243,34 @@ impl Planner<'_> {
         })
     }
 
-    /// Makes the fullest free note fit.
+    /// Some free notes that already hold what `need` is to receive.
+    fn homes(&self, need: &Need) -> impl Iterator<Item = &Entry> {
+        need.room.into_iter().flat_map(|room| self.pool.fullest(Use::Free, room.asset).take(PROBES))
+    }
+
+    /// The note to gather in if the fullest has no room. A new one would spread the funds thinner.
+    fn roomy(&self, need: &Need) -> Option<&Entry> {
+        let (asset, got) = (need.funds.asset, need.room?.asset);
+        let has_room = |note: &&Entry| {
+            asset != Asset::FEE
+                && changed(&note.balances, asset, 1).is_some_and(|it| need.has_room_in(&it))
+        };
+        // A rehearsal has only the notes that hold the asset or FEE.
+        let homes = self.homes(need).filter(|note| note.held(Asset::FEE) > 0);
+        let notes = self.pool.fullest(Use::Free, asset).take(PROBES).chain(homes);
+        notes.filter(has_room).max_by_key(|note| (note.held(got) > 0, note.held(asset)))
+    }
+
+    /// Makes a free note fit, which is the fullest if that has room.
     fn gather(&self, need: &Need) -> Obstacle {
         let asset = need.funds.asset;
         let is_enough = self.pool.sum(Use::Free, asset) >= need.of(asset).into();
         let Some(target) = self.pool.fullest(Use::Free, asset).next().filter(|_| is_enough) else {
             return self.lacking(asset);
+        };
+        let target = match need.has_room_in(&target.balances) {
+            true => target,
+            false => self.roomy(need).unwrap_or(target),
         };
         if target.held(asset) < need.of(asset) {
             return self.merge_into(target, need);
@@ -225,14 +300,21 @@ impl Planner<'_> {
         let mut gathered = target.held(asset);
         let mut fees = target.held(Asset::FEE);
         let mut moves = Vec::new();
-        for donor in self.pool.fullest(Use::Free, asset).skip(1).take(MERGES_MAX) {
+        let donors = self.pool.fullest(Use::Free, asset).filter(|note| note.key != target.key);
+        for donor in donors.take(MERGES_MAX) {
+            let keeps_half = donor.held(asset) / 2 >= need.of(asset);
             // A donor that is left with no other token hands its FEE over too.
-            let is_emptied =
-                donor.balances.held().all(|slot| [asset, Asset::FEE].contains(&slot.asset));
-            let most = if is_emptied && asset != Asset::FEE { fee_max() } else { self.fee };
+            let is_emptied = !keeps_half
+                && donor.balances.held().all(|slot| [asset, Asset::FEE].contains(&slot.asset));
+            let most = match asset {
+                Asset::FEE => self.fee,
+                _ if is_emptied => fee_max(),
+                _ if fees < need.fees => (self.fee + donor.held(Asset::FEE) / 2).min(fee_max()),
+                _ => self.fee,
+            };
             let pays = donor.held(Asset::FEE).min(most).min(u64::MAX - fees);
             let spare = donor.held(asset) - if asset == Asset::FEE { pays } else { 0 };
-            let amount = spare.min(u64::MAX - gathered);
+            let amount = (if keeps_half { spare / 2 } else { spare }).min(u64::MAX - gathered);
             if gathered >= need.of(asset) || amount == 0 || fees + pays < self.fee {
                 break;
             }

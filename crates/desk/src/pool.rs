@@ -61,6 +61,14 @@ pub(crate) fn held(balances: &Balances, asset: Asset) -> u64 {
     balances.held().find(|slot| slot.asset == asset).map_or(0, |slot| slot.amount)
 }
 
+/// The `balances` with so much more of `asset`, unless no note can hold that.
+pub(crate) fn changed(balances: &Balances, asset: Asset, by: i128) -> Option<Balances> {
+    let amount = (i128::from(held(balances, asset)) + by).try_into().ok()?;
+    let mut slots = *balances.slots();
+    slots[slot_for(balances, asset)?.get()] = Slot::holding(asset, amount);
+    Balances::new(slots)
+}
+
 impl Entry {
     pub fn held(&self, asset: Asset) -> u64 {
         held(&self.balances, asset)

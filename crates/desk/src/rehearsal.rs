@@ -3,7 +3,7 @@
 use veil_protocol::{Asset, Balances, PublicKey, Slot};
 
 use crate::planner::{Move, Need, Obstacle, Patience, Planner};
-use crate::pool::{Entry, Fitness, Key, Pool, Use, held, slot_for};
+use crate::pool::{Entry, Fitness, Key, Pool, Use};
 
 /// No plan spends or strands more fees than this for each note. A note is freed from its order at most
 /// twice, merged once and emptied of FEE once, and each merge follows at most one other top-up.
@@ -56,21 +56,10 @@ impl Rehearsal {
     /// `None` if the notes do not allow it.
     fn make(&mut self, step: &Move) -> Option<()> {
         let to = step.to.unwrap_or_else(|| self.add(Balances::EMPTY, Use::Free));
-        let Slot { asset, amount } = step.send.unwrap_or_default();
-        let (amount, pays) = (i128::from(amount), i128::from(step.from_pays));
-        self.change(&step.from, asset, -amount)?;
-        self.change(&step.from, Asset::FEE, -pays)?;
-        self.change(&to, asset, amount)?;
-        self.change(&to, Asset::FEE, pays - i128::from(self.fee))
-    }
-
-    fn change(&mut self, key: &Key, asset: Asset, by: i128) -> Option<()> {
-        let note = *self.pool.get(key)?;
-        let amount = (i128::from(held(&note.balances, asset)) + by).try_into().ok()?;
-        let at = slot_for(&note.balances, asset)?;
-        let mut slots = *note.balances.slots();
-        slots[at.get()] = Slot::holding(asset, amount);
-        self.pool.put(Entry { balances: Balances::new(slots)?, ..note });
+        let (sender, receiver) = (*self.pool.get(&step.from)?, *self.pool.get(&to)?);
+        self.pool.put(Entry { balances: step.sent_from(&sender.balances)?, ..sender });
+        self.pool
+            .put(Entry { balances: step.received_by(&receiver.balances, self.fee)?, ..receiver });
         Some(())
     }
 }

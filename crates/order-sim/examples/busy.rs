@@ -30,7 +30,10 @@ fn main() {
         ("taker, equal", Shape { sizes: Sizes::Equal, ..hot }),
         ("taker, 10 markets", Shape { markets: 10, stock: 30, shared_stock: 100, ..hot }),
         ("maker, 100 markets", Shape { markets: 100, shared_stock: 1000, rate: 1000.0, ..maker }),
-        ("maker, 100 thin markets", Shape { markets: 100, stock: 12, shared_stock: 450, rate: 1000.0, ..maker }),
+        (
+            "maker, 100 thin markets",
+            Shape { markets: 100, stock: 12, shared_stock: 450, rate: 1000.0, ..maker },
+        ),
         ("maker, hot", maker),
         ("maker, rich", Shape { stock: 3000, shared_stock: 3000, ..maker }),
     ];

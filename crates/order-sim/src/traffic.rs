@@ -204,7 +204,7 @@ impl Run {
         let size = ((part * LARGEST as f64) as u64).max(1);
         let side = match self.shape.sides {
             Sides::Random if self.rng.random() => Side::Buy,
-            Sides::Runs(length) if number / length % 2 == 0 => Side::Buy,
+            Sides::Runs(length) if (number / length).is_multiple_of(2) => Side::Buy,
             _ => Side::Sell,
         };
         let can_give = |side: &Side| {
@@ -301,7 +301,8 @@ impl fmt::Display for Figures {
 /// A trader whose deposits are as few as its tokens allow.
 fn fund(world: &mut World, markets: u32, stock: u64, shared_stock: u64) -> Device {
     let bases = (1..=markets).map(|number| (Shape::market(number).base, stock * LARGEST * UNIT));
-    let tokens = Vec::from_iter([(HUB, shared_stock * LARGEST * BID * UNIT)].into_iter().chain(bases));
+    let tokens =
+        Vec::from_iter([(HUB, shared_stock * LARGEST * BID * UNIT)].into_iter().chain(bases));
     let mut notes = tokens.chunks(SLOTS - 1);
     let first = notes.next().expect("there is a market");
     let trader = world.trader(&[first, &[(FEE, 1000 * UNIT)]].concat());

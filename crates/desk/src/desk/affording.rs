@@ -59,7 +59,7 @@ impl Desk {
     }
 
     /// Whether the moves of any plan would leave so much FEE `kept`.
-    fn has_plenty_of_fees(&self, kept: u64) -> bool {
+    pub(super) fn has_plenty_of_fees(&self, kept: u64) -> bool {
         let moves = u128::from(FEES_A_NOTE) * self.notes.len() as u128;
         let fees = [Use::Free, Use::Busy].map(|usage| self.notes.pool.sum(usage, Asset::FEE));
         fees.iter().sum::<u128>() >= u128::from(kept) + moves * u128::from(self.fee())

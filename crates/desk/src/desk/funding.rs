@@ -2,7 +2,7 @@
 //!
 //! | Order | Stands on |
 //! |---|---|
-//! | Immediate | Any note that holds enough, which is free again when it ends |
+//! | Immediate | The smallest note that holds enough, which is free again when it ends |
 //! | Resting | A small note that holds enough, or else one that is split off with just its amount, and its fees if it may take |
 //! | Quote | The same, with up to four times its amount while funds are idle |
 //!
@@ -14,20 +14,23 @@ use veil_market::{Decline, LimitOrder, MATCH_FILLS_MAX, OrderId};
 use veil_protocol::{Asset, Slot};
 
 use super::signing::{Draft, FILLS_USUAL};
-use super::state::{Desk, Waiter};
+use super::state::{Desk, Place, Waiter};
 use crate::call::Failure;
+use crate::notes::Holder;
 use crate::order::{Order, QUOTE_ROOM, Replacing, give_and_get};
 use crate::planner::{Move, Need, Obstacle, Patience, fee_max};
-use crate::pool::{Fitness, Key, Use};
+use crate::pool::{Entry, Fitness, Key, Use};
+use crate::round_trip::ROUND_TRIP_MAX;
 
-/// For this long an order waits for a busy note that fits, rather than pay for moves.
-const PATIENCE: Duration = Duration::from_millis(250);
 /// An order takes at most this part of the idle funds as its room, or of the FEE as its fees.
 const SHARE: u128 = 8;
 /// Once this many immediate orders wait, their notes are halved until there are two for each.
 const CROWD: usize = 4;
+/// A note serves one order at a time, and this many carry 5,000 a second at round trips of 100 ms.
+const SPREAD_MAX: usize = 512;
 /// Each halving costs a fee, so resting orders get another note to split from only for every so many.
 const SPLITS_A_NOTE: usize = 8;
+const SOURCES_MAX: usize = 128;
 
 impl Desk {
     /// Whether the order is ready to be signed, and lacks only its note.
@@ -108,23 +111,50 @@ impl Desk {
         Need { funds, fees, room: Some(room) }
     }
 
-    /// A busy note may be stuck, but in a crowd it is more likely just in demand.
+    /// An order waits a round trip for a busy note that fits, and then pays for moves. If no notes come
+    /// back, the one that it waits for may be stuck, but in a crowd all answers are more likely slow.
     fn patience(&self, order: &Order, waiting: usize) -> Patience {
-        let is_early = self.now < order.work.arrived + PATIENCE;
-        if is_early || waiting > 1 { Patience::Waits } else { Patience::Gathers }
+        let arrived = order.work.arrived;
+        let is_overdue = order.is_immediate() && self.round_trip.has_passed_since(arrived);
+        let is_stuck = waiting == 1 && self.now >= arrived + ROUND_TRIP_MAX;
+        if is_overdue || is_stuck { Patience::Gathers } else { Patience::Waits }
     }
 
-    /// How many of those who wait came with this order, or soon after it. The rest have piled up
+    /// The places of those who came with this order, or up to `span` after it. The rest have piled up
     /// because answers are slow, and more notes would only add moves to the exchange's backlog.
-    fn crowd_behind(&self, first: &Order) -> usize {
-        let (given, _) = first.wanted.order.assets();
-        let is_later = |id: &OrderId| {
-            self.orders
-                .get(*id)
-                .is_some_and(|order| order.work.arrived > first.work.arrived + PATIENCE)
+    fn crowd_behind(&self, first: &Order, span: Duration) -> impl ExactSizeIterator<Item = &Place> {
+        let queue = &self.queues[&first.wanted.order.assets().0];
+        let end = queue.front().map_or(self.now, |place| place.since) + span;
+        queue.range(..queue.partition_point(|place| place.since <= end))
+    }
+
+    /// The split that an immediate order takes along, if too few notes can serve orders like it.
+    fn halving(&self, order: &Order, key: &Key, need: &Need) -> Option<Move> {
+        let crowd = self.crowd_behind(order, self.round_trip.mean() * 3 / 2);
+        let holds =
+            self.notes.pool.get(key).filter(|_| crowd.len() >= CROWD)?.held(need.funds.asset);
+        // Smaller orders have other notes, and larger ones could not use a half.
+        let sizes = need.funds.amount / 2..=holds / 2;
+        let is_alike = |place: &&Place| {
+            let Waiter::Order(id) = place.waiter else { return false };
+            self.orders.get(id).is_some_and(|other| sizes.contains(&other.gives().amount))
         };
-        let came_with_it = |waiter: &Waiter| !matches!(waiter, Waiter::Order(id) if is_later(id));
-        self.queues.get(&given).map_or(0, |queue| queue.waiters.partition_point(came_with_it))
+        let alike = crowd.take(SPREAD_MAX / 2).filter(is_alike).count();
+        let spread = |wanted| self.planner().spread(key, need, wanted);
+        spread(2 * alike).filter(|_| alike >= CROWD)?;
+        spread((2 * alike).saturating_sub(self.moves_under_way(need.funds)))
+    }
+
+    /// How many of the busy notes that hold these `funds` are in an order's move, which mostly halves them.
+    fn moves_under_way(&self, Slot { asset, amount }: Slot) -> usize {
+        let is_moving = |note: &&Entry| {
+            let holder = self.notes.get(&note.key).and_then(|kept| kept.holder);
+            let Some(Holder::Order(id)) = holder else { return false };
+            let attempt = self.orders.get(id).and_then(|order| order.work.attempt.as_ref());
+            attempt.is_some_and(|attempt| attempt.open.funding_move.is_some())
+        };
+        let busy = self.notes.pool.fullest(Use::Busy, asset);
+        busy.take_while(|note| note.held(asset) >= amount).filter(is_moving).count()
     }
 
     fn draft_first(&self, order: &Order, waiting: usize) -> Result<Draft, Obstacle> {
@@ -157,20 +187,32 @@ impl Desk {
     ) -> Result<Draft, Obstacle> {
         let planner = self.planner();
         let need = self.need_of(order, &terms, fills);
-        let patience = self.patience(order, waiting);
-        let is_ready = |key: &Key| self.notes.pool.is_ready(key);
-        let mut key = self.find_note(&need, patience)?;
-        if !is_ready(&key) {
-            key = self.find_note(&need.and_fees(planner.fee), patience)?;
-        }
-        let wanted = if waiting < CROWD { 0 } else { 2 * self.crowd_behind(order) };
-        if let Some(split) = planner.spread(&key, &need, wanted) {
-            return Err(Obstacle::Crowd(split));
-        }
         // It holds no more than it must, but may pay for as many fills as the note allows.
-        let draft =
-            Draft::on(key, terms, order.fills_left().map_or(fills.max(FILLS_USUAL), u64::from));
-        Ok(if is_ready(&key) { draft } else { draft.after(Move::renewing(key, planner.fee)) })
+        let fills = order.fills_left().map_or(fills.max(FILLS_USUAL), u64::from);
+        let is_ready = |key: &Key| self.notes.pool.is_ready(key);
+        let found = planner.snug(&need).map(Ok).unwrap_or_else(|| {
+            let patience = self.patience(order, waiting);
+            match self.find_note(&need, patience)? {
+                key if is_ready(&key) => Ok(key),
+                _ => self.find_note(&need.and_fees(planner.fee), patience),
+            }
+        });
+        let key = match found {
+            // A move that goes with the order takes no round trip of its own.
+            Err(Obstacle::Moves(moves))
+                if let [step] = moves[..]
+                    && planner.completes(&step, &need) =>
+            {
+                return Ok(Draft::receiving(step, terms, fills));
+            }
+            found => found?,
+        };
+        let renewal = (!is_ready(&key)).then(|| Move::renewing(key, planner.fee));
+        let draft = Draft::on(key, terms, fills);
+        Ok(match self.halving(order, &key, &need).or(renewal) {
+            Some(step) => draft.after(step),
+            None => draft,
+        })
     }
 
     fn draft_resting(
@@ -208,9 +250,8 @@ impl Desk {
         }
         let with_split = Need { room: None, ..need.and_fees(planner.fee) };
         let from = self.find_note(&with_split, self.patience(order, waiting))?;
-        if let Some(split) =
-            planner.spread(&from, &with_split, self.crowd_behind(order) / SPLITS_A_NOTE)
-        {
+        let sources = self.crowd_behind(order, ROUND_TRIP_MAX).len() / SPLITS_A_NOTE;
+        if let Some(split) = planner.spread(&from, &with_split, sources.min(SOURCES_MAX)) {
             return Err(Obstacle::Crowd(split));
         }
         let terms = self.with_room(order, terms, &from, &with_split);

@@ -58,6 +58,7 @@ use crate::names::trader_key;
 use crate::notes::{Holder, Kept, Notes};
 use crate::orders::Orders;
 use crate::record::{Journal, Record};
+use crate::round_trip::RoundTrip;
 
 /// While anything waits for what no input will announce, the desk looks again this often.
 const TICK: Duration = Duration::from_millis(50);
@@ -89,6 +90,7 @@ impl Desk {
             spacers: BTreeMap::new(),
             calls: Calls::default(),
             queues: BTreeMap::new(),
+            round_trip: RoundTrip::default(),
             chores: BTreeMap::new(),
             errands: BTreeMap::new(),
             asks: BTreeMap::new(),

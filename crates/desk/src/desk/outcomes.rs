@@ -45,6 +45,9 @@ impl Desk {
     pub(super) fn retire(&mut self, order: &mut Order) {
         self.notes.release(Holder::Order(order.id));
         self.set_claim(order, None);
+        if order.is_immediate() && order.work.was_opened_here {
+            self.round_trip.note(order.work.last_signed, self.now);
+        }
         self.orders.forget(order);
         self.refund(order);
         let is_refused =

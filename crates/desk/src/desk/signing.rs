@@ -96,7 +96,7 @@ impl Desk {
             order.work.first_nonce = self.rng.random();
         }
         let attempt = order.next_attempt().ok_or(BadTicket::Contradictory)?;
-        let (note, funding_move) = self.make_note(&draft.note)?;
+        let (note, funding_move) = self.make_note(draft)?;
         let head = note.note.head;
         let balances = note.note.balances;
         let (give, get) = give_and_get(&draft.terms, draft.terms.size);
@@ -150,6 +150,7 @@ impl Desk {
             order.wanted.order.size = draft.terms.size;
         }
         order.work.signings += 1;
+        order.work.last_signed = self.now;
         order.work.filled_at_signing = order.traded.filled(draft.terms.side);
         order.work.is_absent = false;
         order.work.failure = None;
@@ -172,12 +173,9 @@ impl Desk {
         Ticket { as_of, open_by, guard: order.wanted.guard, ..pattern }
     }
 
-    fn make_note(
-        &mut self,
-        standing: &Standing,
-    ) -> Result<(HeldNote, Option<FundingMove>), Breach> {
+    fn make_note(&mut self, draft: &Draft) -> Result<(HeldNote, Option<FundingMove>), Breach> {
         let held = |key: &Key| self.notes.get(key).expect("the draft is on a note").held.clone();
-        let (step, is_sender) = match standing {
+        let (step, is_sender) = match &draft.note {
             Standing::On(key) => return Ok((held(key), None)),
             Standing::Sender(step) => (step, true),
             Standing::Receiver(step) => (step, false),
@@ -189,7 +187,7 @@ impl Desk {
         // What a sender frees is wanted by another order, which then needs no move of its own.
         let (action, [sent, got]) =
             self.mover().sign(step, &from, to.as_ref(), Shown { sender, receiver: true })?;
-        let cause = MoveCause::with_order(step, is_sender);
+        let cause = MoveCause::with_order(step, is_sender, draft.replaces.is_some());
         self.notes.note_move(&step.from, &action, cause, self.chain.height);
         self.charge_moves([&action]);
         let sealed = self.chain.move_key.and_then(|key| key.seal_action(&action));

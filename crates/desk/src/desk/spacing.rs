@@ -24,7 +24,7 @@ impl Desk {
 
     /// Those that wait for a note are the overload's first, and may be seconds of work for the log.
     fn space_waiting_orders(&mut self, stream: Stream) {
-        let waiters = self.queues.values().flat_map(|queue| &queue.waiters);
+        let waiters = self.queues.values().flatten().map(|place| &place.waiter);
         let ids = Vec::from_iter(waiters.filter_map(|waiter| match waiter {
             Waiter::Order(id) => Some(*id),
             Waiter::Loan(..) | Waiter::HardCancel(_) => None,

@@ -25,6 +25,7 @@ use crate::pool::{Key, Use};
 use crate::prices::ShownPrices;
 use crate::record::BegunChange;
 use crate::record::Journal;
+use crate::round_trip::RoundTrip;
 
 /// One owner's orders and notes. The crate's own page says how to drive it.
 pub struct Desk {
@@ -53,7 +54,8 @@ pub struct Desk {
     pub(super) spacers: BTreeMap<Stream, Spacer>,
     pub(super) calls: Calls,
     /// Who waits for a note, by the asset that it gives.
-    pub(super) queues: BTreeMap<Asset, Queue>,
+    pub(super) queues: BTreeMap<Asset, VecDeque<Place>>,
+    pub(super) round_trip: RoundTrip,
     pub(super) chores: BTreeMap<u64, Chore>,
     pub(super) errands: BTreeMap<u64, Errand>,
     /// The ids to cancel, bar or read at the end of this poll.
@@ -203,10 +205,12 @@ pub(super) enum Shape {
     },
 }
 
-#[derive(Default)]
-pub(super) struct Queue {
-    pub waiters: VecDeque<Waiter>,
-    /// It makes a note for the first of them.
+/// A place in the queue for notes.
+#[derive(Clone, Copy)]
+pub(super) struct Place {
+    pub waiter: Waiter,
+    pub since: Duration,
+    /// The latest that has been started to make its note.
     pub chore: Option<u64>,
 }
 

@@ -1,12 +1,13 @@
-//! The queues for notes. Each is served in order, so small orders cannot starve a large one.
-//! Only those who wait for an exchange that is out of reach, or for news of payments, are passed.
+//! The queues for notes. The oldest waiter has the first choice, so small orders cannot starve a
+//! large one. Immediate orders pass each other, but never take a note that an earlier one will need.
+//! Anyone passes those who wait for an exchange that is out of reach, or for news of payments.
 
 use std::time::Duration;
 
 use veil_market::OrderId;
 use veil_protocol::{Asset, Slot};
 
-use super::state::{Desk, Waiter};
+use super::state::{Desk, Place, Waiter};
 use crate::call::{CallId, Effect, Failure, LoanId, Outcome};
 use crate::moves::Shown;
 use crate::notes::Holder;
@@ -19,33 +20,58 @@ const SPENDS_MAX: usize = 64;
 /// An order that could not be signed is left alone this long.
 const RENEWAL_GAP: Duration = Duration::from_millis(250);
 
+/// Each poll tries them all again, so no more waiters than this are overtaken in one queue.
+const OVERTAKEN_MAX: usize = 32;
+
+/// Those who keep their places in a queue, while the ones behind them are served.
+#[derive(Default)]
+struct Passed {
+    places: Vec<Place>,
+    /// How many of them wait only for notes that are busy.
+    overtaken: usize,
+}
+
 impl Desk {
     pub(super) fn enqueue(&mut self, asset: Asset, waiter: Waiter) {
-        self.queues.entry(asset).or_default().waiters.push_back(waiter);
+        let place = Place { waiter, since: self.now, chore: None };
+        self.queues.entry(asset).or_default().push_back(place);
     }
 
     /// Returns whether anyone has been served.
     pub(super) fn serve_queues(&mut self) -> bool {
         let mut has_served = false;
-        for asset in Vec::from_iter(self.queues.keys().copied()) {
-            let mut passed = Vec::new();
+        let mut assets = Vec::from_iter(self.queues.keys().copied());
+        assets.sort_by_key(|asset| self.queues[asset].front().map(|place| place.since));
+        for asset in assets {
+            let mut passed = Passed::default();
             let mut steps = 0;
             while self.serve_first(asset, &mut passed) {
                 steps += 1;
             }
-            has_served |= steps > passed.len();
-            let waiters = &mut self.queues.entry(asset).or_default().waiters;
-            passed.into_iter().rev().for_each(|waiter| waiters.push_front(waiter));
+            let queue = self.queues.entry(asset).or_default();
+            has_served |= steps > passed.places.len();
+            passed.places.into_iter().rev().for_each(|place| queue.push_front(place));
         }
-        self.queues.retain(|_, queue| !queue.waiters.is_empty());
+        self.notes.release(Holder::Queue);
+        self.queues.retain(|_, queue| !queue.is_empty());
         has_served
     }
 
     /// Returns whether to go on with this queue.
-    fn serve_first(&mut self, asset: Asset, passed: &mut Vec<Waiter>) -> bool {
+    fn serve_first(&mut self, asset: Asset, passed: &mut Passed) -> bool {
         let queue = &self.queues[&asset];
-        let is_preparing = queue.chore.is_some_and(|chore| self.chores.contains_key(&chore));
-        let Some(&waiter) = queue.waiters.front().filter(|_| !is_preparing) else { return false };
+        let waiting = queue.len() + passed.overtaken;
+        let Some(&Place { waiter, chore, .. }) = queue.front() else { return false };
+        let may_pass = || {
+            passed.overtaken < OVERTAKEN_MAX
+                && self.notes.pool.sum(Use::Free, asset) > 0
+                && self.immediate_order(waiter).is_some()
+        };
+        if passed.overtaken > 0 && !may_pass() {
+            return false;
+        } else if chore.is_some_and(|chore| self.chores.contains_key(&chore)) {
+            return self.overtake(asset, passed);
+        }
         self.calls.served = match waiter {
             Waiter::Order(id) => self
                 .orders
@@ -55,7 +81,7 @@ impl Desk {
             Waiter::Loan(call, ..) | Waiter::HardCancel(call) => Some(call),
         };
         let served = match waiter {
-            Waiter::Order(id) => self.fund_order(id, queue.waiters.len()),
+            Waiter::Order(id) => self.fund_order(id, waiting),
             Waiter::Loan(call, loan, need) => self.lend(call, loan, &need),
             Waiter::HardCancel(call) => self.spend_doomed(call),
         };
@@ -82,16 +108,13 @@ impl Desk {
         let is_for_order = matches!(waiter, Waiter::Order(_));
         match obstacle {
             None => {}
-            Some(Obstacle::Busy) => return false,
+            Some(Obstacle::Busy) => return self.overtake(asset, passed),
             Some(Obstacle::Away) => {
-                passed.extend(self.dequeue(asset));
+                passed.places.extend(self.dequeue(asset));
                 return true;
             }
             Some(Obstacle::Crowd(split)) => {
-                // Immediate orders will stand on the halves. Resting ones only split from them.
-                let is_immediate = |id| self.orders.get(id).is_some_and(Order::is_immediate);
-                let is_shown = matches!(waiter, Waiter::Order(id) if is_immediate(id))
-                    || self.notes.pool.is_ready(&split.from);
+                let is_shown = self.notes.pool.is_ready(&split.from);
                 self.start_chore(&[split], Shown { sender: is_shown, receiver: is_shown });
                 return true;
             }
@@ -99,8 +122,8 @@ impl Desk {
                 let sender =
                     is_for_order && moves.iter().all(|step| self.notes.pool.is_ready(&step.from));
                 let chore = self.start_chore(&moves, Shown { sender, receiver: is_for_order });
-                self.queues.entry(asset).or_default().chore = Some(chore);
-                return false;
+                self.queues.entry(asset).or_default()[0].chore = Some(chore);
+                return self.overtake(asset, passed);
             }
             Some(Obstacle::Short(lacking)) => {
                 let spared = self.notes.pool.fullest(Use::LastResort, lacking).next().copied();
@@ -126,9 +149,28 @@ impl Desk {
         true
     }
 
-    fn dequeue(&mut self, asset: Asset) -> Option<Waiter> {
+    /// Lets others pass the first waiter if it allows that, and returns whether it does.
+    fn overtake(&mut self, asset: Asset, passed: &mut Passed) -> bool {
+        let queue = &self.queues[&asset];
+        let funds = self.immediate_order(queue[0].waiter).map(Order::gives);
+        // Those who pass would spend the FEE that a rehearsal has counted on.
+        let Some(funds) = funds.filter(|_| self.has_plenty_of_fees(0)) else { return false };
+        for key in self.planner().to_gather(funds) {
+            self.notes.set_holder(&key, Some(Holder::Queue));
+        }
+        passed.places.extend(self.dequeue(asset));
+        passed.overtaken += 1;
+        true
+    }
+
+    fn immediate_order(&self, waiter: Waiter) -> Option<&Order> {
+        let Waiter::Order(id) = waiter else { return None };
+        self.orders.get(id).filter(|order| order.is_immediate())
+    }
+
+    fn dequeue(&mut self, asset: Asset) -> Option<Place> {
         self.calls.paying.take_if(|paying| *paying == asset);
-        self.queues.get_mut(&asset)?.waiters.pop_front()
+        self.queues.get_mut(&asset)?.pop_front()
     }
 
     fn turn_away(&mut self, waiter: Waiter, lacking: Asset) {

@@ -6,10 +6,12 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
     Cause, Kind, LimitOrder, Market, OrderId, Rate, Row, Side, TICKET_LIFETIME, Ticket, Time,
 };
-use veil_protocol::{Asset, PublicKey, Salt};
+use veil_protocol::{Asset, PublicKey, Salt, Slot};
 
 use super::stating::{Statement, Stating};
-use super::tickets::{LIMITED, NONCE_BITS, fills_signed, generation_of, plain_ticket, root_of};
+use super::tickets::{
+    LIMITED, NONCE_BITS, fills_signed, generation_of, give_and_get, plain_ticket, root_of,
+};
 use super::work::{Position, Version, Work};
 use crate::call::{Failure, Fill, Pricing, QUOTE_LIFETIME_MAX, Status, Summary, Traded};
 use crate::names::quote_tag;
@@ -253,6 +255,11 @@ impl Order {
     /// The base units that it may still trade.
     pub fn left(&self) -> u64 {
         self.wanted.order.size.saturating_sub(self.traded.filled(self.wanted.order.side))
+    }
+
+    /// The most that it may still give.
+    pub fn gives(&self) -> Slot {
+        give_and_get(&self.wanted.order, self.left()).0
     }
 
     /// How often it may still fill, if its owner has limited that.

@@ -27,6 +27,7 @@ pub(crate) struct Work {
     /// The nonce of its first salt here, and the number of salts made since.
     pub first_nonce: u16,
     pub signings: u16,
+    pub last_signed: Duration,
     /// When its call arrived, and when the desk stops trying to place it.
     pub arrived: Duration,
     pub gives_up: Duration,

@@ -20,7 +20,11 @@ impl World {
     pub fn moves_of(&self, device: Device) -> usize {
         let signed = &self.trader_of(device).actions;
         let placed = self.log.memory.rollup.placed().iter();
-        placed.filter(|(action, _)| action.posted().legs().iter().all(|leg| signed.contains(&leg.nullifier()))).count()
+        placed
+            .filter(|(action, _)| {
+                action.posted().legs().iter().all(|leg| signed.contains(&leg.nullifier()))
+            })
+            .count()
     }
 
     /// Deposits one note with these base units.

@@ -31,9 +31,9 @@ fn grid(world: &mut World, device: Device, count: u64, order: impl Fn(u64) -> Pl
 fn a_market_order_that_waits_keeps_the_price_and_the_deadline_of_its_arrival() {
     for (wait, is_sent) in [(500, true), (16_000, false)] {
         let (mut world, _, bob) = scene();
-        // Its funds need a merge, which waits for the gateways.
+        // Its funds need two merges, which wait for the gateways.
         let carol = world.trader(&[(FEE, UNIT), (ETH, UNIT / 2)]);
-        world.deposit(carol, &[(ETH, UNIT / 2)]);
+        (0..2).for_each(|_| world.deposit(carol, &[(ETH, UNIT / 4)]));
         let high = place(&mut world, bob, "high", limit(Buy, 1, 2000));
         place(&mut world, bob, "low", limit(Buy, 1, 1660));
         world.set_gateways_up(false);

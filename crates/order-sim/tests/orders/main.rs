@@ -4,6 +4,7 @@ mod affording;
 mod arrivals;
 mod breaks;
 mod bugs;
+mod busy;
 mod dates;
 mod failover;
 mod faults;

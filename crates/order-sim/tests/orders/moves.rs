@@ -90,14 +90,14 @@ fn an_answer_that_comes_before_its_split_says_so() {
     for steps in (0..300).step_by(20) {
         let (mut world, maker, bot) = scene();
         place(&mut world, maker, "ask", limit(Sell, 100, 2000));
-        (0..8).for_each(|_| world.deposit(bot, &[(FEE, UNIT), (USDC, 15 * UNIT)]));
+        (0..2).for_each(|_| world.deposit(bot, &[(FEE, UNIT), (USDC, 15 * UNIT)]));
         world.run(ms(500));
-        let wish = Wish::Place(Placement { size: UNIT / 200, ..immediate(Buy, 1, 2000) });
+        let wish = Wish::Place(Placement { size: UNIT / 200, ..limit(Buy, 1, 2000) });
         let before = world.moves();
         let calls = (0..32).map(|number| world.call(bot, &number.to_string(), wish.clone()));
         let calls = Vec::from_iter(calls);
         (0..steps).for_each(|_| world.step());
-        // Only splits go through a gateway.
+        // Only the splits for a crowd go through a gateway.
         world.set_gateways_up(false);
         world.run(ms(200));
         world.set_gateways_up(true);

@@ -1,0 +1,34 @@
+//! A busy trader keeps up while its funds cover its orders in flight. The example `busy` plays more shapes.
+
+use veil_order_sim::traffic::{Shape, Sides, Sizes};
+
+const SHORT: Shape =
+    Shape { trades: 1500, rate: 1500.0, stock: 12, shared_stock: 12, ..Shape::HOT };
+
+#[track_caller]
+fn keeps_up(shape: Shape, late_moves: f64) {
+    let figures = shape.play();
+    assert!(figures.trades > shape.trades * 9 / 10, "{figures}");
+    assert!(figures.unfilled == 0 && figures.p99_wait < 5.0, "{figures}");
+    assert!(figures.late_moves < late_moves, "{figures}");
+}
+
+#[test]
+fn a_taker_keeps_up_in_one_hot_market() {
+    keeps_up(SHORT, 0.05);
+}
+
+#[test]
+fn a_rare_large_order_does_not_hold_up_the_small_ones() {
+    keeps_up(Shape { sizes: Sizes::RareGiants, stock: 6, shared_stock: 6, ..SHORT }, 0.15);
+}
+
+#[test]
+fn a_taker_keeps_up_with_long_runs_on_one_side() {
+    keeps_up(Shape { sides: Sides::Runs(300), stock: 60, shared_stock: 60, ..SHORT }, 0.05);
+}
+
+#[test]
+fn a_taker_keeps_up_in_many_markets() {
+    keeps_up(Shape { markets: 30, shared_stock: 40, ..SHORT }, 0.1);
+}

@@ -28,16 +28,34 @@ The exchange therefore sums the spacing that each order's stream was last *told*
 |---|---|---|---|
 | One stream | 100% | 174 | 0.2% |
 | Eight streams | 100% | 160 | 0.2% |
-| A thousand | 99% | 171 | 0.6% |
+| A thousand | 99% | 165 | 0.5% |
 | Four exchanges, with eight each | 100% | 217 | 0.4% |
 | Eight, with the log 80 ms away | 98% | 273 | 0.5% |
-| 40,000, which hear once a second | 95% | 798 | 2% |
+| 40,000, which hear once a second | 93% | 798 | 2% |
 | Eight that ignore the spacing | 94% | 208 | All |
 | 40,000 that ignore it | 90% | 1,051 | All |
 
 The p99 is always the onset. After the first second, no order of the first row waited over 83 ms. Those who ignore the spacing get a signed refusal for only one order in twenty, and the rest are rejected without the log.
 
-A burst that is only twice the capacity, or that hits an idle exchange, takes 1.3 to 2 s to tell from a busy second or a cold start. Its p99 over 15 s is then about 1 s. That is the price of refusing nothing in those two cases.
+A burst of only twice the capacity had a p99 of 593 ms, and one that hit an idle exchange 1,048 ms. They take a second to tell from a busy second or a cold start, which is the price of refusing nothing in those cases.
+
+## On real processes
+
+These runs had one sequencer, which shared one core with a gateway, a builder, the ledger and the prover. The exchange and the load had three more. The build was lightly optimized and the machine was busy, so
+waits are rough, and the capacity varied from 300 to 550 trades a second. At that size the window's least 64 orders take 100 ms, so the target for waits cannot be judged here. Each line is one run of a burst of 15 s, and each had every balance exact.
+
+| Load | Offered a second | Receipts a second | In the last 10 s | Served p99 | Slow at the start for |
+|---|---|---|---|---|---|
+| `--through exchange` | 1,600 | 334 | 390 | 1.3 s | 2 s |
+| `--through book` | 2,400 | 400 | 410 | 1.1 s | 2 s |
+| The same, again | 2,400 | 310 | 380 | Over 3 s | 7 s |
+| The same, from desks that ignore the spacing | 2,400 | 80 | 70 | Over 12 s | All of it |
+
+Through the book, more than half of the orders that were served found nothing to trade with. In the first two runs, the exchange shed about 2% of the refused orders and desks failed the rest unsigned. Waits were usual again within 1 s of the burst's end.
+
+**The start of a burst misses the target.** Desks whose notes are all in use hold their orders back and halve those notes through a gateway. So the exchange saw 1.3 to 2 times what it served, and needed a second to be sure.
+
+**Desks that all ignore the spacing still take the log's time,** unlike the model's senders. They abandon and read each rejected order, through the exchange and then a gateway. The sequencers' leader should give such questions and plain moves a fixed share of its time.
 
 ## What failed
 
@@ -47,4 +65,5 @@ A burst that is only twice the capacity, or that hits an idle exchange, takes 1.
 - **The queue's growth while the log answers.** It worked in the model. A real log that is short of cores answered in lumps 300 ms apart, each gap passed for a pause, and the overload was seen after 6 s.
   So the sign is now how fast orders come, which a stall does not change, and a gap behind a queue must last 500 ms to count as a pause.
 - **An excess from 1.25 times the capacity.** It would refuse part of the reference traffic's busy second at an exchange that carries twice the usual rate.
+- **A timer to end the overload.** After a slow spell of the log, the spacing had not grown back when the timer ran out, so the overload began again with a full queue. It now ends only once less comes than may.
 - **Any decline for any shed order.** If all ignore the spacing at four times the capacity, declines alone need 120% of the log.

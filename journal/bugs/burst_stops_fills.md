@@ -1,5 +1,7 @@
 # A burst through exchanges stops all fills
 
+[Spacing](../spacing.md) has since replaced the shedding that this entry describes.
+
 **Fills no longer stop, but the aim of 90% of capacity is not shown on real processes.** It was seen in one run of commit 0ae49db6 on [separate machines](../../docs/performance.md#the-whole-order-path). Each of six loads ran:
 
 ```sh

@@ -42,20 +42,23 @@ A burst of only twice the capacity had a p99 of 593 ms, and one that hit an idle
 ## On real processes
 
 These runs had one sequencer, which shared one core with a gateway, a builder, the ledger and the prover. The exchange and the load had three more. The build was lightly optimized and the machine was busy, so
-waits are rough, and the capacity varied from 300 to 550 trades a second. At that size the window's least 64 orders take 100 ms, so the target for waits cannot be judged here. Each line is one run of a burst of 15 s, and each had every balance exact.
+waits are rough, and the capacity varied from 300 to 550 trades a second. At that size the window's least 64 orders take 100 ms, so the target for waits cannot be judged here. Each line is one run of a burst of 15 s. The runs from desks that ignore the spacing were cut short, and the others had every balance exact.
 
 | Load | Offered a second | Receipts a second | In the last 10 s | Served p99 | Slow at the start for |
 |---|---|---|---|---|---|
 | `--through exchange` | 1,600 | 334 | 390 | 1.3 s | 2 s |
+| `--through book`, before spacing | 2,400 | 132 | 110 | 18 s | All of it |
 | `--through book` | 2,400 | 400 | 410 | 1.1 s | 2 s |
 | The same, again | 2,400 | 310 | 380 | Over 3 s | 7 s |
 | The same, from desks that ignore the spacing | 2,400 | 80 | 70 | Over 12 s | All of it |
+| That, with their questions counted as declines | 2,400 | 190 | 215 | Over 8 s | All of it |
 
 Through the book, more than half of the orders that were served found nothing to trade with. In the first two runs, the exchange shed about 2% of the refused orders and desks failed the rest unsigned. Waits were usual again within 1 s of the burst's end.
 
 **The start of a burst misses the target.** Desks whose notes are all in use hold their orders back and halve those notes through a gateway. So the exchange saw 1.3 to 2 times what it served, and needed a second to be sure.
 
-**Desks that all ignore the spacing still take the log's time,** unlike the model's senders. They abandon and read each rejected order, through the exchange and then a gateway. The sequencers' leader should give such questions and plain moves a fixed share of its time.
+**Desks that all ignore the spacing still take the log's time,** unlike the model's senders. They abandon and read each rejected order, through the exchange and then a gateway.
+So the exchange counts those questions as declines, which took the log's wait from 470 to 110 ms. That still leaves only half of the capacity. The sequencers' leader should give such questions and plain moves a fixed share of its time.
 
 ## What failed
 

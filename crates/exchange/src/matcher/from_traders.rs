@@ -50,7 +50,10 @@ impl Matcher {
                 } else if term.is_none() && !signed.request.ask.ends_orders() {
                     Some(Rejection::NotLeading)
                 } else {
-                    (!self.flight.has_room()).then_some(Rejection::Overloaded)
+                    // Such a question is mostly about a shed order, and costs more than its decline.
+                    let is_excess = signed.request.ask.is_question()
+                        && !self.shared.overload.lock().take_decline();
+                    (is_excess || !self.flight.has_room()).then_some(Rejection::Overloaded)
                 };
                 // No flood may keep a trader from ending its orders, and each order ends only once.
                 match rejection.filter(|_| !self.book.would_end_an_order(&signed.request)) {

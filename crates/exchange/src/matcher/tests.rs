@@ -1,6 +1,7 @@
 //! The matcher between a log in memory and one trader, with its two streams in every order.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
 use tokio_util::sync::CancellationToken;
@@ -253,4 +254,24 @@ fn a_sweep_counts_its_traders_orders_and_a_large_traders_useless_one_is_not_show
         scene.hear(News::Led(FromLog::Shown(sweep)));
         assert_eq!(scene.parcels().len(), parcels);
     }
+}
+
+#[test]
+fn in_an_overload_questions_share_the_declines_room_and_cancels_and_timers_do_not() {
+    let mut scene = Scene::leading();
+    let (start, mut sender) = (Instant::now(), crate::overload::Sender::default());
+    let mut overload = scene.matcher.shared.overload.lock();
+    for now in (0..10_000).map(|step| start + step * Duration::from_millis(10)) {
+        if !overload.is_on() {
+            (0..4).for_each(|_| _ = overload.admit(&mut sender, now));
+            overload.serve(&mut sender, now);
+        }
+    }
+    drop(overload);
+    // The log has taken a hundred orders a second.
+    let mut abandon = || scene.ask(Ask::Abandon(vec![OrderId(7)]), false);
+    let passed = (0..1_000).take_while(|_| abandon().is_ok()).count();
+    assert!((40..=60).contains(&passed), "{passed} passed");
+    assert_eq!(scene.ask(Ask::Cancel(vec![OrderId(7)]), false), Ok(()));
+    assert_eq!(scene.ask(Ask::Timer { name: 0, deadline: None }, false), Ok(()));
 }

@@ -150,8 +150,8 @@ impl Overload {
         self.lines -= usize::from(orders > 0 && sender.backlog == 0);
     }
 
-    /// Whether the log may be asked to decline one more shed order. Without that, its sender cannot
-    /// know that it has failed until its ticket lapses.
+    /// Whether the log may be asked to decline one more shed order, or to answer a question. Without
+    /// that, an order's sender cannot know that it has failed until it has asked a gateway.
     pub fn take_decline(&mut self) -> bool {
         let has_room = self.declines >= 1.0;
         self.declines -= f64::from(has_room);

@@ -60,6 +60,9 @@ Through the book, more than half of the orders that were served found nothing to
 **Desks that all ignore the spacing still take the log's time,** unlike the model's senders. They abandon and read each rejected order, through the exchange and then a gateway.
 So the exchange counts those questions as declines, which took the log's wait from 470 to 110 ms. That still leaves only half of the capacity. The sequencers' leader should give such questions and plain moves a fixed share of its time.
 
+**Cold starts and failovers are shown only in the model.** One run had a full cluster on the four cores at 250 trades a second. It carried only half of that for its first 5 s, and refused 730 trades in the next 5, in which
+the sequencers' leader was also killed. A later kill of the exchange's leader refused none.
+
 ## What failed
 
 - **An average as the capacity.** The first declines took the log's time, so the average fell, less was let in, and the overload ended and began again. Eight streams had 56% carried. The best recent rate gave 97%.

@@ -5,7 +5,6 @@ and after a rebuild. An id from before the reboot must not be placed again. The 
 """
 
 import random
-from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
 from faulty import *
@@ -21,7 +20,6 @@ def dated():
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
-        clock = Clock(c)
         wallets = c.funded(alice="50 ETH 5 FEE", bob="90000 USDC 5 FEE", carol="5 ETH 5 FEE")
         alice, bob, carol = Daemon(wallets[0]), Daemon(wallets[1]), wallets[2]
 
@@ -43,14 +41,7 @@ def scenario():
             check(not new.code, f"{when}, an id with the true date was {brief(new)}")
 
         forgotten = dated()
-        replicas = c.nodes("ledger") + c.nodes("sequencer")
-        with erasing_memos(node["pid"] for node in replicas):
-            c.kill(*replicas)
-        forget_time(c)
-        clock.set(AHEAD)
-        with ThreadPoolExecutor(len(replicas)) as pool:
-            list(pool.map(lambda node: start(c, node, clock.env), replicas))
-        c.accepting()
+        clock = run_ahead(c, AHEAD)
         resting, ahead = trade(2000)
         if abs(ahead - AHEAD) > 60:
             raise Broken(f"the log's date is {ahead:.0f} s ahead")

@@ -3,6 +3,7 @@
 import glob
 import urllib.error
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 from lib import *
 
@@ -80,6 +81,18 @@ def forget_time(c, name=""):
         with suppress(OSError):
             if str(c.dir / name) in note.read_text():
                 note.unlink()
+
+
+def run_ahead(c, seconds):
+    """Reboots every replica with a clock that is so far ahead, and returns that clock."""
+    clock, replicas = Clock(c), c.nodes("ledger") + c.nodes("sequencer")
+    c.cut_power(*replicas)
+    forget_time(c)
+    clock.set(seconds)
+    with ThreadPoolExecutor(len(replicas)) as pool:
+        list(pool.map(lambda node: start(c, node, clock.env), replicas))
+    c.accepting()
+    return clock
 
 
 def sh(*args):

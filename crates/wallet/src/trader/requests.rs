@@ -61,6 +61,8 @@ pub struct OrderName(pub(super) String);
 impl OrderRequest {
     /// How long an order rests unless its owner says otherwise: a day.
     pub const USUAL_LIFETIME_MS: u64 = 24 * 60 * 60 * 1000;
+    /// A century. A deadline must stay among the dates of its cycle, or it would read as a past one.
+    const LIFETIME_MS_MAX: u64 = 36_525 * Self::USUAL_LIFETIME_MS;
 
     /// A limit order for `size` base units, which trades what it can and rests at its market's home.
     pub fn limit(market: Market, side: Side, size: u64, price: Rate) -> Self {
@@ -88,7 +90,7 @@ impl OrderRequest {
             kind: self.kind,
             is_fill_or_kill: self.is_fill_or_kill,
             stop: self.stop,
-            lifetime_ms: self.lifetime_ms,
+            lifetime_ms: self.lifetime_ms.min(Self::LIFETIME_MS_MAX),
             fills: self.fills,
             exchange: self.exchange,
         })

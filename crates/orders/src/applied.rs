@@ -25,15 +25,25 @@ pub struct Applied {
     pub faults: Vec<(usize, Fault)>,
     /// The positions of each input's events. The others come from the table's upkeep.
     pub spans: Vec<Range<usize>>,
+    pub told: Arc<Told>,
+    pub(crate) _litter: Litter,
+}
+
+/// All that an entry's events are made from. It can be kept for a while.
+pub struct Told {
+    pub moment: Moment,
     pub(crate) news: Vec<(Audience, News)>,
     pub(crate) trades: Vec<(Arc<Trade>, Promise)>,
-    /// The table is done with these two. Freeing them waits for memory, so it is left to other threads.
-    pub(crate) forgotten: Vec<End>,
-    pub(crate) released: Vec<Arc<SignedStandingOrder>>,
+}
+
+/// What the table is done with. Freeing it waits for memory, so that is left to other threads.
+#[derive(Default)]
+pub(crate) struct Litter {
+    pub ends: Vec<End>,
+    pub orders: Vec<Arc<SignedStandingOrder>>,
 }
 
 /// An event, in the form that is quickest to make.
-#[derive(Clone)]
 pub(crate) enum News {
     Open {
         row: Shown,
@@ -60,35 +70,26 @@ impl Audience {
 }
 
 impl Applied {
-    pub(crate) fn new(moment: Moment) -> Self {
-        Self {
-            moment,
-            faults: Vec::new(),
-            spans: Vec::new(),
-            news: Vec::new(),
-            trades: Vec::new(),
-            forgotten: Vec::new(),
-            released: Vec::new(),
-        }
+    pub fn event_count(&self) -> usize {
+        self.told.event_count()
     }
 
+    /// See [`Told::events`].
+    pub fn into_events(self) -> Vec<(Audience, Event)> {
+        self.told.events()
+    }
+}
+
+impl Told {
     pub fn event_count(&self) -> usize {
         self.news.len()
     }
 
     /// In the order in which they happened. The answers among them are the leaves of the entry's
     /// [`AnswerTree`](veil_market::AnswerTree).
-    pub fn into_events(mut self) -> Vec<(Audience, Event)> {
-        let news = std::mem::take(&mut self.news);
-        let fills = self.fills();
-        news.into_iter().map(|(audience, news)| (audience, self.event_of(news, &fills))).collect()
-    }
-
-    /// The same, for an entry that is kept.
     pub fn events(&self) -> Vec<(Audience, Event)> {
         let fills = self.fills();
-        let news = self.news.iter().cloned();
-        news.map(|(audience, news)| (audience, self.event_of(news, &fills))).collect()
+        self.news.iter().map(|(audience, news)| (*audience, self.event_of(news, &fills))).collect()
     }
 
     /// Those that the members of `exchange` follow.
@@ -96,7 +97,7 @@ impl Applied {
         let heard =
             self.news.iter().filter(|(audience, _)| audience.includes(Sender::Exchange(exchange)));
         let fills = self.fills();
-        heard.map(|(_, news)| self.event_of(news.clone(), &fills)).collect()
+        heard.map(|(_, news)| self.event_of(news, &fills)).collect()
     }
 
     /// Whether it has any of those.
@@ -104,45 +105,37 @@ impl Applied {
         self.news.iter().any(|(audience, _)| audience.includes(Sender::Exchange(exchange)))
     }
 
-    /// Frees what no event needs, before it is kept for a while.
-    pub fn shrink(&mut self) {
-        self.forgotten = Vec::new();
-        self.released = Vec::new();
-    }
-
     fn fills(&self) -> Vec<[OrderFill; 2]> {
         Trade::fills(&Vec::from_iter(self.trades.iter().map(|(trade, _)| &**trade)))
     }
 
-    fn event_of(&self, news: News, fills: &[[OrderFill; 2]]) -> Event {
+    fn event_of(&self, news: &News, fills: &[[OrderFill; 2]]) -> Event {
         match news {
             News::Open { row, is_suspended } => {
-                Event::Answer(Answer::Open(Box::new(row.to_row(is_suspended))))
+                Event::Answer(Answer::Open(Box::new(row.to_row(*is_suspended))))
             }
             News::Ended { trader, id, end } => {
-                Event::Answer(Answer::Ended(Box::new(ended(trader, id, &end))))
+                Event::Answer(Answer::Ended(Box::new(ended(*trader, *id, end))))
             }
             News::Traded(number) => {
-                let (_, promise) = &self.trades[number];
-                let [maker, taker] = fills[number].clone();
+                let (_, promise) = &self.trades[*number];
+                let [maker, taker] = fills[*number].clone();
                 Event::Traded(Box::new(veil_market::Trade {
                     maker,
                     taker,
                     promise: promise.clone(),
                 }))
             }
-            News::Other(event) => event,
+            News::Other(event) => event.clone(),
         }
     }
+}
 
+impl News {
     /// See [`Shown::take_note`].
-    pub(crate) fn take_notes(&mut self, successors: &[Commitment]) {
-        for (_, news) in &mut self.news {
-            if let News::Open { row, .. } | News::Ended { end: End { row: Some(row), .. }, .. } =
-                news
-            {
-                row.take_note(successors);
-            }
+    pub(crate) fn take_note(&mut self, successors: &[Commitment]) {
+        if let Self::Open { row, .. } | Self::Ended { end: End { row: Some(row), .. }, .. } = self {
+            row.take_note(successors);
         }
     }
 }

@@ -25,8 +25,8 @@ impl Earliest {
     /// Takes time for each smaller number that has never been set.
     pub fn set(&mut self, mut number: u64, mut time: u64) {
         for level in &mut self.levels {
-            while level.numbers().end <= number / FAN_OUT {
-                level.push_back(Group([NEVER; _]));
+            while level.count() <= number / FAN_OUT {
+                level.push(Group([NEVER; _]));
             }
             let group = &mut level[number / FAN_OUT];
             let before = group.least();

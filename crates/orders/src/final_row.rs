@@ -6,6 +6,7 @@ use veil_market::{OrderId, Row, RowId};
 use veil_protocol::PublicKey;
 
 use crate::Outcome;
+use crate::ends::End;
 
 /// The longest row, without its trader and id.
 pub const FINAL_ROW_BYTES: usize = 274;
@@ -14,12 +15,35 @@ pub const FINAL_ROW_BYTES: usize = 274;
 /// on that disk.
 pub type FinalRow = [u8; FINAL_ROW_BYTES];
 
+/// A final row before it is masked. The hashing is left to whoever stores it. Clones are cheap.
+#[derive(Clone)]
+pub struct EndedRow(End);
+
 pub(crate) struct Mask {
     /// It differs for each end, as an id that has been forgotten can be used again.
     pub key: RowId,
     bytes: FinalRow,
     /// The trader and the id, with which a row's encoding starts.
     name: Vec<u8>,
+}
+
+impl EndedRow {
+    /// `None` if no ticket opened under its id.
+    pub(crate) fn of(end: &End) -> Option<Self> {
+        end.row.is_some().then(|| Self(end.clone()))
+    }
+
+    pub fn id(&self) -> RowId {
+        self.0.id
+    }
+
+    /// The key under which it is stored, and its bytes.
+    pub fn masked(&self) -> (RowId, FinalRow) {
+        let Self(end) = self;
+        let row = end.row.as_ref().expect("it has a row").to_row(end.was_suspended);
+        let mask = Mask::new((row.ticket.trader, row.ticket.id), end.outcome());
+        (mask.key, mask.cover(&row))
+    }
 }
 
 impl Mask {
@@ -34,12 +58,12 @@ impl Mask {
         mask
     }
 
-    pub fn cover(&self, row: &Row) -> FinalRow {
+    fn cover(&self, row: &Row) -> FinalRow {
         let plain = borsh::to_vec(row).expect("writing to memory cannot fail");
         self.applied_to(&plain[self.name.len()..])
     }
 
-    /// It fails only for bytes that [`Self::cover`] did not make.
+    /// It fails only for bytes that [`EndedRow::masked`] did not make.
     pub fn uncover(&self, kept: &FinalRow) -> io::Result<Row> {
         let plain = [&self.name[..], &self.applied_to(kept)].concat();
         borsh::BorshDeserialize::deserialize(&mut &plain[..])

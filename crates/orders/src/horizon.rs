@@ -12,7 +12,7 @@ pub const LAP_IDS: u64 = 1 << 27;
 const LAPS_TIME_MIN: Duration = Duration::from_mins(20);
 
 /// It counts the ids that go to disk, as they are forgotten by their number and not by their age.
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Horizon {
     /// When the lap before this one began. Without a break, no id that has ended since is forgotten.
     pub time: Time,

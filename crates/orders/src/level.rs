@@ -12,13 +12,13 @@ use crate::allowances::Allowances;
 use crate::horizon::Horizon;
 
 /// Each level that has been reached, with the state that it adds to the table.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Level {
     pub second: Option<Allowances>,
     pub third: Option<Third>,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Third {
     /// The time of the last break at this level, or zero. The log may have lost entries from before it.
     pub era_began: Time,

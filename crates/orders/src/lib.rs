@@ -37,6 +37,7 @@
 //! | [`Prepared`] | Every replica's workers | All else that needs no state |
 //! | [`Table::apply`] | Every replica's core | Judges an entry, and places its actions through [`Rollup`] |
 //! | [`Applied::into_events`] | Workers | Write out the events, for exchanges and traders |
+//! | [`Table::freeze`] | Every replica's core | Gives other threads a copy, for a snapshot or an image |
 //!
 //! `state.rs` has what the table holds, and `entry` has the rules. `rows`, `ends`, `sweeps`, `timers`,
 //! `room`, `horizon` and `level` each keep one part of that state.
@@ -49,6 +50,7 @@ mod entry;
 mod final_row;
 mod horizon;
 mod input;
+pub mod items;
 mod level;
 mod outcome;
 mod pages;
@@ -57,6 +59,7 @@ mod rollup;
 mod room;
 mod row;
 mod rows;
+mod slots;
 mod state;
 mod sweeps;
 #[cfg(feature = "testing")]
@@ -65,13 +68,13 @@ mod timers;
 mod trade;
 mod traders;
 
-pub use applied::{Applied, Audience};
-pub use final_row::{FINAL_ROW_BYTES, FinalRow};
+pub use applied::{Applied, Audience, Told};
+pub use final_row::{EndedRow, FINAL_ROW_BYTES, FinalRow};
 pub use horizon::LAP_IDS;
 pub use input::{BoundedParcel, Fault, Input, VerifiedParcel, VerifiedRequest};
 pub use outcome::Outcome;
 pub use prepared::Prepared;
 pub use rollup::Rollup;
 pub use room::{Limits, Sender, Usage};
-pub use state::{Lead, Table};
+pub use state::{FrozenTable, Lead, Table};
 pub use trade::{Trade, TradeLeg};

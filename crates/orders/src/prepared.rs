@@ -126,6 +126,31 @@ impl Prepared {
     pub fn actions_max(&self) -> usize {
         if let PreparedInput::Parcel(parcel) = &self.0 { parcel.actions_max } else { 0 }
     }
+
+    /// The ids of its new orders. The table will ask whether each has ended before.
+    pub fn new_ids(&self) -> impl Iterator<Item = RowId> {
+        self.openings().map(|opening| opening.listing.id)
+    }
+
+    /// Those of its new orders' notes, and of the notes that their moves spend. The table will ask
+    /// whether each is spent.
+    pub fn nullifiers(&self) -> impl Iterator<Item = Nullifier> {
+        self.openings().flat_map(|opening| {
+            let spends = opening.funding_move.iter().flat_map(|funding| funding.action.spends());
+            spends.map(|spend| spend.nullifier).chain([opening.nullifier])
+        })
+    }
+
+    fn openings(&self) -> impl Iterator<Item = &Opening> {
+        let commands = match &self.0 {
+            PreparedInput::Parcel(parcel) => &parcel.commands[..],
+            _ => &[],
+        };
+        commands.iter().filter_map(|command| match command {
+            PreparedCommand::Open(opening) => Some(&**opening),
+            _ => None,
+        })
+    }
 }
 
 impl From<Input> for Prepared {

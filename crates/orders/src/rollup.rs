@@ -6,7 +6,7 @@ use std::sync::Arc;
 use veil_market::RowId;
 use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Promise, Refusal, Rules};
 
-use crate::{FinalRow, Outcome, Trade};
+use crate::{EndedRow, FinalRow, Outcome, Trade};
 
 /// The live notes, the nullifiers, the open batch and the ids on disk.
 ///
@@ -43,12 +43,13 @@ pub trait Rollup {
 
     fn recall(&self, id: &RowId) -> io::Result<Option<Outcome>>;
 
-    /// Keeps the row of a remembered id, under a new `key`. It must be found from now on.
-    fn keep_row(&mut self, key: RowId, row: FinalRow);
+    /// Keeps the row of a remembered id, whose key is new. It must be found from now on.
+    fn keep_row(&mut self, row: EndedRow);
 
-    fn recall_row(&self, key: &RowId) -> io::Result<Option<FinalRow>>;
+    /// The row of `id` that has this `key`. See [`EndedRow::masked`].
+    fn recall_row(&self, id: &RowId, key: &RowId) -> io::Result<Option<FinalRow>>;
 
     /// Says what will soon be asked about, so that the look-ups can wait for memory or the disk side by side.
     /// No answer may depend on it.
-    fn prefetch(&self, _notes: &[Commitment], _nullifiers: &[Nullifier], _ids: &[RowId]) {}
+    fn prefetch(&self, _notes: &[Commitment], _nullifiers: &[Nullifier]) {}
 }

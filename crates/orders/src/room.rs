@@ -41,7 +41,7 @@ pub struct Usage {
     pub marks: u64,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Room {
     pub limits: Limits,
     pub total: Usage,

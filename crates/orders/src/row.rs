@@ -39,7 +39,7 @@ pub struct Shown {
     pub unhashed: Option<u32>,
 }
 
-#[derive(BorshSerialize, BorshDeserialize)]
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Row {
     pub shown: Shown,
     /// It is above those of all earlier rows. A break or a sweep covers the rows below some serial.

@@ -3,24 +3,26 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::OrdMap;
 use veil_market::{
     Ask, Cause, ChainTerms, Decline, Directory, Era, ExchangeId, Image, Moment, OrderId, Pair,
     REQUEST_IDS_MAX, Request, RowId, Rules, Term, Time,
 };
 use veil_protocol::{Fee, NoteHead, Nullifier, PublicKey};
 
-use crate::ends::Ends;
+use crate::ends::{EndQueue, Ends};
+use crate::items::{read_items, write_items};
 use crate::level::Level;
 use crate::room::Room;
 use crate::row::{Row, key_of};
-use crate::rows::Rows;
+use crate::rows::{RowSlots, Rows};
 use crate::sweeps::Sweeps;
 use crate::timers::Timers;
 use crate::{Limits, Sender, Usage};
 
 /// The order table. Its Borsh encoding is a snapshot, and is the same on every replica.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct Table {
+pub struct Table<R = Rows, E = Ends> {
     /// That of the last entry.
     pub(crate) moment: Moment,
     /// As exchanges were last told.
@@ -38,14 +40,18 @@ pub struct Table {
     /// The rows below this serial have lapsed, for this cause.
     pub(crate) void_below: (u64, Cause),
     /// By when each ticket lapses, and then by its hash.
-    pub(crate) declined: BTreeMap<(Time, [u32; 5]), (Decline, Sender)>,
+    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
+    pub(crate) declined: OrdMap<(Time, [u32; 5]), (Decline, Sender)>,
     pub(crate) sweeps: Sweeps,
     pub(crate) timers: Timers,
-    pub(crate) ends: Ends,
-    pub(crate) rows: Rows,
+    pub(crate) ends: E,
+    pub(crate) rows: R,
     /// It must stay last, as the first level has no bytes.
     pub(crate) level: Level,
 }
+
+/// The table as it was after one entry, without its indexes. It has the same encoding.
+pub type FrozenTable = Table<RowSlots, EndQueue>;
 
 /// An exchange's latest term, and the number of the next command that the log takes in it.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -67,13 +73,18 @@ impl Table {
             suspended_below: 0,
             suspended: 0,
             void_below: (0, Cause::Restored),
-            declined: BTreeMap::new(),
+            declined: OrdMap::new(),
             sweeps: Sweeps::default(),
             timers: Timers::default(),
             ends: Ends::default(),
             rows: Rows::default(),
             level: Level::default(),
         }
+    }
+
+    /// It is quick however large the table is, as the two share all that has not changed since.
+    pub fn freeze(&self) -> FrozenTable {
+        self.with(self.rows.freeze(), self.ends.freeze())
     }
 
     pub fn moment(&self) -> Moment {
@@ -116,11 +127,6 @@ impl Table {
         if self.suspended_below > self.void_below.0 { self.suspended } else { 0 }
     }
 
-    /// The rules that the operator has set.
-    pub fn markets(&self) -> Vec<Rules> {
-        self.markets.values().copied().collect()
-    }
-
     /// The exchanges at which `request` may end rows. Past a page of the trader's rows, it gives all.
     pub fn exchanges_reached_by(&self, request: &Request) -> BTreeSet<ExchangeId> {
         let trader = &request.trader;
@@ -160,25 +166,9 @@ impl Table {
         [has_work.then_some(self.moment.time), deadline, timer].into_iter().flatten().min()
     }
 
-    /// It reads every row, so take it from a copy of the table that decides nothing.
-    pub fn image(&self, exchange: ExchangeId) -> Image {
-        let rows = self.rows.iter().filter(|row| row.ticket().exchange == exchange);
-        Image {
-            moment: self.moment,
-            chain: self.chain.clone(),
-            rules: self.markets(),
-            timers: self.timers.all_running().collect(),
-            rows: rows.map(|row| self.show(row)).collect(),
-        }
-    }
-
     /// Zero below the third level.
     pub(crate) fn era_began(&self) -> Time {
         self.level.third.as_ref().map_or(Time(0), |third| third.era_began)
-    }
-
-    pub(crate) fn is_suspended(&self, row: &Row) -> bool {
-        row.serial < self.suspended_below
     }
 
     /// A table that has never had a directory serves any exchange.
@@ -206,8 +196,59 @@ impl Table {
             self.sweeps.cause_for(row)
         }
     }
+}
+
+impl FrozenTable {
+    /// It reads every row.
+    pub fn image(&self, exchange: ExchangeId) -> Image {
+        let rows = self.rows.iter().filter(|row| row.ticket().exchange == exchange);
+        Image {
+            moment: self.moment,
+            chain: self.chain.clone(),
+            rules: self.markets(),
+            timers: self.timers.all_running().collect(),
+            rows: rows.map(|row| self.show(row)).collect(),
+        }
+    }
+
+    /// Makes its indexes again, which reads every row.
+    pub fn thaw(self) -> Table {
+        self.with(self.rows.clone().into(), self.ends.clone().into())
+    }
+}
+
+impl<R, E> Table<R, E> {
+    /// The rules that the operator has set.
+    pub fn markets(&self) -> Vec<Rules> {
+        self.markets.values().copied().collect()
+    }
+
+    pub(crate) fn is_suspended(&self, row: &Row) -> bool {
+        row.serial < self.suspended_below
+    }
 
     fn show(&self, row: &Row) -> veil_market::Row {
         row.shown.to_row(self.is_suspended(row))
+    }
+
+    fn with<R2, E2>(&self, rows: R2, ends: E2) -> Table<R2, E2> {
+        Table {
+            moment: self.moment,
+            chain: self.chain.clone(),
+            markets: self.markets.clone(),
+            directory: self.directory.clone(),
+            leads: self.leads.clone(),
+            room: self.room.clone(),
+            serial: self.serial,
+            suspended_below: self.suspended_below,
+            suspended: self.suspended,
+            void_below: self.void_below,
+            declined: self.declined.clone(),
+            sweeps: self.sweeps.clone(),
+            timers: self.timers.clone(),
+            ends,
+            rows,
+            level: self.level.clone(),
+        }
     }
 }

@@ -3,13 +3,13 @@
 //! A sweep takes effect at once, by its *fence*, however many rows it covers. A *walk* then ends
 //! them, a bounded number in each entry.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::{OrdMap, Vector};
 use veil_market::{Cause, Pair, Reply, TICKET_LIFETIME, Ticket, Time};
 use veil_protocol::PublicKey;
 
 use crate::Sender;
+use crate::items::{read_items, write_items};
 use crate::row::Row;
 
 /// The hash of a request, which its replays share.
@@ -48,15 +48,19 @@ pub struct Walk {
     pub ended: u32,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Sweeps {
-    fences: BTreeMap<Scope, Fence>,
+    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
+    fences: OrdMap<Scope, Fence>,
     /// A request has no reply until its walk has finished.
-    replies: BTreeMap<RequestHash, Option<Reply>>,
+    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
+    replies: OrdMap<RequestHash, Option<Reply>>,
     /// They take turns.
-    pub walks: VecDeque<Walk>,
+    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
+    pub walks: Vector<Walk>,
     /// By when each may be forgotten, and then by a count.
-    finished: BTreeMap<(Time, u64), Sweep>,
+    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
+    finished: OrdMap<(Time, u64), Sweep>,
     finished_count: u64,
 }
 
@@ -107,7 +111,8 @@ impl Sweeps {
     /// Drops the oldest sweep, if its request and every ticket that it covers have lapsed. Returns
     /// whose room it took.
     pub fn forget_one(&mut self, now: Time) -> Option<Sender> {
-        let sweep = self.finished.first_entry().filter(|first| first.key().0 < now)?.remove();
+        let (first, sweep) = *self.finished.get_min().filter(|((due, _), _)| *due < now)?;
+        self.finished.remove(&first);
         let scope = (sweep.trader.0, sweep.market);
         let fence = self.fences.get_mut(&scope).expect("each sweep keeps its fence");
         fence.sweeps -= 1;

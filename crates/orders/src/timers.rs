@@ -1,12 +1,12 @@
 //! Traders' timers, each of which sweeps unless it is set again in time.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use borsh::{BorshDeserialize, BorshSerialize};
+use imbl::{OrdMap, OrdSet};
 use veil_market::{TICKET_LIFETIME, Time, Timer};
 use veil_protocol::PublicKey;
 
 use crate::Sender;
+use crate::items::{read_items, write_items};
 
 /// A trader, and the name that it gave the timer.
 pub type TimerName = ([u8; 32], u64);
@@ -23,11 +23,14 @@ pub struct Setting {
     pub sender: Sender,
 }
 
-#[derive(Default, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Timers {
-    settings: BTreeMap<TimerName, Setting>,
-    running: BTreeSet<(Time, TimerName)>,
-    stopped: BTreeSet<(Time, TimerName)>,
+    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
+    settings: OrdMap<TimerName, Setting>,
+    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
+    running: OrdSet<(Time, TimerName)>,
+    #[borsh(serialize_with = "write_items", deserialize_with = "read_items")]
+    stopped: OrdSet<(Time, TimerName)>,
 }
 
 impl Timers {
@@ -56,7 +59,7 @@ impl Timers {
 
     /// The running timer with the first deadline.
     pub fn first(&self) -> Option<(Time, TimerName)> {
-        self.running.first().copied()
+        self.running.get_min().copied()
     }
 
     /// Whether one of the trader's timers has run out and still waits to fire.
@@ -67,8 +70,8 @@ impl Timers {
 
     /// Drops a stopped timer whose requests have all lapsed. Returns whose room it took.
     pub fn forget_one(&mut self, now: Time) -> Option<Sender> {
-        self.stopped.first().filter(|(due, _)| *due < now)?;
-        let (_, name) = self.stopped.pop_first()?;
+        self.stopped.get_min().filter(|(due, _)| *due < now)?;
+        let (_, name) = self.stopped.remove_min()?;
         Some(self.settings.remove(&name)?.sender)
     }
 
@@ -80,7 +83,7 @@ impl Timers {
         })
     }
 
-    fn queue_of(&mut self, setting: &Setting) -> &mut BTreeSet<(Time, TimerName)> {
+    fn queue_of(&mut self, setting: &Setting) -> &mut OrdSet<(Time, TimerName)> {
         if setting.is_running { &mut self.running } else { &mut self.stopped }
     }
 }

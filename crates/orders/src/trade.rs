@@ -1,22 +1,21 @@
 //! A fill of two rows. The table works out only its notes, and leaves the rest to other threads.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{OrderFill, OrderId, Progress, Time};
 use veil_protocol::{
-    Action, Balances, Change, Commitment, Fill, Nullifier, PostedAction, PublicKey, RunSecrets,
-    SignedStandingOrder, StandingOrder, Step,
+    Action, Balances, Change, Commitment, Digest, Fill, NoteHead, Nullifier, PostedAction,
+    PostedLeg, PublicKey, RunSecrets, SignedStandingOrder, StandingOrder, Step,
 };
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Trade {
     /// The maker's is first.
     pub legs: [TradeLeg; 2],
     pub time: Time,
+    /// Whoever tells of it leaves these for whoever stores it.
+    hashed: OnceLock<Box<[HashedLeg; 2]>>,
 }
 
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct TradeLeg {
     pub(crate) trader: PublicKey,
     pub(crate) id: OrderId,
@@ -29,43 +28,50 @@ pub struct TradeLeg {
     pub(crate) after: Progress,
 }
 
-/// The steps that a leg spends and makes.
-type LegSteps = [Step; 2];
+#[derive(Clone, Copy)]
+struct HashedLeg {
+    /// These two are those of the note that it spends.
+    head: NoteHead,
+    id: Digest,
+    posted: PostedLeg,
+}
 
 impl Trade {
+    pub(crate) fn new(legs: [TradeLeg; 2], time: Time) -> Self {
+        Self { legs, time, hashed: OnceLock::new() }
+    }
+
     /// Each one's whole action, for builders, and what that posts. They keep the fifth rules.
     pub fn actions(trades: &[&Self]) -> Vec<(Action, PostedAction)> {
-        let legs = trades.iter().flat_map(|trade| &trade.legs);
-        let firsts = Step::of_each(legs.map(|leg| leg.signed.order.head));
-        let hashes = steps_of(trades).into_iter().zip(firsts.chunks(2));
-        let action = |(trade, (steps, firsts)): (&&Self, ([LegSteps; 2], &[Step]))| {
+        let is_later = |leg: &TradeLeg| leg.before.step != leg.signed.order.first_step();
+        let later = trades.iter().flat_map(|trade| &trade.legs).filter(|leg| is_later(leg));
+        let mut firsts = Step::of_each(later.map(|leg| leg.signed.order.head)).into_iter();
+        let action = |(trade, hashed): (&&Self, [HashedLeg; 2])| {
             let legs = [0, 1].map(|side| {
-                let TradeLeg { signed, balances, .. } = &trade.legs[side];
-                signed.leg_on(steps[side][0].head, firsts[side].id, *balances, trade.time.millis())
+                let (leg, HashedLeg { head, id, .. }) = (&trade.legs[side], hashed[side]);
+                let first_id = match is_later(leg) {
+                    true => firsts.next().expect("each later leg has a first note").id,
+                    false => id,
+                };
+                leg.signed.leg_on(head, first_id, leg.balances, trade.time.millis())
             });
             let Change { give, get, fee, .. } = trade.legs[0].change;
-            let posted = trade.fills_on(&steps).map(|fill| fill.leg);
-            (Action::Swap { legs, first: Fill { give, get, fee } }, PostedAction::Swap(posted))
+            let posted = PostedAction::Swap(hashed.map(|leg| leg.posted));
+            (Action::Swap { legs, first: Fill { give, get, fee } }, posted)
         };
-        trades.iter().zip(hashes).map(action).collect()
+        trades.iter().zip(hash_legs(trades)).map(action).collect()
     }
 
     /// What each one's maker and taker are told.
     pub(crate) fn fills(trades: &[&Self]) -> Vec<[OrderFill; 2]> {
-        trades.iter().zip(steps_of(trades)).map(|(trade, steps)| trade.fills_on(&steps)).collect()
-    }
-
-    fn fills_on(&self, steps: &[LegSteps; 2]) -> [OrderFill; 2] {
-        [0, 1].map(|side| {
-            let TradeLeg { trader, id, change, before, after, ref signed, .. } = self.legs[side];
-            let leg = signed.order.posted_leg(
-                steps[side].each_ref(),
-                &change,
-                [before.note, after.note],
-                self.time.millis(),
-            );
-            OrderFill { trader, id, leg, after, time: self.time }
-        })
+        let fills = |(trade, hashed): (&&Self, [HashedLeg; 2])| {
+            let _ = trade.hashed.set(Box::new(hashed));
+            [0, 1].map(|side| {
+                let TradeLeg { trader, id, after, .. } = trade.legs[side];
+                OrderFill { trader, id, leg: hashed[side].posted, after, time: trade.time }
+            })
+        };
+        trades.iter().zip(hash_legs(trades)).map(fills).collect()
     }
 }
 
@@ -94,9 +100,24 @@ pub(crate) fn hash_successors(trades: &[Trade]) -> (Vec<Commitment>, Vec<Nullifi
     (Step::commitments(&Vec::from_iter(notes)), steps.iter().map(|step| step.nullifier).collect())
 }
 
-fn steps_of(trades: &[&Trade]) -> Vec<[LegSteps; 2]> {
-    let legs = trades.iter().flat_map(|trade| &trade.legs);
-    let wanted = legs
+/// It hashes only those that have not been told, in vector lanes.
+fn hash_legs(trades: &[&Trade]) -> Vec<[HashedLeg; 2]> {
+    let known = Vec::from_iter(trades.iter().map(|trade| trade.hashed.get()));
+    let untold = trades.iter().zip(&known).filter(|(_, known)| known.is_none());
+    let wanted = untold
+        .flat_map(|(trade, _)| &trade.legs)
         .flat_map(|leg| [leg.before.step, leg.after.step].map(|step| (&leg.signed.order, step)));
-    StandingOrder::steps(&Vec::from_iter(wanted)).as_chunks().0.as_chunks().0.to_vec()
+    let steps = StandingOrder::steps(&Vec::from_iter(wanted));
+    let mut steps = steps.as_chunks().0.iter();
+    let mut hash = |leg: &TradeLeg, time: Time| {
+        let [spent, made] = steps.next().expect("each leg has its steps");
+        let (order, notes) = (&leg.signed.order, [leg.before.note, leg.after.note]);
+        let posted = order.posted_leg([spent, made], &leg.change, notes, time.millis());
+        HashedLeg { head: spent.head, id: spent.id, posted }
+    };
+    let hashed = trades.iter().zip(known).map(|(trade, known)| match known {
+        Some(hashed) => **hashed,
+        None => trade.legs.each_ref().map(|leg| hash(leg, trade.time)),
+    });
+    hashed.collect()
 }

@@ -30,7 +30,7 @@ impl<T> Traders<T> {
 
     pub fn insert(&mut self, trader: TraderHash, id: OrderId, row: T) {
         let number = self.numbers.get(&trader).unwrap_or_else(|| {
-            let number = self.free.pop().unwrap_or_else(|| self.rows.push_back(BTreeMap::new()));
+            let number = self.free.pop().unwrap_or_else(|| self.rows.push(BTreeMap::new()));
             self.numbers.insert(trader, number);
             number
         });

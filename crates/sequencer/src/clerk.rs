@@ -1,22 +1,19 @@
-//! Keeps a second copy of the order table, on a thread of its own, and stores the ids of ended orders.
-//!
-//! A snapshot and an exchange's image each read every row. They come from this copy, so that receipts
-//! never wait for them.
+//! Takes the order table's slow work off the core's hands. It stores the ids and the rows of ended
+//! orders, and brings an exchange's members up to date.
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
 
 use tokio::sync::{mpsc, oneshot};
 use veil_api::orders::Followed;
 use veil_market::{ExchangeId, Moment, RowId};
-use veil_orders::{FINAL_ROW_BYTES, Table};
+use veil_orders::{EndedRow, FINAL_ROW_BYTES, FrozenTable, Told};
 use veil_replication::GrowingFile;
 use veil_store::{Checkpoint, IdKey, IdOutcome, Ids, IdsSeal};
 
 use crate::job_thread::JobThread;
 use crate::keeper::growing_file;
-use crate::ordering::{CommittedEntry, EndedIds, Transcript, id_key};
+use crate::ordering::{CommittedEntry, Draft, StoredIds, ToFile, id_key};
 use crate::recent_entries::{RecentEntries, WholeEntry};
 
 /// Ids are stored this many at a time. The core has them until then.
@@ -24,9 +21,12 @@ const IDS_PER_WRITE: usize = 1024;
 
 /// A step for the clerk. Steps are taken in the order of the log.
 pub enum Job {
-    Follow(Arc<CommittedEntry>, Box<Transcript>),
-    /// For a member that has reached this entry, or has nothing.
-    CatchUp(ExchangeId, Option<Moment>, oneshot::Sender<CatchUp>),
+    /// The entry holds its share of the memory for entries until this is done.
+    File(Arc<CommittedEntry>, Arc<Told>, ToFile),
+    /// Freeing a batch's actions waits for memory.
+    Free(Vec<Arc<Draft>>),
+    /// For a member that has reached this entry, or has nothing. The table is as it is after the last entry.
+    CatchUp(ExchangeId, Option<Moment>, Box<FrozenTable>, oneshot::Sender<CatchUp>),
     /// For a leader that has reached this entry. It gets nothing if that is not known.
     Recall(ExchangeId, Moment, oneshot::Sender<Option<Vec<WholeEntry>>>),
     Save(oneshot::Sender<Filed>),
@@ -35,10 +35,8 @@ pub enum Job {
 /// The messages that bring a member up to date.
 pub type CatchUp = Box<dyn Iterator<Item = Followed> + Send>;
 
-/// What a snapshot holds of the orders.
+/// What a snapshot holds of the ended orders.
 pub struct Filed {
-    /// In Borsh.
-    pub table: Vec<u8>,
     pub seal: IdsSeal,
     /// `None` while no row is kept, as release 0.5.0 would not know their files.
     pub rows: Option<IdsSeal<FINAL_ROW_BYTES>>,
@@ -47,7 +45,6 @@ pub struct Filed {
 }
 
 pub struct Clerk {
-    table: Table,
     recent: RecentEntries,
     ids: Shelf,
     rows: Shelf<FINAL_ROW_BYTES>,
@@ -57,18 +54,14 @@ pub struct Clerk {
 pub struct Shelf<const BYTES: usize = 16> {
     ids: Ids<BYTES>,
     unstored: Vec<(IdKey, IdOutcome<BYTES>)>,
-    /// Tells the core how many ids it can find on disk.
-    stored: Arc<AtomicU64>,
+    pub stored: StoredIds<BYTES>,
     /// That of the last snapshot.
     last_seal: IdsSeal<BYTES>,
 }
 
 impl<const BYTES: usize> Shelf<BYTES> {
-    /// Also returns the core's side.
-    pub fn new(ids: Ids<BYTES>) -> (Self, EndedIds<BYTES>) {
-        let ended = EndedIds::new(&ids);
-        let stored = ended.stored.clone();
-        (Self { last_seal: ids.seal(), ids, unstored: Vec::new(), stored }, ended)
+    pub fn new(ids: Ids<BYTES>) -> Self {
+        Self { last_seal: ids.seal(), stored: StoredIds::new(&ids), ids, unstored: Vec::new() }
     }
 
     fn add(&mut self, ids: impl Iterator<Item = (RowId, IdOutcome<BYTES>)>) -> io::Result<()> {
@@ -79,7 +72,7 @@ impl<const BYTES: usize> Shelf<BYTES> {
     fn store(&mut self) -> io::Result<()> {
         self.ids.append(&self.unstored)?;
         self.unstored.clear();
-        self.stored.store(self.ids.count(), Ordering::Release);
+        self.stored.grow_to(self.ids.count());
         Ok(())
     }
 
@@ -104,20 +97,20 @@ impl<const BYTES: usize> Shelf<BYTES> {
 }
 
 impl Clerk {
-    /// The table and the ids must be as they were after the same entry.
-    pub fn new(table: Table, ids: Shelf, rows: Shelf<FINAL_ROW_BYTES>) -> Self {
-        let recent = RecentEntries::after(table.moment());
-        Self { table, recent, ids, rows }
+    /// The ids and the rows must be as they were after the entry of this `moment`.
+    pub fn new(moment: Moment, ids: Shelf, rows: Shelf<FINAL_ROW_BYTES>) -> Self {
+        Self { recent: RecentEntries::after(moment), ids, rows }
     }
 
     pub fn start(mut self) -> io::Result<JobThread<Job>> {
         JobThread::start("clerk", |mut queue: mpsc::UnboundedReceiver<Job>| async move {
             while let Some(job) = queue.recv().await {
                 match job {
-                    Job::Follow(entry, transcript) => self.follow(&entry, *transcript)?,
+                    Job::File(_entry, told, to_file) => self.file(told, to_file)?,
+                    Job::Free(drafts) => drop(drafts),
                     Job::CatchUp(.., to) if to.is_closed() => {}
-                    Job::CatchUp(exchange, reached, to) => {
-                        drop(to.send(self.catch_up(exchange, reached)))
+                    Job::CatchUp(exchange, reached, table, to) => {
+                        drop(to.send(self.catch_up(exchange, reached, &table)))
                     }
                     Job::Recall(exchange, reached, to) => {
                         drop(to.send(self.recent.whole_since(reached, exchange)))
@@ -131,18 +124,23 @@ impl Clerk {
         })
     }
 
-    fn follow(&mut self, entry: &CommittedEntry, mut transcript: Transcript) -> io::Result<()> {
-        self.recent.push(self.table.apply(&mut transcript, entry.time, &entry.inputs)?);
-        self.ids.add(transcript.ended.into_iter().map(|(id, outcome)| (id, outcome.0)))?;
-        self.rows.add(transcript.kept.into_iter())
+    fn file(&mut self, told: Arc<Told>, ToFile { ids, rows }: ToFile) -> io::Result<()> {
+        self.recent.push(told);
+        self.ids.add(ids.into_iter().map(|(id, outcome)| (id, outcome.0)))?;
+        self.rows.add(rows.iter().map(EndedRow::masked))
     }
 
-    fn catch_up(&self, exchange: ExchangeId, reached: Option<Moment>) -> CatchUp {
+    fn catch_up(
+        &self,
+        exchange: ExchangeId,
+        reached: Option<Moment>,
+        table: &FrozenTable,
+    ) -> CatchUp {
         match reached.and_then(|reached| self.recent.since(reached, exchange)) {
             Some(entries) => Box::new(
                 [Followed::Resumed].into_iter().chain(entries.into_iter().map(Followed::Entry)),
             ),
-            None => Box::new(Followed::pieces(self.table.image(exchange))),
+            None => Box::new(Followed::pieces(table.image(exchange))),
         }
     }
 
@@ -150,7 +148,6 @@ impl Clerk {
         let (mut files, mut checkpoints) = (Vec::new(), Vec::new());
         let seal = self.ids.save(&mut files, &mut checkpoints)?;
         let rows = (!self.rows.is_empty()).then(|| self.rows.save(&mut files, &mut checkpoints));
-        let (table, rows) = (borsh::to_vec(&self.table)?, rows.transpose()?);
-        Ok(Filed { table, seal, rows, files, checkpoints })
+        Ok(Filed { seal, rows: rows.transpose()?, files, checkpoints })
     }
 }

@@ -9,6 +9,7 @@ use futures::future::BoxFuture;
 use tokio::sync::{mpsc, oneshot, watch};
 use veil_market::{Era, ExchangeId, Moment};
 use veil_monitor::{Histogram, Stage};
+use veil_orders::FrozenTable;
 
 use crate::clerk::{self, Filed};
 use crate::core::{Core, Input, Output, Reply, StreamId, Summary};
@@ -37,6 +38,7 @@ pub type Reading = BoxFuture<'static, io::Result<Input>>;
 /// The core's state now, and what the keeper and the clerk hold once they have come as far.
 pub struct Saving {
     pub state: State,
+    pub table: FrozenTable,
     pub record: TableRecord,
     pub kept: oneshot::Receiver<Kept>,
     pub filed: oneshot::Receiver<Filed>,
@@ -49,7 +51,7 @@ enum Message {
     Committed(Reading),
     Join { stream: StreamId, epoch: u64, replies: mpsc::UnboundedSender<Reply> },
     Read(Box<dyn FnOnce(&OrderingState) + Send>),
-    ForClerk(clerk::Job),
+    ForClerk(Box<dyn FnOnce(&OrderingState) -> clerk::Job + Send>),
     Save(oneshot::Sender<Saving>),
     Load(Option<Box<Loaded>>),
 }
@@ -125,14 +127,18 @@ impl CoreHandle {
         reached: Option<Moment>,
     ) -> Option<clerk::CatchUp> {
         let (to, messages) = oneshot::channel();
-        self.post(Message::ForClerk(clerk::Job::CatchUp(exchange, reached, to))).await;
+        let job = move |ordering: &OrderingState| {
+            clerk::Job::CatchUp(exchange, reached, ordering.orders().table().freeze().into(), to)
+        };
+        self.post(Message::ForClerk(Box::new(job))).await;
         messages.await.ok()
     }
 
     /// The entries for `exchange` that the core has applied after `reached`, if that is recent.
     pub async fn recall(&self, exchange: ExchangeId, reached: Moment) -> Option<Vec<WholeEntry>> {
         let (to, entries) = oneshot::channel();
-        self.post(Message::ForClerk(clerk::Job::Recall(exchange, reached, to))).await;
+        self.post(Message::ForClerk(Box::new(move |_| clerk::Job::Recall(exchange, reached, to))))
+            .await;
         entries.await.ok()?
     }
 
@@ -173,6 +179,7 @@ impl Loaded {
         let ordering = self.core.ordering();
         Saving {
             state: ordering.state().clone(),
+            table: ordering.orders().table().freeze(),
             record: ordering.orders().record.clone(),
             kept,
             filed,
@@ -247,7 +254,9 @@ impl Driver {
                 inputs.push(Input::Joined { stream, epoch });
             }
             (Message::Read(look), Some(loaded)) => look(loaded.core.ordering()),
-            (Message::ForClerk(job), Some(loaded)) => drop(loaded.clerk.send(job)),
+            (Message::ForClerk(job), Some(loaded)) => {
+                drop(loaded.clerk.send(job(loaded.core.ordering())))
+            }
             (Message::Save(to), Some(loaded)) => drop(to.send(loaded.save())),
         }
         Ok(())
@@ -281,6 +290,7 @@ impl Driver {
     /// A shell that has gone has failed or is stopping, and says so itself.
     fn post(&mut self, output: Output) {
         let keep = |job| drop(self.loaded.as_ref().map(|loaded| loaded.keeper.send(job)));
+        let file = |job| drop(self.loaded.as_ref().map(|loaded| loaded.clerk.send(job)));
         match output {
             Output::Propose { epoch, command } => {
                 let _ = self.io_requests.send(IoRequest::Propose { epoch, command });
@@ -292,10 +302,8 @@ impl Driver {
                 let _ = self.io_requests.send(IoRequest::LookForBreak { epoch, since, era });
             }
             Output::Publish(bulletin) => self.posts.send(Post::Bulletin(bulletin)),
-            Output::Copy(entry, transcript) => {
-                let job = clerk::Job::Follow(entry, transcript);
-                let _ = self.loaded.as_ref().map(|loaded| loaded.clerk.send(job));
-            }
+            Output::File(entry, told, to_file) => file(clerk::Job::File(entry, told, to_file)),
+            Output::Free(drafts) => file(clerk::Job::Free(drafts)),
             Output::ReadInbox { from } => {
                 drop(self.io_requests.send(IoRequest::ReadInbox { from }))
             }

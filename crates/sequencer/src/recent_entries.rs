@@ -3,9 +3,10 @@
 //! An image of a million rows takes seconds to send and load, and the member cannot lead meanwhile.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 
 use veil_market::{Entry, Event, ExchangeId, Moment};
-use veil_orders::{Applied, Audience};
+use veil_orders::{Audience, Told};
 
 /// About 60 MB, and half a second of the busiest log.
 const EVENTS_MAX: usize = 1 << 16;
@@ -18,7 +19,7 @@ pub type WholeEntry = (Moment, Vec<(Audience, Event)>);
 pub struct RecentEntries {
     /// That of the entry before the first.
     start: Moment,
-    entries: VecDeque<Applied>,
+    entries: VecDeque<Arc<Told>>,
     weight: usize,
 }
 
@@ -27,10 +28,9 @@ impl RecentEntries {
         Self { start, entries: VecDeque::new(), weight: 0 }
     }
 
-    pub fn push(&mut self, mut applied: Applied) {
-        applied.shrink();
-        self.weight += ENTRY_WEIGHT + applied.event_count();
-        self.entries.push_back(applied);
+    pub fn push(&mut self, told: Arc<Told>) {
+        self.weight += ENTRY_WEIGHT + told.event_count();
+        self.entries.push_back(told);
         while let Some(oldest) = self.entries.pop_front_if(|_| self.weight > EVENTS_MAX) {
             self.weight -= ENTRY_WEIGHT + oldest.event_count();
             self.start = oldest.moment;
@@ -39,10 +39,8 @@ impl RecentEntries {
 
     /// Those that concern `exchange`. `None` unless it knows the entry that the member has `reached`.
     pub fn since(&self, reached: Moment, exchange: ExchangeId) -> Option<Vec<Entry>> {
-        let entry = |applied: &Applied| Entry {
-            moment: applied.moment,
-            events: applied.events_for(exchange),
-        };
+        let entry =
+            |told: &Arc<Told>| Entry { moment: told.moment, events: told.events_for(exchange) };
         Some(self.later(reached, exchange)?.map(entry).collect())
     }
 
@@ -55,7 +53,7 @@ impl RecentEntries {
         &self,
         reached: Moment,
         exchange: ExchangeId,
-    ) -> Option<impl Iterator<Item = &Applied>> {
+    ) -> Option<impl Iterator<Item = &Arc<Told>>> {
         let passed = self.entries.partition_point(|entry| entry.moment.time <= reached.time);
         let last_passed = passed.checked_sub(1).map_or(self.start, |at| self.entries[at].moment);
         let later = self.entries.range(passed..).filter(move |entry| entry.concerns(exchange));
@@ -79,7 +77,7 @@ mod tests {
         let mut recent = RecentEntries::after(first);
         let mut claim = |recent: &mut RecentEntries| {
             let inputs = [Input::Claim(Claim { exchange, member: MemberId(1) }).into()];
-            recent.push(log.table.apply(&mut log.rollup, log.now, &inputs).unwrap());
+            recent.push(log.table.apply(&mut log.rollup, log.now, &inputs).unwrap().told);
             log.table.moment()
         };
         let count = |recent: &RecentEntries, reached| Some(recent.since(reached, exchange)?.len());

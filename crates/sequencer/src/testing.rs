@@ -18,8 +18,8 @@ use veil_store::{GENERATION_IDS, Ids, Location, Trees};
 
 use crate::history::History;
 use crate::ordering::{
-    Batched, Chore, Command, EndedIds, Entry, Frontiers, OrderingState, Orders, State, TableEntry,
-    Verdict, empty_table,
+    Batched, Chore, Command, EndedIds, Entry, Frontiers, OrderingState, Orders, State, StoredIds,
+    TableEntry, Verdict, empty_table,
 };
 use crate::parcel::{ActionRef, Contents, Parcel};
 
@@ -70,8 +70,8 @@ pub fn no_orders(genesis: &Genesis) -> Orders {
     Orders::new(
         empty_table(),
         Default::default(),
-        EndedIds::new(&ids),
-        EndedIds::new(&rows),
+        EndedIds::new(StoredIds::new(&ids)),
+        EndedIds::new(StoredIds::new(&rows)),
         genesis,
     )
 }

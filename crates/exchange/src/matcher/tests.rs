@@ -69,7 +69,9 @@ impl Scene {
     }
 
     fn hear_image(&mut self) {
-        self.hear(News::Followed(Followed::Image(Box::new(self.log.table.image(EXCHANGE)))));
+        self.hear(News::Followed(Followed::Image(Box::new(
+            self.log.table.freeze().image(EXCHANGE),
+        ))));
     }
 
     fn hear_followed(&mut self, committed: &Committed) {

@@ -41,7 +41,7 @@ impl World {
     pub fn start_member(&mut self, stream: Stream) {
         if self.member(stream).is_none() {
             let id = MemberId(self.rng.random());
-            let image = self.log.memory.table.image(stream.exchange);
+            let image = self.log.memory.table.freeze().image(stream.exchange);
             let book = Book::new(stream.exchange, id, &image, !self.log.is_up);
             self.exchanges.get_mut(&stream.exchange).expect("it exists").members[stream.member] =
                 Some(Member::new(id, book));

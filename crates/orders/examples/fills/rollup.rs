@@ -7,7 +7,7 @@ use std::sync::Arc;
 use veil_index::HashIndex;
 use veil_market::RowId;
 use veil_orders::testing::MemoryRollup;
-use veil_orders::{FinalRow, Outcome, Rollup, Trade};
+use veil_orders::{EndedRow, FinalRow, Outcome, Rollup, Trade};
 use veil_protocol::{CheckedAction, Commitment, Height, Nullifier, Promise, Refusal, Rules};
 
 /// A sequencer keeps about this many in memory.
@@ -96,15 +96,15 @@ impl Rollup for Indexes {
         Ok(None)
     }
 
-    fn keep_row(&mut self, key: RowId, row: FinalRow) {
-        std::hint::black_box((key, row));
+    fn keep_row(&mut self, row: EndedRow) {
+        std::hint::black_box(row);
     }
 
-    fn recall_row(&self, _: &RowId) -> io::Result<Option<FinalRow>> {
+    fn recall_row(&self, _: &RowId, _: &RowId) -> io::Result<Option<FinalRow>> {
         Ok(None)
     }
 
-    fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier], _: &[RowId]) {
+    fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier]) {
         self.live.prefetch(notes.iter());
         self.spent.prefetch(nullifiers.iter());
     }

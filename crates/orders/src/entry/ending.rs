@@ -11,7 +11,7 @@ use crate::ends::End;
 use crate::final_row::Mask;
 use crate::row::NoteKey;
 use crate::rows::Slot;
-use crate::{Audience, Outcome, Rollup, Sender};
+use crate::{Audience, EndedRow, Outcome, Rollup, Sender};
 
 impl<R: Rollup> Entry<'_, R> {
     pub(super) fn answer(&mut self, sender: Sender, answer: Answer) {
@@ -29,7 +29,7 @@ impl<R: Rollup> Entry<'_, R> {
     /// Rule M35. The trader asks a gateway about what stays undecided.
     fn show_row(&mut self, ticket: &Ticket, news: News, sender: Sender) {
         if may_see(sender, ticket) {
-            self.applied.news.push((Audience::Only(sender), news));
+            self.news.push((Audience::Only(sender), news));
         } else {
             self.answer(sender, Answer::Undecided { trader: ticket.trader, id: ticket.id });
         }
@@ -48,13 +48,13 @@ impl<R: Rollup> Entry<'_, R> {
             let news = News::Ended { trader, id, end: end.clone() };
             match end.row.as_ref().map(|row| row.listing.ticket) {
                 Some(ticket) => self.show_row(&ticket, news, sender),
-                None => self.applied.news.push((Audience::Only(sender), news)),
+                None => self.news.push((Audience::Only(sender), news)),
             }
         } else if let Some(outcome) = self.rollup.recall(row)? {
             let mut ended = outcome.ended(trader, id, self.now())?;
             if ended.dated.is_some() {
                 let mask = Mask::new((trader, id), outcome);
-                let row = self.rollup.recall_row(&mask.key)?.map(|kept| mask.uncover(&kept));
+                let row = self.rollup.recall_row(row, &mask.key)?.map(|kept| mask.uncover(&kept));
                 ended.row = row.transpose()?.filter(|row| may_see(sender, &row.ticket));
                 ended.dated = ended.row.as_ref().map(|row| row.dated).or(ended.dated);
             }
@@ -80,7 +80,7 @@ impl<R: Rollup> Entry<'_, R> {
             sender,
         };
         self.table.suspended -= u64::from(end.was_suspended);
-        self.applied.released.push(row.signed);
+        self.litter.orders.push(row.signed);
         if self.is_stored(&ticket, cause) {
             self.remember(id, end.outcome());
         }
@@ -99,17 +99,16 @@ impl<R: Rollup> Entry<'_, R> {
     /// A maker may sign its quotes anew hundreds of times a second, which would shorten all other
     /// ids' memory. But a mandate is a quote too, and a repeat of its request has the same id.
     fn is_stored(&self, ticket: &Ticket, cause: Cause) -> bool {
-        !ticket.is_quote || (self.table.level.second.is_some() && cause != Cause::Replaced)
+        (self.table.level.second.is_some() && cause != Cause::Replaced) || !ticket.is_quote
     }
 
     /// Rule M6. The table is about to drop this `end`.
     pub(super) fn keep_row_of(&mut self, end: &End) {
         if let (Some(_), Some(row)) = (&self.table.level.second, &end.row)
             && self.is_stored(&row.listing.ticket, end.cause)
+            && let Some(row) = EndedRow::of(end)
         {
-            let row = row.to_row(end.was_suspended);
-            let mask = Mask::new((row.ticket.trader, row.ticket.id), end.outcome());
-            self.rollup.keep_row(mask.key, mask.cover(&row));
+            self.rollup.keep_row(row);
         }
     }
 
@@ -156,7 +155,7 @@ impl<R: Rollup> Entry<'_, R> {
     }
 
     fn record(&mut self, end: End, (trader, id): (PublicKey, OrderId), audience: Audience) {
-        self.applied.news.push((audience, News::Ended { trader, id, end: end.clone() }));
+        self.news.push((audience, News::Ended { trader, id, end: end.clone() }));
         self.table.ends.push(end);
     }
 }

@@ -12,7 +12,7 @@ use crate::prepared::PreparedParcel;
 use crate::row::Row;
 use crate::rows::Slot;
 use crate::trade::{TradeLeg, hash_successors};
-use crate::{Applied, Audience, Rollup, Sender, Trade};
+use crate::{Applied, Audience, Rollup, Sender, Told, Trade};
 
 /// Why a fill changes nothing.
 enum Refused {
@@ -74,13 +74,17 @@ impl<R: Rollup> Entry<'_, R> {
             }
         }
         self.table.ends.take_notes(&successors);
-        self.applied.take_notes(&successors);
-        self.rollup.prefetch(&successors, &[], &[]);
+        self.news.iter_mut().for_each(|(_, news)| news.take_note(&successors));
+        self.rollup.prefetch(&successors, &[]);
+        let mut trades = Vec::with_capacity(self.trades.len());
         for trade in self.trades.into_iter().map(Arc::new) {
             let promise = self.rollup.place_trade(&trade)?;
-            self.applied.trades.push((trade, promise));
+            trades.push((trade, promise));
         }
-        Ok(self.applied)
+        let Self { news, faults, spans, litter, .. } = self;
+        let moment = self.table.moment;
+        let told = Arc::new(Told { moment, news, trades });
+        Ok(Applied { moment, faults, spans, told, _litter: litter })
     }
 
     fn fill(
@@ -107,7 +111,7 @@ impl<R: Rollup> Entry<'_, R> {
         }
         self.advance(maker, &maker_leg, maker_holds);
         self.advance(taker, &taker_leg, taker_holds);
-        self.trades.push(Trade { legs: [maker_leg, taker_leg], time: self.now() });
+        self.trades.push(Trade::new([maker_leg, taker_leg], self.now()));
         Ok(())
     }
 
@@ -189,7 +193,7 @@ impl<R: Rollup> Entry<'_, R> {
     fn confirm_from(&mut self, first: usize, exchange: ExchangeId) {
         let audience = Audience::Only(Sender::Exchange(exchange));
         let trades = (first..self.trades.len()).map(|number| (audience, News::Traded(number)));
-        self.applied.news.extend(trades);
+        self.news.extend(trades);
         for number in 2 * first..self.legs.len() {
             let slot = self.legs[number].slot;
             let Some(row) = self.table.rows.get_mut(slot) else { continue };

@@ -9,12 +9,13 @@ mod requests;
 mod upkeep;
 
 use std::io;
+use std::ops::Range;
 
 use foldhash::HashSet;
 use veil_market::{Cause, ChainTerms, Claim, Era, Event, OperatorCommand, Term, Time};
 use veil_protocol::Nullifier;
 
-use crate::applied::News;
+use crate::applied::{Litter, News};
 use crate::horizon::Horizon;
 use crate::prepared::{PreparedCommand, PreparedInput, PreparedParcel};
 use crate::rows::Slot;
@@ -25,7 +26,11 @@ use crate::{Applied, Audience, Fault, Prepared, Rollup, Sender, Table, Trade};
 struct Entry<'a, R> {
     table: &'a mut Table,
     rollup: &'a mut R,
-    applied: Applied,
+    /// These four become the [`Applied`].
+    news: Vec<(Audience, News)>,
+    faults: Vec<(usize, Fault)>,
+    spans: Vec<Range<usize>>,
+    litter: Litter,
     /// The position of the input that is being judged.
     input: usize,
     /// The fills so far. They are hashed and placed together at the entry's end.
@@ -63,12 +68,14 @@ impl Table {
         }
         self.moment.time = time;
         self.moment.height = rollup.height();
-        let (moment, usage) = (self.moment, self.room.total);
-        let applied = Applied::new(moment);
+        let usage = self.room.total;
         let mut entry = Entry {
             table: self,
             rollup,
-            applied,
+            news: Vec::new(),
+            faults: Vec::new(),
+            spans: Vec::with_capacity(inputs.len()),
+            litter: Litter::default(),
             input: 0,
             trades: Vec::new(),
             legs: Vec::new(),
@@ -79,9 +86,9 @@ impl Table {
         entry.end_overdue();
         for (position, Prepared(input)) in inputs.iter().enumerate() {
             entry.input = position;
-            let first = entry.applied.event_count();
+            let first = entry.news.len();
             entry.judge(input)?;
-            entry.applied.spans.push(first..entry.applied.event_count());
+            entry.spans.push(first..entry.news.len());
         }
         entry.tidy(usage);
         entry.place_trades()
@@ -94,11 +101,11 @@ impl<R: Rollup> Entry<'_, R> {
     }
 
     fn tell(&mut self, audience: Audience, event: Event) {
-        self.applied.news.push((audience, News::Other(event)));
+        self.news.push((audience, News::Other(event)));
     }
 
     fn refuse(&mut self, fault: Fault) {
-        self.applied.faults.push((self.input, fault));
+        self.faults.push((self.input, fault));
     }
 
     /// It counts the fills that are not placed yet.
@@ -174,8 +181,12 @@ impl<R: Rollup> Entry<'_, R> {
         let next = lead.next;
         self.trades.reserve(parcel.actions_max);
         self.spending.reserve(2 * parcel.actions_max);
-        self.applied.news.reserve(2 * parcel.commands.len());
+        self.news.reserve(2 * parcel.commands.len());
         for (position, command) in parcel.commands.iter().enumerate() {
+            // These two find rows only by their ids.
+            if !matches!(command, PreparedCommand::Match { .. } | PreparedCommand::Close { .. }) {
+                self.table.rows.index_newest();
+            }
             self.prefetch_ahead(&parcel.commands, position);
             match command {
                 PreparedCommand::Open(opening) => self.open(opening, parcel)?,
@@ -187,6 +198,7 @@ impl<R: Rollup> Entry<'_, R> {
                 PreparedCommand::Trigger(row) => self.trigger(row, exchange),
             }
         }
+        self.table.rows.index_newest();
         self.tell(Audience::Only(sender), Event::Judged { term, next });
         Ok(())
     }
@@ -195,7 +207,6 @@ impl<R: Rollup> Entry<'_, R> {
     fn begin_era(&mut self, era: Era, has_lost: bool) {
         if era != self.table.moment.era {
             self.table.moment.era = era;
-            self.applied.moment.era = era;
             if let Some(third) = &mut self.table.level.third {
                 third.era_began = self.table.moment.time;
             }

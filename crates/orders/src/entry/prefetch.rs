@@ -8,7 +8,7 @@ use veil_market::{Kind, RowId};
 
 use super::Entry;
 use crate::Rollup;
-use crate::prepared::PreparedCommand;
+use crate::prepared::{FundingMove, PreparedCommand};
 use crate::row::{Listing, Row};
 
 /// What this many commands need fits well in a core's own cache.
@@ -16,8 +16,9 @@ const PREFETCHED_COMMANDS: usize = 96;
 
 impl<R: Rollup> Entry<'_, R> {
     /// Comes before the command at `position`.
-    pub(super) fn prefetch_ahead(&self, commands: &[PreparedCommand], position: usize) {
+    pub(super) fn prefetch_ahead(&mut self, commands: &[PreparedCommand], position: usize) {
         if position.is_multiple_of(PREFETCHED_COMMANDS) {
+            self.table.rows.index_newest();
             self.prefetch(&commands[position..commands.len().min(position + PREFETCHED_COMMANDS)]);
         }
     }
@@ -56,9 +57,14 @@ impl<R: Rollup> Entry<'_, R> {
         }
         let old = makers.iter().map(|row| (row.shown.progress.note, row.hashed_nullifier));
         let new = openings.iter().map(|opening| (opening.note, opening.nullifier));
-        let (notes, nullifiers): (Vec<_>, Vec<_>) = old.chain(new).unzip();
-        let new_ids = Vec::from_iter(openings.iter().map(|opening| opening.listing.id));
-        self.rollup.prefetch(&notes, &nullifiers, &new_ids);
+        let (mut notes, mut nullifiers): (Vec<_>, Vec<_>) = old.chain(new).unzip();
+        for FundingMove { action, .. } in openings.iter().filter_map(|it| it.funding_move.as_ref())
+        {
+            notes.extend(action.spends().iter().filter_map(|spend| spend.input));
+            notes.extend(action.posted().legs().iter().map(|leg| leg.commitment));
+            nullifiers.extend(action.spends().iter().map(|spend| spend.nullifier));
+        }
+        self.rollup.prefetch(&notes, &nullifiers);
     }
 
     /// Returns those that are open.
@@ -69,7 +75,7 @@ impl<R: Rollup> Entry<'_, R> {
             touch((row.shown.progress, row.key, row.hashed_nullifier, row.balances));
         }
         rows.iter().for_each(|row| touch_listing(&row.shown.listing));
-        self.table.rows.prefetch_times(&slots);
+        self.table.rows.prefetch_changes(&slots);
         rows
     }
 }

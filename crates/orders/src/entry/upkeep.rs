@@ -89,18 +89,17 @@ impl<R: Rollup> Entry<'_, R> {
         let now = self.now();
         let forgotten = self.table.ends.forget(now, most);
         forgotten.iter().for_each(|end| self.keep_row_of(end));
-        self.applied.forgotten = forgotten;
+        self.litter.ends = forgotten;
         let table = &mut *self.table;
-        for end in &self.applied.forgotten {
+        for end in &self.litter.ends {
             match end.row {
                 Some(_) => table.room.update(end.sender, |usage| usage.orders -= 1),
                 None => table.room.update(end.sender, |usage| usage.marks -= 1),
             }
         }
         let declined = (0..most).map_while(|_| {
-            let (_, sender) =
-                table.declined.first_entry().filter(|first| first.key().0 < now)?.remove();
-            Some(sender)
+            let (first, _) = *table.declined.get_min().filter(|((due, _), _)| *due < now)?;
+            table.declined.remove(&first).map(|(_, sender)| sender)
         });
         let sweeps = (0..most).map_while(|_| table.sweeps.forget_one(now));
         let timers = (0..most).map_while(|_| table.timers.forget_one(now));

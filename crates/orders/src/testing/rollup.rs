@@ -10,7 +10,7 @@ use veil_protocol::{
     Promise, PublicKey, Refusal, Rules, RulesVersion,
 };
 
-use crate::{FinalRow, Outcome, Rollup, Trade};
+use crate::{EndedRow, FinalRow, Outcome, Rollup, Trade};
 
 /// It panics if it is given an action that could not be proven.
 #[derive(Clone)]
@@ -149,6 +149,11 @@ impl Rollup for MemoryRollup {
             assert!(spend.nullifier == leg.nullifier() && spend.input == Some(leg.input()));
             assert!(posted.commitment == leg.successor() && *posted == told.leg);
         }
+        let told = Trade::actions(&[trade]).remove(0);
+        assert!(
+            told.0 == *action.action() && told.1 == posted,
+            "telling a fill changes its action"
+        );
         Ok(self.place(Arc::new(action)))
     }
 
@@ -160,11 +165,12 @@ impl Rollup for MemoryRollup {
         Ok(self.outcomes.get(id).copied())
     }
 
-    fn keep_row(&mut self, key: RowId, row: FinalRow) {
+    fn keep_row(&mut self, row: EndedRow) {
+        let (key, row) = row.masked();
         assert!(self.rows.insert(key, row).is_none(), "a row is kept twice");
     }
 
-    fn recall_row(&self, key: &RowId) -> io::Result<Option<FinalRow>> {
+    fn recall_row(&self, _: &RowId, key: &RowId) -> io::Result<Option<FinalRow>> {
         Ok(self.rows.get(key).copied())
     }
 }

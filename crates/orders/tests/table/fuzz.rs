@@ -322,7 +322,9 @@ impl Fuzz {
         self.replica.rollup = rollup.clone();
         self.replica.now = log.now;
         let logged: Vec<Input> = borsh::from_slice(&borsh::to_vec(&inputs).unwrap()).unwrap();
+        let (frozen, before) = (self.replica.table.freeze(), borsh::to_vec(&log.table).unwrap());
         let (committed, replayed) = (log.commit(inputs), self.replica.commit(logged));
+        assert!(borsh::to_vec(&frozen).unwrap() == before, "an entry changed a frozen table");
 
         let [events, again] = [&committed, &replayed]
             .map(|entry| Vec::from_iter(entry.events.iter().map(|(_, event)| event.clone())));
@@ -420,7 +422,7 @@ fn no_change_of_a_parcels_bytes_panics_or_opens_another_order() {
         scene.log.load(&backup);
         scene.log.rollup = rollup.clone();
         judged += usize::from(scene.log.send(parcel).is_ok());
-        let rows = scene.log.table.image(HOME).rows;
+        let rows = scene.log.table.freeze().image(HOME).rows;
         assert!(
             rows.iter()
                 .all(|row| [&maker, &taker].iter().any(|order| order.open.ticket == row.ticket))

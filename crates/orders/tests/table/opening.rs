@@ -108,7 +108,7 @@ fn m8_m30_nothing_opens_in_a_halted_market_without_admission_or_under_earlier_ru
     scene.operate(OperatorCommand::Rules(halted));
     let opening = scene.maker(|_| {}).opening();
     assert_eq!(scene.send([opening]), declined(Misfit::Halted.into()));
-    assert!(scene.log.table.image(HOME).rules == [halted]);
+    assert!(scene.log.table.freeze().image(HOME).rules == [halted]);
 }
 
 #[test]

@@ -166,7 +166,7 @@ fn m26_a_timer_sweeps_at_its_latest_deadline_and_no_replay_moves_that() {
     scene.ask(ANN, Ask::Timer { name: 2, deadline: None });
     scene.resend(&first);
     assert_eq!(scene.wait(4 * SECOND), []);
-    assert_eq!(scene.log.table.image(OTHER).timers.len(), 1);
+    assert_eq!(scene.log.table.freeze().image(OTHER).timers.len(), 1);
 
     let in_flight = scene.maker(|_| {});
     let committed = scene.log.wait(SECOND);

@@ -9,6 +9,7 @@ use veil_api::sequencer::LeaderTerms;
 use veil_chain::Hash;
 use veil_market::{Era, Time};
 use veil_node::LedgerTip;
+use veil_orders::Told;
 use veil_protocol::{
     Charter, CheckedAction, Height, InboxEntry, PublicKey, Refusal, RollupState, Rules, Unavailable,
 };
@@ -16,8 +17,7 @@ use veil_settlement::Outlook;
 
 use super::calls::{Bulletin, Call, CallId};
 use crate::ordering::{
-    BuilderName, Command, CommittedEntry, Draft, Frontiers, Placement, Spender, TableEntry,
-    Transcript,
+    BuilderName, Command, CommittedEntry, Draft, Frontiers, Placement, Spender, TableEntry, ToFile,
 };
 use crate::parcel::ActionRef;
 use crate::saved_rules::SavedRules;
@@ -181,8 +181,9 @@ pub enum Output {
         era: Era,
     },
     Publish(Bulletin),
-    /// For the clerk's copy of the table.
-    Copy(Arc<CommittedEntry>, Box<Transcript>),
+    /// These two are for the clerk.
+    File(Arc<CommittedEntry>, Arc<Told>, ToFile),
+    Free(Vec<Arc<Draft>>),
     Reply {
         stream: StreamId,
         reply: Reply,

@@ -160,7 +160,8 @@ impl Core {
             }
         }
         self.admission.observe(surroundings, &self.ordering);
-        self.ordering.tidy(now);
+        let stored = self.ordering.tidy(now);
+        outputs.extend((!stored.is_empty()).then_some(Output::Free(stored)));
     }
 
     fn apply(
@@ -187,15 +188,15 @@ impl Core {
         now: Instant,
         outputs: &mut Vec<Output>,
     ) -> io::Result<()> {
-        let (applied, transcript) = self.ordering.apply_to_table(&mut entry)?;
+        let (applied, to_file) = self.ordering.apply_to_table(&mut entry)?;
         self.table_applied_at = Some(now);
         let leader = self.leader.as_mut();
         let callers =
             leader.and_then(|leader| leader.table.callers_of(&entry, &applied, &self.ordering));
-        let entry = Arc::new(entry);
+        let (entry, told) = (Arc::new(entry), applied.told.clone());
         let news = AppliedEntry { entry: entry.clone(), applied, callers };
         outputs.push(Output::Publish(Bulletin::Applied(Box::new(news))));
-        outputs.push(Output::Copy(entry, Box::new(transcript)));
+        outputs.push(Output::File(entry, told, to_file));
         self.store_sealed(outputs);
         Ok(())
     }

@@ -22,7 +22,7 @@ use veil_store::{Location, SpentSet};
 
 use self::rebuilt::{Rebuilt, Sets};
 use self::snapshot::{Loaded, SavedOrders, Seals};
-use self::table::TableFeed;
+use self::table::{TableFeed, not_restored};
 use crate::batch_files::{self, BatchFiles};
 use crate::clerk::Filed;
 use crate::core::{Admission, Core, Input, Summary};
@@ -135,12 +135,12 @@ impl Machine {
     }
 
     async fn rebuild(&mut self, Order { height, rollup, block }: Order) -> io::Result<()> {
-        let Saving { state: old, record, kept, filed } =
+        let Saving { state: old, table, record, kept, filed } =
             self.core.save().await.ok_or_else(not_restored)?;
         // A snapshot may be waiting for the keeper, which is about to be stopped.
         drop(kept.await);
         // The table stays, so that ids keep their outcomes. The leader then ends its rows.
-        let Filed { table, seal, rows, .. } = filed.await.map_err(|_| table::clerk_failed())?;
+        let Filed { seal, rows, .. } = filed.await.map_err(|_| table::clerk_failed())?;
         let orders = Some(SavedOrders { table, record, ids: seal, rows });
         tracing::warn!(batches = rollup.batches, "rebuilding the state from the ledger");
         self.close().await;
@@ -203,7 +203,8 @@ impl StateMachine for Machine {
         self.wait_for_keeper().await?;
         if Codec::is_for_table(&entry) {
             let workers = &self.parcel_cache.workers;
-            let reading = self.table_feed.read(index, entry, &self.codec, workers).await?;
+            let history = self.history.borrow().clone().ok_or_else(not_restored)?;
+            let reading = self.table_feed.read(index, entry, &self.codec, history, workers).await?;
             self.core.commit(reading).await;
             return Ok(());
         }
@@ -230,7 +231,7 @@ impl StateMachine for Machine {
 
     /// The rest is saved when the keeper reaches this point of the log, so receipts do not wait.
     async fn snapshot(&mut self) -> io::Result<SnapshotJob> {
-        let Saving { state, record, kept, filed } =
+        let Saving { state, table, record, kept, filed } =
             self.core.save().await.ok_or_else(not_restored)?;
         let (key, files) = (self.codec.key.clone(), self.files.clone());
         let (old_notes, era) = (self.old_notes.as_ref(), self.era);
@@ -248,8 +249,7 @@ impl StateMachine for Machine {
             let filed = filed.await.map_err(|_| table::clerk_failed())?;
             filed.checkpoints.into_iter().try_for_each(|checkpoint| checkpoint.save())?;
             let growing = [nullifiers].into_iter().chain(old_notes).chain(filed.files);
-            let orders =
-                SavedOrders { table: filed.table, record, ids: filed.seal, rows: filed.rows };
+            let orders = SavedOrders { table, record, ids: filed.seal, rows: filed.rows };
             let write = || snapshot::write(&dir, &key, state, book, (rebuilt, era), orders);
             background::pool("snapshot", 1)?.install(write)?;
             Ok(Saved { growing: growing.collect(), hashed })
@@ -307,10 +307,6 @@ impl StateMachine for Machine {
         self.history.send_replace(None);
         self.core.unload().await;
     }
-}
-
-fn not_restored() -> io::Error {
-    io::Error::other("the sequencer's state is not loaded")
 }
 
 fn keeper_failed() -> io::Error {

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::Hash;
 use veil_disk::{DataKey, uncached};
-use veil_orders::FINAL_ROW_BYTES;
+use veil_orders::{FINAL_ROW_BYTES, FrozenTable};
 use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
 use veil_replication::{Finding, GrowingFiles, Inspector};
 use veil_store::{IdsSeal, KeyFileCopy, Location, Seal, SpentSet};
@@ -85,8 +85,8 @@ pub struct Loaded {
 }
 
 pub struct SavedOrders {
-    /// In Borsh. The book's version is its version too.
-    pub table: Vec<u8>,
+    /// The book's version is its version too.
+    pub table: FrozenTable,
     pub record: TableRecord,
     pub ids: IdsSeal,
     pub rows: Option<IdsSeal<FINAL_ROW_BYTES>>,
@@ -125,8 +125,17 @@ pub fn write(
     if let Some(rows) = rows {
         write_file(dir, key, ROWS_FILE, RowsSeal(rows))?;
     }
-    uncached::write(&dir.join(TABLE_FILE), &key.seal(TABLE_FILE.as_bytes(), &table))?;
+    write_table(dir, key, table)?;
     write_file(dir, key, LIVE_FILE, LiveNotes(live))
+}
+
+/// A table can take a gigabyte, so it is encoded and encrypted in one buffer that never grows.
+fn write_table(dir: &Path, key: &DataKey, table: FrozenTable) -> io::Result<()> {
+    let mut sealed = Vec::with_capacity(borsh::object_length(&table)? + DataKey::OVERHEAD);
+    key.seal_onto(&mut sealed, TABLE_FILE.as_bytes(), move |plain| {
+        table.serialize(plain).expect("writing to memory cannot fail")
+    });
+    uncached::write(&dir.join(TABLE_FILE), &sealed)
 }
 
 fn write_file(dir: &Path, key: &DataKey, name: &str, value: impl Encoded) -> io::Result<()> {
@@ -179,7 +188,9 @@ pub fn read(
     let sets = Sets::open(nullifiers, &genesis.aged, &seal, rebuilt)?;
     let rows = read_rows_seal(dir, key)?;
     let with_table = |(record, ids)| {
-        read_file(dir, key, TABLE_FILE).map(|table| SavedOrders { table, record, ids, rows })
+        // The file's hash has been checked, so a failure to decode it must not be reported as damage.
+        let table = borsh::from_slice(&read_file(dir, key, TABLE_FILE)?).map_err(io::Error::other);
+        table.map(|table| SavedOrders { table, record, ids, rows })
     };
     Ok(Loaded {
         orders: orders.map(with_table).transpose()?,

@@ -14,12 +14,13 @@ use super::snapshot::SavedOrders;
 use crate::clerk::{self, Clerk, Shelf};
 use crate::core::Input;
 use crate::driver::Reading;
+use crate::history::History;
 use crate::job_thread::JobThread;
 use crate::log::Codec;
-use crate::ordering::{Orders, empty_table};
+use crate::ordering::{EndedIds, LookedUp, Orders, StoredIds, empty_table};
 
 /// The clerk and the publisher may be this far behind the log. At the design's peak that is nine
-/// seconds, which outlasts a snapshot of a full table.
+/// seconds, which outlasts an image of a full table.
 const BACKLOG_BYTES_MAX: usize = 256 << 20;
 /// What the smallest entry takes of memory.
 const ENTRY_BYTES_MIN: usize = 1024;
@@ -29,19 +30,20 @@ const READ_IN_PLACE_BYTES: usize = 2048;
 const _: () = assert!(GENERATION_IDS.get() >= 4 * veil_orders::LAP_IDS, "the horizon would lie");
 
 pub struct TableFeed {
-    /// `None` while no state is loaded.
+    /// These two are `None` while no state is loaded.
     clerk: Option<JobThread<clerk::Job>>,
+    ids: Option<StoredIds>,
     room: Arc<Semaphore>,
 }
 
 impl Default for TableFeed {
     fn default() -> Self {
-        Self { clerk: None, room: Arc::new(Semaphore::new(BACKLOG_BYTES_MAX)) }
+        Self { clerk: None, ids: None, room: Arc::new(Semaphore::new(BACKLOG_BYTES_MAX)) }
     }
 }
 
 impl TableFeed {
-    /// Starts the clerk. Returns the core's copy of the table, and the way to the clerk.
+    /// Starts the clerk. Returns the table, and the way to the clerk.
     pub fn open(
         &mut self,
         saved: Option<SavedOrders>,
@@ -59,15 +61,14 @@ impl TableFeed {
             Some(seal) => Ids::open(&location, seal)?,
             None => Ids::create(&location, GENERATION_IDS)?,
         };
-        // The file's hash has been checked, so a failure to decode it must not be reported as damage.
-        let decode = || match &saved {
-            Some(saved) => borsh::from_slice(&saved.table).map_err(io::Error::other),
-            None => Ok(empty_table()),
+        let (table, record) = match saved {
+            Some(SavedOrders { table, record, .. }) => (table.thaw(), record),
+            None => (empty_table(), Default::default()),
         };
-        let [table, copy] = [decode()?, decode()?];
-        let ((ids, ended), (rows, kept)) = (Shelf::new(ids), Shelf::new(rows));
-        let clerk = self.clerk.insert(Clerk::new(copy, ids, rows).start()?);
-        let record = saved.map(|saved| saved.record).unwrap_or_default();
+        let (ids, rows) = (Shelf::new(ids), Shelf::new(rows));
+        let (ended, kept) = (EndedIds::new(ids.stored.clone()), EndedIds::new(rows.stored.clone()));
+        self.ids = Some(ids.stored.clone());
+        let clerk = self.clerk.insert(Clerk::new(table.moment(), ids, rows).start()?);
         Ok((Orders::new(table, record, ended, kept, genesis), clerk.jobs.clone()))
     }
 
@@ -77,6 +78,7 @@ impl TableFeed {
         index: u64,
         entry: Bytes,
         codec: &Codec,
+        history: History,
         workers: &Workers,
     ) -> io::Result<Reading> {
         let bytes = entry.len().max(ENTRY_BYTES_MIN);
@@ -85,8 +87,14 @@ impl TableFeed {
             failed.stop().await?;
             return Err(clerk_failed());
         }
-        let codec = codec.clone();
-        let read = move || Ok(Input::Table(codec.decode_for_table(&entry)?.committed(index, room)));
+        let (codec, ids) = (codec.clone(), self.ids.clone().ok_or_else(not_restored)?);
+        // Workers finish in any order, so this is read here.
+        let stored_ids = ids.count();
+        let read = move || {
+            let mut entry = codec.decode_for_table(&entry)?.committed(index, room);
+            entry.looked_up = LookedUp::new(&entry.inputs, &history, &ids, stored_ids);
+            Ok(Input::Table(entry))
+        };
         Ok(match bytes <= READ_IN_PLACE_BYTES {
             true => std::future::ready(read()).boxed(),
             false => workers.run_first(read).boxed(),
@@ -94,12 +102,17 @@ impl TableFeed {
     }
 
     pub async fn close(&mut self) {
+        self.ids = None;
         if let Some(clerk) = self.clerk.take()
             && let Err(error) = clerk.stop().await
         {
             tracing::warn!("the ids of ended orders could not be stored: {error}");
         }
     }
+}
+
+pub fn not_restored() -> io::Error {
+    io::Error::other("the sequencer's state is not loaded")
 }
 
 pub fn clerk_failed() -> io::Error {

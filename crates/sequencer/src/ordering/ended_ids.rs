@@ -2,6 +2,7 @@
 //! overlap, so no verdict depends on how far the clerk has come.
 
 use std::collections::VecDeque;
+use std::collections::hash_map::Entry;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -10,15 +11,21 @@ use foldhash::HashMap;
 use veil_market::RowId;
 use veil_store::{IdKey, IdReader, Ids};
 
-pub struct EndedIds<const BYTES: usize = 16> {
+/// Those on disk. Any thread can read them, and clones are cheap.
+#[derive(Clone)]
+pub struct StoredIds<const BYTES: usize = 16> {
     reader: IdReader<BYTES>,
-    /// How many ids the reader has. The clerk raises it.
-    pub stored: Arc<AtomicU64>,
-    /// How many the log has ended.
-    count: u64,
-    latest: HashMap<RowId, [u8; BYTES]>,
-    /// The keys of those, the oldest first.
-    order: VecDeque<RowId>,
+    count: Arc<AtomicU64>,
+}
+
+/// The disk has each `T` in so many `BYTES`.
+pub struct EndedIds<T, const BYTES: usize = 16> {
+    pub stored: StoredIds<BYTES>,
+    /// The oldest is first.
+    latest: VecDeque<(RowId, T)>,
+    /// How many the log has ended before those.
+    first: u64,
+    numbers: HashMap<RowId, u64>,
 }
 
 /// A row's id is a hash already.
@@ -26,45 +33,64 @@ pub fn id_key(id: &RowId) -> IdKey {
     std::array::from_fn(|at| id.0[at % id.0.len()])
 }
 
-impl<const BYTES: usize> EndedIds<BYTES> {
-    /// `ids` holds exactly those that the log has ended.
+impl<const BYTES: usize> StoredIds<BYTES> {
     pub fn new(ids: &Ids<BYTES>) -> Self {
-        Self {
-            reader: ids.reader(),
-            stored: Arc::new(ids.count().into()),
-            count: ids.count(),
-            latest: HashMap::default(),
-            order: VecDeque::new(),
-        }
+        Self { reader: ids.reader(), count: Arc::new(ids.count().into()) }
     }
 
-    pub fn insert(&mut self, id: RowId, outcome: [u8; BYTES]) {
-        self.latest.insert(id, outcome);
-        self.order.push_back(id);
-        self.count += 1;
+    pub fn count(&self) -> u64 {
+        self.count.load(Ordering::Acquire)
     }
 
-    /// Those of `ids` that are not on disk. That holds for [`Self::get`] until the next trim. A look-up
-    /// that fails gives none, so that `get` meets the failure.
-    pub fn unstored_among(&self, ids: &[RowId]) -> impl Iterator<Item = RowId> {
-        let outcomes = self.reader.outcomes_of(&Vec::from_iter(ids.iter().map(id_key)), self.count);
+    /// For the clerk, once it has stored this many.
+    pub fn grow_to(&self, count: u64) {
+        self.count.store(count, Ordering::Release);
+    }
+
+    /// Those of `ids` that are not among the first `count`, which must be stored. A look-up that fails
+    /// gives none, so that the core meets the failure.
+    pub fn absent_among(&self, ids: &[RowId], count: u64) -> impl Iterator<Item = RowId> {
+        let outcomes = self.reader.outcomes_of(&Vec::from_iter(ids.iter().map(id_key)), count);
         let outcomes = ids.iter().zip(outcomes.unwrap_or_default());
         outcomes.filter_map(|(id, outcome)| outcome.is_none().then_some(*id))
     }
+}
 
-    pub fn get(&self, id: &RowId, is_unstored: bool) -> io::Result<Option<[u8; BYTES]>> {
-        match self.latest.get(id) {
-            Some(outcome) => Ok(Some(*outcome)),
-            None if is_unstored => Ok(None),
-            None => Ok(self.reader.outcomes_of(&[id_key(id)], self.count)?[0]),
+impl<T, const BYTES: usize> EndedIds<T, BYTES> {
+    /// The `stored` ids are exactly those that the log has ended.
+    pub fn new(stored: StoredIds<BYTES>) -> Self {
+        Self { first: stored.count(), stored, latest: VecDeque::new(), numbers: HashMap::default() }
+    }
+
+    pub fn insert(&mut self, id: RowId, item: T) {
+        self.numbers.insert(id, self.count());
+        self.latest.push_back((id, item));
+    }
+
+    pub fn in_memory(&self, id: &RowId) -> Option<&T> {
+        self.numbers.get(id).map(|number| &self.latest[(number - self.first) as usize].1)
+    }
+
+    pub fn on_disk(&self, key: &RowId) -> io::Result<Option<[u8; BYTES]>> {
+        Ok(self.stored.reader.outcomes_of(&[id_key(key)], self.count())?[0])
+    }
+
+    /// Drops the first `count` from memory. They must be stored.
+    pub fn trim(&mut self, count: u64) {
+        while self.first < count
+            && let Some((id, _)) = self.latest.pop_front()
+        {
+            // The first level did not remember quotes, so the id of one can have a second row.
+            if let Entry::Occupied(number) = self.numbers.entry(id)
+                && *number.get() == self.first
+            {
+                number.remove();
+            }
+            self.first += 1;
         }
     }
 
-    /// Drops from memory those that are on disk.
-    pub fn trim(&mut self) {
-        let unstored = (self.count - self.stored.load(Ordering::Acquire)) as usize;
-        for id in self.order.drain(..self.order.len() - unstored) {
-            self.latest.remove(&id);
-        }
+    fn count(&self) -> u64 {
+        self.first + self.latest.len() as u64
     }
 }

@@ -4,29 +4,31 @@ use std::cell::RefCell;
 use std::io;
 use std::sync::Arc;
 
-use foldhash::{HashMap, HashSet};
 use veil_market::RowId;
-use veil_orders::{Applied, FinalRow, Input, Outcome, Prepared, Rollup, Trade};
+use veil_orders::{Applied, EndedRow, FinalRow, Input, Outcome, Prepared, Rollup, Trade};
 use veil_protocol::{
     BATCH_ACTIONS_MAX, CheckedAction, Commitment, Height, Nullifier, Promise, Refusal, Rules,
 };
 
 use super::OrderingState;
 use super::batched::Batched;
+use super::looked_up::LookedUp;
 use super::orders::Orders;
 use super::table_entry::CommittedEntry;
-use super::transcript::Transcript;
-use crate::history::Probe;
 
 /// The most exits that the table is told of in one entry.
 const ENTRY_EXITS_MAX: usize = 1024;
 
+/// What an entry leaves for the clerk to store.
+#[derive(Default)]
+pub struct ToFile {
+    pub ids: Vec<(RowId, Outcome)>,
+    pub rows: Vec<EndedRow>,
+}
+
 impl OrderingState {
     /// Adds to `entry` the exits that the table has not heard of, and applies it.
-    pub fn apply_to_table(
-        &mut self,
-        entry: &mut CommittedEntry,
-    ) -> io::Result<(Applied, Transcript)> {
+    pub fn apply_to_table(&mut self, entry: &mut CommittedEntry) -> io::Result<(Applied, ToFile)> {
         // A batch that fills up takes the inbox, and an exit there could spend a note whose fill is
         // judged and not yet placed. So the inbox goes first whenever this entry could fill the batch.
         let actions_max: usize = entry.inputs.iter().map(Prepared::actions_max).sum();
@@ -45,58 +47,36 @@ impl OrderingState {
                 self.state.heights.orders_ended_at = Some(self.state.height);
             }
         }
-        ids.trim();
-        rows.trim();
+        let looked_up = std::mem::take(&mut entry.looked_up);
+        ids.trim(looked_up.stored_ids);
+        rows.trim(rows.stored.count());
         let listed = &self.state.charter.listed;
         if decimals.len() != *genesis_tokens + listed.len() {
             let first = decimals[..*genesis_tokens].iter().copied();
             *decimals = first.chain(listed.iter().map(|token| token.decimals)).collect();
         }
 
-        let transcript = Transcript::new(self.rules, self.state.height, decimals.clone());
         let mut table = table.take().expect("the table is between entries");
-        let mut rollup = Recorder { ordering: self, transcript, ahead: RefCell::default() };
+        let mut rollup =
+            EntryRollup { ordering: self, looked_up: looked_up.into(), to_file: ToFile::default() };
         let applied = table.apply(&mut rollup, entry.time, &entry.inputs);
-        let transcript = rollup.transcript;
+        let to_file = rollup.to_file;
         if entry.sets_rules {
             self.orders.record.rules_set_at = table.moment().time;
         }
         self.orders.table = Some(table);
-        Ok((applied?, transcript))
+        Ok((applied?, to_file))
     }
 }
 
-/// Answers the table from the ordering state, and writes each answer down.
-struct Recorder<'a> {
+/// The ordering state, as the table sees it during one entry.
+struct EntryRollup<'a> {
     ordering: &'a mut OrderingState,
-    transcript: Transcript,
-    ahead: RefCell<LookedUp>,
+    looked_up: RefCell<LookedUp>,
+    to_file: ToFile,
 }
 
-/// What the stored sets said of the next few commands, which were looked up together.
-#[derive(Default)]
-struct LookedUp {
-    probes: HashMap<Nullifier, Probe>,
-    unstored_ids: HashSet<RowId>,
-}
-
-impl Recorder<'_> {
-    fn has_spent(&self, nullifier: &Nullifier) -> io::Result<bool> {
-        let probe = self.ahead.borrow().probes.get(nullifier).copied().unwrap_or_default();
-        Ok(self.ordering.spent.index_of(nullifier, probe)?.is_some())
-    }
-
-    fn find_refusal(&self, action: &CheckedAction) -> io::Result<Option<Refusal>> {
-        for (leg, spend) in (0..).zip(action.spends()) {
-            if self.has_spent(&spend.nullifier)? {
-                return Ok(Some(Refusal::Spent { leg }));
-            }
-        }
-        let action = crate::parcel::Prepared::new(action.clone(), &mut std::iter::empty());
-        let missing = self.ordering.missing_input(&action, |_| false)?;
-        Ok(self.ordering.bar(&action).or(missing.map(|(leg, _)| Refusal::UnknownNote { leg })))
-    }
-
+impl EntryRollup<'_> {
     fn place(
         &mut self,
         action: Batched,
@@ -108,75 +88,82 @@ impl Recorder<'_> {
     }
 }
 
-impl Rollup for Recorder<'_> {
+impl Rollup for EntryRollup<'_> {
     fn rules(&self) -> &Rules {
-        &self.transcript.rules
+        &self.ordering.rules
     }
 
     fn height(&self) -> Height {
-        self.transcript.height
+        self.ordering.state.height
     }
 
     fn decimals(&self) -> &[u8] {
-        &self.transcript.decimals
+        &self.ordering.orders.decimals
     }
 
     fn is_live(&self, note: &Commitment) -> io::Result<bool> {
-        Ok(self.transcript.flags.record(self.ordering.position_of(note)?.is_some()))
+        Ok(self.ordering.position_of(note)?.is_some())
     }
 
     fn is_spent(&self, nullifier: &Nullifier) -> io::Result<bool> {
-        Ok(self.transcript.flags.record(self.has_spent(nullifier)?))
+        let probe = self.looked_up.borrow().probes.get(nullifier).copied().unwrap_or_default();
+        Ok(self.ordering.spent.index_of(nullifier, probe)?.is_some())
     }
 
     fn refusal_of(&self, action: &CheckedAction) -> io::Result<Option<Refusal>> {
-        Ok(self.transcript.refusals.record(self.find_refusal(action)?))
+        for (leg, spend) in (0..).zip(action.spends()) {
+            if self.is_spent(&spend.nullifier)? {
+                return Ok(Some(Refusal::Spent { leg }));
+            }
+        }
+        let action = crate::parcel::Prepared::new(action.clone(), &mut std::iter::empty());
+        let missing = self.ordering.missing_input(&action, |_| false)?;
+        Ok(self.ordering.bar(&action).or(missing.map(|(leg, _)| Refusal::UnknownNote { leg })))
     }
 
     fn place_move(&mut self, action: &Arc<CheckedAction>) -> io::Result<Promise> {
         let legs = action.spends().iter().zip(action.posted().legs());
         let legs = legs.map(|(spend, leg)| (spend.nullifier, spend.input, leg.commitment));
-        let promise = self.place(Batched::Action(action.clone()), legs)?;
-        Ok(self.transcript.promises.record(promise))
+        self.place(Batched::Action(action.clone()), legs)
     }
 
     fn place_trade(&mut self, trade: &Arc<Trade>) -> io::Result<Promise> {
         let legs =
             trade.legs.iter().map(|leg| (leg.nullifier(), Some(leg.input()), leg.successor()));
-        let promise = self.place(Batched::Fill(trade.clone(), self.transcript.rules), legs)?;
-        Ok(self.transcript.promises.record(promise))
+        self.place(Batched::Fill(trade.clone(), self.ordering.rules), legs)
     }
 
     fn remember(&mut self, id: RowId, outcome: Outcome) {
-        self.ordering.orders.ids.insert(id, outcome.0);
+        self.ordering.orders.ids.insert(id, outcome);
+        self.to_file.ids.push((id, outcome));
     }
 
     fn recall(&self, id: &RowId) -> io::Result<Option<Outcome>> {
-        let is_unstored = self.ahead.borrow().unstored_ids.contains(id);
-        Ok(self
-            .transcript
-            .outcomes
-            .record(self.ordering.orders.ids.get(id, is_unstored)?.map(Outcome)))
+        let ids = &self.ordering.orders.ids;
+        match ids.in_memory(id) {
+            Some(outcome) => Ok(Some(*outcome)),
+            None if self.looked_up.borrow().absent_ids.contains(id) => Ok(None),
+            None => Ok(ids.on_disk(id)?.map(Outcome)),
+        }
     }
 
-    fn keep_row(&mut self, key: RowId, row: FinalRow) {
-        self.ordering.orders.rows.insert(key, row);
+    fn keep_row(&mut self, row: EndedRow) {
+        self.ordering.orders.rows.insert(row.id(), row.clone());
+        self.to_file.rows.push(row);
     }
 
-    fn recall_row(&self, key: &RowId) -> io::Result<Option<FinalRow>> {
-        Ok(self.transcript.rows.record(self.ordering.orders.rows.get(key, false)?))
+    fn recall_row(&self, id: &RowId, key: &RowId) -> io::Result<Option<FinalRow>> {
+        let rows = &self.ordering.orders.rows;
+        match rows.in_memory(id).map(EndedRow::masked) {
+            Some((own_key, row)) if own_key == *key => Ok(Some(row)),
+            _ => rows.on_disk(key),
+        }
     }
 
-    fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier], ids: &[RowId]) {
+    fn prefetch(&self, notes: &[Commitment], nullifiers: &[Nullifier]) {
+        let spent = &self.ordering.spent;
         self.ordering.prefetch(notes.iter());
-        self.ordering.spent.prefetch(nullifiers.iter());
-        let LookedUp { probes, unstored_ids } = &mut *self.ahead.borrow_mut();
-        probes.clear();
-        probes.extend(
-            nullifiers.iter().copied().zip(self.ordering.spent.history.probe_all(nullifiers)),
-        );
-        unstored_ids.clear();
-        unstored_ids.reserve(ids.len());
-        unstored_ids.extend(self.ordering.orders.ids.unstored_among(ids));
+        spent.prefetch(nullifiers.iter());
+        self.looked_up.borrow_mut().probe(nullifiers.iter().copied(), &spent.history);
     }
 }

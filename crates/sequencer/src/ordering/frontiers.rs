@@ -2,9 +2,8 @@
 //! the log's own batches from any others that reach the ledger.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_orders::items::{read_items, write_items};
 use veil_protocol::{Commitment, Frontier, RollupState};
-
-use super::items::{read_items, write_items};
 
 /// A clone is quick.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]

@@ -7,9 +7,9 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use veil_orders::items::{read_items, write_items};
 use veil_protocol::{Encoded, Format, Height};
 
-use super::items::{read_items, write_items};
 use super::lineage::Lineage;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]

@@ -12,15 +12,14 @@ mod ended_ids;
 mod filling;
 mod frontiers;
 mod heights;
-mod items;
 mod lineage;
+mod looked_up;
 mod orders;
 mod spent;
 mod state;
 mod table_entry;
 #[cfg(test)]
 mod tests;
-mod transcript;
 
 use std::collections::VecDeque;
 use std::io;
@@ -37,16 +36,17 @@ pub use self::backlog::Backlog;
 pub use self::batched::Batched;
 pub use self::command::{Chore, Command, Entry, FinalBlock};
 pub use self::draft::{Draft, LiveNote, Load, Placement};
-pub use self::ended_ids::{EndedIds, id_key};
+pub use self::ended_ids::{EndedIds, StoredIds, id_key};
+pub use self::filling::ToFile;
 pub use self::frontiers::Frontiers;
 pub use self::heights::Heights;
 pub use self::lineage::{BuilderName, Lineage};
+pub use self::looked_up::LookedUp;
 pub use self::orders::{Orders, TableRecord, empty_table};
 use self::spent::Spent;
 pub use self::spent::{NullifierStatus, PostedBatch};
 pub use self::state::{State, Tombstone};
 pub use self::table_entry::{CommittedEntry, TableEntry};
-pub use self::transcript::Transcript;
 use crate::history::{History, Probe};
 use crate::parcel::{LegHeader, Prepared};
 
@@ -58,6 +58,9 @@ const NEAR_EXPIRY_BLOCKS: Height = 300;
 /// A stored batch and its nullifiers stay in memory for this long, which is longer than nearly any
 /// action takes from its probes to its verdict.
 const KEPT_AFTER_STORING: Duration = Duration::from_millis(500);
+
+/// Several times what the busiest log spends between two ticks. Dropping them takes under a millisecond.
+const TIDIED_NULLIFIERS_MAX: usize = 1 << 13;
 
 /// What this many verdicts need fits well in a core's own cache.
 pub const PREFETCHED_ACTIONS: usize = 32;
@@ -217,13 +220,19 @@ impl OrderingState {
         self.stored_at.push_back(now);
     }
 
-    /// Frees what is no longer needed. No verdict depends on when this is called.
-    pub fn tidy(&mut self, now: Instant) {
-        while self.stored_at.pop_front_if(|at| now >= *at + KEPT_AFTER_STORING).is_some()
+    /// Lets go of some batches that are no longer needed, for another thread to free. No verdict
+    /// depends on when this is called.
+    pub fn tidy(&mut self, now: Instant) -> Vec<Arc<Draft>> {
+        let (mut drafts, mut nullifiers) = (Vec::new(), 0);
+        while nullifiers < TIDIED_NULLIFIERS_MAX
+            && self.stored_at.pop_front_if(|at| now >= *at + KEPT_AFTER_STORING).is_some()
             && let Some(draft) = self.recent.pop_front()
         {
             self.spent.trim(&draft.effects.nullifiers);
+            nullifiers += draft.effects.nullifiers.len();
+            drafts.push(draft);
         }
+        drafts
     }
 
     /// Brings what look-ups of `notes` need into the processor's cache.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{Era, Time};
-use veil_orders::{FINAL_ROW_BYTES, Limits, Table};
+use veil_orders::{EndedRow, FINAL_ROW_BYTES, Limits, Outcome, Table};
 use veil_protocol::{Genesis, Height, Nullifier};
 
 use super::ended_ids::EndedIds;
@@ -15,8 +15,8 @@ pub struct Orders {
     /// It is taken out only while it applies an entry.
     pub(super) table: Option<Box<Table>>,
     pub record: TableRecord,
-    pub(super) ids: EndedIds,
-    pub(super) rows: EndedIds<FINAL_ROW_BYTES>,
+    pub(super) ids: EndedIds<Outcome>,
+    pub(super) rows: EndedIds<EndedRow, FINAL_ROW_BYTES>,
     /// Those of the tokens of genesis, and then of those listed since.
     pub(super) decimals: Arc<[u8]>,
     pub(super) genesis_tokens: usize,
@@ -44,8 +44,8 @@ impl Orders {
     pub fn new(
         table: Table,
         record: TableRecord,
-        ids: EndedIds,
-        rows: EndedIds<FINAL_ROW_BYTES>,
+        ids: EndedIds<Outcome>,
+        rows: EndedIds<EndedRow, FINAL_ROW_BYTES>,
         genesis: &Genesis,
     ) -> Self {
         let decimals = genesis.tokens.iter().map(|token| token.decimals).collect();

@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::Hash;
+use veil_orders::items::{read_items, write_items};
 use veil_protocol::{Charter, Genesis, Height, InboxEntry};
 
 use super::backlog::Backlog;
 use super::draft::Draft;
 use super::heights::Heights;
-use super::items::{read_items, write_items};
 use super::lineage::Lineage;
 
 /// Names a refused action. The expiry comes first, so that the oldest are found quickly.

@@ -6,6 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{OperatorCommand, Time};
 use veil_orders::{Input, Prepared};
 
+use super::looked_up::LookedUp;
+
 /// What a leader logs.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct TableEntry {
@@ -29,6 +31,7 @@ pub struct CommittedEntry {
     pub break_has_lost: Option<bool>,
     pub sets_rules: bool,
     pub inputs: Vec<Prepared>,
+    pub looked_up: LookedUp,
     /// Its share of the memory for entries, which is given back once every thread is done with it.
     pub _room: Box<dyn Any + Send + Sync>,
 }
@@ -52,6 +55,7 @@ impl TableEntry {
             break_has_lost,
             sets_rules,
             inputs,
+            looked_up: LookedUp::default(),
             _room: Box::new(room),
         }
     }

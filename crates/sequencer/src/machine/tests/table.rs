@@ -39,7 +39,7 @@ impl Replica {
         self.machine.core.read(|ordering| ordering.orders().table().moment()).await.unwrap()
     }
 
-    /// The core's copy, with its record.
+    /// With its record.
     async fn table(&self) -> Vec<u8> {
         let encode = |ordering: &OrderingState| {
             borsh::to_vec(&(ordering.orders().table(), &ordering.orders().record)).unwrap()
@@ -47,7 +47,7 @@ impl Replica {
         self.machine.core.read(encode).await.unwrap()
     }
 
-    /// By the clerk's copy.
+    /// By the clerk's image.
     async fn open_ids(&self) -> Vec<OrderId> {
         let pieces = self.machine.core.catch_member_up(Dealers::EXCHANGE, None).await.unwrap();
         let rows = pieces.flat_map(|piece| match piece {

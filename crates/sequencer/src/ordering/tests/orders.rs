@@ -1,12 +1,15 @@
 //! The order table on the real notes, nullifiers and batches.
 
-use veil_market::{Answer, Cause, Command, Event, FillFault, Open};
+use std::time::Duration;
+
+use veil_market::{Answer, Ask, Cause, Command, Event, FillFault, Moment, Open};
+use veil_orders::Input;
 use veil_orders::testing::Dealers;
 use veil_protocol::{BATCH_ACTIONS_MAX, HeldNote, InboxEntry, QueuedExit, Refusal};
 
 use crate::history::Probe;
-use crate::ordering::{NullifierStatus, Spender, Verdict};
-use crate::testing::Bench;
+use crate::ordering::{LookedUp, NullifierStatus, Spender, TableEntry, Verdict};
+use crate::testing::{Bench, parcel};
 
 impl Bench {
     /// Opens the seller's and the buyer's order, each for 10,000 units.
@@ -21,6 +24,13 @@ impl Bench {
         self.send_orders(pair.clone().map(Command::Open).into());
         pair
     }
+}
+
+/// Lets two minutes pass, after which the table itself has forgotten all that has ended.
+fn forget_ends(bench: &mut Bench) {
+    let time = bench.ordering.orders().table().moment().time + Duration::from_mins(2);
+    let entry = TableEntry { epoch: 0, time, is_beat: false, inputs: Vec::new() };
+    bench.ordering.apply_to_table(&mut entry.committed(0, ())).unwrap();
 }
 
 fn causes(events: &[Event]) -> Vec<Cause> {
@@ -126,4 +136,42 @@ fn an_exit_that_waits_goes_before_an_entry_whose_fills_could_fill_the_batch() {
     bench.seal();
     let actions = bench.built().into_iter().map(|built| built.batch.actions.len());
     assert_eq!(Vec::from_iter(actions), [BATCH_ACTIONS_MAX - 1, 0]);
+}
+
+#[test]
+fn m6_an_id_that_is_stored_after_a_worker_has_looked_for_it_does_not_open() {
+    let (mut bench, mut dealers, notes) = Bench::with_dealers();
+    let moment = bench.claim();
+    let later = Moment { time: moment.time + Duration::from_mins(2), ..moment };
+    let sell = dealers.sell(9, &notes[0], later);
+    let cancel = dealers.seller.request(Ask::Cancel(vec![sell.ticket.id]), moment);
+    bench.send_orders(vec![Command::Request(cancel)]);
+    forget_ends(&mut bench);
+
+    let inputs = vec![Input::Parcel(parcel(&bench.ordering, vec![Command::Open(sell)]))];
+    let mut entry =
+        TableEntry { epoch: 0, time: later.time, is_beat: false, inputs }.committed(0, ());
+    let stored = bench.ordering.orders.ids.stored.clone();
+    entry.looked_up = LookedUp::new(&entry.inputs, &bench.history, &stored, stored.count());
+    assert_eq!(entry.looked_up.absent_ids.len(), 1);
+    stored.grow_to(1);
+    let (applied, _) = bench.ordering.apply_to_table(&mut entry).unwrap();
+    let events = Vec::from_iter(applied.into_events().into_iter().map(|(_, event)| event));
+    assert_eq!(causes(&events), [Cause::Cancelled]);
+}
+
+#[test]
+fn m6_a_row_that_the_table_has_dropped_is_read_before_it_is_stored() {
+    let (mut bench, mut dealers, notes) = Bench::with_dealers();
+    bench.apply_to_table(vec![Input::Level(2)]);
+    let [sell, _] = bench.open_pair(&mut dealers, &notes);
+    bench.send_orders(vec![Command::Close { row: sell.ticket.row_id(), cause: Cause::Cancelled }]);
+    forget_ends(&mut bench);
+    assert_eq!(bench.ordering.orders().table().usage().orders, 1);
+
+    let moment = bench.ordering.orders().table().moment();
+    let read = dealers.seller.request(Ask::Read(vec![sell.ticket.id]), moment);
+    let events = bench.send_orders(vec![Command::Request(read)]);
+    let Event::Answer(Answer::Ended(ended)) = &events[0] else { panic!("it has not ended") };
+    assert!(ended.row.as_ref().is_some_and(|row| row.ticket == sell.ticket));
 }

@@ -46,8 +46,14 @@ impl Desk {
 
     /// Whether the first waiter for `asset` may make moves. While FEE is scarce only one does at a time,
     /// as two that have each rehearsed with all of it could both run out.
+    pub(super) fn may_pay(&self, asset: Asset) -> bool {
+        self.calls.paying.is_none_or(|paying| paying == asset) || self.has_plenty_of_fees(0)
+    }
+
+    /// The same, and the waiter keeps a free turn until it leaves its queue.
     pub(super) fn take_turn_to_pay(&mut self, asset: Asset) -> bool {
-        *self.calls.paying.get_or_insert(asset) == asset || self.has_plenty_of_fees(0)
+        self.calls.paying.get_or_insert(asset);
+        self.may_pay(asset)
     }
 
     /// Whether any plan can be finished, which spares most wallets a rehearsal.

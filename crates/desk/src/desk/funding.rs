@@ -201,7 +201,8 @@ impl Desk {
             // A move that goes with the order takes no round trip of its own.
             Err(Obstacle::Moves(moves))
                 if let [step] = moves[..]
-                    && planner.completes(&step, &need) =>
+                    && planner.completes(&step, &need)
+                    && self.may_pay(need.funds.asset) =>
             {
                 return Ok(Draft::receiving(step, terms, fills));
             }

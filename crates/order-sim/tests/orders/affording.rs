@@ -136,6 +136,28 @@ fn of_two_orders_that_cannot_both_be_paid_for_one_is_placed_and_the_other_costs_
     }
 }
 
+#[test]
+fn an_immediate_order_merges_nothing_with_the_fee_that_an_earlier_order_counts_on() {
+    for fees in PARTS + 8..PARTS + 12 {
+        let [alone, with_rival] = [false, true].map(|has_rival| {
+            let mut world = World::at_level(1, 1, super::LEVEL);
+            let alice = scattered(&mut world, PARTS);
+            world.deposit(alice, &[(BTC, UNIT)]);
+            world.deposit(alice, &[(BTC, UNIT), (FEE, 12 * FLAT_FEE)]);
+            world.deposit(alice, &[(FEE, (fees - 12) * FLAT_FEE)]);
+            world.run(ms(500));
+            let first = world.call(alice, "eth", Wish::Place(limit(Sell, PARTS, 2000)));
+            if has_rival {
+                let sale = Placement { market: BTC_USDC, ..immediate(Sell, 2, 2000) };
+                world.call(alice, "btc", Wish::Place(sale));
+            }
+            let answered = world.wait(first);
+            (matches!(answered.outcome, Outcome::Done(_)), answered.moves > 0)
+        });
+        assert_eq!(with_rival, alone, "whether it is done and has made moves, with {fees} fees");
+    }
+}
+
 /// A move that tops the note up with FEE would also give it a key that can hold an order.
 #[test]
 #[should_panic(expected = "too little FEE")]

@@ -15,6 +15,9 @@ class Relay:
     A sign-in is bound to its connection, so this signs in anew, with the key that the wallet's phrase gives.
     """
 
+    # Unless this is 0, it says that the exchange is overloaded.
+    spacing_nanos = 0
+
     def __init__(self, c, node=None):
         self.cluster, self.node, self.chain = c, node or c.exchanges()[0], chain_id(c)
         self.traders, self.stamp = [], None
@@ -69,7 +72,9 @@ class Relay:
                     self.stamp = news[len(CLOCK) :]
             told = self.greet() if reply is stream.greeting else []
             told += [sent for body in bodies(reply, 3) for sent in self.down(body)]
-            yield encode([field for field in decode(reply) if field[0] != 3]) + items(told)
+            fields = [field for field in decode(reply) if field[0] != 3]
+            spacing = [(6, self.spacing_nanos)] if self.spacing_nanos else []
+            yield encode(fields + spacing) + items(told)
 
 
 class Rewriting(Relay):

@@ -101,6 +101,20 @@ def test_an_id_that_the_caller_chose_may_have_been_sent_by_an_earlier_run(
         hasty(port).create_limit_buy_order("A/B", 1, 1)
 
 
+def test_a_busy_wallet_says_nothing_of_an_earlier_run_with_a_chosen_id(port: socket.socket) -> None:
+    async def run() -> None:
+        async with Wallet(url_of(port), TOKEN) as wallet:
+            for id, code, error in [
+                ("saved", "busy", OutcomeUnknown),
+                (wallet.fresh_id(), "busy", Unavailable),
+                ("other", "timeout", Unavailable),
+            ]:
+                with pytest.raises(error), wallet.repeating(id, [id]):
+                    raise error_of(503, "try again", cast(ErrorRow, {"code": code}))
+
+    asyncio.run(run())
+
+
 def test_a_new_id_has_its_date() -> None:
     before, id, after = time.time_ns(), uuid.UUID(new_request_id()), time.time_ns()
     assert (id.version, id.variant) == (7, uuid.RFC_4122)

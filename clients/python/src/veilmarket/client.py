@@ -71,8 +71,9 @@ def error_of(status: int, message: str, details: schemas.ErrorRow | None = None)
 
 
 def has_judged_id(error: WalletError) -> bool:
-    """Whether the call came as far as the wallet, which knows if its id was used before."""
-    return error.status not in (None, 401, 429)
+    """Whether the call came as far as the wallet, and that had time to find its id's earlier use."""
+    is_busy = error.details is not None and error.details["code"] == "busy"
+    return error.status not in (None, 401, 429) and not is_busy
 
 
 def silence(has_connected: bool) -> WalletError:

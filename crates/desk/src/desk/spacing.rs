@@ -53,7 +53,7 @@ impl Desk {
             spacer.owe(self.now);
         } else if !spacer.take(self.now, || self.rng.random()) {
             order.work.failure = Some(OVERLOADED.into());
-            // This failure denies no other folder's order, so the log need not be asked.
+            // This failure speaks of this call alone, so the log need not be asked.
             order.work.is_absent = true;
             return false;
         }

@@ -22,6 +22,8 @@ pub(super) struct Invocation {
     /// `None` if any will do.
     pub request_id: Option<String>,
     pub may_be_rerun: bool,
+    /// An earlier run in this folder has told no outcome, so its order may still be on its way.
+    pub follows_interruption: bool,
     /// When an interrupted run made the id up. A first run knows that its id is new, whatever any clock says.
     pub began: Option<SystemTime>,
     file: Option<OutcomeFile>,
@@ -35,6 +37,7 @@ impl Invocation {
         Self {
             request_id,
             may_be_rerun: id.is_some(),
+            follows_interruption: false,
             began: None,
             file: None,
             is_named: id.is_some(),
@@ -61,6 +64,7 @@ impl Invocation {
             began: date_in(&name).filter(|_| is_rerun && id.is_none()),
             request_id: Some(id.map_or(name, |id| id.as_str().into())),
             may_be_rerun: is_rerun || was_named,
+            follows_interruption: is_rerun,
             file: Some(file),
             is_named: id.is_some(),
         };

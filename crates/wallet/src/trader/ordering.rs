@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use veil_desk::{Effect, Failure, Outcome as Ending, Pricing, Status, Summary, Wish, order_id};
-use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Side, Time};
+use veil_market::{Cause, Decline, Kind, LimitOrder, Market, OrderId, Rate, Side, Time};
 use veil_protocol::Seed;
 
 use super::dates::{date_in, log_time};
@@ -198,7 +198,11 @@ impl Trader {
         let outcome = match dated.call(Some(&request_id), wish.clone()).await {
             Ok(called) => {
                 let placed = self.placed(&called, &request_id, id.is_none(), &wish).await;
-                self.outcome(&called, placed)
+                let mut outcome = self.outcome(&called, placed);
+                if run.follows_interruption && has_failed_for_load(&called.outcome) {
+                    outcome.verdict = Verdict::Unknown;
+                }
+                outcome
             }
             Err(error) => undone(error, run.may_be_rerun),
         };
@@ -333,6 +337,16 @@ pub(super) fn error_of(outcome: &Ending) -> Error {
         },
         Ending::Done(_) | Ending::Unknown => TradeError::Unconfirmed.into(),
     }
+}
+
+/// Such a failure comes at once, so an earlier run's ticket can still open after it.
+fn has_failed_for_load(outcome: &Ending) -> bool {
+    matches!(
+        outcome,
+        Ending::Failed(
+            Failure::Overloaded | Failure::Declined(Decline::Overloaded { .. } | Decline::Full)
+        )
+    )
 }
 
 /// The outcome of a run that has done nothing. An earlier one may have, if it `may_be_rerun`.

@@ -40,7 +40,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [fills-of-a-setting](fills-of-a-setting.md) | Which setting does a quote's fill belong to? | The answer to a setting waits for the earlier matches | Reasoned | |
 | [table-levels](table-levels.md) | How do the table's rules change in a rolling upgrade? | The format level is an input in the log | Reasoned | [one-mode](one-mode.md) |
 | [order-desk](order-desk.md) | How does a wallet run all its orders and notes? | One engine, without I/O | Partly | |
-| [table-in-the-sequencers](table-in-the-sequencers.md) | How does the table run in a sequencer? | On the core's thread, with a second copy for snapshots | Reasoned | |
+| [table-in-the-sequencers](table-in-the-sequencers.md) | How does the table run in a sequencer? | On the core's thread, with a second copy for snapshots | Reasoned | [A frozen table](../docs/internals/sequencer.md) replaced the second copy |
 | [diskless-exchange](diskless-exchange.md) | What is left of an exchange's node? | A book that follows the log | Reasoned | |
 | [failover-at-the-peak](failover-at-the-peak.md) | How does the loss of a leader cost an exchange less? | Its term outlasts the sequencers' leader, and a standby is ready | Partly | |
 | [exchange-directory](exchange-directory.md) | How do sequencers and wallets know the exchanges? | From a directory in the log | Reasoned | |
@@ -61,6 +61,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [dated-request-ids](dated-request-ids.md) | How is a forgotten request id told from a new one? | By its date, against the horizon of the log | Reasoned | |
 | [late-sweeps](late-sweeps.md) | What becomes of a cancel of all that outlives its command in an outage? | The log takes it once, however late, unless it would end a later order | Reasoned | |
 | [listing-moves](listing-moves.md) | How does an answer list all moves of its order? | A move waits for its record, and a warning names one that is late | Reasoned | |
+| [choice-of-notes](choice-of-notes.md) | How does a busy wallet choose its notes? | An immediate order takes the smallest that fits, and others pass it while it waits | Measured | |
 | [rehearsing-moves](rehearsing-moves.md) | How does an order avoid paying for moves that lead nowhere? | The desk rehearses the plan first | Reasoned | |
 | [stops-in-a-thin-book](stops-in-a-thin-book.md) | When may a stop fire in a book that is refilling? | Once makers have had time to return | Reasoned | |
 | [quote-stays-on-book](quote-stays-on-book.md) | Where is a quote while it is signed anew? | On the book, at its old price | Measured | |

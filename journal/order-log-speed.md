@@ -71,3 +71,5 @@ At 5,000 a second a fill costs the leader four times as much. Each entry then ha
 | The leader keeps what it has checked, and does not read its own entry back | 4 | It needs a second way into the table, which only a leader would run |
 | Workers look ids and first nullifiers up | 2 of the core's | A maker's nullifier is known only to the table, so the core's look-ups would stay too |
 | Followers check the signatures | 14 | It was given up for swaps, as the leader would sign on another machine's word |
+
+The second copy of the table has since been replaced by [a frozen one](../docs/internals/sequencer.md), which stops no receipt.

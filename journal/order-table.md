@@ -147,6 +147,6 @@ a move is a swap, two conditions for keeping a place, and the total of marks. Th
 
 - Anyone can fill the room for marks with timers, for up to seven days at a time. One funded note, passed from key to key, reaches the other half too. New timers
   are then refused, and bars and declines are undecided. Orders, cancels of open rows and sweeps of all markets go on. Rate limits at gateways and exchanges must bound that.
-- A snapshot and `Table::image` read the whole table, so they need the keeper's own copy of the rows, which the sequencers' clerk now has.
+- A snapshot and `Table::image` read the whole table, so they need the keeper's own copy of the rows, which the sequencers' clerk now has. A frozen table has since replaced that copy.
 - A plain action on a held note had no `Refusal` of its own. It is now `Held`.
 - No test counts an entry's work against the table's size. The largest trader's tree, and a shard of an index when it doubles, are the parts that grow with it.

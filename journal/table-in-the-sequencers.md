@@ -11,6 +11,7 @@ size. A real sequencer has one core thread with 11 µs for a fill, snapshots, an
 ## Decisions
 
 **A second copy of the table follows a transcript.** A snapshot and an exchange's image each read every row.
+This has since been replaced. There is one table, and both are read from [a frozen copy](../docs/internals/sequencer.md) that shares its unchanged rows.
 
 | Option | Cost |
 |---|---|

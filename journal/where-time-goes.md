@@ -76,3 +76,8 @@ The tail is in time and not in machines: four fifths of the refusals came in one
 So the leader was busy, and all the others waited for it. Its threads waited for a core as long as they ran, also those that every request passes in turn.
 It spent 345 µs, sent 5.7 KB and wrote 4.7 KB for each trade. In its workers, checking orders' signatures took about a quarter of the time, signing an eighth, and unsealing moves an eighth.
 It must be given less to do: fewer moves, fewer signatures and fewer bytes.
+
+## The second question
+
+The leader's checks, its second table and the wallets' choice of notes have changed since, and so have failover and overload. Those changes were measured only on four shared cores.
+What do they gain on the same 26 machines, and what does a leader's death cost at 5,000 trades a second?

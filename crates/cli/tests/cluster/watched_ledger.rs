@@ -15,10 +15,11 @@ use crate::light::look;
 
 type Calls = Arc<Mutex<BTreeSet<String>>>;
 
-/// Passes every call on to a real replica.
+/// Passes every call on to a real replica, as the sequencer's, since some need that role.
 async fn serve_watcher(cluster: &Cluster, calls: Calls) -> NodeUrl {
     let (address, real) = (free_address(), cluster.target().ledger_urls().unwrap().remove(0));
-    let channel = veil_rpc::channel(&real, None).unwrap();
+    let caller = Identity::in_dir(&cluster.path("cluster/keys/sequencer-0"));
+    let channel = veil_rpc::channel(&real, Some(&caller)).unwrap();
     let pass_on = async move |request: Request| {
         calls.lock().unwrap().extend(request.uri().path().rsplit('/').next().map(String::from));
         channel.oneshot(request.map(tonic::body::Body::new)).await.unwrap().into_response()

@@ -81,3 +81,54 @@ It must be given less to do: fewer moves, fewer signatures and fewer bytes.
 
 The leader's checks, its second table and the wallets' choice of notes have changed since, and so have failover and overload. Those changes were measured only on four shared cores.
 What do they gain on the same 26 machines, and what does a leader's death cost at 5,000 trades a second?
+
+## After the first changes, at 618520db
+
+**The leader's cost fell from 345 to 245 µs a trade, and 30,000 no longer collapses. It carries 26,000, and the leader's cores are still the limit.**
+This build was for AVX-512 and the first for AVX2, on other machines of the same pool. So the table does not show how much of the gain is the code's.
+
+| | 15,000 offered | 30,000 offered | The limit |
+|---|---|---|---|
+| Receipts a second | 14,990 | 26,060, by the exchanges' counts | 95,000 |
+| Refused | None | 10% in seven of the twelve loads. The others' records were too large to fetch | 0 |
+| Wait for a receipt: p50, p90 and p99 | 57, 196 and 550 ms | 195, 710 and 2,600 ms, of those served | 7 ms |
+| The taker's own part | 41, 145 and 420 ms | 161, 570 and 2,300 ms | 7 ms |
+| Moves a trade | 0.44 | 0.39 | |
+| The leader's cores: used, idle, and taken by its host | 3.7, 3.0 and 0.3 | 5.6, 1.0 and 0.5 | |
+| The leader's MB/s sent, and written | 82 and 95 | 150 and 110 | |
+| Balances | All exact, and no receipt late | All exact | |
+
+| Phase, in ms: mean and p99 | 15,000 | 30,000 |
+|---|---|---|
+| From an exchange to the leader and back | 20 to 36, and 54 to 108 | 101 to 105, and 215 to 304, at two exchanges |
+| The leader's round | 1.7 and 4 | 2.7 and 16 |
+| The leader's check | 2.8 and 10 | 11 and 45 |
+| The log | 8.6 and 27 | 36 and 108 |
+| Signing | 1.8 and 7 | 7.8 and 32 |
+
+| The leader's threads: seconds running, and waiting for a core | 15,000 | 30,000 |
+|---|---|---|
+| Workers | 115 and 43 | 205 and 193 |
+| Network | 40 and 17 | 48 and 51 |
+| Consensus | 24 and 16 | 20 and 39 |
+| Core | 19 and 4 | 31 and 16 |
+| Keeper and clerk | 9 and 4 | 16 and 33 |
+
+At 15,000 the tail has left the leader. Half of the loads had a p99 under 490 ms, eleven under 720 and the last 1,200.
+The three whose hosts took about four cores or more had medians of 69 to 126 ms, and six of the quieter ones 44 to 48. One exchange's line had a p99 of 215 ms, against 1 to 10 at the others.
+
+At 30,000 every load again waits for the leader, and receipts once stopped for a second, for a reason that was not traced. A fifth of the refusals said that too many batches were waiting to be posted.
+What stands in the way is in the workers: one Ed25519 signature for each receipt, the orders' signatures, and unsealing and checking 0.4 moves a trade.
+
+### A leader's death at 5,000 a second
+
+This was `failover` for 75 s on a new chain, with one exchange of three members and eight loads. The second kill fell in a busy second. All balances were exact in both runs.
+
+| | First run | Second run |
+|---|---|---|
+| The sequencers' leader is killed | **13,100 were refused** as overloaded, in the 17 s that followed | None was refused, and receipts paused for under 0.1 s |
+| Cores that the host took from the exchange's leader then | 3 to 5.7 of 8, from before the kill | 0.7, as a mean of the run |
+| The exchange's leader is killed | None was refused | None was refused, and receipts paused for 0.24 to 0.36 s |
+| p50 and p99 in quiet stretches of five seconds | 30 to 64 ms, and 112 to 253 | 24 to 36 ms, and 94 to 167 |
+
+The exchange resumed its term 0.1 s after the first run's kill. Its refusals came in two stretches, and those were the seconds in which its host took most. So the host is the likely cause, but that is not shown.

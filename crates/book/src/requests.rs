@@ -91,7 +91,8 @@ impl Book {
             Ask::Cancel(ids) => ids.iter().any(|id| is_standing(&RowId::of(&request.trader, *id))),
             Ask::Sweep(scope) => {
                 let orders = self.orders_of(&request.trader, *scope).take(REQUEST_IDS_MAX);
-                let mut swept = orders.filter(|id| self.is_swept(id, request));
+                let mut swept =
+                    orders.filter(|id| self.is_swept(id, request.as_of_beside(self.now)));
                 swept.any(|id| is_standing(&id) && !self.unjudged.cover(&self.orders[&id].ticket))
             }
             Ask::Timer { .. }
@@ -133,12 +134,8 @@ impl Book {
         self.traders.get(trader).into_iter().flat_map(move |trader| trader.orders(scope))
     }
 
-    fn swept_by(&self, sweep: &Request, scope: Option<Pair>) -> impl Iterator<Item = RowId> {
-        self.orders_of(&sweep.trader, scope).filter(|id| self.is_swept(id, sweep))
-    }
-
-    fn is_swept(&self, id: &RowId, sweep: &Request) -> bool {
-        self.orders[id].ticket.as_of <= sweep.as_of
+    fn is_swept(&self, id: &RowId, as_of: Time) -> bool {
+        self.orders[id].ticket.as_of <= as_of
     }
 
     fn open(&mut self, open: Arc<Open>, ticket_hash: TicketHash, fills_max: u32) {
@@ -246,7 +243,7 @@ impl Book {
                 if request.sweep_id().is_some() && self.unjudged.add(&signed, *scope) {
                     self.mark_trader(&trader, *scope);
                 } else {
-                    self.cancel_swept(request, *scope);
+                    self.cancel_swept(trader, *scope, request.as_of_beside(self.now));
                 }
                 Pending::Pause(trader, *scope)
             }
@@ -271,11 +268,12 @@ impl Book {
         self.send(Command::Request(signed), pending);
     }
 
-    pub(crate) fn cancel_swept(&mut self, sweep: &Request, scope: Option<Pair>) {
+    pub(crate) fn cancel_swept(&mut self, trader: PublicKey, scope: Option<Pair>, as_of: Time) {
         if self.heard.has_room() {
-            self.heard.sweep(sweep.trader, scope, sweep.as_of, self.now);
+            self.heard.sweep(trader, scope, as_of, self.now);
         }
-        for id in Vec::from_iter(self.swept_by(sweep, scope)) {
+        let swept = self.orders_of(&trader, scope).filter(|id| self.is_swept(id, as_of));
+        for id in Vec::from_iter(swept) {
             self.hear_cancel(id);
         }
     }

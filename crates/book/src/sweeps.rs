@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use veil_market::{Reply, Request};
+use veil_market::Reply;
 use veil_protocol::PublicKey;
 
 use crate::book::Book;
@@ -21,8 +21,8 @@ impl Book {
             Reply::Swept { at, .. } => Some(at - Duration::from_micros(1)),
             _ => Some(self.now),
         };
-        if let Some(as_of) = latest.map(|latest| latest.min(signed.request.as_of)) {
-            self.cancel_swept(&Request { as_of, ..signed.request.clone() }, scope);
+        if let Some(latest) = latest {
+            self.cancel_swept(trader, scope, latest.min(signed.request.as_of_beside(latest)));
         }
         self.mark_trader(&trader, scope);
     }

@@ -43,7 +43,9 @@ impl Unjudged {
         let of_scope =
             |scope| self.sweeps.range((ticket.trader, scope, 0)..=(ticket.trader, scope, u64::MAX));
         let mut sweeps = [None, Some(ticket.order.market.pair())].into_iter().flat_map(of_scope);
-        !self.sweeps.is_empty() && sweeps.any(|(_, (sweep, _))| ticket.as_of <= sweep.request.as_of)
+        !self.sweeps.is_empty()
+            && sweeps
+                .any(|(_, (sweep, _))| ticket.as_of <= sweep.request.as_of_beside(ticket.as_of))
     }
 
     /// Takes out the sweep that has this `nonce`, with its scope.

@@ -125,6 +125,12 @@ impl Request {
         is_named.then_some(OrderId(self.nonce | SWEEP_TRIES))
     }
 
+    /// Its `as_of`, for comparing with `other`. A desk that has not heard the log names no era and
+    /// cannot know the cycle, so it gives only a date.
+    pub fn as_of_beside(&self, other: Time) -> Time {
+        self.as_of.in_cycle(if self.era == Era(0) { other.cycle() } else { 0 })
+    }
+
     pub fn sign(self, chain: &ChainId, trader: &SigningKey) -> SignedRequest {
         SignedRequest { signature: trader.sign(REQUEST_DOMAIN, &(chain, &self)), request: self }
     }

@@ -88,7 +88,11 @@ impl Desk {
         // An exchange of release 0.6.0 would turn new orders away until a date that is ahead.
         let asked = if self.is_at_third_level() { self.clock.guess_at(arrived) } else { Time(0) };
         let orders = targets.iter().filter_map(|id| self.orders.get(*id));
-        let date = orders.map(|order| order.seen.time).fold(asked, Time::max);
+        // Until the log is heard, the cycle is unknown, and nodes read the date in their own.
+        let is_heard = self.clock.moment().is_some();
+        let seen = orders.map(|order| order.seen.time);
+        let date =
+            seen.map(|time| if is_heard { time } else { time.date() }).fold(asked, Time::max);
         self.run_errand_as(Some(id), date, Ask::Sweep(market), vec![call]);
     }
 

@@ -230,11 +230,12 @@ impl<R: Rollup> Entry<'_, R> {
     /// Rule M23: whether a late sweep may end a row that was asked for after it. To spare that row and
     /// bar the id would let a slow clock, or a node that holds the sweep up, leave orders open after `done`.
     fn is_overtaken(&mut self, sweep: &Request, market: Option<Pair>) -> bool {
-        self.now() > sweep.as_of + PROMPT
+        let as_of = sweep.as_of_beside(self.now());
+        self.now() > as_of + PROMPT
             && self.table.rows.all_of(&sweep.trader).any(|row| {
                 self.late_visits += 1;
                 self.late_visits > LATE_VISITS_MAX
-                    || (row.ticket().as_of > sweep.as_of && self.table.would_sweep(row, market))
+                    || (row.ticket().as_of > as_of && self.table.would_sweep(row, market))
             })
     }
 

@@ -47,6 +47,8 @@ pub enum Decree {
     SixthRules,
     /// The same for the seventh rules, which guard a chain that is restored.
     SeventhRules,
+    /// Moves the sequencers' clock into its next cycle, which sets its date back to the true one.
+    NextCycle,
 }
 
 /// A decree with the signatures of two of the governor's keys. Any account may send it.

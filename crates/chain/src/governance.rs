@@ -12,8 +12,11 @@ use crate::{ChainState, POSTING_FLOAT, Refusal, ensure};
 /// Rule D3. A new fee applies to batches whose height is this far past its decree's block.
 pub const FEE_NOTICE_BLOCKS: Height = 50;
 
+/// Rule D11. The sequencers' clock has room for only a few more.
+const CYCLE_MAX: u32 = 1000;
+
 impl ChainState {
-    /// Rules D1 to D8, and U4 to U8. An error changes nothing.
+    /// Rules D1 to D8, D11, and U4 to U8. An error changes nothing.
     pub(crate) fn govern(&mut self, signed: &SignedDecree) -> Result<Vec<Payment>, Refusal> {
         let SignedDecree { revision, decree, approval } = signed;
         let charter = self.charter();
@@ -42,6 +45,10 @@ impl ChainState {
             Decree::FifthRules => return is_new(RulesVersion::Fifth),
             Decree::SixthRules => return is_new(RulesVersion::Sixth),
             Decree::SeventhRules => return is_new(RulesVersion::Seventh),
+            Decree::NextCycle => {
+                let has_cycles = charter.version() >= RulesVersion::Seventh;
+                return ensure(has_cycles && charter.cycle < CYCLE_MAX, Refusal::OtherRules);
+            }
             Decree::RevokeCertificate(_) => true,
             Decree::OperatorKey { key, consent } => {
                 key.has_signed(CONSENT_DOMAIN, charter.chain(), consent)
@@ -97,6 +104,7 @@ impl ChainState {
             Decree::FifthRules => rollup.begin(RulesVersion::Fifth, height),
             Decree::SixthRules => rollup.begin(RulesVersion::Sixth, height),
             Decree::SeventhRules => rollup.begin(RulesVersion::Seventh, height),
+            Decree::NextCycle => charter.cycle += 1,
         }
         None
     }

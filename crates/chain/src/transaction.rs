@@ -74,8 +74,9 @@ impl Call {
     }
 
     /// Rule U8: release 0.6.0 cannot decode such a call.
-    pub fn starts_seventh_rules(&self) -> bool {
-        matches!(self, Self::Decree(signed) if signed.decree == crate::Decree::SeventhRules)
+    pub fn is_of_seventh_rules(&self) -> bool {
+        use crate::Decree::{NextCycle, SeventhRules};
+        matches!(self, Self::Decree(signed) if matches!(signed.decree, SeventhRules | NextCycle))
     }
 
     /// Rules U4 and U6: no call may name a Schnorr key before the third rules, or a line before the fifth.

@@ -1,7 +1,6 @@
-//! How many breaks the sequencers have had, and the cycle of their clock, as they have told this replica.
+//! How many breaks the sequencers have had, as they have told this replica.
 //!
-//! The first shows them that copies of their disks have run in another place, and the second keeps
-//! their clock from going back when they are rebuilt or restored. Each is no part of the chain, and
+//! It shows them that copies of their disks have run in another place. It is no part of the chain, and
 //! they tell it again every few seconds, so a new replica soon has it too.
 
 use std::path::{Path, PathBuf};
@@ -9,31 +8,18 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-/// They are beside the replica's genesis file, so that they outlast a restore of the replica's data.
+/// It is beside the replica's genesis file, so that it outlasts a restore of the replica's data.
 const FILE: &str = "sequencer-breaks";
-const CYCLE_FILE: &str = "sequencer-cycle";
 
 #[derive(Clone)]
 pub(crate) struct BreakCount {
-    pub breaks: Count,
-    pub cycle: Count,
-}
-
-#[derive(Clone)]
-pub(crate) struct Count {
     path: PathBuf,
     count: Arc<Mutex<u32>>,
 }
 
 impl BreakCount {
     pub fn beside(genesis: &Path) -> Self {
-        let open = |name| Count::open(genesis.with_file_name(name));
-        Self { breaks: open(FILE), cycle: open(CYCLE_FILE) }
-    }
-}
-
-impl Count {
-    fn open(path: PathBuf) -> Self {
+        let path = genesis.with_file_name(FILE);
         let saved = std::fs::read(&path).ok().and_then(|bytes| decode(&bytes));
         Self { path, count: Arc::new(Mutex::new(saved.unwrap_or(0))) }
     }
@@ -45,7 +31,7 @@ impl Count {
             *count = told;
             // A full disk must not keep the sequencers from starting.
             if let Err(error) = veil_disk::durable::write(&self.path, &encode(told)) {
-                tracing::warn!(%error, "a count that the sequencers need is kept only in memory");
+                tracing::warn!(%error, "the count of the sequencers' breaks is kept only in memory");
             }
         }
         *count
@@ -69,7 +55,7 @@ mod tests {
     #[test]
     fn it_never_falls_and_outlasts_a_restart_unless_its_file_is_damaged() {
         let dir = tempfile::tempdir().unwrap();
-        let open = || BreakCount::beside(&dir.path().join("genesis")).breaks;
+        let open = || BreakCount::beside(&dir.path().join("genesis"));
         assert_eq!([7, 3].map(|told| open().raise_to(told)), [7, 7]);
         let mut damaged = encode(7);
         damaged[2] ^= 1;

@@ -214,7 +214,7 @@ impl ledger_server::Ledger for Service {
                 .await;
         }
         self.room.admit(&transactions)?;
-        if transactions.iter().any(|sent| sent.call().starts_seventh_rules())
+        if transactions.iter().any(|sent| sent.call().is_of_seventh_rules())
             && self.reads.current_view().await?.format_level < THIRD_LEVEL
         {
             return Err(Status::invalid_argument(
@@ -433,13 +433,10 @@ impl ledger_server::Ledger for Service {
         request: Request<proto::BreakCount>,
     ) -> Reply<proto::BreakCount> {
         veil_rpc::require_role(&request, &[veil_rpc::Role::Sequencer])?;
-        let (kept, told) = (self.break_count.clone(), request.into_inner());
-        let raise = move || proto::BreakCount {
-            count: kept.breaks.raise_to(told.count),
-            cycle: kept.cycle.raise_to(told.cycle),
-        };
-        let raised = veil_host::blocking(raise).await;
-        Ok(Response::new(raised.map_err(|_| Status::unavailable("this replica is stopping"))?))
+        let (kept, told) = (self.break_count.clone(), request.into_inner().count);
+        let count = veil_host::blocking(move || kept.raise_to(told)).await;
+        let count = count.map_err(|_| Status::unavailable("this replica is stopping"))?;
+        Ok(Response::new(proto::BreakCount { count }))
     }
 
     async fn exchange_format_levels(

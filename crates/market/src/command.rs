@@ -81,8 +81,6 @@ pub enum OperatorCommand {
     Resume(Era),
     /// Ends the suspended rows as restored, if this is still the era.
     End(Era),
-    /// Marks where the leader has set the date back, which the entry's time shows. It needs format level 3.
-    SetDateBack,
 }
 
 /// Why an input of the log, or a part of one, changed nothing. It goes to the sender, and is not signed.

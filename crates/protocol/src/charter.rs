@@ -34,6 +34,8 @@ pub struct Charter {
     /// The receipt keys, replaced or not, that have used up their part of the bond (rule D9). It is
     /// empty before the fourth rules.
     pub spent_keys: Vec<PublicKey>,
+    /// The cycle that the sequencers' clock must have reached (rule D11). It is zero before the seventh rules.
+    pub cycle: u32,
     /// `None` under the first rules.
     pub governor: Option<Governor>,
     /// Each later flat fee, after the least height of a batch that charges it. The oldest is first.
@@ -63,6 +65,7 @@ impl Charter {
             upgrades: vec![0; genesis.starts_under as usize],
             receipt_key_spent: None,
             spent_keys: Vec::new(),
+            cycle: 0,
             governor: genesis.governor,
             fee_changes: Vec::new(),
             listed: Vec::new(),
@@ -216,6 +219,7 @@ impl BorshSerialize for Charter {
             match version {
                 RulesVersion::Third => self.receipt_key_spent.serialize(writer)?,
                 RulesVersion::Fourth => self.spent_keys.serialize(writer)?,
+                RulesVersion::Seventh => self.cycle.serialize(writer)?,
                 _ => {}
             }
         }
@@ -235,11 +239,13 @@ impl BorshDeserialize for Charter {
         let versions = versions
             .ok_or_else(|| invalid("the charter has later rules than this release knows"))?;
         let (mut upgrades, mut receipt_key_spent, mut spent_keys) = (Vec::new(), None, Vec::new());
+        let mut cycle = 0;
         for version in versions {
             upgrades.push(next(reader)?);
             match version {
                 RulesVersion::Third => receipt_key_spent = next(reader)?,
                 RulesVersion::Fourth => spent_keys = next(reader)?,
+                RulesVersion::Seventh => cycle = next(reader)?,
                 _ => {}
             }
         }
@@ -249,6 +255,7 @@ impl BorshDeserialize for Charter {
             upgrades,
             receipt_key_spent,
             spent_keys,
+            cycle,
             governor: next(reader)?,
             fee_changes: next(reader)?,
             listed: next(reader)?,

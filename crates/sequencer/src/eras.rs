@@ -3,12 +3,8 @@
 //! A memo shows only that a disk is the latest on its own machine. But copies have no memos, so they
 //! begin with a break. The upper half of an era counts breaks, and the ledger's replicas are told that
 //! count before the era begins. A log whose count is lower than theirs has therefore been left behind.
-//!
-//! They keep the cycle of the log's clock too, so that a log which has lost it goes on in the same one.
 
 use std::convert::Infallible;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
 use std::time::Duration;
 
 use tokio::sync::watch;
@@ -28,13 +24,11 @@ pub struct Eras {
     ledger: LedgerClient,
     /// The greatest count that the ledger has given since this replica started.
     counted: watch::Sender<Option<u32>>,
-    /// The greatest that this replica knows of.
-    cycle: Arc<AtomicU32>,
 }
 
 impl Eras {
     pub fn new(ledger: LedgerClient) -> Self {
-        Self { ledger, counted: watch::Sender::default(), cycle: Arc::default() }
+        Self { ledger, counted: watch::Sender::default() }
     }
 
     /// Keeps the count at hand, so that a change of leader need not wait for the ledger. That also
@@ -44,8 +38,6 @@ impl Eras {
             // An era of release 0.6.0 is wholly random, so it counts only once no other such can follow.
             let counts = |it: &&Summary| it.table.is_settled && format_level() >= THIRD_LEVEL;
             let own = summary.borrow().as_ref().filter(counts).map(|it| it.table.status.era);
-            let cycle = summary.borrow().as_ref().map_or(0, |it| it.table.time.cycle());
-            self.cycle.fetch_max(cycle, SeqCst);
             self.tell(own.map_or(0, count_of)).await;
             sleep(TELLING_INTERVAL).await;
         }
@@ -70,26 +62,11 @@ impl Eras {
         Some(with_count(count))
     }
 
-    /// It includes the ledger's once [`Self::is_latest`] or [`Self::after_break`] has answered.
-    pub fn cycle(&self) -> u32 {
-        self.cycle.load(SeqCst)
-    }
-
-    /// Returns once the log's clock may enter `cycle`.
-    pub async fn announce_cycle(&self, cycle: u32) {
-        self.tell_both(0, cycle).await;
-    }
-
-    async fn tell(&self, count: u32) -> u32 {
-        self.tell_both(count, self.cycle()).await
-    }
-
     /// Asks until a majority answers.
-    async fn tell_both(&self, count: u32, cycle: u32) -> u32 {
+    async fn tell(&self, count: u32) -> u32 {
         let count = count.max(self.counted.borrow().unwrap_or(0));
         loop {
-            if let Some((counted, cycle)) = self.ledger.exchange_break_counts(count, cycle).await {
-                self.cycle.fetch_max(cycle, SeqCst);
+            if let Some(counted) = self.ledger.exchange_break_counts(count).await {
                 self.counted.send_modify(|known| *known = Some(counted).max(*known));
                 return counted;
             }
@@ -141,8 +118,5 @@ mod tests {
         assert!(elected.elapsed() >= DATE_LEAD_MAX, "a lost id can be dated after the break");
         let returned = start().await;
         assert!(!returned.is_latest(first).await && returned.is_latest(second).await);
-
-        returned.announce_cycle(2).await;
-        assert_eq!(start().await.cycle(), 2);
     }
 }

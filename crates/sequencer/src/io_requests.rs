@@ -176,7 +176,7 @@ async fn look_for_break(
         let Some(next_era) = next_era else { return };
         next_era
     };
-    let time = clock.confirmed_time().await.in_cycle(eras.cycle());
+    let time = clock.confirmed_time().await;
     core.send(Input::LookedForBreak { epoch, is_unbroken, time, next_era }).await;
 }
 

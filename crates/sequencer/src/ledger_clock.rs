@@ -54,20 +54,8 @@ impl LedgerClock {
 
     /// A time that both this replica's clock and the ledger's have reached. It waits for the first reading.
     pub async fn confirmed_time(&self) -> Time {
-        let (own, theirs) = self.both_times().await;
-        Time(0) + own.min(theirs)
-    }
-
-    /// A time that neither this replica's clock nor the ledger's has passed, by a new reading.
-    pub async fn latest_time(&self) -> Time {
-        self.read().await;
-        let (own, theirs) = self.both_times().await;
-        Time(0) + own.max(theirs)
-    }
-
-    async fn both_times(&self) -> (Duration, Duration) {
         let reading = self.reading.subscribe().wait_for(Option::is_some).await.map(|it| *it);
         let (theirs, at) = reading.ok().flatten().expect("this holds the sender");
-        (self.own.unix_time(), theirs + at.elapsed())
+        Time(0) + self.own.unix_time().min(theirs + at.elapsed())
     }
 }

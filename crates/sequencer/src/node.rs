@@ -18,9 +18,7 @@ use crate::archive::Archive;
 use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
 use crate::driver::CoreHandle;
-use crate::eras::Eras;
 use crate::history::History;
-use crate::ledger_clock::LedgerClock;
 use crate::links::{Callers, ExchangeLinks};
 use crate::log::Codec;
 use crate::ordering::Placement;
@@ -35,8 +33,6 @@ pub struct Node {
     pub chain: ChainId,
     pub block_time: Duration,
     pub clock: SteadyClock,
-    pub ledger_clock: LedgerClock,
-    pub eras: Eras,
     pub codec: Codec,
     pub core: CoreHandle,
     pub replica: Replica<()>,

@@ -176,8 +176,8 @@ pub async fn start(
         codec.clone(),
         replica.clone(),
         ledger.clone(),
-        ledger_clock.clone(),
-        eras.clone(),
+        ledger_clock,
+        eras,
     ));
     shells.spawn(io_requests::purge_settled(core.clone(), replica.clone(), block_time));
     shells.spawn(veil_replication::erase_old_keys(codec.key.clone(), replica.clone(), block_time));
@@ -214,8 +214,6 @@ pub async fn start(
         rebuild_asked_at: Default::default(),
         block_time,
         clock,
-        ledger_clock,
-        eras,
         codec,
         core,
         replica,

@@ -1,4 +1,4 @@
-//! The count of the sequencers' breaks and the cycle of their clock, which each of the ledger's replicas keeps for them.
+//! The count of the sequencers' breaks, which each of the ledger's replicas keeps for them.
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -10,16 +10,16 @@ use super::{LedgerClient, proto};
 use crate::limits::SILENCE_MAX;
 
 impl LedgerClient {
-    /// Raises a majority's counts and cycles to these, and returns the greatest of each. `None` if too few answer.
-    pub async fn exchange_break_counts(&self, count: u32, cycle: u32) -> Option<(u32, u32)> {
+    /// Raises a majority's counts to `count`, and returns the greatest of them. `None` if too few answer.
+    pub async fn exchange_break_counts(&self, count: u32) -> Option<u32> {
         let tell = |position: usize| {
             let mut stub = self.replicas.clients()[position].clone();
             async move {
-                let telling = stub.exchange_break_counts(proto::BreakCount { count, cycle });
+                let telling = stub.exchange_break_counts(proto::BreakCount { count });
                 match timeout(SILENCE_MAX, telling).await.ok()? {
-                    Ok(reply) => Some((reply.get_ref().count, reply.get_ref().cycle)),
+                    Ok(reply) => Some(reply.into_inner().count),
                     // Release 0.6.0 keeps no count, and runs beside this one during an upgrade.
-                    Err(status) => (status.code() == Code::Unimplemented).then_some((count, cycle)),
+                    Err(status) => (status.code() == Code::Unimplemented).then_some(count),
                 }
             }
         };
@@ -32,6 +32,6 @@ impl LedgerClient {
                 None => return None,
             }
         }
-        counts.into_iter().reduce(|a, b| (a.0.max(b.0), a.1.max(b.1)))
+        counts.into_iter().max()
     }
 }

@@ -226,6 +226,17 @@ fn d7_the_charter_records_sealing_keys_and_certificates_and_refuses_useless_ones
 }
 
 #[test]
+fn d11_the_charter_counts_cycles_from_the_seventh_rules_on() {
+    let mut world = World::credulous(|genesis| genesis.starts_under = RulesVersion::Sixth);
+    assert_eq!(world.decree(Decree::NextCycle), Err(Refusal::OtherRules));
+    for decree in [Decree::SeventhRules, Decree::NextCycle, Decree::NextCycle] {
+        world.decree(decree).unwrap();
+    }
+    let stored = borsh::to_vec(world.state.charter()).unwrap();
+    assert_eq!(borsh::from_slice::<veil_protocol::Charter>(&stored).unwrap().cycle, 2);
+}
+
+#[test]
 fn d1_only_a_revocation_outlasts_its_revision_and_only_once_and_under_the_fourth_rules() {
     let stale = Err(Refusal::CharterChanged);
     for (rules, outcome) in [(RulesVersion::Fourth, Ok(())), (RulesVersion::Third, stale.clone())] {

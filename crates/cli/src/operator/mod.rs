@@ -92,7 +92,9 @@ impl Command {
             Action::ListToken { symbol, decimals } => session.list_token(symbol, *decimals).await,
             Action::SetFee { amount } => session.set_fee(*amount).await,
             Action::Market(market) => session.market(market).await,
-            Action::Orders(orders) => orders.run(&self.cluster()?, output).await,
+            Action::Orders(orders) => {
+                orders.run(&self.cluster()?, &session.ledger, session.governor(), output).await
+            }
             Action::Bond { amount } => session.add_bond(amount).await,
             Action::Collect { to } => session.collect(*to).await,
             Action::Upgrade => session.upgrade().await,

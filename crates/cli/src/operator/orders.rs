@@ -1,11 +1,24 @@
 //! `veil operator orders`: ends the orders that a break has suspended, and sets their table's date back.
 
+use std::time::{Duration, Instant, SystemTime};
+
+use anyhow::{Context, ensure};
 use serde_json::json;
+use veil_api::ledger::LedgerClient;
+use veil_api::limits::SILENCE_MAX;
 use veil_api::orders::TableStatus;
-use veil_market::OperatorCommand;
+use veil_chain::Decree;
+use veil_market::{OperatorCommand, Time};
+use veil_protocol::RulesVersion;
 
 use crate::Output;
-use crate::cluster::{ClusterDir, OrderTable};
+use crate::cluster::{ClusterDir, OrderTable, Quorum};
+
+/// The log's clock loses this much by itself in a few minutes, which ends no order.
+const LEAD_LEFT_ALONE: Duration = Duration::from_secs(2);
+/// How long the sequencers may take to hear of a final decree.
+const PATIENCE: Duration = Duration::from_secs(30);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -18,11 +31,17 @@ pub enum Command {
 }
 
 impl Command {
-    pub async fn run(&self, cluster: &ClusterDir, output: Output) -> anyhow::Result<()> {
+    pub async fn run(
+        &self,
+        cluster: &ClusterDir,
+        ledger: &LedgerClient,
+        governor: impl Future<Output = anyhow::Result<Quorum>>,
+        output: Output,
+    ) -> anyhow::Result<()> {
         let table = OrderTable::of(cluster)?;
         let (verb, count) = match self {
             Self::Resume => ("resumed", table.ensure_none_suspended().await.map(|()| 0)?),
-            Self::SetDateBack => return set_date_back(&table, output).await,
+            Self::SetDateBack => return set_date_back(&table, ledger, governor, output).await,
             Self::End => {
                 let TableStatus { era, suspended } = table.status().await?;
                 table.operate(OperatorCommand::End(era)).await?;
@@ -39,16 +58,44 @@ impl Command {
     }
 }
 
-async fn set_date_back(table: &OrderTable<'_>, output: Output) -> anyhow::Result<()> {
-    let before = table.listing().await?.moment.time;
-    table.operate(OperatorCommand::SetDateBack).await?;
-    let after = table.listing().await?.moment.time;
-    let seconds = before.millis().saturating_sub(after.millis()).div_ceil(1000);
-    let text = match after.cycle() > before.cycle() {
-        true => format!("The date went back by {seconds} s, and all earlier orders have expired."),
-        false => "The date is not ahead of both the leading sequencer's and the ledger's, so it \
-                  stays. `veil cluster status` shows replicas that keep a wrong time."
-            .into(),
+/// The cycle is in the charter, so every backup, export and rebuild has it.
+async fn set_date_back(
+    table: &OrderTable<'_>,
+    ledger: &LedgerClient,
+    governor: impl Future<Output = anyhow::Result<Quorum>>,
+    output: Output,
+) -> anyhow::Result<()> {
+    let (before, read_at) = (table.listing().await?.moment.time, Instant::now());
+    let theirs = ledger.unix_time(SILENCE_MAX).await.context("no ledger replica tells its time")?;
+    let latest = Time(0) + theirs.max(SystemTime::UNIX_EPOCH.elapsed()?);
+    if before.date() + read_at.elapsed() <= latest + LEAD_LEFT_ALONE {
+        let text = "The date is not ahead of both this machine's and the ledger's, so it stays. \
+                    `veil cluster status` shows replicas that keep a wrong time.";
+        return output.print(&json!({ "set_back_seconds": 0 }), text);
+    }
+    ensure!(
+        ledger.status().await?.charter.version() >= RulesVersion::Seventh,
+        "the date can be set back only under the seventh rules; run `veil operator upgrade`"
+    );
+    let governor = governor.await?;
+    // A ledger that has lost final blocks can be more than one cycle behind.
+    while governor.charter().await?.cycle <= before.cycle() {
+        governor.enact(Decree::NextCycle).await?;
+    }
+    let gives_up_at = Instant::now() + PATIENCE;
+    let after = loop {
+        let time = table.listing().await?.moment.time;
+        if time.cycle() > before.cycle() {
+            break time;
+        }
+        ensure!(
+            Instant::now() < gives_up_at,
+            "the change is final, and the date goes back once the sequencers hear of it; see `veil cluster status`"
+        );
+        tokio::time::sleep(POLL_INTERVAL).await;
     };
+    let seconds =
+        (before + read_at.elapsed()).millis().saturating_sub(after.millis()).div_ceil(1000);
+    let text = format!("The date went back by {seconds} s, and all earlier orders have expired.");
     output.print(&json!({ "set_back_seconds": seconds }), text)
 }

@@ -253,7 +253,6 @@ impl<R: Rollup> Entry<'_, R> {
                 }
             }
             OperatorCommand::End(_) => self.void_below(self.table.suspended_below, Cause::Restored),
-            OperatorCommand::SetDateBack => {}
         }
     }
 

@@ -66,6 +66,11 @@ impl Admission {
         self.ledger().and_then(made).unwrap_or_default()
     }
 
+    /// The cycle that the log's clock must be in, unless it is in a later one.
+    pub(super) fn cycle(&self) -> u32 {
+        self.ledger().map_or(0, |tip| tip.status.charter.cycle)
+    }
+
     pub(super) fn is_frozen(&self) -> bool {
         self.ledger().is_some_and(|tip| tip.status.finalized.frozen)
     }

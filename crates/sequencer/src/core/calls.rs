@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use veil_api::orders::FromLog;
-use veil_market::{Claim, Directory, ExchangeId, Fault, OperatorCommand, Rules, Term, Time};
+use veil_market::{Claim, Directory, ExchangeId, Fault, OperatorCommand, Rules, Term};
 use veil_orders::{Applied, VerifiedParcel, VerifiedRequest};
 
 use crate::ordering::CommittedEntry;
@@ -29,8 +29,6 @@ pub enum Call {
         weight: usize,
     },
     Operator(OperatorCommand),
-    /// Steps the clock to this time, which is in a cycle that the ledger has been told of.
-    SetDateBack(Time),
     Listing,
 }
 

@@ -265,8 +265,6 @@ pub struct Summary {
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct TableSummary {
     pub status: TableStatus,
-    /// That of the last entry.
-    pub time: Time,
     /// Whether this replica leads, and has logged any break that was due.
     pub is_settled: bool,
     pub rules_set_at: Time,

@@ -82,6 +82,7 @@ impl Core {
             (Input::Call { call, .. }, _) => outputs.push(Output::Publish(Bulletin::Close(call))),
             (Input::LookedForBreak { epoch, is_unbroken, time, next_era }, Some(leader)) => {
                 if epoch == leader.epoch {
+                    let time = time.in_cycle(self.admission.cycle());
                     leader.table.learn_of_break(is_unbroken, time, next_era, now);
                 }
             }
@@ -129,7 +130,6 @@ impl Core {
             rules: *ordering.rules(),
             table: TableSummary {
                 status: TableStatus { era: table.moment().era, suspended: table.suspended_rows() },
-                time: table.moment().time,
                 is_settled: self
                     .leader
                     .iter()

@@ -1,7 +1,6 @@
 //! Checks who calls, and passes each call on to the core.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use futures::stream::BoxStream;
 use futures::{StreamExt, stream};
@@ -13,7 +12,7 @@ use veil_api::limits::GATHERED_QUESTIONS_MAX;
 use veil_api::orders::proto::orders_server::{Orders, OrdersServer};
 use veil_api::orders::proto::{FollowRequest, Operated, TableStatusRequest};
 use veil_api::orders::{ListingRequest, Packed};
-use veil_market::{Ask, Fault, GatewayRequest, OperatorCommand, Time};
+use veil_market::{Ask, Fault, GatewayRequest, OperatorCommand};
 use veil_orders::VerifiedRequest;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{CallersSocket, Role, caller_name, require_role};
@@ -33,8 +32,6 @@ const CALL_WEIGHT_MIN: usize = 16;
 const CHECKS_MAX: usize = 64;
 const _: () = assert!(GATHERED_QUESTIONS_MAX <= CHECKS_MAX);
 const QUEUED_MESSAGES: usize = 4;
-/// The log's clock loses this much by itself in a few minutes, which ends no order.
-const LEAD_LEFT_ALONE: Duration = Duration::from_secs(2);
 
 type Messages = BoxStream<'static, Result<Packed, Status>>;
 
@@ -92,26 +89,6 @@ impl Service {
             content,
         });
         Ok(logged)
-    }
-
-    /// The time in the next cycle to which the clock may step, if the log's date is ahead of both
-    /// this replica's and the ledger's.
-    async fn prepare_earlier_date(&self) -> Result<Option<Time>, Status> {
-        self.epoch()?;
-        if format_level() < THIRD_LEVEL {
-            return Err(Status::failed_precondition(
-                "the date can be set back only from format level 3",
-            ));
-        }
-        let Node { core, ledger_clock, eras, .. } = &*self.node;
-        let logged = core.summary.borrow().as_ref().ok_or_else(Node::loading)?.table.time;
-        let date = ledger_clock.latest_time().await;
-        if logged.date() <= date + LEAD_LEFT_ALONE {
-            return Ok(None);
-        }
-        let cycle = logged.cycle() + 1;
-        eras.announce_cycle(cycle).await;
-        Ok(Some(ledger_clock.latest_time().await.in_cycle(cycle)))
     }
 
     /// Checks traders' requests, and sends them to the log. They have their room until it is dropped.
@@ -271,17 +248,11 @@ impl Orders for Service {
 
     async fn operate(&self, request: Request<Packed>) -> Result<Response<Operated>, Status> {
         require_role(&request, &[Role::Admin])?;
-        let call = match request.get_ref().parse()? {
-            OperatorCommand::Resume(_) => {
-                return Err(Status::failed_precondition("only its owner can resume an order"));
-            }
-            OperatorCommand::SetDateBack => match self.prepare_earlier_date().await? {
-                Some(time) => Call::SetDateBack(time),
-                None => return Ok(Response::new(Operated {})),
-            },
-            command => Call::Operator(command),
-        };
-        let mut logged = self.log(Interest::Result, call)?;
+        let command = request.get_ref().parse()?;
+        if matches!(command, OperatorCommand::Resume(_)) {
+            return Err(Status::failed_precondition("only its owner can resume an order"));
+        }
+        let mut logged = self.log(Interest::Result, Call::Operator(command))?;
         if let Some(fault) = logged.receive().await?.parse::<Option<Fault>>()? {
             return Err(Status::failed_precondition(fault.to_string()));
         }

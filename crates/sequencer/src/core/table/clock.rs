@@ -21,9 +21,13 @@ pub struct LogClock {
 impl LogClock {
     /// `ledger` is when the ledger's replicas say that they made their latest block. The clock steps
     /// forward to a time that both they and `wall` have passed, as after a machine was suspended.
-    pub fn read(&self, now: Instant, wall: Duration, ledger: Duration) -> Time {
+    /// It also steps into the charter's `cycle`, whatever its own date is.
+    pub fn read(&self, now: Instant, wall: Duration, ledger: Duration, cycle: u32) -> Time {
         let elapsed = now - self.at;
         let steady = self.time + elapsed;
+        if steady.cycle() < cycle {
+            return Time(0).in_cycle(cycle) + wall.clamp(ledger, ledger + LEAD_MAX);
+        }
         let slew = elapsed / SLEW_PARTS;
         let start = Time(0).in_cycle(steady.cycle());
         let goal = (start + wall).min(steady.max(start + ledger + LEAD_MAX));
@@ -46,7 +50,7 @@ mod tests {
         let seconds = Duration::from_secs;
         let clock = LogClock { time: Time(0) + seconds(5000), at: Instant::now() };
         let after_100_s = |wall, ledger| {
-            clock.read(clock.at + seconds(100), seconds(wall), seconds(ledger)).millis() / 1000
+            clock.read(clock.at + seconds(100), seconds(wall), seconds(ledger), 0).millis() / 1000
         };
         assert_eq!(after_100_s(5100, 5090), 5100);
         assert_eq!(after_100_s(9000, 5090), 5101);
@@ -54,5 +58,16 @@ mod tests {
         assert_eq!(after_100_s(1000, 5090), 5099);
         assert_eq!(after_100_s(5100, 9000), 5100);
         assert_eq!(after_100_s(9000, 8990), 8990);
+    }
+
+    #[test]
+    fn it_enters_the_charters_cycle_near_the_ledgers_date_and_never_leaves_it() {
+        let seconds = Duration::from_secs;
+        let time = |date, cycle| Time(0).in_cycle(cycle) + seconds(date);
+        let clock = LogClock { time: time(9000, 1), at: Instant::now() };
+        let read = |wall, cycle| clock.read(clock.at, seconds(wall), seconds(5000), cycle);
+        let stepped = [5003, 9000, 1000].map(|wall| read(wall, 2));
+        assert_eq!(stepped, [5003, 5015, 5000].map(|date| time(date, 2)));
+        assert_eq!([0, 1].map(|cycle| read(5003, cycle)), [clock.time; 2]);
     }
 }

@@ -140,10 +140,6 @@ impl TableLeader {
             Call::Operator(command) => {
                 self.waiting.push_back((Input::Operator(command), origin(ENTRY_WEIGHT)));
             }
-            Call::SetDateBack(time) => {
-                self.clock.step_to(time, now);
-                self.waiting.push_back((Input::Operator(OperatorCommand::SetDateBack), origin(1)));
-            }
             Call::Listing => self.listing_calls.push(call),
         }
     }
@@ -397,7 +393,8 @@ impl TableLeader {
     }
 
     fn time(&self, step: &Step) -> Time {
-        self.clock.read(step.now, step.admission.unix_time(), step.admission.ledger_time())
+        let Step { now, admission, .. } = step;
+        self.clock.read(*now, admission.unix_time(), admission.ledger_time(), admission.cycle())
     }
 
     fn propose(&mut self, inputs: Vec<Input>, proposed: Proposed, is_beat: bool, step: &mut Step) {

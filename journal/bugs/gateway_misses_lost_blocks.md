@@ -9,7 +9,10 @@ The status and `veil cluster rebuild` name them. A gateway keeps the block in it
 
 It cannot shut a sound cluster. Only an answer counts as a loss, and silence does not. A ledger replica says that it lacks a block only after a read barrier, so one that lags never says so. The objection ends when the block is back.
 
-**Test.** `tests/repro/gateway_misses_lost_blocks.py`.
+A member begins to compare only once the sequencers' leader has signed a block for it. A ledger that starts on a backup makes final blocks of its own at once, to raise its floor.
+A member that started then used to remember one of those, and so refused the right data when it came back, until the member was restarted.
+
+**Test.** `tests/repro/gateway_misses_lost_blocks.py` and `ledger_backup_ends_orders.py`.
 
 **Cost.** A gateway writes one small file for each block, and no answer waits for that.
 

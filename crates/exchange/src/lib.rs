@@ -62,6 +62,12 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (news, from_log) = mpsc::channel(INBOX_MAX);
     let (chunks, from_traders) = mpsc::channel(INBOX_MAX);
     let (final_block, comparing) = custody.final_block(None);
+    // A member remembers no block from before its start. If it took its first from a ledger that the
+    // sequencers refuse, it would go on to refuse the right one.
+    let comparing = async {
+        shared.block_signed.notified().await;
+        comparing.await
+    };
     let routes = custody.add_routes(Service::new(shared.clone(), config.limits, chunks).routes());
     let candles = Candles::new(&config.candles, shared.clone());
     let routes = candles.add_routes(routes);

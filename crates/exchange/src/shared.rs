@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::{Notify, Semaphore, watch};
 use veil_market::ExchangeId;
 use veil_node::LOST_FINAL_BLOCKS;
 use veil_protocol::ChainId;
@@ -25,6 +25,8 @@ pub struct Shared {
     pub credit: Arc<Semaphore>,
     pub overload: Arc<Mutex<Overload>>,
     pub fitness: watch::Sender<Fitness>,
+    /// The sequencers' leader has signed a final block for this member.
+    pub block_signed: Notify,
     pub reach: Mutex<Reach>,
     pub distance: Mutex<Distance>,
     /// How long its last listing took. That goes through the log, and waits for no check of an order.
@@ -68,6 +70,7 @@ impl Shared {
             credit: Arc::new(Semaphore::new(0)),
             overload: Arc::new(Mutex::new(Overload::new(Instant::now()))),
             fitness: watch::Sender::new(fitness),
+            block_signed: Notify::new(),
             reach: Mutex::default(),
             distance: Mutex::default(),
             log_round_trip: Mutex::default(),

@@ -35,7 +35,7 @@ pub async fn run(
         Claimer { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
     let measuring =
         distance::measure(claimer.sequencers.clone(), &config.identity, &shared.distance);
-    let witnessing = witnessing::run(claimer.sequencers.clone());
+    let witnessing = witnessing::run(claimer.sequencers.clone(), &shared.block_signed);
     tokio::select! {
         failed = measuring => Ok(failed?),
         never = follower.run() => Ok(never),

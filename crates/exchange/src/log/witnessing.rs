@@ -6,17 +6,21 @@ use std::time::Duration;
 
 use futures::future::select_all;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 use veil_api::orders::{OrdersClient, Packed};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
-pub async fn run(sequencers: OrdersClient) -> Infallible {
+pub async fn run(sequencers: OrdersClient, block_signed: &Notify) -> Infallible {
     let block = Mutex::new(Packed::default());
     let show_to = async |seat| loop {
         let shown = block.lock().clone();
         match sequencers.witness(seat, shown).await {
-            Ok(later) => *block.lock() = later,
+            Ok(later) => {
+                *block.lock() = later;
+                block_signed.notify_one();
+            }
             Err(_) => sleep(RETRY_PAUSE).await,
         }
     };

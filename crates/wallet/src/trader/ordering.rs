@@ -5,14 +5,14 @@ use std::time::Duration;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 use veil_desk::{Effect, Failure, Outcome as Ending, Pricing, Status, Summary, Wish, order_id};
-use veil_market::{Cause, Decline, Kind, LimitOrder, Market, OrderId, Rate, Side, Time};
+use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Side, TICKET_LIFETIME, Time};
 use veil_protocol::Seed;
 
 use super::dates::{date_in, log_time};
 use super::error::TradeError;
 use super::handle::Trader;
 use super::invocation::Invocation;
-use super::messages::{Called, Question, Reply};
+use super::messages::{Called, Present, Question, Reply, ask};
 use super::requests::{Cancel, OrderRequest, ReplaceRequest};
 use super::views::Order;
 use crate::mandate::Grant;
@@ -199,7 +199,11 @@ impl Trader {
             Ok(called) => {
                 let placed = self.placed(&called, &request_id, id.is_none(), &wish).await;
                 let mut outcome = self.outcome(&called, placed);
-                if run.follows_interruption && has_failed_for_load(&called.outcome) {
+                if outcome.verdict == Verdict::Failed
+                    && run.follows_interruption
+                    && !has_judged_id(&called.outcome)
+                    && !matches!(self.rule_out_earlier(&run, &request_id).await, Ok(true))
+                {
                     outcome.verdict = Verdict::Unknown;
                 }
                 outcome
@@ -207,6 +211,27 @@ impl Trader {
             Err(error) => undone(error, run.may_be_rerun),
         };
         Outcome { untold: run.end(outcome.verdict), ..outcome }
+    }
+
+    /// Returns whether the log shows that no earlier run has placed the order, or ever can. Nobody knows
+    /// their tickets' times, so the first rerun that hears the log notes when all must have lapsed.
+    async fn rule_out_earlier(&self, run: &Invocation, request_id: &str) -> Result<bool, Error> {
+        let now = match self.catch_up().await {
+            Ok(true) => ask!(self, Question::Present(Present::LogTime) => LogTime)?,
+            _ => None,
+        };
+        let Some(lapse) = run.lapse.or(now.map(|now| now + TICKET_LIFETIME)) else {
+            return Ok(false);
+        };
+        let is_ruled_out = now > Some(lapse)
+            && matches!(
+                self.order(&self.order_id(request_id)?.into()).await,
+                Err(Error::Trade(TradeError::NoSuchOrder))
+            );
+        if !is_ruled_out {
+            run.note_lapse(lapse);
+        }
+        Ok(is_ruled_out)
     }
 
     /// Nobody has seen the first outcome of a call that `is_untold`, so that gets the order as it is now.
@@ -339,14 +364,9 @@ pub(super) fn error_of(outcome: &Ending) -> Error {
     }
 }
 
-/// Such a failure comes at once, so an earlier run's ticket can still open after it.
-fn has_failed_for_load(outcome: &Ending) -> bool {
-    matches!(
-        outcome,
-        Ending::Failed(
-            Failure::Overloaded | Failure::Declined(Decline::Overloaded { .. } | Decline::Full)
-        )
-    )
+/// Whether no run can place this order under its request id. Any other failure speaks of one run alone.
+fn has_judged_id(outcome: &Ending) -> bool {
+    matches!(outcome, Ending::Failed(Failure::OtherTerms | Failure::TooOld))
 }
 
 /// The outcome of a run that has done nothing. An earlier one may have, if it `may_be_rerun`.

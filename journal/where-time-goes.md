@@ -132,3 +132,8 @@ This was `failover` for 75 s on a new chain, with one exchange of three members 
 | p50 and p99 in quiet stretches of five seconds | 30 to 64 ms, and 112 to 253 | 24 to 36 ms, and 94 to 167 |
 
 The exchange resumed its term 0.1 s after the first run's kill. Its refusals came in two stretches, and those were the seconds in which its host took most. So the host is the likely cause, but that is not shown.
+
+## The third question
+
+Every run so far lasted a minute, in which all traders are new. What limits the leader once they are not, and does any node's memory grow? That takes the same 26 machines for five minutes.
+Three sites, the loss of a site, an overload and 40,000 clients that reconnect have never been run, as one machine has too few cores for them. Each takes half of those machines.

@@ -73,6 +73,7 @@ fn quote() -> Ticket {
         },
         is_quote: true,
         is_fill_or_kill: false,
+        show: None,
         may_self_trade: false,
         stop: None,
         guard: Some(GuardId(6)),

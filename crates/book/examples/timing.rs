@@ -56,6 +56,7 @@ fn row(number: u64, random: &mut StdRng) -> Row {
         order,
         is_quote,
         is_fill_or_kill: false,
+        show: None,
         may_self_trade: false,
         stop: None,
         guard: is_quote.then_some(GUARD),

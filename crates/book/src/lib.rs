@@ -28,7 +28,7 @@
 //! 3. A fill is sent once. A new term forgets all fills in flight, and matches afresh from the rows.
 //! 4. Once a `Set` has its result, no later match trades at an earlier price or total.
 //! 5. An order whose cancel this member has heard is never matched again, whatever its role was then.
-//! 6. Shown prices come from confirmed orders alone, and are never crossed.
+//! 6. Shown prices and sizes come from confirmed orders alone, and are never crossed.
 //! 7. An order that is briefly away still counts for stops and takers, within the bounds of `patience`.
 //! 8. No stop is triggered while makers are kept out of its market, or before they have had time to return.
 
@@ -44,6 +44,7 @@ mod plan;
 mod queue;
 mod quotes;
 mod requests;
+mod sizes;
 mod sparing;
 mod staging;
 mod stops;

@@ -291,6 +291,16 @@ impl Order {
         }
     }
 
+    /// What it wants, if its shown size counts at that price.
+    pub fn shows_at(&self) -> Option<Rate> {
+        match self.stage {
+            // An owner replaces a row to get at its proceeds, so a dip while the new one is in line
+            // would give a fill away. An order at its own side's best price takes nothing.
+            Stage::Waiting(_) if self.is_confirmed() => Some(self.listing().wants),
+            stage => stage.shown().map(|listing| listing.wants),
+        }
+    }
+
     /// The fills that will stand unless the log refuses one.
     pub fn committed(&self) -> Usage {
         self.logged + self.reserved

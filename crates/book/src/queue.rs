@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use veil_market::{Cause, OffBook, Pair, Prices, Rate, RowId, Rules};
+use veil_market::{Cause, OffBook, Pair, Prices, Rate, RowId, Rules, Size, Sizes};
+
+use crate::sizes::ShownSizes;
 
 /// Among orders at one price, the lesser rank goes first.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -125,6 +127,7 @@ pub struct Queue {
     pub suspended: [BTreeSet<Listing>; 2],
     /// The best that each side has offered its stops since orders were last suspended.
     pub best_since_break: [Option<Rate>; 2],
+    pub sizes: ShownSizes,
     /// The prices that were last given out.
     pub shown: Prices,
     /// Whether it has changed since then.
@@ -175,6 +178,7 @@ impl Queue {
             refills_until: Duration::ZERO,
             suspended: Default::default(),
             best_since_break: [None; 2],
+            sizes: ShownSizes::default(),
             shown: Prices::default(),
             is_unshown: false,
         }
@@ -216,7 +220,12 @@ impl Queue {
         match (best(1).map(|bid| bid.wants.inverse()), best(0).map(|ask| ask.wants)) {
             // An order is about to be replaced, or a new leader is about to match.
             (Some(bid), Some(ask)) if bid >= ask => self.shown,
-            (bid, ask) => Prices { bid, ask },
+            (bid, ask) => {
+                let at = |side, price: Option<Rate>| {
+                    price.map_or(Size::default(), |price| self.sizes.at(side, price))
+                };
+                Prices { bid, ask, sizes: Sizes { bid: at(1, bid), ask: at(0, ask) } }
+            }
         }
     }
 

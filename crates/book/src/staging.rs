@@ -245,7 +245,7 @@ impl Book {
     fn move_to(&mut self, id: RowId, stage: Stage) {
         let Some(order) = self.orders.get_mut(&id) else { return };
         let from = std::mem::replace(&mut order.stage, stage);
-        let (pair, side) = (order.pair(), order.side());
+        let (pair, side, shows) = (order.pair(), order.side(), order.ticket.show.is_some());
         if from != stage {
             order.staged_at = self.watch.reading;
             if let Stage::Waiting(turn) = stage {
@@ -256,6 +256,10 @@ impl Book {
             if let Stage::Suspended(_) = from {
                 self.await_makers(pair);
             }
+        }
+        if shows && let Some(queue) = self.queues.get_mut(&pair) {
+            let order = &self.orders[&id];
+            queue.sizes.count(id, &order.ticket, side, order.shows_at());
         }
         // It may have become firm without moving.
         self.touch(pair);

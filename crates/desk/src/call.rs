@@ -1,12 +1,13 @@
 //! What a trader asks of the desk, and what it is told.
 
 use std::borrow::Cow;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
     Cause, Decline, ExchangeId, Flaw, Kind, LimitOrder, Market, OffBook, OrderId, Pair, Rate,
-    RequestFault, Side, TICKET_LIFETIME, Time,
+    RequestFault, Side, TICKET_LIFETIME, Time, extended_borsh,
 };
 use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, Refusal, Slot};
 
@@ -111,7 +112,7 @@ pub enum Wish {
     Resume(Vec<OrderId>),
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy)]
 pub struct Placement {
     pub market: Market,
     pub side: Side,
@@ -126,9 +127,16 @@ pub struct Placement {
     pub lifetime_ms: u64,
     /// The most times that it may fill.
     pub fills: Option<u16>,
+    /// The size that others may see at its price. It is at most `size`.
+    pub show: Option<NonZeroU64>,
     /// `None` is the market's home.
     pub exchange: Option<ExchangeId>,
 }
+
+extended_borsh!(Placement {
+    market, side, size, sells_all, limit, kind, is_fill_or_kill, stop, lifetime_ms, fills, [show],
+    exchange
+});
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum Limit {
@@ -140,7 +148,7 @@ pub enum Limit {
 }
 
 /// A resting order that never takes, and moves within its `limit` without a signature.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy)]
 pub struct Quote {
     pub market: Market,
     pub side: Side,
@@ -152,8 +160,13 @@ pub struct Quote {
     pub lifetime_ms: u64,
     /// The most times that it may fill from now on.
     pub fills: Option<u16>,
+    /// The size that others may see at its price. A setting that changes it makes a new order, and
+    /// then it is at most `size`.
+    pub show: Option<NonZeroU64>,
     pub exchange: Option<ExchangeId>,
 }
+
+extended_borsh!(Quote { market, side, size, price, limit, lifetime_ms, fills, [show], exchange });
 
 #[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
 pub enum Outcome {
@@ -258,10 +271,17 @@ pub enum Failure {
          or tell the operator if theirs is wrong"
     )]
     ClockAhead,
+    #[error("an order cannot show more than its amount; show less")]
+    ShowsTooMuch,
+    #[error(
+        "this cluster cannot show sizes until its operator has run `veil operator upgrade`; \
+         leave the shown size out"
+    )]
+    CannotShow,
 }
 
 /// An order as its owner sees it, over all the rows that the desk has signed for it.
-#[derive(Clone, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, PartialEq)]
 pub struct Summary {
     pub id: OrderId,
     /// That of the call that placed it, if this folder took the call. A quote has none.
@@ -280,9 +300,15 @@ pub struct Summary {
     pub pricing: Pricing,
     /// The worst price that a quote has signed. Other orders have none.
     pub quote_limit: Option<Rate>,
+    pub show: Option<NonZeroU64>,
     /// The price that it waits for, off the book.
     pub stop: Option<Rate>,
 }
+
+extended_borsh!(Summary {
+    id, request_id, times, is_fill_or_kill, terms, status, traded, has_opened, has_stood, pricing,
+    quote_limit, [show], stop
+});
 
 /// Who chooses an order's price. Release 0.5.0 stored the first two as a `bool`.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -481,6 +507,7 @@ impl Failure {
                 | Self::Deadline
                 | Self::Overloaded
                 | Self::OldRules
+                | Self::CannotShow
                 | Self::Rejected(RequestFault::NoRoom | RequestFault::Stale)
                 | Self::Declined(
                     Decline::OtherEra

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use veil_market::{FromExchange, Pair, Prices, SignedMoment, Term, Time};
+use veil_market::{FromExchange, Pair, Prices, SignedMoment, Sizes, Term, Time};
 
 /// Each clock costs every stream a message, and its trader a signature's check.
 const CLOCK_INTERVAL: Duration = Duration::from_millis(500);
@@ -32,6 +32,7 @@ pub struct Bulletin {
 #[derive(Default)]
 pub struct Reader {
     watches_prices: bool,
+    reads_sizes: bool,
     is_rationed: bool,
     /// `None` until it has been told anything.
     term: Option<Option<Term>>,
@@ -79,6 +80,11 @@ impl Reader {
         Self { watches_prices, ..Self::default() }
     }
 
+    /// A wallet of release 0.6.0 cannot decode prices that have sizes, so a reader must ask for them.
+    pub fn with_sizes(self, reads_sizes: bool) -> Self {
+        Self { reads_sizes, ..self }
+    }
+
     /// What is new. A term's first clock comes after all of its prices so far.
     pub fn read(&mut self, bulletin: &Bulletin) -> Vec<FromExchange> {
         let mut news = Vec::new();
@@ -88,12 +94,14 @@ impl Reader {
                 news.push(FromExchange::Leading(None));
             }
             news.push(FromExchange::Leading(bulletin.term));
-            *self = Self { term: Some(bulletin.term), ..Self::new(self.watches_prices) };
+            let Self { watches_prices, reads_sizes, .. } = *self;
+            *self =
+                Self { watches_prices, reads_sizes, term: Some(bulletin.term), ..Self::default() };
         }
         if self.watches_prices {
             let unread = bulletin.prices.range(self.changes..).take(MESSAGE_PRICES_MAX);
             for (number, (pair, prices)) in unread {
-                news.push(FromExchange::Prices(*pair, *prices));
+                news.push(self.news_of(*pair, *prices));
                 self.changes = number + 1;
             }
         }
@@ -113,8 +121,7 @@ impl Reader {
         let numbers = markets.iter().filter_map(|pair| bulletin.numbers.get(pair));
         let unread = numbers.filter(|number| self.watches_prices && **number >= self.changes);
         let prices = unread.map(|number| bulletin.prices[number]);
-        let mut news =
-            Vec::from_iter(prices.map(|(pair, prices)| FromExchange::Prices(pair, prices)));
+        let mut news = Vec::from_iter(prices.map(|(pair, prices)| self.news_of(pair, prices)));
         news.extend(self.read_clock(bulletin));
         news
     }
@@ -124,6 +131,11 @@ impl Reader {
         let is_rationed = is_rationed && self.watches_prices && self.term.flatten().is_some();
         let is_new = std::mem::replace(&mut self.is_rationed, is_rationed) != is_rationed;
         is_new.then_some(FromExchange::Rationed(is_rationed))
+    }
+
+    fn news_of(&self, pair: Pair, prices: Prices) -> FromExchange {
+        let sizes = if self.reads_sizes { prices.sizes } else { Sizes::default() };
+        FromExchange::Prices(pair, Prices { sizes, ..prices })
     }
 
     fn read_clock(&mut self, bulletin: &Bulletin) -> Option<FromExchange> {
@@ -149,7 +161,7 @@ mod tests {
 
     fn show(bulletin: &mut Bulletin, base: u16, ask: u128) {
         let pair = Market { base: Asset(base), quote: Asset(0) }.pair();
-        bulletin.show(pair, Prices { bid: None, ask: Rate::new(ask, 1) });
+        bulletin.show(pair, Prices { ask: Rate::new(ask, 1), ..Prices::default() });
     }
 
     fn read(reader: &mut Reader, bulletin: &Bulletin) -> Vec<String> {
@@ -174,6 +186,24 @@ mod tests {
         assert!(read(&mut reader, &first).is_empty());
         assert_eq!(read(&mut Reader::new(false), &first), ["term Some(1)"]);
         assert_eq!(read(&mut reader, &bulletin(2)), ["term None", "term Some(2)"]);
+    }
+
+    #[test]
+    fn only_a_reader_that_has_asked_for_sizes_gets_them() {
+        let mut bulletin = bulletin(1);
+        let pair = Market { base: Asset(1), quote: Asset(0) }.pair();
+        let mut prices = Prices { ask: Rate::new(10, 1), ..Prices::default() };
+        let plain = prices;
+        prices.sizes.ask.base = 5;
+        bulletin.show(pair, prices);
+        for (reads_sizes, expected) in [(true, prices), (false, plain)] {
+            let reader = || Reader::new(true).with_sizes(reads_sizes);
+            for news in [reader().read(&bulletin), reader().skim(&bulletin, [pair].into())] {
+                assert!(
+                    matches!(news.last(), Some(FromExchange::Prices(_, got)) if *got == expected)
+                );
+            }
+        }
     }
 
     #[test]

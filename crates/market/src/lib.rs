@@ -20,6 +20,8 @@ mod answer;
 mod command;
 mod directory;
 mod event;
+#[doc(hidden)]
+pub mod extension;
 mod funding_move;
 mod ids;
 mod listing;
@@ -48,7 +50,7 @@ pub use listing::{Listing, SignedListing};
 pub use mandate::Mandate;
 pub use meeting::{MAKER, Meeting, Offer, TAKER};
 pub use open::{Funding, Open};
-pub use order::{Flaw, Kind, LimitOrder, Market, Pair, Prices, Rate, Side};
+pub use order::{Flaw, Kind, LimitOrder, Market, Pair, Prices, Rate, Side, Size, Sizes};
 pub use request::{
     Ask, GatewayRequest, REQUEST_IDS_MAX, Request, SignedRequest, TIMER_SPAN_MAX, TIMERS_MAX,
 };

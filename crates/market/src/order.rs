@@ -25,11 +25,28 @@ pub struct Market {
 )]
 pub struct Pair(Asset, Asset);
 
-/// The best resting prices. Sizes, depth and past trades are never shown.
-#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+/// The best resting prices. Real sizes, depth and past trades are never shown.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Prices {
     pub bid: Option<Rate>,
     pub ask: Option<Rate>,
+    pub sizes: Sizes,
+}
+
+crate::extended_borsh!(Prices { [sizes], bid, ask });
+
+/// What the orders at the best prices have chosen to show.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sizes {
+    pub bid: Size,
+    pub ask: Size,
+}
+
+/// One size, in each of a market's assets and rounded down. It is zero if none is shown.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Size {
+    pub base: u64,
+    pub quote: u64,
 }
 
 /// What an order does with the base asset.
@@ -106,7 +123,12 @@ impl Pair {
 impl Prices {
     /// The same prices, for the market named the other way round.
     pub fn inverse(self) -> Self {
-        Self { bid: self.ask.map(Rate::inverse), ask: self.bid.map(Rate::inverse) }
+        let turned = |Size { base, quote }| Size { base: quote, quote: base };
+        Self {
+            bid: self.ask.map(Rate::inverse),
+            ask: self.bid.map(Rate::inverse),
+            sizes: Sizes { bid: turned(self.sizes.ask), ask: turned(self.sizes.bid) },
+        }
     }
 }
 

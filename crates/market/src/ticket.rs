@@ -1,5 +1,6 @@
 //! The part of an order that only the sequencers enforce.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -24,7 +25,7 @@ pub const DATE_LEAD_MAX: Duration = Duration::from_millis(250);
 pub struct GuardId(pub u64);
 
 /// A standing order's signature covers the hash of its ticket.
-#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Ticket {
     /// This key does not sign the ticket. So a row is a wallet's own only if its note is.
     pub trader: PublicKey,
@@ -39,6 +40,8 @@ pub struct Ticket {
     pub request_tag: u32,
     /// For a quote, this has the worst price and the greatest size that may be stated.
     pub order: LimitOrder,
+    /// The base units that anyone may see at its price, however much is left. It needs format level 3.
+    pub show: Option<NonZeroU64>,
     /// It stands only at the price and size of its latest [`Set`](crate::Set). It is post-only.
     pub is_quote: bool,
     /// It fills whole or not at all. It is immediate.
@@ -64,6 +67,11 @@ pub struct Ticket {
     /// The time at which it ends.
     pub deadline: Time,
 }
+
+crate::extended_borsh!(Ticket {
+    trader, id, exchange, note, attempt, request_tag, order, [show], is_quote, is_fill_or_kill,
+    may_self_trade, stop, guard, replaces, max_fee, fee_budget, era, as_of, open_by, deadline
+});
 
 /// Why a ticket and its order could never open, whatever the log holds.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -98,6 +106,7 @@ impl Ticket {
         let only_rests = self.order.kind == Kind::PostOnly;
         let is_contradictory = (self.is_quote && !only_rests)
             || (self.is_fill_or_kill && self.order.kind != Kind::ImmediateOrCancel)
+            || (self.show.is_some() && self.order.kind == Kind::ImmediateOrCancel)
             || (only_rests && (self.stop.is_some() || self.max_fee != Fee::ZERO))
             || (self.max_fee == Fee::ZERO && self.fee_budget > 0)
             || self.max_fee < Fee::ZERO

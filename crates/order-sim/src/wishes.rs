@@ -27,6 +27,7 @@ pub fn limit(side: Side, tokens: u64, at: u64) -> Placement {
         limit: Limit::Price(price(at)),
         kind: Kind::GoodTillTime,
         is_fill_or_kill: false,
+        show: None,
         stop: None,
         lifetime_ms: 86_400_000,
         fills: None,
@@ -50,6 +51,7 @@ pub fn quote(side: Side, tokens: u64, at: u64) -> Quote {
         price,
         limit,
         lifetime_ms: 60_000,
+        show: None,
         exchange: None,
     }
 }

@@ -171,7 +171,7 @@ impl ErrorCode {
             Failure::Cancelled | Failure::Disconnected => Self::Cancelled,
             Failure::Overloaded
             | Failure::Rejected(RequestFault::NoRoom | RequestFault::TooManyTimers) => Self::Busy,
-            Failure::OldRules => Self::UpgradeNeeded,
+            Failure::OldRules | Failure::CannotShow => Self::UpgradeNeeded,
             Failure::Declined(decline) => Self::of_decline(decline),
             Failure::OffBook(OffBook::WouldTake) => Self::WouldTake,
             Failure::OffBook(OffBook::Expired) => Self::Expired,
@@ -181,6 +181,7 @@ impl ErrorCode {
             | Failure::Contradictory
             | Failure::BadLimit
             | Failure::BadFills
+            | Failure::ShowsTooMuch
             | Failure::BadQuoteLifetime
             | Failure::ReplacesQuote => Self::InvalidOrder,
             Failure::Rejected(_)

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 use utoipa::ToSchema;
-use veil_market::{ExchangeId, Market, Prices, Rate, Side};
+use veil_market::{ExchangeId, Market, Prices, Side, Size};
 use veil_protocol::{Asset, Token};
 use veil_wallet::trader::Trader;
 use veil_wallet::{Error, Rollup, least_amount};
@@ -34,6 +34,10 @@ pub struct PricesRow {
     market: String,
     bid: Option<String>,
     ask: Option<String>,
+    /// What makers have chosen to show at the bid, in the base asset. There may be more or less.
+    bid_size: Option<String>,
+    /// The same at the ask.
+    ask_size: Option<String>,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -80,16 +84,7 @@ impl MarketsReport {
         let token = |it: &Token| TokenRow { symbol: it.symbol.clone(), decimals: it.decimals };
         let row = |(market, prices): (Market, Prices)| {
             let usual = rollup.usual_market([market.base, market.quote]);
-            let turn =
-                |price: Option<Rate>| Rate::new(price?.lot().into(), price?.lot_value().into());
-            match usual == market {
-                true => PricesRow::new(rollup, market, prices),
-                false => PricesRow::new(
-                    rollup,
-                    usual,
-                    Prices { bid: turn(prices.ask), ask: turn(prices.bid) },
-                ),
-            }
+            PricesRow::new(rollup, usual, if usual == market { prices } else { prices.inverse() })
         };
         let markets = markets.map(|markets| markets.into_iter().map(row).collect());
         let delayed_exchanges = delayed.iter().map(ToString::to_string).collect();
@@ -107,13 +102,17 @@ impl PricesRow {
     pub fn new(rollup: &Rollup, market: Market, prices: Prices) -> Self {
         let bid = prices.bid.map(|price| rollup.show_best_price(price, market, Side::Sell));
         let ask = prices.ask.map(|price| rollup.show_best_price(price, market, Side::Buy));
-        Self { market: rollup.show_market(market), bid, ask }
+        let shown = |Size { base, .. }| (base > 0).then(|| rollup.decimal(market.base, base));
+        let [bid_size, ask_size] = [prices.sizes.bid, prices.sizes.ask].map(shown);
+        Self { market: rollup.show_market(market), bid, ask, bid_size, ask_size }
     }
 }
 
 impl fmt::Display for PricesRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [bid, ask] = [&self.bid, &self.ask].map(|best| best.as_deref().unwrap_or("none"));
-        write!(f, "{}: bid {bid}, ask {ask}", self.market)
+        let [bid_size, ask_size] = [&self.bid_size, &self.ask_size]
+            .map(|size| size.as_ref().map_or(String::new(), |size| format!(" (showing {size})")));
+        write!(f, "{}: bid {bid}{bid_size}, ask {ask}{ask_size}", self.market)
     }
 }

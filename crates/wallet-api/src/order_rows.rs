@@ -33,6 +33,8 @@ pub struct OrderRow {
     limit: Option<String>,
     /// It enters the book once the best price on the other side has reached this.
     stop: Option<String>,
+    /// What anyone may see at its price.
+    show: Option<String>,
     average_price: Option<String>,
     filled: String,
     /// What the filled part was traded for, in the quote asset.
@@ -154,6 +156,7 @@ impl OrderRow {
             limit: (!order.is_bound_unknown)
                 .then(|| rollup.show_price(order.quote_limit.unwrap_or(terms.price), market)),
             stop: order.stop.map(|stop| rollup.show_price(stop, market)),
+            show: order.show.map(|size| rollup.decimal(market.base, size.get())),
             average_price,
             filled: rollup.decimal(market.base, order.filled),
             value: rollup.decimal(market.quote, order.value),
@@ -192,6 +195,9 @@ impl fmt::Display for OrderRow {
         }
         if let Some(stop) = &self.stop {
             write!(f, ", with a stop at {stop}")?;
+        }
+        if let Some(show) = &self.show {
+            write!(f, ", showing {show}")?;
         }
         write!(f, ", {filled} traded")?;
         if let Some(average) = &self.average_price {

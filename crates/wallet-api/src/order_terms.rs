@@ -1,5 +1,7 @@
 //! Reading an order's terms, as the command line and the API both give them.
 
+use std::num::NonZeroU64;
+
 use anyhow::{Context, ensure};
 use veil_market::{ExchangeId, Kind, Market, OrderId, Side};
 use veil_wallet::trader::{Limit, OrderRequest, ReplaceRequest};
@@ -43,6 +45,9 @@ pub struct Terms {
     /// The most times that it may fill [default: no limit].
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=i64::from(FILLS_MAX)))]
     pub fills: Option<u16>,
+    /// Let anyone see this much at its price, while that is the best. Fills do not change it [default: nothing].
+    #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
+    pub show: Option<String>,
 }
 
 /// What a replacement changes.
@@ -87,6 +92,7 @@ impl Terms {
             stop: stop.transpose().context("the stop")?,
             lifetime_ms: self.expires,
             fills: self.fills,
+            show: shown_size(rollup, self.show.as_deref(), market)?,
             exchange,
         })
     }
@@ -100,6 +106,10 @@ impl Terms {
         ensure!(
             !(self.post_only && is_immediate),
             "an order that only rests cannot also be immediate"
+        );
+        ensure!(
+            self.show.is_none() || !is_immediate,
+            "an immediate order never rests, so it cannot show a size"
         );
         if self.stop.is_some() {
             ensure!(self.price.is_some(), "an order with a stop needs a price, as its worst");
@@ -127,6 +137,15 @@ impl Change {
         let price = price.map(|price| rollup.price(price, market));
         Ok(ReplaceRequest { order, size, price: price.transpose().context("the price")? })
     }
+}
+
+pub fn shown_size(
+    rollup: &Rollup,
+    text: Option<&str>,
+    market: Market,
+) -> anyhow::Result<Option<NonZeroU64>> {
+    let funds = text.map(|text| rollup.funds(text, rollup.symbol(market.base)));
+    Ok(funds.transpose().context("the shown size")?.and_then(|funds| NonZeroU64::new(funds.amount)))
 }
 
 pub fn check_fills(fills: Option<u16>) -> anyhow::Result<()> {

@@ -108,6 +108,7 @@ impl Traders {
                 sign_ins: keys.map(|key| challenge.sign(key)).collect(),
                 items: Vec::new(),
                 watches_prices: self.watch_prices,
+                reads_sizes: true,
             }
         })
     }

@@ -9,4 +9,5 @@ mod quotes;
 mod rounding;
 mod scene;
 mod serial;
+mod sizes;
 mod sparing;

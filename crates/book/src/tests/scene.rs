@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use veil_market::{
     Ask, Cause, Command, ExchangeId, FromExchange, Kind, LimitOrder, Market, MemberId, OffBook,
-    Open, OrderId, Rate, Request, Set, Side, SignedRequest, Term, Ticket, Time, ToExchange,
+    Open, OrderId, Prices, Rate, Request, Set, Side, SignedRequest, Term, Ticket, Time, ToExchange,
 };
 use veil_protocol::{
     Asset, Balances, ChainId, Fee, KeyKind, Nullifier, PublicKey, Salt, Seed, Signature,
@@ -27,6 +27,8 @@ pub struct Scene {
     pub leader: usize,
     pub in_flight: VecDeque<(Term, u64, Command)>,
     pub notices: Vec<FromExchange>,
+    /// Each change of prices that a leader has given out.
+    pub shown: Vec<Prices>,
     pub now: Time,
 }
 
@@ -55,8 +57,15 @@ impl Scene {
         let log = Log::new();
         let books = [0, 1].map(|member| Book::new(EXCHANGE, MemberId(member), &log.image(), false));
         let now = log.time;
-        let mut scene =
-            Self { log, books, leader: 0, in_flight: VecDeque::new(), notices: Vec::new(), now };
+        let mut scene = Self {
+            log,
+            books,
+            leader: 0,
+            in_flight: VecDeque::new(),
+            notices: Vec::new(),
+            shown: Vec::new(),
+            now,
+        };
         scene.elect(0);
         scene
     }
@@ -73,6 +82,7 @@ impl Scene {
             order: LimitOrder { market: MARKET, side, size, price: rate(price), kind, expiry: 9 },
             is_quote: false,
             is_fill_or_kill: false,
+            show: None,
             may_self_trade: false,
             stop: None,
             guard: None,
@@ -191,6 +201,7 @@ impl Scene {
         for book in &mut self.books {
             let output = book.take_output();
             self.notices.extend(output.notices.into_iter().map(|(_, notice)| notice));
+            self.shown.extend(output.prices.into_iter().map(|(_, prices)| prices));
             for parcel in output.parcels {
                 let numbered = (parcel.first..).zip(parcel.commands);
                 self.in_flight.extend(numbered.map(|(at, command)| (parcel.term, at, command)));

@@ -14,6 +14,7 @@ use veil_wallet::Rollup;
 use veil_wallet::mandate::{Delegate, DelegateNews, Grant, MandateError};
 use veil_wallet::trader::{Limit, OrderRequest};
 use veil_wallet_api::order_rows;
+use veil_wallet_api::order_terms::shown_size;
 use veil_wallet_api::outcome::judge;
 use veil_wallet_api::terms::lifetime_ms;
 
@@ -44,6 +45,9 @@ pub struct Mandate {
     /// How long the mandate lasts.
     #[arg(long, value_name = "DURATION", default_value = "24h", value_parser = lifetime_ms)]
     expires: u64,
+    /// Let anyone see this much at the quote's price, while that is the best [default: nothing].
+    #[arg(long, value_name = "AMOUNT", allow_negative_numbers = true)]
+    show: Option<String>,
     #[command(flatten)]
     naming: Naming,
     #[command(flatten)]
@@ -123,6 +127,7 @@ impl Mandate {
             limit: Limit::Delegated(limit),
             kind: Kind::PostOnly,
             lifetime_ms: self.expires,
+            show: shown_size(rollup, self.show.as_deref(), market)?,
             ..OrderRequest::limit(market, side, size, limit)
         })
     }

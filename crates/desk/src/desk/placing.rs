@@ -6,7 +6,7 @@ use veil_market::{
     BadTicket, Cause, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
     TICKET_LIFETIME, Ticket,
 };
-use veil_protocol::{Asset, Slot};
+use veil_protocol::{Asset, RulesVersion, Slot};
 
 use super::calls::patience_of;
 use super::signing::FILLS_USUAL;
@@ -39,6 +39,11 @@ impl Desk {
         self.chain.charter.version().has_pins()
     }
 
+    /// The seventh rules begin only at format level 3, which a ticket needs to show a size.
+    pub(super) fn can_show(&self) -> bool {
+        self.chain.charter.version() >= RulesVersion::Seventh
+    }
+
     /// Whether an order in `market` must wait. It would be as of before a sweep that its owner has
     /// already asked for, or the desk has yet to find what other folders have placed and traded.
     pub(super) fn must_wait(&self, market: Option<Pair>) -> bool {
@@ -67,6 +72,10 @@ impl Desk {
             );
         } else if !self.takes_orders() {
             self.finish(call.id, Outcome::Failed(Failure::OldRules));
+        } else if matches!(call.wish, Wish::Place(place) if place.show.is_some())
+            && !self.can_show()
+        {
+            self.finish(call.id, Outcome::Failed(Failure::CannotShow));
         } else {
             match self.new_order(call, id) {
                 None => return false,
@@ -262,6 +271,7 @@ impl Desk {
         let is_mandate = matches!(place.limit, Limit::Delegated(_));
         let mut order = Order::new(Ticket {
             exchange,
+            show: place.show,
             is_quote: is_mandate,
             may_self_trade: is_mandate,
             is_fill_or_kill: place.is_fill_or_kill,
@@ -273,7 +283,9 @@ impl Desk {
             let Balance { total, available, .. } = self.balance(market.base);
             if total > available { Failure::FundsHeld } else { Failure::NoFunds }
         });
-        order.work.failure = nothing_to_sell.or(price.err());
+        let shows_too_much =
+            place.show.filter(|show| show.get() > size).map(|_| Failure::ShowsTooMuch);
+        order.work.failure = nothing_to_sell.or(shows_too_much).or(price.err());
         order.fills_max = place.fills.map(u32::from);
         order.is_at_market = matches!(place.limit, Limit::Slippage(_));
         Some(Ok(order))
@@ -307,7 +319,11 @@ impl Desk {
             size: size.unwrap_or(was.size.saturating_sub(old.traded.filled(was.side))),
             ..was
         };
-        Some(Order::new(Ticket { exchange, ..plain_ticket(self.trader.public(), id, terms) }))
+        Some(Order::new(Ticket {
+            exchange,
+            show: old.show,
+            ..plain_ticket(self.trader.public(), id, terms)
+        }))
     }
 
     fn order_to_replace(
@@ -338,6 +354,8 @@ impl Desk {
         };
         let mut order = Order::new(Ticket {
             exchange: was.exchange,
+            // A size that followed what is left would give the fills away.
+            show: was.show,
             is_fill_or_kill: was.is_fill_or_kill,
             stop: was.stop.filter(|_| old.awaits_stop()),
             deadline: was.deadline,

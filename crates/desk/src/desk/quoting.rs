@@ -231,6 +231,8 @@ impl Desk {
             return Err(Failure::BadFills);
         } else if !self.takes_orders() {
             return Err(Failure::OldRules);
+        } else if quote.show.is_some() && !self.can_show() {
+            return Err(Failure::CannotShow);
         }
         let terms = self.terms_to_sign(quote);
         terms.total()?;
@@ -249,10 +251,15 @@ impl Desk {
             let was = &old.wanted;
             is_live
                 && (was.order.market, was.order.side, was.exchange) == (market, side, exchange)
+                && was.show == quote.show
                 && old.work.signings < SIGNINGS_MAX
                 && old.work.charge.map(|old| old.meter) == new_charge.map(|new| new.meter)
         });
         let same = old.filter(|_| goes_on);
+        // A quote that goes on keeps its shown size, or that would follow its fills down.
+        if same.is_none() && quote.show.is_some_and(|show| show.get() > size) {
+            return Err(Failure::ShowsTooMuch);
+        }
         let charge = same.map_or(new_charge, |same| same.work.charge);
         let total = size.saturating_add(same.map_or(0, |same| same.traded.filled(side)));
         charge.map_or(Ok(()), |charge| self.check_volume(charge, total))?;
@@ -277,6 +284,7 @@ impl Desk {
         order.name = Some(name.to_owned());
         order.fills_max = quote.fills.map(|fills| order.traded.fills + u32::from(fills));
         order.wanted.is_quote = true;
+        order.wanted.show = quote.show;
         order.work.charge = charge;
         order.wanted.exchange = exchange;
         order.wanted.deadline = start + lifetime;

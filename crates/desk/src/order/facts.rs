@@ -456,6 +456,7 @@ impl Order {
                 false if self.is_mandate() => Pricing::Delegated,
                 false => Pricing::Named,
             },
+            show: self.wanted.show,
             quote_limit: self.wanted.is_quote.then_some(self.wanted.order.price),
         }
     }

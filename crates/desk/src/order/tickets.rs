@@ -36,6 +36,7 @@ pub(crate) fn plain_ticket(trader: PublicKey, id: OrderId, order: LimitOrder) ->
         order,
         is_quote: false,
         is_fill_or_kill: false,
+        show: None,
         may_self_trade: false,
         stop: None,
         guard: None,

@@ -28,7 +28,7 @@ pub struct Candle {
 /// `None` unless the market has both a bid and an ask.
 pub fn midpoints(prices: Prices) -> Option<Midpoints> {
     let value = |price: Rate| price.lot_value() as f64 / price.lot() as f64;
-    let of = |Prices { bid, ask }| Some(value(bid?).midpoint(value(ask?)));
+    let of = |Prices { bid, ask, .. }| Some(value(bid?).midpoint(value(ask?)));
     Some([of(prices)?, of(prices.inverse())?])
 }
 

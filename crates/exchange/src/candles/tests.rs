@@ -42,7 +42,7 @@ fn at(minute: Minutes, second: u64) -> Time {
 }
 
 fn prices(bid: u128, ask: u128) -> Prices {
-    Prices { bid: Rate::new(bid, 1), ask: Rate::new(ask, 1) }
+    Prices { bid: Rate::new(bid, 1), ask: Rate::new(ask, 1), ..Prices::default() }
 }
 
 /// In order, and in bursts with long gaps between them.

@@ -9,6 +9,7 @@ use veil_api::trading::proto::{Item, SignIn, TraderMessage};
 use veil_api::trading::{Challenge, MESSAGE_ITEMS_MAX, Rejection};
 use veil_market::{Ask, Mandate, REQUEST_IDS_MAX, ToExchange};
 use veil_protocol::{DecodeError, Encoded, PublicKey};
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{Binding, Client};
 
 use super::line::Waiting;
@@ -140,6 +141,12 @@ impl Reading<'_> {
             }
         }
         let named = match &message {
+            // Even its decline would put bytes into the log that release 0.6.0 cannot read.
+            ToExchange::Open(open)
+                if open.ticket.show.is_some() && format_level() < THIRD_LEVEL =>
+            {
+                return Err(Rejection::Malformed);
+            }
             ToExchange::Open(open) => &open.ticket.trader,
             ToExchange::Request(signed) => match &signed.request.ask {
                 Ask::List { .. } | Ask::Resume(_) => return Err(Rejection::ForGateways),

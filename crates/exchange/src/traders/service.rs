@@ -152,7 +152,7 @@ impl Service {
         let first = timeout(FIRST_MESSAGE_PATIENCE, inbound.message()).await.unwrap_or(Ok(None))?;
         let first =
             first.ok_or_else(|| Status::deadline_exceeded("the trader must speak first"))?;
-        let reader = Reader::new(first.watches_prices);
+        let reader = Reader::new(first.watches_prices).with_sizes(first.reads_sizes);
         reading.take(first).await?;
         let stream = reading.stream;
         let challenge = reading.challenge.to_vec().into();

@@ -187,6 +187,7 @@ impl<'a> Client<'a> {
             order,
             is_quote: false,
             is_fill_or_kill: false,
+            show: None,
             may_self_trade: false,
             stop: None,
             guard: None,

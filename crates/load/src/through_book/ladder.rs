@@ -56,6 +56,7 @@ impl Ladder {
                 limit: whole(behind(price, side.opposite(), LIMIT)),
                 lifetime_ms: QUOTE_LIFETIME_MAX.as_millis() as u64,
                 fills: None,
+                show: None,
                 exchange: None,
             });
             (format!("{}/{}/{level}", base.0, quote.0), terms)

@@ -66,6 +66,7 @@ impl ThroughBook {
             limit: Limit::Price(price),
             kind: Kind::ImmediateOrCancel,
             is_fill_or_kill: false,
+            show: None,
             stop: None,
             lifetime_ms: 60_000,
             fills: None,

@@ -93,6 +93,7 @@ impl Books {
             limit: Limit::Price(whole(rand::random_range(2 * price..3 * price))),
             kind: Kind::PostOnly,
             is_fill_or_kill: false,
+            show: None,
             stop: None,
             lifetime_ms: RESTING_LIFETIME.as_millis() as u64,
             fills: None,

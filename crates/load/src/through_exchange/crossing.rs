@@ -158,6 +158,7 @@ fn purchase(sale: &Sale) -> Wish {
         limit: Limit::Price(sale.price),
         kind: Kind::ImmediateOrCancel,
         is_fill_or_kill: true,
+        show: None,
         stop: None,
         lifetime_ms: 60_000,
         fills: Some(1),

@@ -127,6 +127,7 @@ impl Terms {
     fn showing(&self, size: u64, price: Rate) -> veil_desk::Quote {
         veil_desk::Quote {
             market: self.market,
+            show: None,
             side: Side::Sell,
             size,
             price,

@@ -79,6 +79,7 @@ impl ThroughExchange {
                     limit: Limit::Price(price),
                     kind: Kind::PostOnly,
                     is_fill_or_kill: false,
+                    show: None,
                     stop: None,
                     lifetime_ms: veil_desk::QUOTE_LIFETIME_MAX.as_millis() as u64,
                     fills: None,

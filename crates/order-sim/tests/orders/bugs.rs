@@ -250,7 +250,7 @@ fn a_market_order_asks_for_the_price_if_its_exchange_rations_those() {
     let leader = world.leader(ExchangeId(0));
     let pair = ETH_USDC.pair();
     let bid = |tokens| {
-        let prices = Prices { bid: Some(price(tokens)), ask: None };
+        let prices = Prices { bid: Some(price(tokens)), ..Prices::default() };
         let prices = if pair.market() == ETH_USDC { prices } else { prices.inverse() };
         Input::Exchange(leader, FromExchange::Prices(pair, prices))
     };

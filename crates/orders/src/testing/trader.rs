@@ -59,6 +59,7 @@ impl Trader {
             order,
             is_quote: false,
             is_fill_or_kill: false,
+            show: None,
             may_self_trade: false,
             stop: None,
             guard: None,

@@ -53,6 +53,8 @@ pub struct OrderCall {
     /// The most times that it may fill.
     #[schema(minimum = 1, maximum = 2048)]
     fills: Option<u16>,
+    /// How much of the base asset anyone may see at its price, up to `amount`. Fills do not change it [default: nothing].
+    show: Option<String>,
     /// As in "exchange-0" [default: the daemon's `--exchange`, or else the market's home].
     exchange: Option<String>,
 }
@@ -199,12 +201,24 @@ fn answer<T>(judged: Judged<T>) -> Answer<Done<T>> {
 
 impl OrderCall {
     fn into_terms(self) -> anyhow::Result<Terms> {
-        let Self { amount, market, price, ioc, fok, stop, post_only, fills, .. } = self;
+        let Self { amount, market, price, ioc, fok, stop, post_only, fills, show, .. } = self;
         let slippage =
             self.slippage.as_deref().map(parts_per_million).transpose().context("slippage")?;
         let expires =
             self.expires.as_deref().map_or(Ok(OrderRequest::USUAL_LIFETIME_MS), lifetime_ms);
         let expires = expires.context("expires")?;
-        Ok(Terms { amount, market, price, slippage, ioc, fok, stop, post_only, expires, fills })
+        Ok(Terms {
+            amount,
+            market,
+            price,
+            slippage,
+            ioc,
+            fok,
+            stop,
+            post_only,
+            expires,
+            fills,
+            show,
+        })
     }
 }

@@ -21,7 +21,7 @@ use crate::error_codes::ErrorCode;
 use crate::funds::Funds;
 use crate::order_rows::SideName;
 use crate::order_status::Standing;
-use crate::order_terms::check_fills;
+use crate::order_terms::{check_fills, shown_size};
 use crate::outcome::describe;
 use crate::terms::lifetime_ms;
 
@@ -60,6 +60,9 @@ pub struct NewQuote {
     /// The most times that it may fill before it is set again [default: no limit].
     #[schema(minimum = 1, maximum = 2048)]
     fills: Option<u16>,
+    /// How much anyone may see at its price [default: nothing]. Fills do not change it. A setting that
+    /// does makes a new order, which cannot show more than its `amount`.
+    show: Option<String>,
     /// As in "exchange-0" [default: the daemon's `--exchange`, or else the market's home].
     exchange: Option<String>,
 }
@@ -102,6 +105,8 @@ pub struct QuoteRow {
     price: String,
     /// The worst price that was signed.
     limit: String,
+    /// What anyone may see at its price.
+    show: Option<String>,
     filled: String,
     #[serde(flatten)]
     standing: Standing,
@@ -253,6 +258,7 @@ impl NewQuote {
             limit: limit.context("limit")?,
             lifetime_ms: lifetime_ms.context("expires")?,
             fills: self.fills,
+            show: shown_size(rollup, self.show.as_deref(), market)?,
             exchange: usual.unless(self.exchange.as_deref())?,
         })
     }
@@ -294,6 +300,7 @@ impl QuoteRow {
             amount: rollup.decimal(market.base, size),
             price: rollup.show_price(price, market),
             limit: rollup.show_price(order.quote_limit.unwrap_or(price), market),
+            show: order.show.map(|size| rollup.decimal(market.base, size.get())),
             filled: rollup.decimal(market.base, order.filled),
             standing: Standing::of(order.status),
         }

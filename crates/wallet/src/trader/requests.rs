@@ -1,5 +1,6 @@
 //! What an owner can ask about orders.
 
+use std::num::NonZeroU64;
 use std::str::FromStr;
 
 use veil_desk::{Limit, Placement, Wish};
@@ -29,6 +30,8 @@ pub struct OrderRequest {
     pub lifetime_ms: u64,
     /// The most times that it may fill. `None` leaves that to the wallet.
     pub fills: Option<u16>,
+    /// The base units that others may see at its price, however much is left.
+    pub show: Option<NonZeroU64>,
     /// `None` is the exchange whose URLs the connection has, or else the market's home.
     pub exchange: Option<ExchangeId>,
 }
@@ -73,6 +76,7 @@ impl OrderRequest {
             limit: Limit::Price(price),
             kind: Kind::GoodTillTime,
             is_fill_or_kill: false,
+            show: None,
             stop: None,
             lifetime_ms: Self::USUAL_LIFETIME_MS,
             fills: None,
@@ -92,6 +96,7 @@ impl OrderRequest {
             stop: self.stop,
             lifetime_ms: self.lifetime_ms.min(Self::LIFETIME_MS_MAX),
             fills: self.fills,
+            show: self.show,
             exchange: self.exchange,
         })
     }

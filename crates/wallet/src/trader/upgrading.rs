@@ -257,6 +257,7 @@ fn summary_of(order: &Order) -> Summary {
         request_id: None,
         times: Default::default(),
         is_fill_or_kill: false,
+        show: None,
         terms: Some((order.exchange, order.terms)),
         status: order.status,
         traded: Traded { fills: order.fills.len() as u32, gave, got, fees: order.fees },

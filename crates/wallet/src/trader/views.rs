@@ -1,5 +1,6 @@
 //! Orders, quotes and fills, as their owner sees them.
 
+use std::num::NonZeroU64;
 use std::time::SystemTime;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -33,6 +34,8 @@ pub struct Order {
     /// The worst price that a quote has signed. Other orders have none.
     pub quote_limit: Option<Rate>,
     pub is_mandate: bool,
+    /// The base units that others may see at its price.
+    pub show: Option<NonZeroU64>,
     /// The price that it waits for, off the book.
     pub stop: Option<Rate>,
     pub status: Status,
@@ -175,6 +178,7 @@ impl Order {
             // Release 0.5.0 did not mark a mandate's summary, but no other quote has a request id.
             is_mandate: summary.pricing == Pricing::Delegated
                 || summary.quote_limit.is_some() && summary.request_id.is_some(),
+            show: summary.show,
             stop: summary.stop,
             status: if is_sold_out { Status::Ended(Some(Cause::Filled)) } else { summary.status },
             filled,
@@ -265,6 +269,7 @@ mod tests {
             request_id: None,
             times: Default::default(),
             is_fill_or_kill: false,
+            show: None,
             terms: Some((ExchangeId(0), terms)),
             status: Status::Ended(Some(Cause::Cancelled)),
             traded: Traded { fills: 1, gave, got, fees: 0 },

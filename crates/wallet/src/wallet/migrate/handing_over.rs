@@ -258,6 +258,7 @@ impl From<Request> for OldRequest {
                     lifetime_ms,
                     fills,
                     is_fill_or_kill: false,
+                    show: None,
                     stop: None,
                     exchange: None,
                 })
@@ -286,6 +287,7 @@ impl From<Order> for trader::Order {
             expires_unix_ms: None,
             cycle: 0,
             is_fill_or_kill: false,
+            show: None,
             fees: 0,
             id,
             // Exchanges had no numbers then.

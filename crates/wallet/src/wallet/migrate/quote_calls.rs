@@ -104,7 +104,8 @@ impl Call {
             lifetime_ms: quote.lifetime_ms,
             fills: quote.fills.unwrap_or(USUAL_FILLS),
         };
+        let shows = changes.iter().any(|(_, quote)| quote.is_some_and(|it| it.show.is_some()));
         let changes = Vec::from_iter(changes.iter().map(|(name, quote)| (name, quote.map(old))));
-        hash_of("veil/quote-terms", &(id, changes)).starts_with(&self.terms)
+        !shows && hash_of("veil/quote-terms", &(id, changes)).starts_with(&self.terms)
     }
 }

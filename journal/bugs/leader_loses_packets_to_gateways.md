@@ -13,6 +13,10 @@ A leader hands over if no gateway counts, or if most of them do not. The first f
 
 **What failed.** The kernel's timeouts alone missed packets that were lost on their way to the leader. Timing round trips was dropped, as a busy or slow link looks the same, and would pass the lead round.
 
-**Still open.** `one_gateway_keeps_leader.py` failed in two runs of eleven. A model sampled the leader's sockets in six of the runs that passed, where the leader first noticed after 6 to 14 s, and found two causes.
-An idle link sends few packets, so at 45% loss it can stay under the limit of a quarter for most of the run. And a link that stalls for 5 s is closed: its gateway then counts neither way, and the next connection starts as sound.
-With three gateways, both bad links must count as stalling at the same moment. A record for each gateway that outlasts its connections would remove the second cause, but not the first.
+**Idle links.** `one_gateway_keeps_leader.py` still failed in three runs of 25. A model sampled the leader's sockets, and found two causes.
+An idle link sends about twenty packets in 13 s, and a packet that is lost only once stalls nothing, so at 45% loss it often stayed under the limit. And a link that stalls for 5 s is closed, so its gateway counted neither way, and its next connection began as sound.
+
+So a link is now also lossy if a quarter of its packets were resends, and at least six. A count of resends alone would condemn every busy link. The record is kept by the caller's name, and goes on counting after a close until it has aged.
+It counts against the next connection only once that resends or stalls too, or a mended link would stay condemned for 10 s.
+
+In eight runs of each version side by side on four busy cores, the leader noticed after 6 to 15 s. Before, it took 18 to 24 s in four runs and 40 s or more in the others. The script then passed 16 runs of 16.

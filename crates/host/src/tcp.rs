@@ -10,6 +10,10 @@ pub struct TcpState {
     pub age_of_last_data: Duration,
     /// Whether it has had to send its oldest packet again after a timeout, and still has no answer.
     pub is_stalled: bool,
+    /// The packets with data that it has sent, resends included. The count wraps round.
+    pub packets_sent: u32,
+    /// How many of those were resends.
+    pub packets_resent: u32,
 }
 
 impl TcpState {
@@ -35,6 +39,8 @@ impl TcpState {
         Self {
             age_of_last_data: Duration::from_millis(age_ms.into()),
             is_stalled: info.tcpi_retransmits > 0,
+            packets_sent: info.tcpi_data_segs_out,
+            packets_resent: info.tcpi_total_retrans,
         }
     }
 

@@ -130,7 +130,7 @@ impl Sequencer for Service {
         request: Request<Streaming<ParcelCopy>>,
     ) -> Result<Response<Self::ShelveStream>, Status> {
         require_role(&request, &[Role::Gateway])?;
-        let counted = self.node.gateways.clone().count_in(veil_rpc::CallersSocket::of(&request));
+        let counted = self.node.gateways.count_in(&request);
         let node = self.node.clone();
         let shelving = request.into_inner().try_for_each_concurrent(AT_ONCE, move |copy| {
             let node = node.clone();
@@ -145,8 +145,8 @@ impl Sequencer for Service {
             tokio::select! {
                 result = shelving => drop(ended.send(result.map(|()| Nothing {})).await),
                 () = ended.closed() => {}
-                never = counted => match never {},
             }
+            drop(counted);
         });
         Ok(Response::new(ReceiverStream::new(end).boxed()))
     }

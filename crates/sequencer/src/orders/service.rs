@@ -15,7 +15,7 @@ use veil_api::orders::{ListingRequest, Packed};
 use veil_market::{Ask, Fault, GatewayRequest, OperatorCommand};
 use veil_orders::VerifiedRequest;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
-use veil_rpc::{CallersSocket, Role, caller_name, require_role};
+use veil_rpc::{Role, caller_name, require_role};
 
 use super::intake::{Arrival, Content, Intake};
 use super::members::{Allowances, MESSAGE_BYTES_MAX, MemberStream};
@@ -172,12 +172,10 @@ impl Orders for Service {
         }
         let (outbound, to_send) = mpsc::channel(QUEUED_MESSAGES);
         // The leader answers a witness at each block, so that call alone would leave gaps.
-        let linked = self.node.exchanges.of(member.exchange).count_in(CallersSocket::of(&request));
+        let linked = self.node.exchanges.of(member.exchange).count_in(&request);
         tokio::spawn(async move {
-            tokio::select! {
-                ended = member.follow(reached, &outbound) => drop(outbound.try_send(Err(ended))),
-                never = linked => match never {},
-            }
+            let _ = outbound.try_send(Err(member.follow(reached, &outbound).await));
+            drop(linked);
         });
         Ok(Response::new(ReceiverStream::new(to_send).boxed()))
     }
@@ -202,11 +200,9 @@ impl Orders for Service {
 
     async fn witness(&self, request: Request<Packed>) -> Result<Response<Packed>, Status> {
         let member = self.member(&member_name(&request)?).await?;
-        let linked = self.node.exchanges.of(member.exchange).count_in(CallersSocket::of(&request));
-        tokio::select! {
-            object = self.node.block_after(&request.get_ref().object) => Ok(Response::new(Packed { object })),
-            never = linked => match never {},
-        }
+        let _linked = self.node.exchanges.of(member.exchange).count_in(&request);
+        let object = self.node.block_after(&request.get_ref().object).await;
+        Ok(Response::new(Packed { object }))
     }
 
     type AskLogStream = Messages;

@@ -49,4 +49,6 @@ An id that was dated by the wrong clock is remembered like any other. If the log
 | The clock returns faster than at 1% | Cancel timers and deadlines would run long by as much, which risks money to mend a display |
 | A wallet shows no time later than its own clock | A wallet whose clock is behind would misdate sound fills, and one that was away would still be wrong |
 
+A rebuild under corrected clocks [takes the log's clock back](../clock-going-back.md) without this command.
+
 **Test.** A model wrote `tests/repro/clock_ahead_at_boot.py`. Without the fix, it shows a fill that is two days ahead after the clocks were corrected, and a true date that fails as `too_old`.

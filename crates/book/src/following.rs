@@ -68,7 +68,7 @@ impl Book {
         let old = std::mem::replace(self, Self::empty(self.exchange, self.member, image));
         self.heard = old.heard;
         self.unjudged = old.unjudged;
-        self.heard.renew(self.now);
+        self.heard.renew(image.moment);
         for order in old.orders.values().filter(|order| order.is_cancelled) {
             self.heard.cancel(order.id, self.now);
         }

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use foldhash::{HashMap, HashSet};
-use veil_market::{Pair, RowId, TICKET_LIFETIME, Ticket, Time};
+use veil_market::{Era, Moment, Pair, RowId, TICKET_LIFETIME, Ticket, Time};
 use veil_protocol::PublicKey;
 
 /// About 200 MB, which anyone can fill. Past it, a member hears only of the orders that it has.
@@ -25,6 +25,8 @@ pub struct Heard {
     sweeps: HashMap<(PublicKey, Option<Pair>), Time>,
     /// When each was heard, the oldest first.
     ages: VecDeque<(Time, Subject)>,
+    /// That of the last image.
+    era: Option<Era>,
 }
 
 impl Heard {
@@ -54,9 +56,17 @@ impl Heard {
         self.orders.contains(id) || is_swept(None) || is_swept(Some(ticket.order.market.pair()))
     }
 
-    /// Keeps everything as if it had been heard `now`, for a log whose clock may have jumped.
-    pub fn renew(&mut self, now: Time) {
-        self.ages.iter_mut().for_each(|(heard, _)| *heard = now);
+    /// Keeps everything as if it had been heard at an image's `moment`, as the log's clock may have jumped.
+    /// A break can take that clock back, and a sweep's date would then cover the orders still to come.
+    pub fn renew(&mut self, Moment { era, time, .. }: Moment) {
+        let latest = if self.era.replace(era) == Some(era) { Time::NEVER } else { time };
+        self.sweeps.values_mut().for_each(|as_of| *as_of = latest.min(*as_of));
+        for (heard, subject) in &mut self.ages {
+            *heard = time;
+            if let Subject::Sweep(.., as_of) = subject {
+                *as_of = latest.min(*as_of);
+            }
+        }
     }
 
     /// Forgets what no ticket can outlive. `logged` is the time of an entry and not an estimate, so

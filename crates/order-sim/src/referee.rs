@@ -139,7 +139,8 @@ impl Referee {
     }
 
     /// The backup's rows are there again, and the later ones are lost.
-    pub fn restore(&mut self) {
+    pub fn restore(&mut self, now: Time) {
+        self.sweeps.iter_mut().for_each(|(.., at)| *at = now.min(*at));
         self.restores += 1;
         self.is_undecided_restore = true;
         self.holders.clear();

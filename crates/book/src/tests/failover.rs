@@ -86,6 +86,21 @@ fn a_heard_cancel_outlasts_terms_and_images_and_holds_for_a_row_that_comes_later
 }
 
 #[test]
+fn a_heard_sweep_bars_no_new_order_once_the_logs_clock_has_gone_back() {
+    let mut scene = Scene::new();
+    let mut sweep = scene.request(1, Ask::Sweep(None));
+    Arc::make_mut(&mut sweep).request.as_of.0 += 3_600_000_000;
+    scene.books[1].receive(trader(1), ToExchange::Request(sweep));
+    let mut rebuilt = scene.log.image();
+    rebuilt.moment.era.0 += 1;
+    scene.books[1].reset(&rebuilt);
+    scene.wait(1000);
+    scene.elect(1);
+    scene.place(scene.maker(1, Sell, 5, 10));
+    assert_eq!(scene.prices()[1], Some(10));
+}
+
+#[test]
 fn a_standby_keeps_a_named_sweep_through_an_outage_but_not_while_the_log_runs_without_it() {
     for step_ms in [1000, 150_000] {
         let mut scene = Scene::new();

@@ -21,9 +21,11 @@ const STAMPS_KEPT: usize = 8;
 const ENDS_KEPT: usize = 256;
 
 impl Desk {
-    /// Returns whether the log signed it.
+    /// Returns whether the log signed it, and has not been lost since.
     pub(super) fn take_stamp(&mut self, stamp: &SignedMoment, signer: Option<PublicKey>) -> bool {
-        if self.stamps.contains(stamp) {
+        if self.clock.has_lost(stamp.moment.era) {
+            return false;
+        } else if self.stamps.contains(stamp) {
             return true;
         }
         // A thief of an old key could state the height at which that key was in force.
@@ -39,8 +41,10 @@ impl Desk {
         self.clock.hear(stamp.moment, self.now);
         // A break has suspended every row, and may have lost some.
         if era.is_some() && era != self.clock.moment().map(|moment| moment.era) {
-            self.search.is_wanted = true;
-            self.search.last_unfit = self.search.started;
+            self.search_anew();
+        } else if era.is_some_and(|era| era != stamp.moment.era) {
+            // It is an old answer, or the log's clock has gone back. Only a reply can tell.
+            self.ask_for_clock();
         }
         true
     }
@@ -67,7 +71,10 @@ impl Desk {
                 self.search.is_wanted |= matches!(remedy, Remedy::ListRows);
                 self.check_notes_of(holder);
             }
-            Answer::Replied { nonce, reply, .. } => self.take_reply(nonce, reply, moment.era),
+            Answer::Replied { nonce, reply, .. } => {
+                self.confirm_clock(nonce, moment);
+                self.take_reply(nonce, reply, moment.era);
+            }
             // Whatever it was about is still being repeated.
             Answer::Undecided { id, .. } => {
                 if let Some(order) = self.orders.stir_by_log_id(id) {
@@ -170,7 +177,8 @@ impl Desk {
         let Some(past) = self.journal.past(order.id) else { return Some(order) };
         let is_later_generation = order.generation > past.generation;
         // Only sequencers that have gone back to a backup show an ended row as open again.
-        let is_back = open_at.is_some_and(|time| time > past.seen);
+        let is_back =
+            open_at.is_some_and(|time| time > past.seen || self.clock.is_in_future(past.seen));
         let was_cancelled = matches!(
             past.summary.status,
             Status::Ended(Some(Cause::Cancelled | Cause::Disconnected))

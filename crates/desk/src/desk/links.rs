@@ -147,12 +147,16 @@ impl Desk {
         }
     }
 
-    fn follow_leader(&mut self, stream: Stream, term: Term) {
+    pub(super) fn follow_leader(&mut self, stream: Stream, term: Term) {
+        if self.clock.has_lost(term.era) {
+            return;
+        }
         self.see_term(term);
         let era = self.clock.moment().map(|moment| moment.era);
         let link = self.links.entry(stream.exchange).or_default();
         let is_over = |known: Term| known.era != term.era && Some(term.era) == era;
         let is_latest = link.term.is_none_or(|known| known <= term || is_over(known));
+        link.passed_over = (!is_latest).then_some((stream, term));
         if !is_latest || (link.term, link.leader) == (Some(term), Some(stream.member)) {
             return;
         }

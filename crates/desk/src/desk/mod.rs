@@ -4,7 +4,7 @@
 //! | Files | Do |
 //! |---|---|
 //! | `calls`, `placing`, `dating`, `slippage`, `quoting`, `cancelling`, `sweeping`, `permitting` | Turn calls into orders and wishes |
-//! | `links`, `answers`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
+//! | `links`, `answers`, `going_back`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `stating`, `outcomes`, `accounting` | Take an order's next step, state it if it is a quote, answer its calls, and index it |
 //! | `spacing`, `waiting`, `funding`, `affording`, `replacing`, `signing`, `chores` | Keep to an overloaded exchange's spacing, queue for a note, choose one, check that its moves can be paid, sign on it, and make moves |
 //! | `requests`, `searching`, `looking` | Ask the log, the gateways and the exchanges until they answer |
@@ -21,6 +21,7 @@ mod conferring;
 mod dating;
 mod following;
 mod funding;
+mod going_back;
 mod importing;
 mod links;
 mod looking;

@@ -72,6 +72,12 @@ impl Desk {
         self.search.started + 1
     }
 
+    /// No round that has begun can vouch for the log as it is now.
+    pub(super) fn search_anew(&mut self) {
+        self.search.is_wanted = true;
+        self.search.last_unfit = self.search.started;
+    }
+
     /// Whether the desk has found the order's note and checked all of its fills. If not, it searches.
     pub(super) fn catch_up(&mut self, order: &mut Order) -> bool {
         if let Some(row) = &order.row {

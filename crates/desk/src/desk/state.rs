@@ -86,6 +86,8 @@ pub(super) struct Link {
     /// The latest that the desk knows. It speaks to no earlier one.
     pub term: Option<Term>,
     pub leader: Option<usize>,
+    /// The last one that it took for an earlier one. It is the latest if the log's clock has gone back.
+    pub passed_over: Option<(Stream, Term)>,
     pub since: Duration,
     /// When its leader was last told that the guard is present.
     pub guarded: Option<Duration>,

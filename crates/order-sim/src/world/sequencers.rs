@@ -61,12 +61,17 @@ impl World {
         let Some(backup) = self.log.backup.take() else { return };
         self.set_sequencers_up(true);
         trace(self.now, || Some("the log goes back to its backup".into()));
-        self.referee.restore();
+        self.referee.restore(self.time());
         self.log.memory.now = self.time();
         let committed = self.log.memory.restore(&backup, Era(self.rng.random()));
         self.publish(&committed, &[]);
         // No member can follow a log that has gone back.
         self.streams().into_iter().for_each(|stream| self.reset_member(stream));
+    }
+
+    /// Every node's clock steps. The log's goes back only with a restore.
+    pub fn step_clocks(&mut self, seconds: i64) {
+        self.log.began.0 = self.log.began.0.saturating_add_signed(seconds * 1_000_000);
     }
 
     /// The hours pass in which the log forgets the ids of ended orders.

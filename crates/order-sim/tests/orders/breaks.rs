@@ -106,3 +106,35 @@ fn a_setting_that_waited_through_a_restore_does_not_revive_the_quote_that_was_sw
         assert_eq!(place(&mut world, bob, "late", immediate(Buy, 1, 2010)).traded.fills, 1);
     }
 }
+
+#[test]
+fn a_desk_follows_a_restore_that_takes_the_clock_back_whether_or_not_it_was_running() {
+    for is_running in [true, false] {
+        let (mut world, [laptop, phone], bob) = two_devices();
+        world.crash(phone);
+        let [kept, cancelled] =
+            [2000, 2010].map(|at| place(&mut world, laptop, &at.to_string(), limit(Sell, 1, at)));
+        world.back_up();
+        world.step_clocks(300);
+        world.run(ms(1500));
+        let lost = place(&mut world, laptop, "lost", limit(Sell, 1, 2020));
+        done(&world.ask(laptop, "cancel", cancel(cancelled.id)).outcome);
+        swept(world.ask(bob, "all", CANCEL_ALL));
+        world.run(ms(1500));
+        if !is_running {
+            world.crash(laptop);
+        }
+        world.step_clocks(-300);
+        world.restore();
+        if !is_running {
+            world.start(laptop);
+        }
+        world.run(ms(2000));
+        assert_eq!(status(&world, laptop, &kept), Status::Suspended);
+        assert!(matches!(status(&world, laptop, &lost), Status::Ended(_)));
+        assert_eq!(Vec::from_iter(world.open_orders(laptop).into_keys()), [kept.id]);
+        let id = world.dated_id("new", 0);
+        assert_eq!(place(&mut world, laptop, &id, limit(Sell, 1, 1990)).status, Status::Open);
+        assert_eq!(place(&mut world, bob, "take", immediate(Buy, 2, 2020)).traded.fills, 1);
+    }
+}

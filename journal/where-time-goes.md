@@ -137,3 +137,26 @@ The exchange resumed its term 0.1 s after the first run's kill. Its refusals cam
 
 Every run so far lasted a minute, in which all traders are new. What limits the leader once they are not, and does any node's memory grow? That takes the same 26 machines for five minutes.
 Three sites, the loss of a site, an overload and 40,000 clients that reconnect have never been run, as one machine has too few cores for them. Each takes half of those machines.
+
+## Five minutes, three sites and an overload, at 9486ce48
+
+**On these machines the limit was no longer a full leader. It was the exchanges' window, which shrinks whenever the log is slow for any reason.**
+The machines had AVX-512, and their hosts were busier than before: about a third of them lost 3 to 5.6 of their cores for minutes. The chains were new, and each run was made once.
+Some loads finished their funding up to 15 s late, so events are smeared in the sums.
+
+| Load | Result | The sequencers' leader |
+|---|---|---|
+| 24,000 a second for 300 s, on six exchanges | 20,300 were carried, with a p50 of 145 ms and a p99 of 2.6 s. The best 20 s had all carried, at 75 and 430 ms | It used 4.2 cores, lost 1.6 and had 1.5 idle |
+| 5,000 a second on one exchange | **60% were refused for 25 s,** until the leader was paused and another took over. Then none was refused, at a p50 of 50 to 70 ms and a p99 of 210 to 400 | It used 1.1 cores, and lost 4 |
+| The same on sites 12, 16 and 24 ms apart, with both leaders in one site | None was refused, at a p50 of 120 to 150 ms and a p99 of 500 to 900 | 2.0 cores |
+| The same with the leaders in two sites | **Between 30 and 75% were refused** | 1.1 cores |
+| That, and the leader's site is paused | Receipts paused for 1.9 s. A tenth of the later trades waited over 7 s | |
+| 36,000 a second on one exchange, for 15 s | About 7,500 were carried. Their p99 was 2 to 7 s, and that of refusals 2 to 4 s | 2.1 cores |
+| 1,500 markets | 175,000 changes a second, at a p99 of 1.2 s. The exchange moved its lead to a member that seemed nearer, and fills then stopped for 5.7 s | 1.6 cores |
+
+A paused leader of the sequencers held up receipts for 0.24 s, and a paused leader of the exchange for 0.8 s. The million orders of `crowd` took 220 s to place, and the run was ended before its clients had connected.
+
+The window aims at one round trip and 30 ms. With the leaders in two sites a parcel took 84 ms, of which the commit was 48. So the window fell to about 140 orders, which is 1,700 a second, and the spacing called the rest an overload.
+
+In the long run each sequencer's memory rose to 3.8 GB in 150 s, and then stayed under 4.1. Moves fell to 0.24 a trade, of which 0.11 were deposits' renewals and 0.12 splits.
+Eleven snapshots took 138 of the leader's 300 s. Four closures of about 2 s refused 117,000 trades for a backlog of proofs or posts, although the slowest trade was final in about 30 s.

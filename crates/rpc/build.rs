@@ -5,6 +5,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let in_serde =
         r#"#[derive(serde::Serialize, serde::Deserialize)] #[serde(rename_all = "lowercase")]"#;
     Ok(tonic_prost_build::configure()
+        .build_transport(false)
         .type_attribute("Member", in_borsh)
         .type_attribute("Stage", in_serde)
         .compile_fds(descriptors)?)

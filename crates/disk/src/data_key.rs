@@ -6,14 +6,17 @@
 
 use std::path::Path;
 use std::sync::Arc;
-use std::{fmt, fs, io};
+use std::{fmt, io};
 
 use arc_swap::ArcSwap;
+#[cfg(unix)]
 use aws_lc_rs::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use chacha20poly1305::{AeadInOut, KeyInit, XChaCha20Poly1305};
+#[cfg(target_family = "wasm")]
+use ring::aead::{AES_256_GCM, Aad, LessSafeKey, Nonce, UnboundKey};
 use zeroize::Zeroizing;
 
-use crate::durable;
+use crate::{durable, files};
 
 const VERSION: u8 = 2;
 const DERIVATION: &str = "veil/data-key/2";
@@ -108,6 +111,16 @@ impl DataKey {
                     .decrypt_inout_detached(nonce.into(), context, body.into(), tag.into())
                     .is_ok()
             }
+            #[cfg(target_family = "wasm")]
+            _ => {
+                plaintext.copy_from_slice(body);
+                let (cipher, only_nonce) = cipher(key, nonce);
+                let (context, tag) = (Aad::from(context), (*tag).into());
+                cipher
+                    .open_in_place_separate_tag(only_nonce, context, tag, &mut plaintext, 0..)
+                    .is_ok()
+            }
+            #[cfg(unix)]
             _ => {
                 let (cipher, only_nonce) = cipher(key, nonce);
                 let context = Aad::from(context);
@@ -128,7 +141,7 @@ impl DataKey {
             self.open(context, &sealed)
                 .map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
         };
-        fs::read(path).and_then(open).map_err(durable::at(path))
+        files::read(path).and_then(open).map_err(durable::at(path))
     }
 }
 
@@ -148,6 +161,8 @@ impl fmt::Debug for DataKey {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     const SECRET: &[u8] = b"a planted amount";

@@ -1,9 +1,9 @@
 //! File operations whose effect survives a power cut once they return.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::io;
 use std::path::{Path, PathBuf};
+
+use crate::files::{self, Access, File};
 
 /// Replaces the file at `path`, readable by its owner only. After a crash it holds either all of
 /// the old contents or all of the new.
@@ -17,7 +17,7 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
     let written = write_synced(&draft, bytes).map_err(at(&draft));
     if written.is_err() {
         // The usual cause is a full disk, which the draft would keep full.
-        let _ = fs::remove_file(&draft);
+        let _ = files::remove(&draft);
     }
     written?;
     rename(&draft, path)
@@ -25,13 +25,13 @@ pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
 
 /// Renames a file whose contents are already synced, within one directory.
 pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
-    fs::rename(from, to).map_err(at(to))?;
+    files::rename(from, to).map_err(at(to))?;
     sync_dir(parent(to))
 }
 
 /// Deletes a file. One that is already gone is not an error.
 pub fn remove(path: &Path) -> io::Result<()> {
-    match fs::remove_file(path) {
+    match files::remove(path) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         Err(error) => Err(at(path)(error)),
         Ok(()) => sync_dir(parent(path)),
@@ -40,23 +40,24 @@ pub fn remove(path: &Path) -> io::Result<()> {
 
 /// Creates a directory and any missing parents, each open to its owner only.
 pub fn create_dir(path: &Path) -> io::Result<()> {
-    if path.is_dir() {
+    if files::is_dir(path) {
         return Ok(());
     }
     create_dir(parent(path))?;
-    DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(at(path))?;
+    files::create_dir(path).map_err(at(path))?;
     sync_dir(parent(path))
 }
 
 /// Makes the names in a directory durable. Syncing a new file does not.
 pub fn sync_dir(path: &Path) -> io::Result<()> {
-    File::open(path).and_then(|dir| dir.sync_all()).map_err(at(path))
+    File::open(path, Access::Read).and_then(|dir| dir.sync_all()).map_err(at(path))
 }
 
 /// Makes durable all that any process has written to the file system that holds `dir`.
+#[cfg(unix)]
 pub fn sync_file_system(dir: &Path) -> io::Result<()> {
     #[cfg(target_os = "linux")]
-    return File::open(dir).and_then(|dir| Ok(rustix::fs::syncfs(dir)?)).map_err(at(dir));
+    return std::fs::File::open(dir).and_then(|dir| Ok(rustix::fs::syncfs(dir)?)).map_err(at(dir));
     #[cfg(not(target_os = "linux"))]
     {
         rustix::fs::sync();
@@ -70,9 +71,8 @@ pub fn at(path: &Path) -> impl Fn(io::Error) -> io::Error + '_ {
 }
 
 fn write_synced(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut file =
-        OpenOptions::new().write(true).create(true).truncate(true).mode(0o600).open(path)?;
-    file.write_all(bytes)?;
+    let file = File::open(path, Access::Replace)?;
+    file.append(bytes)?;
     file.sync_all()
 }
 
@@ -82,6 +82,7 @@ fn parent(path: &Path) -> &Path {
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
     use std::os::unix::fs::PermissionsExt;
 
     use super::*;

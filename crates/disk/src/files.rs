@@ -1,24 +1,12 @@
 //! All that a wallet does with files, so that another store can stand in for the file system.
 
-use std::fs::{self, OpenOptions, TryLockError};
+use std::fs::{self, DirBuilder, OpenOptions, TryLockError};
 use std::io::{self, Write};
-use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::Path;
 use std::time::SystemTime;
 
-/// What a file is opened for. One that is created is open to its owner only.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Access {
-    Read,
-    /// Reading and writing a file that exists.
-    Write,
-    /// The same, but a missing file is created.
-    Create,
-    /// The same, and any contents are dropped.
-    Replace,
-    /// Writing at the end of a file, which is created if it is missing.
-    Append,
-}
+pub use crate::access::Access;
 
 /// An open file. It outlives its name, and its lock ends with it.
 #[derive(Debug)]
@@ -54,13 +42,17 @@ impl File {
         self.0.write_all_at(bytes, offset)
     }
 
-    /// The file must be open for [`Access::Append`].
+    /// The file must be open for [`Access::Append`], or have been opened empty.
     pub fn append(&self, bytes: &[u8]) -> io::Result<()> {
         (&self.0).write_all(bytes)
     }
 
     pub fn sync_data(&self) -> io::Result<()> {
         self.0.sync_data()
+    }
+
+    pub(crate) fn sync_all(&self) -> io::Result<()> {
+        self.0.sync_all()
     }
 
     /// Whether `path` still names this file.
@@ -103,6 +95,15 @@ pub fn exists(path: &Path) -> bool {
 
 pub fn try_exists(path: &Path) -> io::Result<bool> {
     fs::exists(path)
+}
+
+pub(crate) fn is_dir(path: &Path) -> bool {
+    path.is_dir()
+}
+
+/// Open to its owner only.
+pub(crate) fn create_dir(path: &Path) -> io::Result<()> {
+    DirBuilder::new().recursive(true).mode(0o700).create(path)
 }
 
 /// The names in `dir`, but for any that are not text.

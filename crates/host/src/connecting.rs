@@ -5,6 +5,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr};
 use std::os::fd::AsRawFd;
 use std::task::{Context, Poll};
 
+use tokio::io::ReadBuf;
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::simulated::HOST;
@@ -66,6 +67,12 @@ impl Socket for TcpStream {
 
     fn descriptor(&self) -> Option<u64> {
         self.as_raw_fd().try_into().ok()
+    }
+
+    fn poll_peek(&self, context: &mut Context<'_>) -> Poll<io::Result<Option<u8>>> {
+        let mut byte = [0];
+        let peeked = self.poll_peek(context, &mut ReadBuf::new(&mut byte));
+        peeked.map_ok(|length| (length > 0).then_some(byte[0]))
     }
 }
 

@@ -14,6 +14,11 @@ pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {
 
     /// The number of its file descriptor, if it uses one.
     fn descriptor(&self) -> Option<u64>;
+
+    /// The next byte, which stays unread. `None` at the end, or if this kind of socket cannot tell.
+    fn poll_peek(&self, _: &mut Context<'_>) -> Poll<io::Result<Option<u8>>> {
+        Poll::Ready(Ok(None))
+    }
 }
 
 /// A source of incoming connections.

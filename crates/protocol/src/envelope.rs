@@ -6,7 +6,10 @@ use hpke::kdf::HkdfSha256;
 use hpke::{Deserializable, Kem, OpModeR, OpModeS, Serializable};
 
 use crate::bulk::Unhashed;
+#[cfg(unix)]
 use crate::kem::DhKem;
+#[cfg(target_family = "wasm")]
+use crate::portable::DhKem;
 use crate::{
     Action, Breach, CheckedAction, Encoded, Format, Height, Leg, Rules, hex_display, hidden_debug,
 };

@@ -22,6 +22,7 @@ mod governor;
 mod half_aggregation;
 mod inbox;
 mod jacobian;
+#[cfg(unix)]
 mod kem;
 mod keys;
 pub mod lanes;
@@ -35,6 +36,8 @@ mod order;
 mod owning;
 mod packing;
 mod pasted;
+#[cfg(target_family = "wasm")]
+mod portable;
 mod posted;
 mod receipt;
 mod refusal;

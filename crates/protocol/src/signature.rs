@@ -5,6 +5,7 @@
 
 use std::sync::{Arc, LazyLock};
 
+#[cfg(unix)]
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair};
 use borsh::{BorshDeserialize, BorshSerialize};
 use curve25519_dalek::constants::EIGHT_TORSION;
@@ -12,6 +13,8 @@ use ed25519_dalek::hazmat::{ExpandedSecretKey, raw_sign};
 use zeroize::Zeroizing;
 
 use crate::encoding::tagged;
+#[cfg(target_family = "wasm")]
+use crate::portable::Ed25519KeyPair;
 use crate::{hash_of, hex_display, hidden_debug};
 
 /// Rule V3. Bytes that end with this are the name of a Schnorr key, and never an Ed25519 key.

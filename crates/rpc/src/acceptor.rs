@@ -5,14 +5,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::io::{AsyncRead, AsyncWrite};
+use rustls::server::{ClientHello, ServerConfig};
 use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout};
 use tokio_rustls::server::TlsStream;
-use tokio_rustls::{LazyConfigAcceptor, TlsAcceptor};
+use tokio_rustls::{LazyConfigAcceptor, StartHandshake, TlsAcceptor};
+use veil_host::Socket;
 
 use crate::tls_files::TlsFiles;
-use crate::{Error, Identity, tls};
+use crate::traffic::Counted;
+use crate::websocket::{self, Pages};
+use crate::{Credentials, Error, Identity, Role, tls};
 
 const RELOAD_AFTER: Duration = Duration::from_millis(100);
 /// However many callers arrive at once, only this many are ever ahead of those who are connected.
@@ -20,10 +23,14 @@ const HANDSHAKES_AT_ONCE: usize = 4;
 /// A caller that has waited longer for its turn might give up before the work was of use.
 const TURN_PATIENCE: Duration = Duration::from_secs(3);
 
+type Wire = Counted<Box<dyn Socket>>;
+
 pub(crate) struct Acceptor {
     pub files: Arc<TlsFiles>,
     /// With the time at which they were made.
     settings: Mutex<(TlsAcceptor, Instant)>,
+    /// The hash of the file that was read last, and the last settings that could be made.
+    for_browsers: Mutex<(Option<blake3::Hash>, Option<Arc<ServerConfig>>)>,
     turns: Semaphore,
 }
 
@@ -36,22 +43,61 @@ impl Acceptor {
         Ok(Self {
             files,
             settings: Mutex::new((settings, Instant::now())),
+            for_browsers: Mutex::default(),
             turns: Semaphore::new(HANDSHAKES_AT_ONCE),
         })
     }
 
-    /// A turn covers only the node's own computing, so no slow caller can hold one.
-    pub async fn accept<S: AsyncRead + AsyncWrite + Unpin>(
-        &self,
-        socket: S,
-    ) -> io::Result<TlsStream<S>> {
-        let greeted = LazyConfigAcceptor::new(Default::default(), socket).await?;
+    /// A browser makes the same handshake as any other caller, inside a WebSocket.
+    pub async fn accept(&self, socket: Box<dyn Socket>) -> io::Result<TlsStream<Wire>> {
+        let greeted = if websocket::is_plain_and_local(&*socket).await? {
+            greet(websocket::accept(socket, Pages::Local).await?).await?
+        } else {
+            let greeted = greet(socket).await?;
+            match self.settings_for_browser(&greeted).await {
+                None => greeted,
+                Some(settings) => {
+                    let outer = Box::pin(self.shake_hands(greeted, settings)).await?;
+                    greet(websocket::accept(outer, Pages::Any).await?).await?
+                }
+            }
+        };
         let settings = self.current().await.config().clone();
+        self.shake_hands(greeted, settings).await
+    }
+
+    /// A turn covers only the node's own computing, so no slow caller can hold one.
+    async fn shake_hands(
+        &self,
+        greeted: StartHandshake<Wire>,
+        settings: Arc<ServerConfig>,
+    ) -> io::Result<TlsStream<Wire>> {
         let turn = timeout(TURN_PATIENCE, self.turns.acquire()).await?;
         tokio::task::yield_now().await;
         let handshake = greeted.into_stream(settings);
         drop(turn);
         handshake.await
+    }
+
+    /// `None` for any other caller, and if the node has no certificate for browsers. While its file
+    /// holds nothing usable, as in the middle of a renewal, the last settings stay.
+    async fn settings_for_browser(
+        &self,
+        greeted: &StartHandshake<Wire>,
+    ) -> Option<Arc<ServerConfig>> {
+        if !is_browser(&greeted.client_hello()) {
+            return None;
+        }
+        let pem = self.files.clone().current().await.for_browsers.clone()?;
+        let (read, settings) = &mut *self.for_browsers.lock();
+        if read.replace(blake3::hash(&pem)) != *read {
+            let parsed = Credentials { certificates: pem.to_vec(), key: pem }.parse();
+            match parsed.map(tls::for_browsers) {
+                Some(Ok(renewed)) => *settings = Some(renewed),
+                _ => tracing::warn!("browsers.pem must hold a certificate chain and its key"),
+            }
+        }
+        settings.clone()
     }
 
     /// Keeps the last settings while the files cannot be read.
@@ -68,4 +114,14 @@ impl Acceptor {
         }
         settings.0.clone()
     }
+}
+
+async fn greet(socket: Box<dyn Socket>) -> io::Result<StartHandshake<Wire>> {
+    LazyConfigAcceptor::new(Default::default(), Counted::new(socket, Arc::default())).await
+}
+
+/// Other callers ask for a role's name, or for HTTP/2 alone.
+fn is_browser(hello: &ClientHello) -> bool {
+    hello.server_name().and_then(Role::of_certificate_name).is_none()
+        && hello.alpn().is_some_and(|mut offered| offered.any(|name| name == tls::HTTP_1))
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tonic::{Request, Status};
+#[cfg(unix)]
 use veil_host::TcpState;
 
 use crate::Fingerprint;
@@ -38,9 +39,11 @@ pub fn caller_name<T>(request: &Request<T>) -> Option<&str> {
 }
 
 /// The socket that a call came over.
+#[cfg(unix)]
 #[derive(Clone, Copy)]
 pub struct CallersSocket(pub(crate) std::os::fd::RawFd);
 
+#[cfg(unix)]
 impl CallersSocket {
     /// `None` in the simulator.
     pub fn of<T>(request: &Request<T>) -> Option<Self> {

@@ -13,16 +13,20 @@ use tonic::Status;
 use tonic::body::Body;
 use tonic::client::GrpcService;
 use tonic::codegen::http::{Request, Uri};
-use tonic::transport::{Channel, Endpoint};
+#[cfg(unix)]
+use tonic::transport::Endpoint;
 use veil_host::Socket;
 
+#[cfg(target_family = "wasm")]
+use crate::browser_channel::Endpoint;
 use crate::liveness::{Patience, Watched, has_moved};
 use crate::peer::{Judge, Peer};
 use crate::tls_files::TlsFiles;
 use crate::traffic::{Counted, Traffic};
-use crate::{Binding, Error, Handshake, Identity, NodeUrl, Route, tls};
+use crate::{Binding, Channel, Error, Handshake, Identity, NodeUrl, Route, tls};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A browser opens its WebSockets in turn, with two more handshakes, and pauses after failures.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(if cfg!(unix) { 2 } else { 10 });
 
 type Connection = Watched<TlsStream<Counted<Box<dyn Socket>>>>;
 
@@ -72,7 +76,11 @@ fn endpoint(url: &NodeUrl) -> Result<Endpoint, Error> {
     let origin =
         Uri::builder().scheme("https").authority(url.address()).path_and_query("/").build();
     // With "https" here, tonic would add TLS of its own.
-    let endpoint = Endpoint::from_shared(format!("http://{}", url.address()))?
+    #[cfg(unix)]
+    let endpoint = Endpoint::from_shared(format!("http://{}", url.address()))?;
+    #[cfg(target_family = "wasm")]
+    let endpoint = Endpoint::default();
+    let endpoint = endpoint
         .origin(origin.expect("a node's URL has a valid address"))
         .initial_stream_window_size(crate::STREAM_WINDOW_BYTES)
         .initial_connection_window_size(crate::CONNECTION_WINDOW_BYTES);

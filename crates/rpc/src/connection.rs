@@ -21,7 +21,6 @@ use crate::acceptor::Acceptor;
 use crate::liveness::{Patience, TICK, Watched};
 use crate::memory::{Account, Direction, Held, hoards, meter_answer, meter_request};
 use crate::peer::{Judge, Peer};
-use crate::traffic::Counted;
 
 /// Calls in progress on one connection. Further calls wait at the client.
 const STREAMS_MAX: u32 = 1024;
@@ -40,18 +39,18 @@ pub(crate) struct Server {
 
 impl Server {
     pub async fn converse(self, socket: Box<dyn Socket>, caller: Caller) {
-        if let Err(error) = self.serve(Counted::new(socket, Arc::default()), &caller).await {
+        if let Err(error) = self.serve(socket, &caller).await {
             tracing::debug!(%error, "a connection failed");
         }
     }
 
     async fn serve(
         self,
-        socket: Counted<Box<dyn Socket>>,
+        socket: Box<dyn Socket>,
         caller: &Caller,
     ) -> Result<(), Box<dyn Error + Send + Sync>> {
-        let traffic = socket.traffic.clone();
         let stream = timeout(crate::HANDSHAKE_TIMEOUT, Box::pin(self.tls.accept(socket))).await??;
+        let traffic = stream.get_ref().0.traffic.clone();
         let peer = match stream.get_ref().1.peer_certificates() {
             Some(chain) => Some(Peer::admit(Judge::Node(self.tls.files.clone()), chain).await?),
             None => None,

@@ -44,6 +44,7 @@ pub enum Error {
     BadRenewal,
     #[error("cannot set up TLS: {0}; check that the certificate and key files belong together")]
     Tls(#[from] rustls::Error),
+    #[cfg(unix)]
     #[error("cannot set up a connection: {0:?}; check the node's URL")]
     Transport(#[from] tonic::transport::Error),
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use futures::future::select_ok;
 use tokio::time::{Instant, sleep, timeout};
-use tonic::{Code, Status, transport::Channel};
+use tonic::{Code, Status};
 
 use crate::client::counted_channel;
 use crate::liveness::BULK_BYTES;
 use crate::traffic::Traffic;
-use crate::{Directory, Error, Identity, NodeUrl, Role};
+use crate::{Channel, Directory, Error, Identity, NodeUrl, Role};
 
 /// A node whose disk hangs keeps its connection alive, so a call ends after this long with no data.
 const IDLE_TIME_MAX: Duration = Duration::from_secs(60);

@@ -40,6 +40,12 @@ impl Identity {
         }
     }
 
+    /// The file with a publicly trusted certificate chain and its key. While it is there, the node
+    /// accepts browsers over `wss`.
+    pub fn for_browsers(&self) -> PathBuf {
+        self.key.with_file_name("browsers.pem")
+    }
+
     pub(crate) fn load(&self) -> Result<(Chain, PrivateKeyDer<'static>), Error> {
         let (key, certificates) = match fs::read(self.renewal()) {
             Ok(both) => (Zeroizing::new(both.clone()), both),

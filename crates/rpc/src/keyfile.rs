@@ -6,10 +6,10 @@
 //! The case of a key's letters is its checksum, so other programs can still read it as plain hex. A
 //! key in one case, as earlier releases wrote it, has none.
 
-use std::fs::{self, DirBuilder, File, OpenOptions};
-use std::io::{self, Write};
+#[cfg(unix)]
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt, PermissionsExt};
 use std::path::Path;
+use std::{fs, io};
 
 use zeroize::Zeroizing;
 
@@ -143,6 +143,9 @@ pub fn generate(path: &Path) -> Result<Zeroizing<[u8; 32]>, Error> {
 pub(crate) fn warn_if_public(path: &Path) {
     static WARNED: parking_lot::Mutex<Vec<std::path::PathBuf>> =
         parking_lot::Mutex::new(Vec::new());
+    #[cfg(target_family = "wasm")]
+    let is_public = false;
+    #[cfg(unix)]
     let is_public = fs::metadata(path).is_ok_and(|file| file.permissions().mode() & 0o007 != 0);
     let mut warned = WARNED.lock();
     if is_public && !warned.iter().any(|it| it == path) {
@@ -164,14 +167,20 @@ pub(crate) fn replace_private(path: &Path, contents: &[u8]) -> Result<(), Error>
     written.map_err(|cause| Error::Write { path: path.into(), cause })
 }
 
+#[cfg(target_family = "wasm")]
+fn create_synced(_: &Path, _: &[u8]) -> io::Result<()> {
+    Err(io::ErrorKind::Unsupported.into())
+}
+
+#[cfg(unix)]
 fn create_synced(path: &Path, contents: &[u8]) -> io::Result<()> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().ok_or(io::ErrorKind::InvalidFilename)?;
-    DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
-    let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)?;
-    file.write_all(contents)?;
+    fs::DirBuilder::new().recursive(true).mode(0o700).create(folder)?;
+    let mut file = fs::OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path)?;
+    io::Write::write_all(&mut file, contents)?;
     file.sync_all()?;
-    File::open(folder)?.sync_all()
+    fs::File::open(folder)?.sync_all()
 }
 
 #[cfg(test)]

@@ -7,7 +7,9 @@ use rustls::RootCertStore;
 use rustls::client::{ClientConfig, Resumption, verify_server_cert_signed_by_trust_anchor};
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
-use rustls::server::{ParsedCertificate, ServerConfig, WebPkiClientVerifier};
+use rustls::server::{
+    NoServerSessionStorage, ParsedCertificate, ServerConfig, WebPkiClientVerifier,
+};
 use rustls::sign::CertifiedKey;
 use rustls::time_provider::TimeProvider;
 use tokio_rustls::{TlsAcceptor, TlsConnector};
@@ -16,6 +18,7 @@ use crate::identity::Chain;
 use crate::{AuthorityKey, Error, Identity};
 
 const HTTP_2: &[u8] = b"h2";
+pub(crate) const HTTP_1: &[u8] = b"http/1.1";
 /// The authority's certificates are valid from 1975 to 4096. These lie just within that.
 const EARLIEST: Duration = Duration::from_secs(200_000_000);
 const LATEST: Duration = Duration::from_secs(60_000_000_000);
@@ -108,6 +111,21 @@ pub(crate) fn acceptor(
     config.alpn_protocols = vec![HTTP_2.into()];
     config.send_tls13_tickets = 0;
     Ok(Arc::new(config).into())
+}
+
+/// For the layer that a browser demands around its WebSocket.
+pub(crate) fn for_browsers(
+    (chain, key): (Chain, PrivateKeyDer<'static>),
+) -> Result<Arc<ServerConfig>, Error> {
+    let mut config = ServerConfig::builder_with_details(provider(), Arc::new(PlausibleTime))
+        .with_safe_default_protocol_versions()?
+        .with_no_client_auth()
+        .with_single_cert(chain, key)?;
+    config.alpn_protocols = vec![HTTP_1.into()];
+    // Either would let a node tell that two connections come from one browser.
+    config.send_tls13_tickets = 0;
+    config.session_storage = Arc::new(NoServerSessionStorage {});
+    Ok(config.into())
 }
 
 #[cfg(test)]

@@ -11,6 +11,7 @@ use parking_lot::Mutex;
 use rustls::pki_types::PrivateKeyDer;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
+use zeroize::Zeroizing;
 
 use crate::identity::Chain;
 use crate::{Error, Identity, Trust, keyfile};
@@ -41,6 +42,8 @@ pub(crate) struct Contents {
     credentials: Arc<(Chain, PrivateKeyDer<'static>)>,
     pub authorities: Option<Chain>,
     trust: Result<Trust, Arc<Error>>,
+    /// The text of [`Identity::for_browsers`].
+    pub for_browsers: Option<Zeroizing<Vec<u8>>>,
 }
 
 /// The one read that may be under way. Dropping it lets the next begin, even if it never ran.
@@ -128,7 +131,8 @@ impl Drop for Read {
 impl Contents {
     fn read(identity: &Identity, credentials: Arc<(Chain, PrivateKeyDer<'static>)>) -> Self {
         let authorities = identity.authority_certificates().ok();
-        Self { credentials, authorities, trust: identity.trust().map_err(Arc::new) }
+        let for_browsers = keyfile::read_bytes(&identity.for_browsers()).ok().map(Zeroizing::new);
+        Self { credentials, authorities, for_browsers, trust: identity.trust().map_err(Arc::new) }
     }
 
     pub fn chain_and_key(&self) -> (Chain, PrivateKeyDer<'static>) {

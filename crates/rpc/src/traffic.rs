@@ -23,7 +23,7 @@ impl Traffic {
 
 /// A socket that counts its [`Traffic`].
 pub(crate) struct Counted<S> {
-    socket: S,
+    pub socket: S,
     pub traffic: Arc<Traffic>,
 }
 

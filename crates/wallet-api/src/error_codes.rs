@@ -110,7 +110,10 @@ impl ErrorCode {
             BadAnswer(_) | BrokenReceipt | Disowned => Self::OperatorDishonest,
             Frozen | Refunded => Self::Frozen,
             OldRules | OldOrdersOpen => Self::UpgradeNeeded,
+            #[cfg(unix)]
             Trees(_) => Self::Storage,
+            #[cfg(target_family = "wasm")]
+            NeedsProgram => Self::Storage,
             _ => Self::Other,
         }
     }

@@ -37,6 +37,7 @@ pub struct Connection {
     pub(super) checkpoint_every: Duration,
     pub(super) read_whole_up_to: u64,
     pub(crate) unsettled_max: u64,
+    #[cfg_attr(target_family = "wasm", allow(dead_code, reason = "a browser makes no claims"))]
     pub(super) auditor: Option<String>,
     /// The way to one exchange, in the place of the addresses that the operator lists.
     pub(crate) exchange: Option<Vec<NodeUrl>>,

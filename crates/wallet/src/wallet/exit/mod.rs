@@ -23,6 +23,7 @@
 //! | Evidence for the ledger | [`openings`] shows notes, and [`absence`] that they are unspent |
 //! | Compensation | [`grievances`] challenges receipts, with keys from [`claimants`] |
 
+#[cfg_attr(target_family = "wasm", path = "absence_in_browser.rs")]
 mod absence;
 mod claimants;
 mod departure;

@@ -66,6 +66,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [stops-in-a-thin-book](stops-in-a-thin-book.md) | When may a stop fire in a book that is refilling? | Once makers have had time to return | Reasoned | |
 | [quote-stays-on-book](quote-stays-on-book.md) | Where is a quote while it is signed anew? | On the book, at its old price | Measured | |
 | [clock-going-back](clock-going-back.md) | How does a wallet follow a log whose clock a rebuild has taken back? | A reply to its own request names the current era | Reasoned | |
+| [failed-orders](failed-orders.md) | When may an order that meets an overload be `failed`? | Only if its request id is known to be new | Reasoned | |
 | [steady-clock](steady-clock.md) | What does a replica do when its clock steps? | It counts on by the uptime | Reasoned | |
 
 ## The ledger's rules

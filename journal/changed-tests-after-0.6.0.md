@@ -65,6 +65,8 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 | `without_pins_an_order_keeps_to_its_size_only_if_...` | It was expected to fail, and now asserts both outcomes, as old rules must replay | None |
 | The sequencers' tests, and the fixtures of 0.5.0 | They start under the sixth rules, and one now requires that nothing is admitted before those. The order and mandate of 0.5.0 must end as `upgraded`, so the token of that order has its volume back | None |
 | `test_doubts.py` | Two calls that expect `Unavailable` now use an id that the library makes, and a new test requires `OutcomeUnknown` for a caller's id | None |
+| `wallet_keeps_spacing.py` | Stricter. A caller's own id must be `unknown`, and one that is known to be new must be `failed` as before | None |
+| `silent_rerun_orders_twice.py` | Its second half is gone with the file that it tested. A rerun in an overload now stays `unknown`, as `busy_rerun_orders_twice.py` requires | None |
 | `test_late_fills.py` and `test_stream_starts.py` | Stricter. Their fakes have the real signatures, and check the arguments | None |
 
 ## What their authors did not run

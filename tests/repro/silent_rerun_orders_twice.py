@@ -1,14 +1,13 @@
 """A command is killed while its order is on the way, and the sequencers fall silent after its rerun's first search.
 
-That must not say `failed`. A later rerun that fails must say so, once the log shows that the order can no longer open.
+That must not say `failed`.
 """
 
 from losing import *
 
-CONTROL = sys.argv[1:] == ["control"]  # The sequencers go on answering, and nothing is overloaded.
+CONTROL = sys.argv[1:] == ["control"]  # The sequencers go on answering.
 # A rerun reads the log's horizon just after its first search, and signs nothing without it.
 HORIZON_READ = uint(1, 32) + uint(0xFFFF, 64)
-NEVER_NANOS = 10**18
 
 
 class Fading(Lossy):
@@ -42,7 +41,7 @@ class Fading(Lossy):
 
 def scenario():
     with cluster("1s", "--sequencers", 1, "--exchange-members", 1) as c:
-        wallet, other = c.funded(wallet="5 ETH 5 FEE", other="5 ETH 5 FEE")
+        (wallet,) = c.funded(wallet="5 ETH 5 FEE")
         sale = ("sell", 1, "ETH/USDC", "--price", 2000)
         link = Fading(c)
         link.lose(wallet, *sale)
@@ -55,14 +54,6 @@ def scenario():
         placed = len(wallet("orders")["orders"])
         check(placed == 1, f"{placed} orders rest, after a rerun that exited with {told.code}")
         check(told.code != 1, f"the rerun failed: {told.message}")
-
-        if not CONTROL:
-            link = Lossy(c)
-            link.lose(other, *sale)
-            link.spacing_nanos = NEVER_NANOS
-            until(lambda: other.attempt(*sale, *link.flags).code == 1, "failure", 120, 3)
-            link.deliver()
-            check(not other("orders")["orders"], "an order opened after its command had failed")
         return "the command placed one order"
 
 

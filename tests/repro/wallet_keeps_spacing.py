@@ -31,10 +31,13 @@ def scenario():
         opens = exchange.opens
         sell = lambda: place(daemon, "sell", 1, 2001, must=False, request_id="again")
         command = other.attempt("sell", 1, "ETH/USDC", "--price", 2002, *exchange.flags)
-        for result in () if CONTROL else (sell(), command):
+        # Only the caller knows whether its own id is new.
+        new = lambda: place(daemon, "sell", 1, 2003, must=False)
+        expected = () if CONTROL else ((sell(), "unknown"), (new(), "failed"), (command, "failed"))
+        for result, outcome in expected:
             error = result.json.get("error", {})
             check(
-                (result["outcome"], error.get("code")) == ("failed", "busy")
+                (result["outcome"], error.get("code")) == (outcome, "busy")
                 and error["retry_after_ms"]
                 and not result.json.get("moves"),
                 f"an order beyond the spacing gave {result.json}",

@@ -72,10 +72,11 @@ async function request(target, options) {
   // The browser keeps its connections, and the end of a bot's feed would otherwise shut them out.
   const headers = new Headers({ Authorization: `Bearer ${token}`, "Veil-Session": "none" });
   if (state.wallet) headers.set("Veil-Account", state.wallet.account);
+  new Headers(options.headers).forEach((value, name) => headers.set(name, value));
   const response = await fetch(target, {
-    headers,
     signal: AbortSignal.timeout(PATIENCE_MS),
     ...options,
+    headers,
   });
   const told = response.headers.get("Veil-Time");
   if (told) logAheadMs = Number(told) - Date.now();
@@ -96,9 +97,15 @@ export const get = (path, query) => request(path + search(query), {});
  * @template {PostPath} Path
  * @param {Path} path
  * @param {Body<Path>} body
+ * @param {boolean} [isFirst] Whether its request id has never been sent.
  * @returns {Promise<Done<Path>>}
  */
-export const post = (path, body) => request(path, { method: "POST", body: JSON.stringify(body) });
+export const post = (path, body, isFirst = false) =>
+  request(path, {
+    method: "POST",
+    body: JSON.stringify(body),
+    headers: { "Veil-First-Attempt": String(isFirst) },
+  });
 
 /**
  * A browser can add no header to a WebSocket but its list of protocols, which cannot have every character.

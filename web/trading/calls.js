@@ -142,7 +142,7 @@ async function attempt(open, isFirst) {
     leaveForSender(prefix + id, outcome);
   }
   try {
-    const done = await post(call.path, { ...call.body, request_id: id });
+    const done = await post(call.path, { ...call.body, request_id: id }, isFirst);
     const answer = /** @type {Answer} */ ({ path: call.path, done });
     // A repeat gets the first answer, and the order may have traded since.
     if (answer.path === "/orders" && answer.done.repeated) {

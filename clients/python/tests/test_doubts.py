@@ -5,7 +5,7 @@ import socket
 import time
 import uuid
 from collections.abc import Iterator
-from typing import cast
+from typing import Any, cast
 
 import ccxt
 import pytest
@@ -14,7 +14,7 @@ from harness import PATIENCE_SECONDS, TOKEN
 from veilmarket import OutcomeUnknown, Refused, Unavailable, Wallet, new_request_id
 from veilmarket.ccxt import veilmarket
 from veilmarket.ccxt.base import class_of
-from veilmarket.client import error_of
+from veilmarket.client import NoOutcome, error_of
 from veilmarket.schemas import ErrorRow
 
 
@@ -113,6 +113,25 @@ def test_a_busy_wallet_says_nothing_of_an_earlier_run_with_a_chosen_id(port: soc
                     raise error_of(503, "try again", cast(ErrorRow, {"code": code}))
 
     asyncio.run(run())
+
+
+def test_only_the_first_attempt_with_an_id_of_its_own_says_that_it_is_the_first() -> None:
+    claims: list[bool] = []
+
+    class Silent(Wallet):
+        async def _attempt(self, *call: Any) -> Any:
+            claims.append(call[-1].get("Veil-First-Attempt") == "true")
+            if len(claims) == 1:
+                raise NoOutcome("the wallet did not answer")
+
+    async def run() -> None:
+        async with Silent("http://127.0.0.1:1", TOKEN) as wallet:
+            own = wallet.fresh_id()
+            for id in own, own, wallet.new_request_id(), wallet.fresh_id():
+                await wallet.call("POST", "/orders", {"request_id": id})
+
+    asyncio.run(run())
+    assert claims == [True, False, False, False, True]
 
 
 def test_a_new_id_has_its_date() -> None:

@@ -42,6 +42,16 @@ def id_dated(unix_ms: int) -> str:
 class FreshId(str):
     """An id that this package has just made, so no earlier run of the program has sent it."""
 
+    is_sent = False
+
+
+def mark_sent(ids: Sequence[str]) -> bool:
+    """Returns whether these ids are known to go out for the first time."""
+    unsent = [it for it in ids if isinstance(it, FreshId) and not it.is_sent]
+    for it in unsent:
+        it.is_sent = True
+    return 0 < len(unsent) == len(ids)
+
 
 def request_ids_in(part: object) -> Iterator[str]:
     """A batch has one for each of its calls."""
@@ -195,14 +205,22 @@ class Client(ABC):
             if ids
             else self.repeating_unchanged(method, target, text)
         ):
-            return await self._persist(method, target, text, request_id, repeat)
+            return await self._persist(method, target, text, request_id, repeat, mark_sent(ids))
 
     async def _persist(
-        self, method: str, target: str, text: str | None, request_id: str | None, repeat: bool
+        self,
+        method: str,
+        target: str,
+        text: str | None,
+        request_id: str | None,
+        repeat: bool,
+        is_new: bool,
     ) -> Any:
         session = self._session_name
+        # Only then can the wallet say that an order has failed without asking the sequencers.
+        first = {"Veil-First-Attempt": "true"} if is_new else {}
         try:
-            return await self._attempt(method, target, text, self._headers_in(session))
+            return await self._attempt(method, target, text, self._headers_in(session) | first)
         except NoOutcome as error:
             doubt: WalletError = error
         deadline = time.monotonic() + self.repeat_for

@@ -356,7 +356,6 @@ impl Clerk {
                 Reply::Orders(ended.into_iter().chain(desk.orders()).collect())
             }
             Present::CutAt => Reply::CutAt(records.cut_at()),
-            Present::LogTime => Reply::LogTime(desk.log_time()),
             Present::Order(id) => {
                 Reply::Orders(desk.order(id).or_else(|| desk.trace_of(id)).into_iter().collect())
             }

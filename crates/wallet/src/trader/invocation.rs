@@ -3,13 +3,10 @@
 //! The desk knows a call by its request id. A command without one takes the name of its [`OutcomeFile`], so
 //! a rerun has the same id. That name ends in its date.
 
-use std::io;
-use std::path::{Path, PathBuf};
 use std::time::SystemTime;
 
 use veil_desk::Wish;
-use veil_disk::{durable, files};
-use veil_market::Time;
+use veil_disk::files;
 use veil_protocol::{ChainId, hash_of};
 
 use super::dates::{at_millis, log_time};
@@ -25,10 +22,6 @@ pub(super) struct Invocation {
     /// `None` if any will do.
     pub request_id: Option<String>,
     pub may_be_rerun: bool,
-    /// An earlier run in this folder has told no outcome, so its order may still be on its way.
-    pub follows_interruption: bool,
-    /// When the tickets of all earlier runs have lapsed, by the log's clock, if the last run could tell.
-    pub lapse: Option<Time>,
     /// When an interrupted run made the id up. A first run knows that its id is new, whatever any clock says.
     pub began: Option<SystemTime>,
     file: Option<OutcomeFile>,
@@ -42,8 +35,6 @@ impl Invocation {
         Self {
             request_id,
             may_be_rerun: id.is_some(),
-            follows_interruption: false,
-            lapse: None,
             began: None,
             file: None,
             is_named: id.is_some(),
@@ -70,28 +61,18 @@ impl Invocation {
             began: date_in(&name).filter(|_| is_rerun && id.is_none()),
             request_id: Some(id.map_or(name, |id| id.as_str().into())),
             may_be_rerun: is_rerun || was_named,
-            follows_interruption: is_rerun,
-            lapse: None,
             file: Some(file),
             is_named: id.is_some(),
         };
         for name in outcome_file::names(vault.dir(), &prefix)? {
             if let Standing::Abandoned(file) = OutcomeFile::take(&vault.dir().join(&name))? {
-                return Ok(Self { lapse: take_lapse(file.path())?, ..run(name, file, true) });
+                return Ok(run(name, file, true));
             }
         }
         let now = log_time(SystemTime::now()).millis();
         let name = format!("{prefix}{:032x}_{now}", rand::random::<u128>());
         let file = OutcomeFile::create(&vault.dir().join(&name))?;
         Ok(run(name, file, false))
-    }
-
-    /// Leaves the time for the next run. No ticket of this one may be able to open after it.
-    pub fn note_lapse(&self, lapse: Time) {
-        if let Some(file) = &self.file {
-            // Without it, the next run only has to wait longer.
-            let _ = durable::write(&lapse_file(file.path()), &lapse.0.to_le_bytes());
-        }
     }
 
     /// Returns what the caller must hold until it has shown the outcome.
@@ -122,21 +103,6 @@ pub(crate) fn interrupted(
         }
     }
     Ok(found)
-}
-
-/// The file goes first, because this run may sign a later ticket and then be killed.
-fn take_lapse(outcome_file: &Path) -> io::Result<Option<Time>> {
-    let path = lapse_file(outcome_file);
-    let bytes = match files::read(&path) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
-        read => read.map_err(durable::at(&path))?,
-    };
-    durable::remove(&path)?;
-    Ok(bytes.try_into().ok().map(|bytes| Time(u64::from_le_bytes(bytes))))
-}
-
-fn lapse_file(outcome_file: &Path) -> PathBuf {
-    outcome_file.with_extension("lapse")
 }
 
 /// Whether this is the id that a run was given because its owner had named none.

@@ -69,8 +69,6 @@ pub(super) enum Present {
     Listing,
     /// When the orders had ended that the list of ended ones leaves out, if it may leave out any.
     CutAt,
-    /// As [`veil_desk::Desk::log_time`].
-    LogTime,
 }
 
 /// The archive answers these.
@@ -98,7 +96,6 @@ pub(super) enum Reply {
     OrderFills(Vec<OrderFill>),
     Meant(Option<OrderId>),
     CutAt(Option<Time>),
-    LogTime(Option<Time>),
 }
 
 /// How a call has ended.

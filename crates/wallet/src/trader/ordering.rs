@@ -1,6 +1,6 @@
 //! Placing, replacing and cancelling. Each takes effect once, however it is interrupted and rerun.
 
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
@@ -12,7 +12,7 @@ use super::dates::{date_in, log_time};
 use super::error::TradeError;
 use super::handle::Trader;
 use super::invocation::Invocation;
-use super::messages::{Called, Present, Question, Reply, ask};
+use super::messages::{Called, Question, Reply};
 use super::requests::{Cancel, OrderRequest, ReplaceRequest};
 use super::views::Order;
 use crate::mandate::Grant;
@@ -24,7 +24,8 @@ const OUTCOME_FILE_PATIENCE: Duration = Duration::from_millis(500);
 impl Trader {
     /// Places an order, and returns once it has filled, rests or has ended.
     ///
-    /// With an `id`, the first outcome is kept for ever. Without, it is kept until it is reported.
+    /// With an `id`, the first outcome is kept for ever. Without, it is kept until it is reported. Another
+    /// run may have sent that `id`, so a failure that passes is unknown unless this is a [`Self::first_attempt`].
     pub async fn place(&self, request: OrderRequest, id: Option<&RequestId>) -> Outcome<Order> {
         let verb = if request.side == Side::Buy { "buy" } else { "sell" };
         if let Some(id) = id
@@ -199,10 +200,11 @@ impl Trader {
             Ok(called) => {
                 let placed = self.placed(&called, &request_id, id.is_none(), &wish).await;
                 let mut outcome = self.outcome(&called, placed);
-                if outcome.verdict == Verdict::Failed
-                    && run.follows_interruption
-                    && !has_judged_id(&called.outcome)
-                    && !matches!(self.rule_out_earlier(&run, &request_id).await, Ok(true))
+                let is_new = self.is_first_attempt || (id.is_none() && !run.may_be_rerun);
+                if let Ending::Failed(failure) = &called.outcome
+                    && outcome.verdict == Verdict::Failed
+                    && !is_new
+                    && !rules_out_other_runs(failure, run.began)
                 {
                     outcome.verdict = Verdict::Unknown;
                 }
@@ -211,27 +213,6 @@ impl Trader {
             Err(error) => undone(error, run.may_be_rerun),
         };
         Outcome { untold: run.end(outcome.verdict), ..outcome }
-    }
-
-    /// Returns whether the log shows that no earlier run has placed the order, or ever can. Nobody knows
-    /// their tickets' times, so the first rerun that hears the log notes when all must have lapsed.
-    async fn rule_out_earlier(&self, run: &Invocation, request_id: &str) -> Result<bool, Error> {
-        let now = match self.catch_up().await {
-            Ok(true) => ask!(self, Question::Present(Present::LogTime) => LogTime)?,
-            _ => None,
-        };
-        let Some(lapse) = run.lapse.or(now.map(|now| now + TICKET_LIFETIME)) else {
-            return Ok(false);
-        };
-        let is_ruled_out = now > Some(lapse)
-            && matches!(
-                self.order(&self.order_id(request_id)?.into()).await,
-                Err(Error::Trade(TradeError::NoSuchOrder))
-            );
-        if !is_ruled_out {
-            run.note_lapse(lapse);
-        }
-        Ok(is_ruled_out)
     }
 
     /// Nobody has seen the first outcome of a call that `is_untold`, so that gets the order as it is now.
@@ -364,9 +345,17 @@ pub(super) fn error_of(outcome: &Ending) -> Error {
     }
 }
 
-/// Whether no run can place this order under its request id. Any other failure speaks of one run alone.
-fn has_judged_id(outcome: &Ending) -> bool {
-    matches!(outcome, Ending::Failed(Failure::OtherTerms | Failure::TooOld))
+/// Whether every run of the request fails in this way. Any other failure speaks of one run alone, while
+/// another's ticket may be on its way. A first run that made its id up `began` then, and named no date.
+fn rules_out_other_runs(failure: &Failure, began: Option<SystemTime>) -> bool {
+    use Failure::*;
+    // A run may take one lifetime to sign, and its ticket lasts another.
+    let has_lapsed = |began: SystemTime| began.elapsed().is_ok_and(|age| age > 2 * TICKET_LIFETIME);
+    match failure {
+        TooOld | ClockAhead => began.is_none_or(has_lapsed),
+        OtherTerms | Flawed(_) | Contradictory | BadFills | OldRules | Forbidden(_) => true,
+        _ => false,
+    }
 }
 
 /// The outcome of a run that has done nothing. An earlier one may have, if it `may_be_rerun`.

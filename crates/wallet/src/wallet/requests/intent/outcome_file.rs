@@ -55,10 +55,6 @@ impl OutcomeFile {
         }
     }
 
-    pub fn path(&self) -> &Path {
-        &self.path
-    }
-
     pub fn print(&self, text: &str) -> io::Result<()> {
         tally::print(text.as_bytes(), io::stdout(), &self.path)
     }
@@ -89,7 +85,7 @@ pub fn is_held(path: &Path) -> bool {
 /// The names of the files in `dir` that start with `prefix`.
 pub fn names(dir: &Path, prefix: &str) -> io::Result<Vec<String>> {
     let mut names = files::names(dir).map_err(durable::at(dir))?;
-    // One with an extension is a note about such a file, or a draft that a kill left behind.
+    // One with an extension is a draft that a kill left behind.
     names.retain(|name| name.starts_with(prefix) && !name.contains('.'));
     Ok(names)
 }

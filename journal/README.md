@@ -61,6 +61,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [dated-request-ids](dated-request-ids.md) | How is a forgotten request id told from a new one? | By its date, against the horizon of the log | Reasoned | |
 | [late-sweeps](late-sweeps.md) | What becomes of a cancel of all that outlives its command in an outage? | The log takes it once, however late, unless it would end a later order | Reasoned | |
 | [listing-moves](listing-moves.md) | How does an answer list all moves of its order? | A move waits for its record, and a warning names one that is late | Reasoned | |
+| [sealed-orders](sealed-orders.md) | What must an exchange see of an order? | Only its ticket, so a deposit needs no move | Measured | |
 | [choice-of-notes](choice-of-notes.md) | How does a busy wallet choose its notes? | An immediate order takes the smallest that fits, and others pass it while it waits | Measured | |
 | [rehearsing-moves](rehearsing-moves.md) | How does an order avoid paying for moves that lead nowhere? | The desk rehearses the plan first | Reasoned | |
 | [stops-in-a-thin-book](stops-in-a-thin-book.md) | When may a stop fire in a book that is refilling? | Once makers have had time to return | Reasoned | |

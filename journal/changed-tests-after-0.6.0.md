@@ -64,6 +64,8 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 | `the_repeat_of_a_sweep_by_a_program_with_open_orders_ends_none_of_them` | Stricter. It must now pass | None |
 | `without_pins_an_order_keeps_to_its_size_only_if_...` | It was expected to fail, and now asserts both outcomes, as old rules must replay | None |
 | The sequencers' tests, and the fixtures of 0.5.0 | They start under the sixth rules, and one now requires that nothing is admitted before those. The order and mandate of 0.5.0 must end as `upgraded`, so the token of that order has its volume back | None |
+| `an_immediate_order_that_never_traded_is_kept_apart_on_every_device` | A [sealed order](sealed-orders.md) needs no move. The test keeps the folder that ordered, and `exchange_finds_deposit.py` checks the other device against all that the exchange saw | None |
+| `a_split_leaves_its_sender_ready_...`, `a_line_is_left_before_its_last_step_...` and `each_fill_is_counted_and_timed_once_...` | Yes. They expect no move of a taker's deposit, and the first keeps its old count at level 2 | None |
 | `test_doubts.py` | Two calls that expect `Unavailable` now use an id that the library makes, and a new test requires `OutcomeUnknown` for a caller's id | None |
 | `wallet_keeps_spacing.py` | Stricter. A caller's own id must be `unknown`, and one that is known to be new must be `failed` as before | None |
 | `silent_rerun_orders_twice.py` | Its second half is gone with the file that it tested. A rerun in an overload now stays `unknown`, as `busy_rerun_orders_twice.py` requires | None |

@@ -9,8 +9,8 @@ use serde_json::Value;
 use veil_api::trading::{Challenge, Rejection};
 use veil_market::{
     Answer, Ask, Cause, Decline, Ended, Era, ExchangeId, GatewayRequest, GuardId, Kind, LimitOrder,
-    Market, Moment, Open, OrderId, Progress, Rate, Reply, Request, Row, Set, Side, SignedAnswer,
-    SignedListing, Term, Ticket, Time, ToExchange,
+    Market, Moment, Open, OrderId, Progress, Rate, Reply, Request, Row, SentOpen, Set, Side,
+    SignedAnswer, SignedListing, Term, Ticket, Time, ToExchange,
 };
 use veil_protocol::{
     Asset, ChainId, Encoded, Fee, Note, PublicKey, Rules, RulesVersion, Salt, SigningKey,
@@ -49,7 +49,7 @@ fn message(index: usize) -> Vec<u8> {
 }
 
 fn open(index: usize) -> Arc<Open> {
-    let Ok(ToExchange::Open(open)) = ToExchange::decode(&message(index)) else {
+    let Ok(ToExchange::Open(SentOpen::Plain(open))) = ToExchange::decode(&message(index)) else {
         panic!("message {index} is no `Open`");
     };
     open

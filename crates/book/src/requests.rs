@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use veil_market::{
     Ask, Cause, Command, Decline, FromExchange, GUARD_LIFETIME, GuardId, Kind, OVERLOADED, OffBook,
-    Open, Pair, REQUEST_IDS_MAX, Request, RowId, Set, SignedRequest, Ticket, Time, ToExchange,
+    Pair, REQUEST_IDS_MAX, Request, RowId, SentOpen, Set, SignedRequest, Ticket, Time, ToExchange,
 };
 use veil_protocol::{PublicKey, TicketHash};
 
@@ -18,13 +18,13 @@ use crate::trader::DEADLINE_MARGIN;
 const GUARDS_MAX: usize = 256;
 
 impl Book {
-    /// Takes a message of the signed-in `trader`. The caller has checked an `Open` with
-    /// [`Open::check_orders`], and a request's signature. A message in another's name is dropped.
+    /// Takes a message of the signed-in `trader`. The caller has checked what it can
+    /// see of an `Open`, and a request's signature. A message in another's name is dropped.
     pub fn receive(&mut self, trader: PublicKey, message: ToExchange) {
         let leading = self.term();
         match message {
             ToExchange::Request(signed) if signed.request.trader == trader => self.hear(signed),
-            ToExchange::Open(open) if open.ticket.trader == trader && leading.is_some() => {
+            ToExchange::Open(open) if open.ticket().trader == trader && leading.is_some() => {
                 let (ticket_hash, fills_max) = (open.ticket_hash(), open.fills_max());
                 self.open(open, ticket_hash, fills_max);
             }
@@ -138,8 +138,8 @@ impl Book {
         self.orders[id].ticket.as_of <= as_of
     }
 
-    fn open(&mut self, open: Arc<Open>, ticket_hash: TicketHash, fills_max: u32) {
-        let ticket = open.ticket;
+    fn open(&mut self, open: SentOpen, ticket_hash: TicketHash, fills_max: u32) {
+        let ticket = *open.ticket();
         let id = ticket.row_id();
         match self.orders.get(&id).filter(|known| !known.is_confirmed()) {
             // Its answer is on its way.

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_market::{
-    Cause, Decline, ExchangeId, Flaw, Kind, LimitOrder, Market, OffBook, OrderId, Pair, Rate,
-    RequestFault, Side, TICKET_LIFETIME, Time, extended_borsh,
+    BadTicket, Cause, Decline, ExchangeId, Flaw, Kind, LimitOrder, Market, OffBook, OrderId, Pair,
+    Rate, RequestFault, Side, TICKET_LIFETIME, Time, extended_borsh,
 };
-use veil_protocol::{Asset, Nullifier, PublicKey, Receipt, Refusal, Slot};
+use veil_protocol::{Asset, Breach, Nullifier, PublicKey, Receipt, Refusal, Slot};
 
 use crate::names::Tag;
 use crate::permit::Forbidden;
@@ -515,6 +515,7 @@ impl Failure {
                         | Decline::Full
                         | Decline::Overloaded { .. }
                         | Decline::Move(_)
+                        | Decline::Bad(BadTicket::Invalid(Breach::BadSeal))
                 )
         )
     }

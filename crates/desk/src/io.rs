@@ -10,7 +10,7 @@ use veil_market::{
 };
 use veil_protocol::{
     Action, Asset, Charter, Height, HeldNote, Nullifier, PostedAction, PublicKey, Receipt,
-    RollupState, SealingKey, Seed,
+    RollupState, RulesVersion, SealingKey, Seed,
 };
 
 use crate::call::{Call, CallId, Fill, LoanId, Outcome, Summary, Wish};
@@ -49,11 +49,16 @@ pub struct Chain {
     pub rules: Vec<Rules>,
     /// Those of each token, by its number. The other markets' rules follow from them.
     pub decimals: Vec<u8>,
-    /// Orders' moves are sealed to it. It is `None` until the wallet has had a listing.
+    /// Orders and their moves are sealed to it. It is `None` until the wallet has had a listing.
     pub move_key: Option<SealingKey>,
 }
 
 impl Chain {
+    /// The seventh rules show that every node reads sealed orders. An exchange's word would not do.
+    pub(crate) fn seals_orders(&self) -> bool {
+        self.charter.version() >= RulesVersion::Seventh
+    }
+
     /// `None` if the chain lacks one of the market's tokens.
     pub(crate) fn rules_of(&self, market: Market) -> Option<Rules> {
         let set = self.rules.iter().find(|rules| rules.market.pair() == market.pair());

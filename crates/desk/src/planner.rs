@@ -151,8 +151,9 @@ impl Planner<'_> {
     /// The smallest note on which an immediate order can stand as it is, so that the large ones stay
     /// free for large orders. A note is last if the proceeds would open a third token's slot in it,
     /// since a token that lies in many notes takes many merges to sell.
-    pub fn snug(&self, need: &Need) -> Option<Key> {
-        let fits = |note: &&Entry| note.fitness == Fitness::Ready && need.is_met_by(&note.balances);
+    pub fn snug(&self, need: &Need, is_sealed: bool) -> Option<Key> {
+        let fits =
+            |note: &&Entry| note.suits_immediate(is_sealed) && need.is_met_by(&note.balances);
         let scatters = |note: &Entry| {
             let tokens = note.balances.held().filter(|slot| slot.asset != Asset::FEE);
             need.room.is_some_and(|room| note.held(room.asset) == 0) && tokens.count() > 1

@@ -28,7 +28,8 @@ pub(crate) enum Use {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Fitness {
     Ready,
-    /// It could be tied to a ledger account, so it is moved first if anything can pay for that.
+    /// Only a sealed immediate order stands on it, if anything can pay for a move. A plain one would tie it
+    /// to a ledger account, and other folders would not know that a resting one may hold it.
     Hidden,
     /// It has an Ed25519 key, it may back an offer, or its line nears the last step.
     MustMove,
@@ -72,6 +73,11 @@ pub(crate) fn changed(balances: &Balances, asset: Asset, by: i128) -> Option<Bal
 impl Entry {
     pub fn held(&self, asset: Asset) -> u64 {
         held(&self.balances, asset)
+    }
+
+    /// Whether an immediate order can stand on it as it is.
+    pub fn suits_immediate(&self, is_sealed: bool) -> bool {
+        self.fitness == Fitness::Ready || (is_sealed && self.fitness == Fitness::Hidden)
     }
 
     fn rank(&self, slot: Slot) -> (Use, Asset, u64, u64, Key) {

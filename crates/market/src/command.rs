@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::Refusal;
 
 use crate::{
-    Cause, Decline, Directory, Era, ExchangeId, MemberId, Open, REQUEST_IDS_MAX, RowId, Rules,
+    Cause, Decline, Directory, Era, ExchangeId, MemberId, REQUEST_IDS_MAX, RowId, Rules, SentOpen,
     SignedRequest, Term, Ticket,
 };
 
@@ -35,7 +35,7 @@ pub struct Parcel {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum Command {
-    Open(Arc<Open>),
+    Open(SentOpen),
     Request(Arc<SignedRequest>),
     /// Trades one taker with each of these makers in turn. The log judges the fills singly, unless
     /// the taker is fill-or-kill. The taker pays the whole fee of each.

@@ -17,6 +17,7 @@
 //! order in the log's table. A row holds one note, which it shares with no other order.
 
 mod answer;
+mod blind;
 mod command;
 mod directory;
 mod event;
@@ -27,28 +28,32 @@ mod ids;
 mod listing;
 mod mandate;
 mod meeting;
+mod move_key;
 mod open;
 mod order;
 mod request;
 mod row;
 mod rules;
+mod sent_open;
 mod session;
 mod spacing;
 mod stamp;
 mod ticket;
 
 pub use answer::{Answer, Cause, Decline, Ended, Reply, RequestFault};
+pub use blind::Blind;
 pub use command::{
     Claim, Command, Credit, Fault, MATCH_FILLS_MAX, MakerFill, OperatorCommand,
     PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel,
 };
 pub use directory::{Directory, Member};
 pub use event::{ChainTerms, Entry, Event, FillFault, Image, OrderFill, Timer, Trade};
-pub use funding_move::{FundingMove, MoveKey};
+pub use funding_move::FundingMove;
 pub use ids::{Era, ExchangeId, MemberId, OrderId, RowId, Term, Time};
 pub use listing::{Listing, SignedListing};
 pub use mandate::Mandate;
 pub use meeting::{MAKER, Meeting, Offer, TAKER};
+pub use move_key::MoveKey;
 pub use open::{Funding, Open};
 pub use order::{Flaw, Kind, LimitOrder, Market, Pair, Prices, Rate, Side, Size, Sizes};
 pub use request::{
@@ -56,6 +61,7 @@ pub use request::{
 };
 pub use row::{Progress, Row};
 pub use rules::{Misfit, RuleChange, Rules};
+pub use sent_open::{SealedOpen, SentOpen};
 pub use session::{FromExchange, GUARD_LIFETIME, OffBook, Set, Setting, ToExchange};
 pub use spacing::{IDLE_MAX, OVERLOADED, Spacer};
 pub use stamp::{AnswerTree, Moment, SignedAnswer, SignedMoment};

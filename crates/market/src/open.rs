@@ -1,22 +1,28 @@
 //! The message that places an order.
 
+use std::io::{self, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    Action, Balances, Breach, ChainId, CheckedAction, Commitment, Rules, SignedStandingOrder, Step,
-    TicketHash,
+    Action, Balances, Breach, ChainId, CheckedAction, Commitment, PublicKey, Rules,
+    SignedStandingOrder, Step, TicketHash,
 };
 
-use crate::{BadTicket, Decline, FundingMove, MoveKey, Ticket};
+use crate::{BadTicket, Blind, Decline, FundingMove, MoveKey, Ticket};
+
+/// It announces a blind, where an order with none has the 0 or 1 of its optional move.
+const BLIND_MARK: u8 = 2;
 
 /// Makes a row, or gets the outcome that its id already has. Nothing in it has been checked.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+#[derive(Clone)]
 pub struct Open {
     pub ticket: Ticket,
     pub signed: SignedStandingOrder,
     /// What the order's first note holds.
     pub balances: Balances,
+    /// It unmasks the name of that note in the ticket.
+    pub blind: Option<Blind>,
     /// A swap that makes that note. It takes effect only if the row opens.
     pub funding_move: Option<FundingMove>,
 }
@@ -35,15 +41,20 @@ impl Open {
         self.signed.order.ticket
     }
 
+    /// The key or name that its ticket gives for the first fill to post.
+    pub fn note_name(&self) -> PublicKey {
+        self.blind.map_or(self.ticket.note, |blind| blind.applied_to(&self.ticket.note))
+    }
+
     /// The most fills that its signature allows.
     pub fn fills_max(&self) -> u32 {
         self.signed.order.last_step.saturating_sub(self.signed.order.first_step())
     }
 
     /// A copy with its move decrypted. `None` if it has no sealed move.
-    pub fn unseal(&self, key: &MoveKey) -> Result<Option<Self>, Decline> {
+    pub(crate) fn unseal_move(&self, key: &MoveKey) -> Result<Option<Self>, Decline> {
         let Some(FundingMove::Sealed(sealed)) = &self.funding_move else { return Ok(None) };
-        let action = key.0.unseal_action(sealed).map_err(|breach| Decline::Move(breach.into()))?;
+        let action = key.open_move(sealed).map_err(|breach| Decline::Move(breach.into()))?;
         Ok(Some(Self { funding_move: Some(action.into()), signed: self.signed.clone(), ..*self }))
     }
 
@@ -153,7 +164,7 @@ impl Open {
         self.signed.signature.schnorr().ok_or(Breach::Unsigned)?;
         let terms = ticket.terms(&self.balances, order.terms.give_slot, order.terms.get_slot)?;
         let is_bound = order.ticket == ticket.hash(chain)
-            && first.posted_key == ticket.note
+            && first.posted_key == self.note_name()
             && order.terms == terms;
         is_bound.then_some(()).ok_or(BadTicket::Mismatched)
     }
@@ -163,8 +174,39 @@ impl Open {
         let legs = action.posted().legs();
         // A successor can have the key of a note that the move spends, and is then born spent.
         let makes_note = legs.iter().any(|leg| leg.commitment == commitment)
-            && legs.iter().all(|leg| leg.key != self.ticket.note);
+            && legs.iter().all(|leg| leg.key != self.note_name());
         makes_note && action.posted().withdrawal().is_none()
+    }
+
+    /// Writes all but the ticket.
+    pub(crate) fn write_rest(&self, writer: &mut impl Write) -> io::Result<()> {
+        (&self.signed, self.balances).serialize(writer)?;
+        self.blind.iter().try_for_each(|blind| (BLIND_MARK, blind).serialize(writer))?;
+        self.funding_move.serialize(writer)
+    }
+
+    pub(crate) fn read_rest(ticket: Ticket, reader: &mut impl Read) -> io::Result<Self> {
+        let (signed, balances, next) = BorshDeserialize::deserialize_reader(reader)?;
+        let (blind, funding_move) = match next {
+            BLIND_MARK => {
+                (Some(Blind::deserialize_reader(reader)?), Option::deserialize_reader(reader)?)
+            }
+            _ => (None, Option::deserialize_reader(&mut [next].chain(reader))?),
+        };
+        Ok(Self { ticket, signed, balances, blind, funding_move })
+    }
+}
+
+impl BorshSerialize for Open {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.ticket.serialize(writer)?;
+        self.write_rest(writer)
+    }
+}
+
+impl BorshDeserialize for Open {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        Self::read_rest(Ticket::deserialize_reader(reader)?, reader)
     }
 }
 

@@ -39,7 +39,8 @@ impl Row {
 /// How far an order has come.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
-    /// The step of the note that holds its funds, and that note.
+    /// The step of the note that holds its funds, and that note. If the ticket masks its note, the
+    /// commitment is shown as zero until the first fill, since it may be a public deposit's.
     pub step: u32,
     pub note: Commitment,
     pub fills: u32,

@@ -7,8 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{Encoded, Format, PostedAction, Receipt};
 
 use crate::{
-    GuardId, LimitOrder, Misfit, Open, OrderFill, OrderId, Pair, Prices, Rate, Rules, SignedAnswer,
-    SignedMoment, SignedRequest, Term, Time,
+    GuardId, LimitOrder, Misfit, OrderFill, OrderId, Pair, Prices, Rate, Rules, SentOpen,
+    SignedAnswer, SignedMoment, SignedRequest, Term, Time,
 };
 
 /// The longest that a guard stays present without a word. It outlasts a change of leader.
@@ -18,7 +18,7 @@ pub const GUARD_LIFETIME: Duration = Duration::from_secs(4);
 /// heeds only cancels and sweeps.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub enum ToExchange {
-    Open(Arc<Open>),
+    Open(SentOpen),
     Request(Arc<SignedRequest>),
     Set(Set),
     /// Keeps the guard's orders standing until then. Each term needs to hear it, before any `Open`

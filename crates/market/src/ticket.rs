@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_protocol::{
-    Asset, Balances, Breach, ChainId, Elements, Fee, Fill, Price, PublicKey, SlotIndex, Terms,
-    TicketHash,
+    Asset, Balances, Breach, ChainId, Elements, Fee, Fill, KeyKind, Price, PublicKey, SlotIndex,
+    Terms, TicketHash,
 };
 
 use crate::{Era, ExchangeId, Flaw, Kind, LimitOrder, OrderId, Rate, RowId, Side, Time};
@@ -32,6 +32,7 @@ pub struct Ticket {
     pub id: OrderId,
     pub exchange: ExchangeId,
     /// The key or name that the first fill posts. A forger must therefore aim at one order's hash.
+    /// A sealed order has it masked with a [`Blind`](crate::Blind).
     pub note: PublicKey,
     /// Counts the tickets that a desk has signed for this id, so that each has its own hash.
     pub attempt: u32,
@@ -93,6 +94,11 @@ pub enum BadTicket {
 impl Ticket {
     pub fn row_id(&self) -> RowId {
         RowId::of(&self.trader, self.id)
+    }
+
+    /// A mask leaves nothing of the form of a name.
+    pub fn masks_note(&self) -> bool {
+        self.note.kind() != KeyKind::Schnorr
     }
 
     pub fn hash(&self, chain: &ChainId) -> TicketHash {

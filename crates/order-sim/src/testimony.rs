@@ -40,7 +40,7 @@ pub(crate) struct Asked {
 impl Testimony {
     pub fn see_signed(&mut self, open: &Open, start: u64) {
         let order = &open.signed.order;
-        let first = *self.salts.entry((open.ticket.note, order.salt.0)).or_insert(order.terms);
+        let first = *self.salts.entry((open.note_name(), order.salt.0)).or_insert(order.terms);
         assert!(first == order.terms, "two sets of terms share a salt on one note");
         self.signed.entry((owned(&open.ticket), start)).or_default().insert(open.ticket.attempt);
     }

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 pub use veil_market::Fault;
 use veil_market::{
     Ask, Claim, Command, Era, ExchangeId, GatewayRequest, MATCH_FILLS_MAX, MoveKey, Open,
-    OperatorCommand, PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX,
+    OperatorCommand, PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX, SentOpen,
     SignedRequest, Term,
 };
 use veil_protocol::{ChainId, Nullifier, Refusal, Rules};
@@ -77,12 +77,12 @@ impl VerifiedParcel {
         Ok(Self::each(vec![BoundedParcel::new(parcel)?], rules, move_key).remove(0))
     }
 
-    /// Rule M3. It unseals the parcels' moves, and checks all of their signatures at once.
+    /// Rule M3. It unseals the parcels' orders and moves, and checks all of their signatures at once.
     pub fn each(parcels: Vec<BoundedParcel>, rules: Rules, move_key: &MoveKey) -> Vec<Self> {
         let parcels = Vec::from_iter(parcels.into_iter().map(|parcel| parcel.unseal(move_key)));
         let commands = parcels.iter().flat_map(|parcel| &parcel.commands);
         let opens = commands.clone().filter_map(|command| match command {
-            Command::Open(open) => Some(&**open),
+            Command::Open(open) => open.plain().map(Arc::as_ref),
             _ => None,
         });
         let mut verdicts = Open::check_each(&Vec::from_iter(opens), &rules).into_iter();
@@ -95,7 +95,7 @@ impl VerifiedParcel {
         let mut verify = |command: Command| match &command {
             Command::Open(open) => Some(match verdicts.next().expect("each open has a verdict") {
                 Ok(()) => command,
-                Err(reason) => Command::Decline { ticket: Box::new(open.ticket), reason },
+                Err(reason) => Command::Decline { ticket: Box::new(*open.ticket()), reason },
             }),
             Command::Request(request) => {
                 let is_for_gateways = matches!(request.request.ask, Ask::Resume(_));
@@ -114,7 +114,7 @@ impl VerifiedParcel {
     pub fn actions_max(&self) -> usize {
         let actions = |command: &Command| match command {
             Command::Match { fills, .. } => fills.len(),
-            Command::Open(open) => usize::from(open.funding_move.is_some()),
+            Command::Open(SentOpen::Plain(open)) => usize::from(open.funding_move.is_some()),
             _ => 0,
         };
         self.commands.iter().flatten().map(actions).sum()
@@ -158,9 +158,8 @@ impl VerifiedRequest {
 fn unseal(command: Command, key: &MoveKey) -> Command {
     let Command::Open(open) = &command else { return command };
     match open.unseal(key) {
-        Ok(Some(plain)) => Command::Open(Arc::new(plain)),
-        Ok(None) => command,
-        Err(reason) => Command::Decline { ticket: Box::new(open.ticket), reason },
+        Ok(plain) => Command::Open(plain.into()),
+        Err(reason) => Command::Decline { ticket: Box::new(*open.ticket()), reason },
     }
 }
 

@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use veil_market::{
     Cause, Claim, Command, Decline, Era, ExchangeId, Funding, MakerFill, Open, OperatorCommand,
-    REQUEST_IDS_MAX, RowId, SignedRequest, Term, Ticket,
+    REQUEST_IDS_MAX, RowId, SentOpen, SignedRequest, Term, Ticket,
 };
 use veil_protocol::{
-    Balances, CheckedAction, Commitment, Nullifier, Refusal, Rules, SignedStandingOrder,
+    Balances, Breach, CheckedAction, Commitment, Nullifier, Refusal, Rules, SignedStandingOrder,
     TicketHash, hash_of,
 };
 
@@ -99,7 +99,7 @@ impl Prepared {
         let check = |parcels: &[&VerifiedParcel]| {
             let commands = parcels.iter().flat_map(|parcel| &parcel.commands);
             let opens = commands.filter_map(|command| match command {
-                Some(Command::Open(open)) => Some(&**open),
+                Some(Command::Open(SentOpen::Plain(open))) => Some(&**open),
                 _ => None,
             });
             Open::check_each_unsigned(&Vec::from_iter(opens), &parcels[0].rules)
@@ -184,10 +184,16 @@ fn prepare(command: Option<Command>, rules: &Rules, verdicts: &mut Verdicts) -> 
         PreparedCommand::Decline(Box::new(Declining { id, ticket, hash, reason }))
     };
     match command {
-        Some(Command::Open(open)) => match verdicts.next().expect("each open has a verdict") {
-            Ok(funding) => PreparedCommand::Open(Box::new(opening(&open, funding))),
-            Err(reason) => decline(open.ticket, reason),
-        },
+        Some(Command::Open(SentOpen::Plain(open))) => {
+            match verdicts.next().expect("each open has a verdict") {
+                Ok(funding) => PreparedCommand::Open(Box::new(opening(&open, funding))),
+                Err(reason) => decline(open.ticket, reason),
+            }
+        }
+        // No leader logs one.
+        Some(Command::Open(SentOpen::Sealed(sealed))) => {
+            decline(sealed.ticket, Decline::Bad(Breach::BadSeal.into()))
+        }
         Some(Command::Decline { ticket, reason }) => decline(*ticket, reason),
         Some(Command::Request(request)) => PreparedCommand::Request(request.into()),
         Some(Command::Match { taker, fills }) => PreparedCommand::Match { taker, fills },
@@ -218,7 +224,7 @@ fn opening(open: &Open, Funding { note, action }: Funding) -> Opening {
         replaces: ticket.replaces.map(|old| RowId::of(&ticket.trader, old)),
         step: order.first_step(),
         note,
-        nullifier: Nullifier::of_key(&ticket.note),
+        nullifier: Nullifier::of_key(&open.note_name()),
         key: key_of(&order.head),
         balances,
         funding_move,

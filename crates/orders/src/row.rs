@@ -84,7 +84,11 @@ impl Shown {
 
     pub fn to_row(&self, is_suspended: bool) -> veil_market::Row {
         let Listing { ticket, ticket_hash, salt, last_step, .. } = *self.listing;
-        let Self { progress, dated, place, is_triggered, .. } = *self;
+        let Self { mut progress, dated, place, is_triggered, .. } = *self;
+        // Rule M37.
+        if progress.fills == 0 && ticket.masks_note() {
+            progress.note = Commitment::ZERO;
+        }
         veil_market::Row {
             ticket,
             ticket_hash,

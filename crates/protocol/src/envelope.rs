@@ -24,7 +24,7 @@ pub struct SealingKey(pub [u8; 32]);
 /// The secret half of a [`SealingKey`], and then those of any others that offers may be sealed to.
 /// Gateways hold it.
 #[derive(Clone)]
-pub struct UnsealingKey(Vec<<DhKem as Kem>::PrivateKey>);
+pub struct UnsealingKey(pub(crate) Vec<<DhKem as Kem>::PrivateKey>);
 
 #[derive(Debug, Clone, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct SealedLeg(Seal);

@@ -5,6 +5,7 @@
 
 mod action;
 mod address;
+mod agreed_key;
 mod balances;
 mod batch;
 mod bulk;
@@ -54,6 +55,7 @@ mod witness;
 
 pub use action::{Action, CheckedAction, Spend};
 pub use address::{Address, AddressError};
+pub use agreed_key::{AgreedKey, Encapsulated, SealedMessage};
 pub use balances::{Asset, Balances, SLOTS, Slot, SlotIndex, amount_elements};
 pub use batch::StateRoot;
 pub use batch::{

@@ -99,7 +99,7 @@ impl Log {
             return;
         }
         match command {
-            Command::Open(open) => self.open(open),
+            Command::Open(open) => self.open(open.plain().expect("these tests seal nothing")),
             Command::Request(signed) if self.replays.contains(&signed.request) => {}
             Command::Request(signed) => self.request(&signed.request),
             Command::Match { taker, fills } => fills.iter().for_each(|fill| self.fill(taker, fill)),

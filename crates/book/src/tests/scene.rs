@@ -127,8 +127,9 @@ impl Scene {
         let mut signed = ORDER.get_or_init(|| sign(&self.maker(0, Side::Sell, 1, 1))).clone();
         signed.order.ticket = ticket.hash(&CHAIN);
         signed.order.last_step = fills_max;
-        let open = Open { ticket, signed, balances: Balances::EMPTY, funding_move: None };
-        self.send(ticket.trader, ToExchange::Open(Arc::new(open)));
+        let open =
+            Open { ticket, signed, balances: Balances::EMPTY, blind: None, funding_move: None };
+        self.send(ticket.trader, ToExchange::Open(open.into()));
     }
 
     /// Opens it, and lets the log judge all that follows.

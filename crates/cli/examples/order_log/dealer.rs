@@ -114,7 +114,7 @@ impl Dealer {
             replaces: old.map(|old| old.ticket.id),
             ..trader.ticket(self.exchange, limit, now)
         };
-        Command::Open(seat.order.insert(trader.sign(ticket, &seat.held).into()).clone())
+        Command::Open(seat.order.insert(trader.sign(ticket, &seat.held).into()).clone().into())
     }
 
     fn fill(&mut self, seat: usize, fee: Fee) -> Ticket {

@@ -63,7 +63,7 @@ fn each_fill_is_counted_and_timed_once_however_many_members_its_exchange_has() {
     );
     let causes = summary["moves_by_cause"].as_object().unwrap();
     let signed: u64 = causes.values().filter_map(Value::as_u64).sum();
-    assert!(causes.contains_key("renewal") && Some(signed) >= summary["extra_actions"].as_u64());
+    assert!(causes.contains_key("split") && Some(signed) >= summary["extra_actions"].as_u64());
     let metrics = scrape(&nodes);
     assert_eq!(sum(&metrics, "veil_exchange_fills_total"), fills);
     assert_eq!(sum(&metrics, "veil_exchange_receipt_seconds_count"), fills);

@@ -94,17 +94,16 @@ fn a_cancelled_order_does_not_name_its_owners_account() {
 }
 
 #[test]
-fn an_immediate_order_that_never_traded_is_kept_apart_on_every_device() {
+fn an_immediate_order_needs_no_move_and_its_note_is_kept_apart() {
     let cluster = Cluster::up("--block-time 1s");
-    let (laptop, phrase) = cluster.trader("laptop", "2 ETH 1 FEE");
+    let (laptop, _) = cluster.trader("laptop", "2 ETH 1 FEE");
     await_deposits(&[&laptop]);
     let sell =
         || laptop.json("sell 1 ETH/USDC --price 100 --ioc")["moves"].as_array().unwrap().len();
-    // The first takes the funds off the deposit's own note, and later ones stay where they are.
-    assert_eq!([sell(), sell()], [1, 0]);
+    assert_eq!([sell(), sell()], [0, 0]);
 
-    let (phone, _) = cluster.restore("phone", &phrase);
-    let withdrawn = phone.json("withdraw 1 ETH --wait");
+    // `exchange_finds_deposit.py` has a device that does not know of the orders.
+    let withdrawn = laptop.json("withdraw 1 ETH --wait");
     let receipt: veil_protocol::Receipt = withdrawn["moves"][0].as_str().unwrap().parse().unwrap();
     assert_leads_to_no_account(&cluster, receipt.promise.legs[0].nullifier);
 }

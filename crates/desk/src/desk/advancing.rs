@@ -5,7 +5,7 @@ use veil_market::{Decline, OrderId, ToExchange};
 use super::state::{Desk, Question, Route, Waiter};
 use crate::call::Failure;
 use crate::notes::Holder;
-use crate::order::{Awaits, Order};
+use crate::order::{Attempt, Awaits, Order};
 use crate::pace::Chase;
 
 #[derive(PartialEq)]
@@ -108,21 +108,19 @@ impl Desk {
     }
 
     fn chase_attempt(&mut self, order: &mut Order) {
-        let Some(open) = order.work.attempt.as_ref().map(|attempt| attempt.open.clone()) else {
-            return;
-        };
+        let Some(Attempt { open, has_move }) = order.work.attempt.clone() else { return };
         // A replacement is left to lapse, since a cancel that came too late would end both orders.
-        if self.now >= order.work.gives_up && open.ticket.replaces.is_none() {
+        if self.now >= order.work.gives_up && open.ticket().replaces.is_none() {
             order.refuse(Decline::Late.into());
         } else if let Some(tries) = order.work.chases.take(Chase::Open, self.now) {
             if tries > 0 {
-                self.read(order, open.ticket.id, tries);
+                self.read(order, open.ticket().id, tries);
             }
             // Only the folder knows of a permit's charge, and which request a move was signed for.
-            if order.work.charge.is_some() || open.funding_move.is_some() {
-                self.tell_leader_once_synced(open.ticket.exchange, ToExchange::Open(open));
+            if order.work.charge.is_some() || has_move {
+                self.tell_leader_once_synced(open.ticket().exchange, ToExchange::Open(open));
             } else {
-                self.tell_leader(open.ticket.exchange, ToExchange::Open(open));
+                self.tell_leader(open.ticket().exchange, ToExchange::Open(open));
             }
         }
     }

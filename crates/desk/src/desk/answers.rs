@@ -57,8 +57,14 @@ impl Desk {
         let moment = signed.stamp.moment;
         let position = Position { time: moment.time, index: signed.index };
         match signed.answer {
-            Answer::Open(row) => self.take_open_row(*row, position, moment.era),
-            Answer::Ended(ended) => self.take_end(*ended, position, moment.era),
+            Answer::Open(mut row) => {
+                self.unmask(&mut row);
+                self.take_open_row(*row, position, moment.era);
+            }
+            Answer::Ended(mut ended) => {
+                ended.row.iter_mut().for_each(|row| self.unmask(row));
+                self.take_end(*ended, position, moment.era);
+            }
             Answer::Absent { id, .. } => {
                 if let Some(order) = self.orders.stir_by_log_id(id) {
                     order.see_absence(id, moment, position);

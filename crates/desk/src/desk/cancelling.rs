@@ -155,7 +155,8 @@ impl Desk {
         let assets = market.map(Pair::market).map(|market| [market.base, market.quote]);
         let is_concerned = |kept: &&Kept| {
             let mut slots = kept.held.note.balances.held();
-            kept.exposure != Exposure::Hidden
+            // Another device can seal an immediate order on any note, and the ledger shows no sign of that.
+            (kept.exposure != Exposure::Hidden || self.chain.seals_orders())
                 && assets.is_none_or(|assets| slots.any(|slot| assets.contains(&slot.asset)))
         };
         self.notes.iter().filter(is_concerned).map(Kept::key).collect()

@@ -151,7 +151,7 @@ impl Desk {
             let holder = self.notes.get(&note.key).and_then(|kept| kept.holder);
             let Some(Holder::Order(id)) = holder else { return false };
             let attempt = self.orders.get(id).and_then(|order| order.work.attempt.as_ref());
-            attempt.is_some_and(|attempt| attempt.open.funding_move.is_some())
+            attempt.is_some_and(|attempt| attempt.has_move)
         };
         let busy = self.notes.pool.fullest(Use::Busy, asset);
         busy.take_while(|note| note.held(asset) >= amount).filter(is_moving).count()
@@ -189,8 +189,10 @@ impl Desk {
         let need = self.need_of(order, &terms, fills);
         // It holds no more than it must, but may pay for as many fills as the note allows.
         let fills = order.fills_left().map_or(fills.max(FILLS_USUAL), u64::from);
-        let is_ready = |key: &Key| self.notes.pool.is_ready(key);
-        let found = planner.snug(&need).map(Ok).unwrap_or_else(|| {
+        let is_sealed = self.chain.seals_orders();
+        let is_ready =
+            |key: &Key| self.notes.pool.get(key).is_some_and(|it| it.suits_immediate(is_sealed));
+        let found = planner.snug(&need, is_sealed).map(Ok).unwrap_or_else(|| {
             let patience = self.patience(order, waiting);
             match self.find_note(&need, patience)? {
                 key if is_ready(&key) => Ok(key),

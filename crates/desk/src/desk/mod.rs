@@ -6,7 +6,7 @@
 //! | `calls`, `placing`, `dating`, `slippage`, `quoting`, `cancelling`, `sweeping`, `permitting` | Turn calls into orders and wishes |
 //! | `links`, `answers`, `going_back`, `following`, `conferring` | Take in what exchanges, the log, gateways and the rest of the wallet say |
 //! | `advancing`, `stating`, `outcomes`, `accounting` | Take an order's next step, state it if it is a quote, answer its calls, and index it |
-//! | `spacing`, `waiting`, `funding`, `affording`, `replacing`, `signing`, `chores` | Keep to an overloaded exchange's spacing, queue for a note, choose one, check that its moves can be paid, sign on it, and make moves |
+//! | `spacing`, `waiting`, `funding`, `affording`, `replacing`, `signing`, `sealing`, `chores` | Keep to an overloaded exchange's spacing, queue for a note, choose one, check that its moves can be paid, sign on it, seal the order, and make moves |
 //! | `requests`, `searching`, `looking` | Ask the log, the gateways and the exchanges until they answer |
 //! | `taking_back` | Undo the actions of broken receipts |
 
@@ -33,6 +33,7 @@ mod reading;
 mod replacing;
 mod requests;
 mod resuming;
+mod sealing;
 mod searching;
 mod signing;
 mod slippage;
@@ -74,6 +75,7 @@ impl Desk {
             trader: trader_key(&seed, chain.charter.chain()),
             seed,
             chain,
+            agreed_keys: BTreeMap::new(),
             folder,
             now,
             clock: Clock::new(time_of_day, now),

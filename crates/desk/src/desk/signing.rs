@@ -1,11 +1,10 @@
 //! Turns a draft into a signed `Open`.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use rand::RngExt;
-use veil_market::{BadTicket, FundingMove, LimitOrder, Open, OrderId, TICKET_LIFETIME, Ticket};
-use veil_protocol::{Asset, Breach, Fee, HeldNote, STEP_LIMIT};
+use veil_market::{BadTicket, LimitOrder, Open, OrderId, TICKET_LIFETIME, Ticket};
+use veil_protocol::{Action, Asset, Breach, Fee, HeldNote, STEP_LIMIT};
 
 use super::state::Desk;
 use crate::call::Failure;
@@ -109,9 +108,13 @@ impl Desk {
         });
         let affordable = fee_tokens.checked_div(fee).filter(|_| get.asset != Asset::FEE);
         let fills = affordable.map_or(draft.fills, |affordable| affordable.min(draft.fills));
+        let id = if order.row.is_some() { order.next_log_id() } else { order.log_id() };
+        let name = head.posted_key();
+        let salt = Tag::of(order.id).salt(&self.seed, self.chain_id(), &head, attempt as u16);
+        let blind = self.chain.seals_orders().then(|| self.blind(id, salt));
         let ticket = Ticket {
-            id: if order.row.is_some() { order.next_log_id() } else { order.log_id() },
-            note: head.posted_key(),
+            id,
+            note: blind.map_or(name, |blind| blind.applied_to(&name)),
             attempt,
             order: draft.terms,
             stop: order.wanted.stop.filter(|_| order.awaits_stop()),
@@ -133,17 +136,19 @@ impl Desk {
         let last_step = (head.step() + steps).min(STEP_LIMIT - 1);
         let chain = self.chain_id();
         let hash = ticket.hash(self.chain_id());
-        let salt = Tag::of(order.id).salt(&self.seed, chain, &head, attempt as u16);
         let standing = self.seed.standing_order(chain, head, terms, salt, last_step, hash);
         let standing =
             self.seed.pinned(chain, standing, veil_protocol::RulesVersion::Sixth, balances);
         let signed = note.keys.sign_standing(chain, standing);
+        let has_move = funding_move.is_some();
+        let open = Open { ticket, signed, balances, blind, funding_move: None };
+        let open = self.seal(open, funding_move)?;
 
         order.signed_on.retain(|name| self.notes.following(name).is_some());
         let inputs = draft.note.inputs();
         order.note_signed_on(self.notes.get(&inputs[0]).expect("the draft is on a note").name);
-        order.note_signed_on(ticket.note);
-        if funding_move.is_none() {
+        order.note_signed_on(name);
+        if !has_move {
             self.notes.show(&inputs[0]);
         }
         if order.work.replacing.is_some() && order.row.is_none() {
@@ -154,8 +159,7 @@ impl Desk {
         order.work.filled_at_signing = order.traded.filled(draft.terms.side);
         order.work.is_absent = false;
         order.work.failure = None;
-        order.work.attempt =
-            Some(Attempt { open: Arc::new(Open { ticket, signed, balances, funding_move }), hash });
+        order.work.attempt = Some(Attempt { open, has_move });
         Ok(())
     }
 
@@ -173,7 +177,7 @@ impl Desk {
         Ticket { as_of, open_by, guard: order.wanted.guard, ..pattern }
     }
 
-    fn make_note(&mut self, draft: &Draft) -> Result<(HeldNote, Option<FundingMove>), Breach> {
+    fn make_note(&mut self, draft: &Draft) -> Result<(HeldNote, Option<Action>), Breach> {
         let held = |key: &Key| self.notes.get(key).expect("the draft is on a note").held.clone();
         let (step, is_sender) = match &draft.note {
             Standing::On(key) => return Ok((held(key), None)),
@@ -190,8 +194,6 @@ impl Desk {
         let cause = MoveCause::with_order(step, is_sender, draft.replaces.is_some());
         self.notes.note_move(&step.from, &action, cause, self.chain.height);
         self.charge_moves([&action]);
-        let sealed = self.chain.move_key.and_then(|key| key.seal_action(&action));
-        let sealed = FundingMove::Sealed(sealed.ok_or(Breach::BadSeal)?);
-        Ok((if is_sender { sent } else { got }, Some(sealed)))
+        Ok((if is_sender { sent } else { got }, Some(action)))
     }
 }

@@ -10,7 +10,7 @@ use veil_market::{
     ToExchange,
 };
 use veil_protocol::{
-    Action, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Seed, SigningKey,
+    Action, AgreedKey, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Seed, SigningKey,
 };
 
 use crate::call::{Call, CallId, Failure, LoanId, Outcome};
@@ -32,6 +32,8 @@ pub struct Desk {
     pub(super) seed: Seed,
     pub(super) trader: SigningKey,
     pub(super) chain: Chain,
+    /// What orders are sealed under, by their exchange and the sequencers' move key.
+    pub(super) agreed_keys: BTreeMap<(ExchangeId, [u8; 32]), AgreedKey>,
     pub(super) folder: u64,
     pub(super) rng: StdRng,
     pub(super) now: Duration,
@@ -410,7 +412,7 @@ impl Desk {
 /// the call would trade the amount again.
 fn sets_quote(message: &ToExchange) -> bool {
     match message {
-        ToExchange::Open(open) => open.ticket.is_quote,
+        ToExchange::Open(open) => open.ticket().is_quote,
         ToExchange::Set(set) => set.total > 0,
         _ => false,
     }

@@ -198,7 +198,7 @@ impl Order {
     /// Whether a row that it has, or may yet get, would not end with the guard that it is to name.
     /// A suspended row may be resumed, and a cancel that the log has not confirmed may be lost.
     pub fn may_escape_guard(&self) -> bool {
-        let signed = self.work.attempt.as_ref().map(|attempt| &attempt.open.ticket);
+        let signed = self.work.attempt.as_ref().map(|attempt| attempt.open.ticket());
         let mut tickets = self.open_row().map(|row| &row.ticket).into_iter().chain(signed);
         tickets.any(|ticket| {
             let ends_with_earlier_guard = self.is_cancelled && ticket.guard.is_some();

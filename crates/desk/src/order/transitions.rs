@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use veil_market::{Cause, Decline, Ended, Kind, Moment, OrderId, Row, Time};
-use veil_protocol::{PublicKey, Refusal, TicketHash};
+use veil_market::{BadTicket, Cause, Decline, Ended, Kind, Moment, OrderId, Row, Time};
+use veil_protocol::{Breach, PublicKey, Refusal, TicketHash};
 
 use super::facts::{End, Order};
 use super::tickets::{LIMITED, fills_signed, generation_of};
@@ -50,7 +50,7 @@ impl Order {
 
     fn begin_row(&mut self, row: &Row, now: Duration) {
         let attempt = self.work.attempt.take();
-        if attempt.is_some_and(|attempt| attempt.hash == row.ticket_hash) {
+        if attempt.is_some_and(|attempt| attempt.open.ticket_hash() == row.ticket_hash) {
             self.work.was_opened_here |= generation_of(&row.ticket) == 0;
             self.work.filled_before = self.work.filled_at_signing;
             if let Some(quote) = &mut self.work.quote {
@@ -241,7 +241,7 @@ impl Order {
             return;
         }
         let lapsed = self.work.attempt.take_if(|attempt| {
-            let ticket = &attempt.open.ticket;
+            let ticket = attempt.open.ticket();
             let is_later_era = moment.era != ticket.era && moment.time > ticket.as_of;
             ticket.id == id && (moment.time > ticket.open_by || is_later_era)
         });
@@ -265,7 +265,7 @@ impl Order {
         reason: Decline,
         now: Duration,
     ) -> Option<Remedy> {
-        self.work.attempt.take_if(|attempt| attempt.hash == ticket)?;
+        self.work.attempt.take_if(|attempt| attempt.open.ticket_hash() == ticket)?;
         self.work.cools_until = now + COOLING;
         // A break has suspended its row, which the desk may have no list to learn from.
         self.work.is_in_doubt |= self.row.is_some() && reason == Decline::OtherEra;
@@ -295,7 +295,8 @@ impl Order {
             | Decline::Late
             | Decline::Full
             | Decline::Overloaded { .. }
-            | Decline::Move(_) => {
+            | Decline::Move(_)
+            | Decline::Bad(BadTicket::Invalid(Breach::BadSeal)) => {
                 self.work.failure = Some(reason.into());
                 self.work.is_absent = true;
             }

@@ -1,11 +1,10 @@
 //! What the desk has under way for an order. No record keeps any of it.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::{Cause, Era, Open, OrderId, Pair, Setting, Time};
-use veil_protocol::{PublicKey, Salt, Slot, TicketHash};
+use veil_market::{Cause, Era, OrderId, Pair, SentOpen, Setting, Time};
+use veil_protocol::{PublicKey, Salt, Slot};
 
 use super::stating::Stating;
 use crate::call::{CallId, Failure, Status, Summary};
@@ -135,8 +134,8 @@ pub(crate) struct Replacing {
 /// A signed `Open` that the log has not answered.
 #[derive(Clone)]
 pub(crate) struct Attempt {
-    pub open: Arc<Open>,
-    pub hash: TicketHash,
+    pub open: SentOpen,
+    pub has_move: bool,
 }
 
 /// One part of a call that waits for this order.

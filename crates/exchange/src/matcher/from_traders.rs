@@ -25,9 +25,9 @@ impl Matcher {
             }
             let immediate = match &verdict {
                 Verdict::Sound { message: ToExchange::Open(open), .. } => {
-                    let is_stop = open.ticket.stop.is_some();
-                    (open.ticket.order.kind == Kind::ImmediateOrCancel && !is_stop)
-                        .then_some(open.ticket.id)
+                    let is_stop = open.ticket().stop.is_some();
+                    (open.ticket().order.kind == Kind::ImmediateOrCancel && !is_stop)
+                        .then_some(open.ticket().id)
                 }
                 _ => None,
             };

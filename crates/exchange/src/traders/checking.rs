@@ -7,7 +7,7 @@ use tokio::sync::mpsc;
 use tokio::time::timeout;
 use tonic::Status;
 use veil_api::trading::Rejection;
-use veil_market::{OVERLOADED, ToExchange};
+use veil_market::{OVERLOADED, SentOpen, ToExchange};
 use veil_monitor::Stage;
 
 use super::line::{Turn, Waiting};
@@ -65,7 +65,7 @@ async fn judge(stream: &Stream, items: Vec<Waiting>) -> Vec<Result<Checked, u64>
     let mut requests = Vec::new();
     for item in &items {
         match &item.message {
-            ToExchange::Open(open) if !item.is_shed => opens.push(open.clone()),
+            ToExchange::Open(SentOpen::Plain(open)) if !item.is_shed => opens.push(open.clone()),
             ToExchange::Request(signed) => requests.push(signed.clone()),
             _ => {}
         }
@@ -82,9 +82,12 @@ async fn judge(stream: &Stream, items: Vec<Waiting>) -> Vec<Result<Checked, u64>
         let special = match &message {
             ToExchange::Request(_) if are_signed.next() != Some(true) => return Err(number),
             ToExchange::Open(open) => {
-                let reason =
-                    if is_shed { Some(OVERLOADED) } else { verdicts.next().and_then(Result::err) };
-                reason.map(|reason| Verdict::Declined(Box::new(open.ticket), reason))
+                let reason = match open {
+                    _ if is_shed => Some(OVERLOADED),
+                    SentOpen::Plain(_) => verdicts.next().and_then(Result::err),
+                    SentOpen::Sealed(sealed) => sealed.check(&chain).err(),
+                };
+                reason.map(|reason| Verdict::Declined(Box::new(*open.ticket()), reason))
             }
             ToExchange::Set(set) if is_delegated => Some(Verdict::Delegated(*set)),
             _ => None,

@@ -167,7 +167,7 @@ impl Waiting {
     /// `None` unless it is an `Open`.
     fn attempt(&self) -> Option<Attempt> {
         let ToExchange::Open(open) = &self.message else { return None };
-        Some((self.trader, open.ticket.id, open.ticket.attempt))
+        Some((self.trader, open.ticket().id, open.ticket().attempt))
     }
 }
 

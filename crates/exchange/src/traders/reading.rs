@@ -142,12 +142,10 @@ impl Reading<'_> {
         }
         let named = match &message {
             // Even its decline would put bytes into the log that release 0.6.0 cannot read.
-            ToExchange::Open(open)
-                if open.ticket.show.is_some() && format_level() < THIRD_LEVEL =>
-            {
+            ToExchange::Open(open) if open.needs_third_level() && format_level() < THIRD_LEVEL => {
                 return Err(Rejection::Malformed);
             }
-            ToExchange::Open(open) => &open.ticket.trader,
+            ToExchange::Open(open) => &open.ticket().trader,
             ToExchange::Request(signed) => match &signed.request.ask {
                 Ask::List { .. } | Ask::Resume(_) => return Err(Rejection::ForGateways),
                 ask if ask.ids().len() > REQUEST_IDS_MAX => return Err(Rejection::Oversized),

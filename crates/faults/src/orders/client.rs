@@ -83,7 +83,7 @@ impl<'a> Client<'a> {
             };
             let answer = loop {
                 if let Some(answer) =
-                    self.ask_exchange(ToExchange::Open(open.clone()), is_its).await
+                    self.ask_exchange(ToExchange::Open(open.clone().into()), is_its).await
                 {
                     break answer;
                 }
@@ -210,7 +210,7 @@ impl<'a> Client<'a> {
         let standing =
             self.seed.standing_order(chain, head, terms, salt, last_step, ticket.hash(chain));
         let signed = self.note.keys.sign_standing(chain, standing);
-        Ok(Open { ticket, signed, balances, funding_move: None })
+        Ok(Open { ticket, signed, balances, blind: None, funding_move: None })
     }
 
     fn request(&self, ask: Ask) -> Request {

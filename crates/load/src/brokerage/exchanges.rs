@@ -116,7 +116,7 @@ impl Exchanges {
     /// Nothing comes between the `messages`.
     pub fn send(&self, stream: Stream, messages: Vec<(Guest, ToExchange)>) {
         for (_, message) in &messages {
-            if matches!(message, ToExchange::Open(open) if open.ticket.order.kind != Kind::ImmediateOrCancel)
+            if matches!(message, ToExchange::Open(open) if open.ticket().order.kind != Kind::ImmediateOrCancel)
                 && let Some(spacer) = self.spacers.lock().get_mut(&stream)
             {
                 spacer.owe(self.opened.elapsed());

@@ -303,7 +303,7 @@ impl Session {
 
     fn post(&mut self, stream: Stream, message: ToExchange) {
         let receiver = match &message {
-            ToExchange::Open(open) => self.diverted.remove(&open.ticket.id),
+            ToExchange::Open(open) => self.diverted.remove(&open.ticket().id),
             _ => None,
         };
         let letter = Letter { stream, sender: self.guest.clone(), message };

@@ -8,7 +8,7 @@ use veil_desk::{
     order_id, trader_key,
 };
 use veil_market::{FundingMove, OrderId, Time, ToExchange};
-use veil_protocol::{Action, Asset, Receipt, Seed};
+use veil_protocol::{Action, Asset, Receipt, RulesVersion, Seed};
 
 use super::state::{Answered, Device, HOP, Happening, Host, Made, Trader, World};
 use crate::disk::Disk;
@@ -310,16 +310,17 @@ impl World {
         match output {
             Output::ToMember(stream, message) => {
                 if let ToExchange::Open(open) = &message {
-                    self.referee.see_signed(open);
-                    self.testimony.see_signed(open, start);
-                    let is_plain = matches!(open.funding_move, Some(FundingMove::Plain(_)));
+                    let shown = open.plain().and_then(|open| open.funding_move.as_ref());
+                    let is_plain = matches!(shown, Some(FundingMove::Plain(_)));
                     assert!(!is_plain, "an exchange was shown a move");
-                    let unsealed =
-                        open.unseal(&self.log.memory.move_key).expect("the seal is good");
-                    if let Some(FundingMove::Plain(action)) =
-                        unsealed.and_then(|open| open.funding_move)
-                    {
-                        self.note_action(device, &action);
+                    let is_hidden = open.plain().is_none() && open.ticket().masks_note();
+                    let must_be = self.chain.charter.version() >= RulesVersion::Seventh;
+                    assert_eq!(is_hidden, must_be, "orders are sealed under the seventh rules");
+                    let open = open.unseal(&self.log.memory.move_key).expect("the seal is good");
+                    self.referee.see_signed(&open);
+                    self.testimony.see_signed(&open, start);
+                    if let Some(FundingMove::Plain(action)) = &open.funding_move {
+                        self.note_action(device, action);
                     }
                 }
                 self.send(device, Happening::AtMember(stream, device, message));

@@ -38,7 +38,7 @@ impl World {
         let ticket = stranger.ticket(exchange, order, self.log.memory.table.moment());
         let ticket = Ticket { trader: self.trader_of(device).key, id, ..ticket };
         let open = Arc::new(stranger.sign(ticket, &note));
-        self.send_as_liar(exchange, vec![Command::Open(open.clone())]);
+        self.send_as_liar(exchange, vec![Command::Open(open.clone().into())]);
         open
     }
 
@@ -50,7 +50,7 @@ impl World {
             vec![Command::Close { row: open.ticket.row_id(), cause: Cause::Cancelled }],
         );
         self.run(TICKET_LIFETIME + Duration::from_secs(5));
-        self.send_as_liar(exchange, vec![Command::Open(open)]);
+        self.send_as_liar(exchange, vec![Command::Open(open.into())]);
         let committed = self.commit().expect("the sequencers are up");
         for answer in committed.answers_for(Sender::Exchange(exchange)) {
             self.input(device, Input::Answer(Box::new(answer)));
@@ -145,8 +145,8 @@ impl World {
             else {
                 break;
             };
-            let row = open.ticket.row_id();
-            let order = open.ticket.order;
+            let row = open.ticket().row_id();
+            let order = open.ticket().order;
             let size = order.size / self.rng.random_range(1..4);
             let value = order.price.value(size, order.side) as u64;
             let (maker_gives, taker_gives) =
@@ -155,13 +155,13 @@ impl World {
                 0 => Some(Command::Close { row, cause: Cause::Cancelled }),
                 1 => Some(Command::Close { row, cause: Cause::WouldTake }),
                 2 => Some(Command::Decline {
-                    ticket: Box::new(open.ticket),
+                    ticket: Box::new(*open.ticket()),
                     reason: Decline::NoteHeld,
                 }),
                 3 => lies.requests.choose(&mut self.rng).cloned().map(Command::Request),
                 4 | 5 => lies.opens.choose(&mut self.rng).cloned().map(Command::Open),
                 _ => Some(Command::Match {
-                    taker: other.ticket.row_id(),
+                    taker: other.ticket().row_id(),
                     fills: vec![MakerFill { maker: row, maker_gives, taker_gives }],
                 }),
             });

@@ -8,7 +8,7 @@ use rand::RngExt;
 use rand::rngs::StdRng;
 use veil_desk::{CallId, Chain, Desk, Input, Outcome, Stream};
 use veil_market::{
-    Entry, ExchangeId, FromExchange, GatewayRequest, Open, Parcel, SignedAnswer, SignedRequest,
+    Entry, ExchangeId, FromExchange, GatewayRequest, Parcel, SentOpen, SignedAnswer, SignedRequest,
     Time, ToExchange,
 };
 use veil_orders::testing::{Backup, MemoryLog};
@@ -94,7 +94,7 @@ pub(super) struct Exchange {
 /// What a dishonest exchange has kept, to use against its traders.
 #[derive(Default)]
 pub(super) struct Lies {
-    pub opens: Vec<Arc<Open>>,
+    pub opens: Vec<SentOpen>,
     pub requests: Vec<Arc<SignedRequest>>,
     pub messages: Vec<(Device, FromExchange)>,
 }

@@ -8,12 +8,16 @@ use super::scene::*;
 
 #[test]
 fn a_split_leaves_its_sender_ready_for_the_next_order() {
-    let (mut world, alice, _) = scene();
-    place(&mut world, alice, "first", immediate(Buy, 1, 1000));
-    place(&mut world, alice, "ask", limit(Sell, 3, 2000));
-    place(&mut world, alice, "second", immediate(Buy, 1, 1000));
-    assert_eq!(world.moves(), 2);
-    world.settle();
+    // A plain order's deposit is moved first.
+    for (level, moves) in [(2, 2), (3, 1)] {
+        let mut world = World::at_level(1, 1, level);
+        let alice = world.trader(&FUNDS);
+        place(&mut world, alice, "first", immediate(Buy, 1, 1000));
+        place(&mut world, alice, "ask", limit(Sell, 3, 2000));
+        place(&mut world, alice, "second", immediate(Buy, 1, 1000));
+        assert_eq!(world.moves(), moves);
+        world.settle();
+    }
 }
 
 #[test]

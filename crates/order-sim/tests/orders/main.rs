@@ -21,6 +21,7 @@ mod placing;
 mod quotes;
 mod races;
 mod scene;
+mod sealing;
 mod seeds;
 mod settings;
 mod switches;

@@ -135,8 +135,7 @@ fn a_line_is_left_before_its_last_step_and_an_old_key_before_any_order() {
     for (call, moves) in [0, 1, 1].into_iter().enumerate() {
         place(&mut world, bob, &call.to_string(), immediate(Buy, 1, 2000));
         world.run(ms(20));
-        // The taker has made one too.
-        assert_eq!(world.moves() - 1, moves);
+        assert_eq!(world.moves(), moves);
     }
     assert_eq!(world.open_orders(carol)[&order.id], 6 * UNIT);
     assert!(world.desk(carol).notes().all(|(held, _)| held.note.head.step() < 2));

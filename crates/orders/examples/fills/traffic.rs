@@ -77,7 +77,7 @@ impl Traffic {
         let mut commands = Vec::new();
         for _ in 0..count {
             let open = self.new_order(0, now, rollup);
-            commands.push(Command::Open(open.clone()));
+            commands.push(Command::Open(open.clone().into()));
             self.resting.push(Resting { balances: open.balances, open, fills: 0, filled_in: 0 });
         }
         self.parcel(commands)
@@ -99,7 +99,7 @@ impl Traffic {
             let taker = self.new_order(1, now, rollup);
             let fills = vec![self.fill(maker)];
             commands.extend([
-                Command::Open(taker.clone()),
+                Command::Open(taker.clone().into()),
                 Command::Match { taker: taker.ticket.row_id(), fills },
             ]);
             self.owed += 7;
@@ -137,7 +137,7 @@ impl Traffic {
         let open = self.order(0, Ticket { replaces: Some(ticket.id), ..ticket }, note, now);
         self.resting[old] =
             Resting { open: open.clone(), fills: 0, balances: note.balances, filled_in: 0 };
-        Command::Open(open)
+        Command::Open(open.into())
     }
 
     fn new_order(&mut self, sample: usize, now: Time, rollup: &mut Indexes) -> Arc<Open> {
@@ -165,7 +165,7 @@ impl Traffic {
         let (terms, hash) = (terms.expect("the note fits"), ticket.hash(&self.rules.chain));
         let order = StandingOrder { head: note.head, terms, run, ticket: hash, ..*order };
         let signed = SignedStandingOrder { order, signature };
-        Arc::new(Open { ticket, signed, balances: note.balances, funding_move: None })
+        Arc::new(Open { ticket, signed, balances: note.balances, blind: None, funding_move: None })
     }
 
     fn elements<const N: usize>(&mut self) -> Elements<N> {

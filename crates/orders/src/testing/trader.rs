@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use veil_market::{
-    Ask, ExchangeId, GatewayRequest, Kind, LimitOrder, Moment, Open, OrderId, Request,
+    Ask, Blind, ExchangeId, GatewayRequest, Kind, LimitOrder, Moment, Open, OrderId, Request,
     SignedRequest, TICKET_LIFETIME, Ticket, Time,
 };
 use veil_protocol::{
     Action, Asset, Balances, ChainId, Deposit, Fee, Fill, HEIGHT_LIMIT, HeldNote, KeyKind, Leg,
     Note, NoteKeys, Nullifier, Price, PublicKey, Rules, STEP_LIMIT, Salt, Seed, SigningKey,
-    SlotIndex, Terms, hash_of,
+    SlotIndex, StandingOrder, Terms, hash_of,
 };
 
 pub struct Trader {
@@ -89,7 +89,15 @@ impl Trader {
         let salt = Salt(self.next().to_le_bytes());
         let order = self.seed.standing_order(&self.chain, head, terms, salt, last_step, hash);
         let signed = held.keys.sign_standing(&self.chain, order);
-        Open { ticket, signed, balances, funding_move: None }
+        Open { ticket, signed, balances, blind: None, funding_move: None }
+    }
+
+    /// The same order, with its note masked in the ticket.
+    pub fn mask(&self, open: &Open, held: &HeldNote, blind: Blind) -> Open {
+        let ticket = Ticket { note: blind.applied_to(&open.note_name()), ..open.ticket };
+        let order = StandingOrder { ticket: ticket.hash(&self.chain), ..open.signed.order };
+        let signed = held.keys.sign_standing(&self.chain, order);
+        Open { ticket, signed, blind: Some(blind), ..open.clone() }
     }
 
     pub fn request(&mut self, ask: Ask, decided: Moment) -> Arc<SignedRequest> {

@@ -11,4 +11,5 @@ mod privacy;
 mod requests;
 mod room;
 mod scene;
+mod sealed;
 mod traces;

@@ -164,6 +164,7 @@ impl Judge<'_> {
         };
         match &parcel.commands[0] {
             Command::Open(open) => {
+                let open = open.plain().expect("the model is shown no seals");
                 self.open(open, is_sound && open.ticket.exchange == exchange, events)
             }
             Command::Decline { ticket, .. } => self.note_decline(ticket, events),

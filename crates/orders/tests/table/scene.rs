@@ -118,7 +118,7 @@ impl Order {
     }
 
     pub fn opening(&self) -> Command {
-        Command::Open(Arc::new(self.open.clone()))
+        Command::Open(self.open.clone().into())
     }
 
     pub fn declining(&self) -> Command {

@@ -12,6 +12,7 @@ use tonic::{Status, Streaming};
 use veil_api::orders::{FromLog, Packed, ToLog};
 use veil_market::{Command, ExchangeId, Moment, PARCEL_WEIGHT_MAX};
 use veil_orders::BoundedParcel;
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 
 use super::edition::sign_again;
 use super::intake::{Arrival, Content, Intake};
@@ -249,6 +250,10 @@ impl MemberStream {
             ToLog::Claim(_) | ToLog::Resume { .. } => return Err(out_of_turn()),
             ToLog::Pulse => return Ok(None),
         };
+        let is_new = |it: &Command| matches!(it, Command::Open(open) if open.needs_third_level());
+        if format_level() < THIRD_LEVEL && parcel.commands.iter().any(is_new) {
+            return Err(Status::invalid_argument("sealed orders need format level 3"));
+        }
         let work: usize = parcel.commands.iter().map(Command::weight).sum();
         let weight = work.max(message.object.len().div_ceil(BYTES_PER_WEIGHT)).min(WINDOW);
         let parcel = BoundedParcel::new(parcel)

@@ -113,7 +113,10 @@ impl Market {
         let buy = dealers.buy(1000, &buyers, moment);
         let market = Self { cluster, dealers, exchange, admin, sell, buy };
         market
-            .log(vec![Command::Open(market.sell.clone()), Command::Open(market.buy.clone())])
+            .log(vec![
+                Command::Open(market.sell.clone().into()),
+                Command::Open(market.buy.clone().into()),
+            ])
             .await;
         market
     }
@@ -188,7 +191,7 @@ impl Market {
     /// Enough for every replica to take a snapshot, and cut its log.
     async fn grow_log(&self) {
         for _ in 0..3 {
-            self.log(vec![Command::Open(self.sell.clone()); 64]).await;
+            self.log(vec![Command::Open(self.sell.clone().into()); 64]).await;
         }
     }
 }
@@ -364,7 +367,7 @@ async fn a_member_is_served_only_for_its_own_exchange_and_within_the_limits() {
     assert_eq!(leader.verdict().await.err(), Some(Code::InvalidArgument));
 
     let (_, mut followed) = market.exchange.follow(Dealers::EXCHANGE, 1, None).await.unwrap();
-    let signed = market.log(vec![Command::Open(market.sell.clone()); 3]).await;
+    let signed = market.log(vec![Command::Open(market.sell.clone().into()); 3]).await;
     while followed.receive().await.unwrap().moment != signed.entry.moment {}
     let is_proven = |(_, message): &(_, FromExchange)| matches!(message, FromExchange::Answer(answer) if answer.is_under_stamp());
     assert_eq!(Vec::from_iter(signed.into_messages().iter().map(is_proven)), [true; 3]);

@@ -94,7 +94,10 @@ impl Floor {
         world.commit();
         let sell = dealers.sell(100, &first, world.moment());
         let buy = dealers.buy(100, &buyers, world.moment());
-        world.send_orders(0, vec![Order::Open(sell.clone()), Order::Open(buy.clone())]);
+        world.send_orders(
+            0,
+            vec![Order::Open(sell.clone().into()), Order::Open(buy.clone().into())],
+        );
         world.commit();
         Self { world, dealers, sell, buy, spare }
     }
@@ -247,7 +250,7 @@ fn nothing_fills_while_trades_are_refused_but_orders_rest_and_are_cancelled() {
     floor.fill(0);
     assert_eq!(floor.world.fills(), [Err(FillFault::Unavailable)]);
     let resting = floor.dealers.sell(5, &floor.spare, floor.world.moment());
-    floor.world.send_orders(0, vec![Order::Open(resting)]);
+    floor.world.send_orders(0, vec![Order::Open(resting.into())]);
     floor.world.commit();
     floor.ask(Ask::Sweep(None));
     floor.pass(2 * TICK);
@@ -346,7 +349,7 @@ fn a_freeze_ends_every_row_and_no_order_opens_after_it() {
     floor.world.status().finalized.frozen = true;
     floor.pass(TICK);
     let late = floor.dealers.sell(5, &floor.spare, floor.world.moment());
-    floor.world.send_orders(0, vec![Order::Open(late)]);
+    floor.world.send_orders(0, vec![Order::Open(late.into())]);
     floor.world.commit();
     assert_eq!(floor.world.causes(), [Cause::Frozen; 2]);
     assert_eq!(floor.world.core.summary(floor.world.now).table.usage.rows, 0);

@@ -65,7 +65,11 @@ async fn a_snapshot_and_the_later_entries_give_the_same_rows_and_fills_and_show_
     let [sell, buy] = [dealers.sell(9, &notes[0], moment), dealers.buy(5, &notes[2], moment)];
     let fills = |count| Dealers::fill(&buy, &sell, count);
     let first = replica
-        .send_orders(vec![Order::Open(sell.clone()), Order::Open(buy.clone()), fills(2)])
+        .send_orders(vec![
+            Order::Open(sell.clone().into()),
+            Order::Open(buy.clone().into()),
+            fills(2),
+        ])
         .await;
     let (job, snapshot) = (replica.machine.snapshot().await.unwrap(), tempfile::tempdir().unwrap());
     let saved = replica.table().await;
@@ -102,7 +106,7 @@ async fn a_cancelled_id_never_opens_once_only_the_disk_has_it_and_damage_there_i
     let growing = replica.save(snapshot.path()).await.growing;
 
     replica.machine.restore(Some(snapshot.path())).await.unwrap();
-    replica.send_orders(vec![Order::Open(barred), Order::Open(free.clone())]).await;
+    replica.send_orders(vec![Order::Open(barred.into()), Order::Open(free.clone().into())]).await;
     assert_eq!(replica.open_ids().await, [free.ticket.id]);
 
     let outcomes = replica.machine.growing_dir().join(&growing.last().unwrap().name);

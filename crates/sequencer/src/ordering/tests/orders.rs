@@ -21,7 +21,7 @@ impl Bench {
         let moment = self.claim();
         let pair =
             [dealers.sell(10_000, &notes[0], moment), dealers.buy(10_000, &notes[2], moment)];
-        self.send_orders(pair.clone().map(Command::Open).into());
+        self.send_orders(pair.clone().map(|open| Command::Open(open.into())).into());
         pair
     }
 }
@@ -51,7 +51,8 @@ fn a_move_and_fills_are_built_as_promised_and_found_by_their_nullifiers() {
         Open { funding_move: Some(split.into()), ..(*dealers.sell(50, &part, moment)).clone() };
     let buy = dealers.buy(50, &notes[2], moment);
     let fills = Dealers::fill(&buy, &sell, 3);
-    let events = bench.send_orders(vec![Command::Open(sell.into()), Command::Open(buy), fills]);
+    let events =
+        bench.send_orders(vec![Command::Open(sell.into()), Command::Open(buy.into()), fills]);
     let promised = Vec::from_iter(events.into_iter().filter_map(|event| match event {
         Event::Moved { promise, .. } => Some(promise),
         Event::Traded(trade) => Some(trade.promise),
@@ -148,7 +149,7 @@ fn m6_an_id_that_is_stored_after_a_worker_has_looked_for_it_does_not_open() {
     bench.send_orders(vec![Command::Request(cancel)]);
     forget_ends(&mut bench);
 
-    let inputs = vec![Input::Parcel(parcel(&bench.ordering, vec![Command::Open(sell)]))];
+    let inputs = vec![Input::Parcel(parcel(&bench.ordering, vec![Command::Open(sell.into())]))];
     let mut entry =
         TableEntry { epoch: 0, time: later.time, is_beat: false, inputs }.committed(0, ());
     let stored = bench.ordering.orders.ids.stored.clone();

@@ -1,4 +1,4 @@
-# Example Prometheus rules for 12-second blocks. docs/operations.md says what to do about each failure.
+# Example Prometheus rules for 12-second blocks. docs/recovery.md says what to do about each failure.
 groups:
   - name: veil
     rules:

@@ -133,6 +133,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [resizing](resizing.md) | How does a group grow and shrink? | The leader makes the log follow the roster | Reasoned | |
 | [gathering-leaders](gathering-leaders.md) | How do leaders gather in one site? | An exchange's lead follows the sequencers' | Reasoned | |
 | [backups](backups.md) | How is a running cluster backed up and restored? | An image of each group at one moment, in encrypted pieces | Reasoned | |
+| [one-command-recovery](one-command-recovery.md) | How is a lost majority recovered, and a fleet restarted, with one command each? | The existing steps, with the irreversible one last | Reasoned | |
 | [rolling-upgrades](rolling-upgrades.md) | How do two releases run in one cluster? | A format level that the ledger holds | Reasoned | |
 | [one-sync](one-sync.md) | How does a commit take one sync, and still tell damage from a torn write? | A ring with two copies | Measured | |
 | [confirmed-votes](confirmed-votes.md) | What keeps a paused candidate from winning with forgotten votes? | A second round, which asks for each voter's incarnation | Reasoned | |

@@ -163,7 +163,7 @@ We have not fixed it, because we found no small change that does:
 
 A full fix probably also bounds what a gateway admits while nothing is answered: the valve judges only when answers
 come. The links were some 70 times too slow for 10,000 trades a second, and no answer was wrong, so for now it is a
-[documented limit](../docs/operations.md#when-trades-are-refused).
+[documented limit](../docs/recovery.md#trades-are-refused).
 
 ## Can a trade that is signed again be made twice?
 

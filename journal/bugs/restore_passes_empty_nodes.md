@@ -2,7 +2,7 @@
 
 A model found it on real processes, in changes after 0.5.0.
 
-**Promise.** docs/backups.md: "Receipts from before the backup settle as promised". Also docs/disk-failures.md: "A group whose disks are all empty or unmounted waits for you".
+**Promise.** docs/backups.md: "Receipts from before the backup settle as promised". Also docs/recovery.md#a-disk-has-failed: "A group whose disks are all empty or unmounted waits for you".
 
 **How it showed.** A backup held a receipted payment that had not settled. After steps 4 and 5 of the restore, the only sequencer first started with its data disk unmounted. Step 6 rebuilt the sequencers from the ledger, although there was no `--export`, and exited 0 with `restored: true`. The payment was gone. The next backup to the same place replaced the one that had it, as a rebuild counts as the operator's order. With the ledger's disk unmounted too, the chain began again from genesis, took trades, and step 6 still reported the backup's final height as restored. That backup was kept.
 

@@ -1,4 +1,4 @@
-"""While two daemons trade, both groups grow to five, lose two, restart a third, shrink to three and roll an upgrade. Every host is then lost, and the steps of docs/backups.md must bring back exact balances. The upgrade is to the program in `VEIL_NEXT`, or else to the same one."""
+"""While two daemons trade, both groups grow to five, lose two, restart a third, shrink to three and roll an upgrade. Every host is then lost, and the steps of docs/recovery.md must bring back exact balances. The upgrade is to the program in `VEIL_NEXT`, or else to the same one."""
 
 from fleet import *
 

@@ -34,7 +34,7 @@ def scenario():
                 file.seek(40)
                 file.write(bytes([byte ^ 1]))
 
-        # Each follower gets a new disk, one at a time, as docs/disk-failures.md says.
+        # Each follower gets a new disk, one at a time, as docs/recovery.md says.
         for node in c.nodes("ledger"):
             if node["name"] != leader["name"]:
                 stop(c, node)

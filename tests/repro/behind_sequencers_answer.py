@@ -39,9 +39,7 @@ def scenario():
             f"Alice has {held} USDC with up_to_date={balance['up_to_date']}, and her withdrawal is {row}"
         )
 
-        c.stop(
-            *sequencers
-        )  # docs/disk-backups.md: "Stop that group, and start it on its latest data."
+        c.stop(*sequencers)  # docs/recovery.md: "Stop that group, and start it on its latest data."
         for name in sequencers:
             c.restore(name, "latest")
         c.start(*sequencers)

@@ -23,9 +23,7 @@ def scenario():
         c.start(*sequencers)
         time.sleep(15)
         say("status:", c.status()["refusing"] or "Taking trades")
-        c.stop(
-            *sequencers
-        )  # docs/disk-backups.md: "Stop that group, and start it on its latest data."
+        c.stop(*sequencers)  # docs/recovery.md: "Stop that group, and start it on its latest data."
         # The control has gone on from that data, so putting it back would be a real rollback.
         if not CONTROL:
             for name in sequencers:

@@ -168,7 +168,7 @@ class Fleet(Cluster):
             until(lambda: self.http(name, "/ready")[0] == 200, f"/ready of {name}", seconds)
 
     def back_up(self, name, label="backup"):
-        """The three steps of docs/disk-backups.md."""
+        """The three steps of docs/backups.md."""
         self.ready(*self.named(name.split("-")[0]))
         self.stop(name)
         subprocess.run(

@@ -1,4 +1,4 @@
-"""Two of three ledger replicas are lost, and the operator trusts the third's backup and gives up the later blocks, as docs/site-restore.md says. One lost machine then comes back on its own disk, which counts as empty (R20). Once it is ready, it must answer as the others do.
+"""Two of three ledger replicas are lost, and the operator trusts the third's backup and gives up the later blocks, as docs/recovery.md says. One lost machine then comes back on its own disk, which counts as empty (R20). Once it is ready, it must answer as the others do.
 
 The control empties that disk first."""
 

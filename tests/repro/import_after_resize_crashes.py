@@ -1,4 +1,4 @@
-"""The ledger has grown from three replicas to five, and no file on a host was edited. All lose their data, and the operator follows docs/site-restore.md with an export. The ledger must come back. In the control the importing replica first gets the `node.toml` of the cluster's directory."""
+"""The ledger has grown from three replicas to five, and no file on a host was edited. All lose their data, and the operator follows docs/recovery.md with an export. The ledger must come back. In the control the importing replica first gets the `node.toml` of the cluster's directory."""
 
 from fleet import *
 

@@ -1,4 +1,4 @@
-"""Two sequencers lose their disks, and the third has a backup. They are started on whatever data is left, as docs/rebuilding.md says, so `cluster rebuild --yes` must bring trading back, or name a step that does. In the control all three are empty."""
+"""Two sequencers lose their disks, and the third has a backup. They are started on whatever data is left, as docs/recovery.md says, so `cluster rebuild --yes` must bring trading back, or name a step that does. In the control all three are empty."""
 
 from fleet import *
 

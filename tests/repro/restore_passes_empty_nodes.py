@@ -1,4 +1,4 @@
-"""A backup has a receipt that is not settled yet. It is restored by docs/backups.md, but the sequencer first starts with its data disk unmounted.
+"""A backup has a receipt that is not settled yet. It is restored by docs/recovery.md, but the sequencer first starts with its data disk unmounted.
 Step 6 must not give that receipt up, or call the cluster restored. With `ledger`, the ledger's disk is unmounted too. In the control all are mounted."""
 
 from fleet import *

@@ -1,4 +1,4 @@
-"""A ledger replica is backed up, and later a sequencer. Then every disk is lost but a builder's. The steps of docs/site-restore.md must bring trading back with every final block of an export, and nothing may go on without those unless the operator gives them up. `sequencer-first` takes the backups in the other order, and `give-up` has no export."""
+"""A ledger replica is backed up, and later a sequencer. Then every disk is lost but a builder's. The steps of docs/recovery.md must bring trading back with every final block of an export, and nothing may go on without those unless the operator gives them up. `sequencer-first` takes the backups in the other order, and `give-up` has no export."""
 
 from exports import chain_of
 from fleet import *

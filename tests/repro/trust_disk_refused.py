@@ -1,4 +1,4 @@
-"""Two of three replicas are lost for good. Empty ones are started, and the survivor is restarted, as docs/waiting-replicas.md says. `trust-disk` must then take the order, and trading must go on. It is played on the sequencers with both empty members, and on the ledger with one.
+"""Two of three replicas are lost for good. Empty ones are started, and the survivor is restarted, as docs/recovery.md says. `trust-disk` must then take the order, and trading must go on. It is played on the sequencers with both empty members, and on the ledger with one.
 
 The control kills the survivor in place of stopping it."""
 

@@ -13,14 +13,18 @@ use veil_rpc::release::NEWEST_LEVEL;
 use crate::health::Health;
 use crate::listing::Listed;
 
-const NO_PINS: &str = "This chain lacks the sixth rules, so this release takes no trades on it. Run \
-                       `veil operator upgrade`.";
+const NO_PINS: &str = "This chain lacks the sixth rules, so this release takes no trades on it.";
 
 const NO_FLOORS: &str = "This chain lacks the seventh rules, so a restore could pay a ledger transaction \
-    that was refused. Once every wallet and auditor has this release, run `veil operator upgrade`.";
+    that was refused.";
+
+const UPGRADE: &str = "Starting the latest rules cannot be undone. It stops every node, wallet, daemon \
+    and auditor of an earlier release, and nothing counts those wallets for you. Once all have this \
+    release, run `veil operator upgrade`.";
 
 const AT_OLD_LEVEL: &str = "This cluster is at an earlier release's format level, and some fixes need \
-    the newest. Once every node runs this release, run `veil cluster raise-formats`.";
+    the newest. Raising it cannot be undone: nodes of 0.6.0 stop, and its wallets can no longer pay or \
+    withdraw. Once every node and wallet runs this release, run `veil cluster raise-formats`.";
 
 const LACKS_BOND: &str = "The next batch is so late that the bond cannot pay for it, so nothing \
                           settles. Run `veil operator bond AMOUNT`.";
@@ -104,7 +108,7 @@ impl Verdict {
         warnings.extend(loss);
         warnings.extend(leader.filter(|it| it.lacks_bond).map(|_| LACKS_BOND.into()));
         let old_rules = if lacks(RulesVersion::Sixth) { NO_PINS } else { NO_FLOORS };
-        warnings.extend(lacks(RulesVersion::Seventh).then(|| old_rules.into()));
+        warnings.extend(lacks(RulesVersion::Seventh).then(|| format!("{old_rules} {UPGRADE}")));
         warnings.extend(format_level.filter(|it| *it < NEWEST_LEVEL).map(|_| AT_OLD_LEVEL.into()));
         warnings.extend(ledger.filter(|it| it.is_freeze_near).map(|_| FREEZE_NEAR.into()));
         Self {
@@ -161,7 +165,7 @@ fn empty_group(nodes: &[(Listed, Health)]) -> Option<String> {
         members.any(|(_, health)| health.waiting_for.as_deref() == Some(ALL_EMPTY))
     };
     let (group, last_resort) = if is_empty(Role::Ledger) {
-        ("ledger replica", "see docs/backups.md")
+        ("ledger replica", "see docs/recovery.md")
     } else {
         is_empty(Role::Sequencer).then_some(("sequencer", "run `veil cluster rebuild`"))?
     };
@@ -179,7 +183,7 @@ fn witnessed_loss(nodes: &[(Listed, Health)]) -> Option<String> {
     });
     let names = Vec::from_iter(objectors.map(|(node, _)| node.name.as_str())).join(" and ");
     (!names.is_empty()).then(|| {
-        format!("the base ledger has lost final blocks that {names} saw; see docs/site-restore.md")
+        format!("the base ledger has lost final blocks that {names} saw; see docs/recovery.md")
     })
 }
 
@@ -217,7 +221,7 @@ fn lasting_cause(refusal: &Refusal, ledger: Option<&LedgerStatus>) -> Option<Str
         Unavailable::NoRoom => "the leader's log says which, so free some",
         Unavailable::LedgerFull => "free space on the disks of its replicas",
         Unavailable::BehindLedger => "bring back the latest data, or run `veil cluster rebuild`",
-        Unavailable::LedgerRolledBack => "bring back the latest data, or see docs/site-restore.md",
+        Unavailable::LedgerRolledBack => "bring back the latest data, or see docs/recovery.md",
         _ => return None,
     };
     Some(format!("{cause}; {remedy}"))

@@ -9,6 +9,7 @@ use clap::ValueEnum;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
+use veil_rpc::Role;
 
 /// Trades a second, outside an overload.
 pub(crate) const RATE: u32 = 60;
@@ -78,7 +79,7 @@ const RECOVERY_SCENARIOS: [Scenario; 3] =
     [Scenario::SpreadDamage, Scenario::MissingMount, Scenario::RestoreGroup];
 const RECOVERY_PARTNERS: [Scenario; 3] =
     [Scenario::DropReplies, Scenario::LoseGateway, Scenario::CrashProvers];
-/// A backup is restored only once a later batch is final.
+/// A backup is restored only once a later batch is final, and a recovery shuts trading for ten blocks.
 const TRADING_BLOCKS_WITH_RESTORE: f64 = 54.0;
 /// These seeds restart the exchange, alone and then beside each of those partners.
 const RESTARTED_EXCHANGE_SEEDS: Range<u64> = 640..652;
@@ -95,6 +96,8 @@ const OPERATING_PARTNERS: [Scenario; 5] = {
     use Scenario::*;
     [KillLeader, WipeDisk, PauseLeader, Reorgs, KillAll]
 };
+/// These seeds recover a lost majority under orders: alone, and then with each partner in turn.
+const LOST_MAJORITY_SEEDS: Range<u64> = 830..846;
 /// These seeds do the same to makers' bots and daemons.
 const MAKER_SEEDS: Range<u64> = 500..524;
 const MAKER_PARTNERS: [&[Scenario]; 12] = {
@@ -225,6 +228,11 @@ pub enum Scenario {
     BackUp,
     /// The sequencers' leader is killed, paused and cut off in turn, each time with an exchange's matches in flight.
     LoseLeaderUnderMatches,
+    /// All sequencers but the leader lose their disks under orders. `veil cluster recover` is killed a few
+    /// times, and then run to its end.
+    LoseSequencers,
+    /// As `lose-sequencers`, for the ledger's replicas.
+    LoseLedgers,
 }
 
 /// A scenario's place in a schedule.
@@ -261,6 +269,15 @@ impl Scenario {
     /// Whether a whole group runs on backups for a while.
     pub(crate) fn restores(self) -> bool {
         matches!(self, Self::RestoreGroup | Self::RestoreUnderOrders)
+    }
+
+    /// The group whose majority it takes for good, if it takes one.
+    pub(crate) fn lost_group(self) -> Option<Role> {
+        match self {
+            Self::LoseSequencers => Some(Role::Sequencer),
+            Self::LoseLedgers => Some(Role::Ledger),
+            _ => None,
+        }
     }
 
     /// Whether a mock prover proves batches well, and misbehaves on groups.
@@ -316,6 +333,10 @@ impl Schedule {
         }
         if OPERATING_SEEDS.contains(&seed) {
             return Self::in_turn(seed, OPERATING_SEEDS, &OPERATING_SCENARIOS, &OPERATING_PARTNERS);
+        }
+        if LOST_MAJORITY_SEEDS.contains(&seed) {
+            let losses = [Scenario::LoseSequencers, Scenario::LoseLedgers];
+            return Self::in_turn(seed, LOST_MAJORITY_SEEDS, &losses, &RECOVERY_PARTNERS);
         }
         if RESTARTED_EXCHANGE_SEEDS.contains(&seed) {
             let restart = [Scenario::RestartExchange];
@@ -407,6 +428,8 @@ impl Schedule {
             Resize,
             BackUp,
             LoseLeaderUnderMatches,
+            LoseSequencers,
+            LoseLedgers,
         ]
         .into_iter()
         .any(|scenario| self.has(scenario))
@@ -415,6 +438,9 @@ impl Schedule {
     pub(crate) fn trading_blocks(&self) -> f64 {
         match self.episodes.len() {
             _ if self.scenarios().any(Scenario::restores) => TRADING_BLOCKS_WITH_RESTORE,
+            _ if self.scenarios().any(|it| it.lost_group().is_some()) => {
+                TRADING_BLOCKS_WITH_RESTORE
+            }
             2.. if self.has(Scenario::Overload) => TRADING_BLOCKS_WITH_BACKLOG,
             2.. if self.scenarios().any(Scenario::congests) => TRADING_BLOCKS_WITH_LONG_BURST,
             _ => TRADING_BLOCKS,
@@ -469,7 +495,11 @@ mod tests {
         let seeds =
             MAKER_SEEDS.chain(RESTARTED_EXCHANGE_SEEDS).chain(RESUMED_TERM_SEEDS).chain(RACE_SEEDS);
         let schedules = Vec::from_iter(
-            seeds.chain(RESTORED_ORDERS_SEEDS).chain(OPERATING_SEEDS).map(Schedule::of_seed),
+            seeds
+                .chain(RESTORED_ORDERS_SEEDS)
+                .chain(OPERATING_SEEDS)
+                .chain(LOST_MAJORITY_SEEDS)
+                .map(Schedule::of_seed),
         );
         play_alone_and_overlapping(&schedules, |scenario| scenario == Scenario::KillMakers);
         for &scenario in Scenario::value_variants().iter().filter(|it| **it > Scenario::KillMakers)

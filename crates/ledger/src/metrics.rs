@@ -14,16 +14,25 @@ pub fn report_to(
     leadership: watch::Receiver<Leadership>,
     room: Room,
 ) {
+    let (indexed, standing) = (shared.clone(), leadership.clone());
+    monitor.count_unindexed(move || {
+        let view = indexed.view().filter(|_| standing.borrow().ready)?;
+        Some(unindexed(&indexed, &view))
+    });
     monitor.sample(move |samples| {
         samples.flag("ledger_short_of_room", "Whether its disks are nearly full", room.is_short());
         // A replica that replays its log would show past events, such as a burn, as new ones.
         if let Some(view) = shared.view().filter(|_| leadership.borrow().ready) {
             report(&view, samples);
-            let indexed = shared.indexes.borrow().as_ref().map_or(0, Index::batches);
-            let unindexed = view.archive.batches().saturating_sub(indexed);
+            let unindexed = unindexed(&shared, &view);
             samples.gauge("ledger_unindexed_batches", "Final, and not in its index", unindexed);
         }
     });
+}
+
+fn unindexed(shared: &Shared, view: &View) -> u64 {
+    let indexed = shared.indexes.borrow().as_ref().map_or(0, Index::batches);
+    view.archive.batches().saturating_sub(indexed)
 }
 
 fn report(view: &View, samples: &mut Samples) {

@@ -5,6 +5,8 @@ use std::time::Duration;
 
 use veil_rpc::release::Release;
 
+use crate::run::Run;
+
 const PATIENCE: Duration = Duration::from_secs(5);
 /// A status shows every node's release, and must not wait long for any.
 const RELEASE_PATIENCE: Duration = Duration::from_secs(1);
@@ -25,6 +27,11 @@ pub async fn fetch(address: &str, path: &str, body: Option<&str>) -> io::Result<
 pub async fn release_at(address: &str) -> Option<Release> {
     let reply = fetch_within(RELEASE_PATIENCE, address, "/release", None).await.ok()?;
     serde_json::from_str(&reply.text).ok()
+}
+
+/// What the node at `address` says of its present run.
+pub async fn run_at(address: &str) -> io::Result<Run> {
+    Ok(serde_json::from_str(&fetch(address, "/run", None).await?.text)?)
 }
 
 async fn fetch_within(

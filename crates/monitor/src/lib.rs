@@ -1,4 +1,4 @@
-//! A node's plain HTTP port: `/health`, `/ready`, `/release` and `/metrics`.
+//! A node's plain HTTP port: `/health`, `/ready`, `/release`, `/run` and `/metrics`.
 //!
 //! The port has no login, so only aggregate data may be reported. Live counts still show when trades
 //! are made, so `/metrics` answers only the [scrapers](Config::scrapers). Most metrics are
@@ -11,14 +11,15 @@ mod client;
 mod config;
 mod disks;
 mod places;
+mod run;
 mod samples;
 mod server;
 mod stages;
 mod threads;
 
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::time::SystemTime;
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
 
 use axum::Router;
 use axum::extract::State;
@@ -36,9 +37,10 @@ use tokio_util::task::AbortOnDropHandle;
 use veil_disk::Memory;
 use veil_rpc::release::{self, Release};
 
-pub use crate::client::{Reply, fetch, release_at};
+pub use crate::client::{Reply, fetch, release_at, run_at};
 pub use crate::config::Config;
 use crate::disks::Disks;
+pub use crate::run::Run;
 use crate::samples::Sampler;
 pub use crate::samples::Samples;
 pub use crate::stages::Stage;
@@ -55,12 +57,15 @@ pub struct Monitor {
     readiness: Arc<Readiness>,
     warnings: Arc<Warnings>,
     disks: Arc<Disks>,
+    unindexed: Arc<Count>,
     _serving: Option<AbortOnDropHandle<()>>,
 }
 
 type Check = Box<dyn Fn() -> Result<(), String> + Send + Sync>;
 
 type Warnings = RwLock<Vec<Box<dyn Fn() -> Option<String> + Send + Sync>>>;
+
+type Count = OnceLock<Box<dyn Fn() -> Option<u64> + Send + Sync>>;
 
 struct Readiness {
     shutdown: CancellationToken,
@@ -95,7 +100,10 @@ impl Monitor {
         let disks = Arc::<Disks>::default();
         disks.dirs.lock().push(".".into());
         let warnings = Arc::<Warnings>::default();
+        let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let unindexed = Arc::<Count>::default();
         let routes = pages
+            .route("/run", get(run).with_state((started, unindexed.clone())))
             .route("/health", get(health).with_state(warnings.clone()))
             .route("/release", get(async || axum::Json(Release::own())))
             .route("/ready", get(ready).with_state(readiness.clone()));
@@ -108,10 +116,10 @@ impl Monitor {
             readiness: readiness.clone(),
             warnings,
             disks: disks.clone(),
+            unindexed,
             _serving: config.map(serve),
         };
 
-        let started = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         monitor.sample(move |samples| {
             samples.flag("ready", "Whether /ready answers 200", readiness.get().is_ok());
             samples.seconds("start_time_seconds", "When the node started, in Unix time", started);
@@ -146,6 +154,11 @@ impl Monitor {
         self.warnings.write().push(Box::new(warning));
     }
 
+    /// Gives [`Run::unindexed_batches`] its source. Only the first call counts.
+    pub fn count_unindexed(&self, count: impl Fn() -> Option<u64> + Send + Sync + 'static) {
+        self.unindexed.get_or_init(|| Box::new(count));
+    }
+
     /// Counts the disks of `dirs` in `veil_disk_free_bytes`, beside that of the working directory.
     pub fn watch_disks(&self, dirs: impl IntoIterator<Item = PathBuf>) {
         self.disks.dirs.lock().extend(dirs);
@@ -175,6 +188,11 @@ impl Readiness {
 async fn health(State(warnings): State<Arc<Warnings>>) -> String {
     let warnings = Vec::from_iter(warnings.read().iter().filter_map(|warning| warning()));
     warnings.iter().fold("alive\n".into(), |text, warning| text + "warning: " + warning + "\n")
+}
+
+async fn run(State((started, unindexed)): State<(Duration, Arc<Count>)>) -> axum::Json<Run> {
+    let unindexed_batches = unindexed.get().and_then(|count| count());
+    axum::Json(Run { started_ms: started.as_millis() as u64, unindexed_batches })
 }
 
 async fn ready(State(readiness): State<Arc<Readiness>>) -> (StatusCode, String) {

@@ -14,7 +14,7 @@ use crate::LedgerTip;
 
 /// What a node waits for while the ledger lacks the block.
 pub const LOST_FINAL_BLOCKS: &str = "the base ledger has lost final blocks that this node has seen; \
-    bring them back with `veil ledger import`, or give them up as docs/site-restore.md says";
+    bring them back with `veil ledger import`, or give them up as docs/recovery.md says";
 const UNCHECKED: &str = "the ledger has not answered";
 
 /// A block's height and hash.

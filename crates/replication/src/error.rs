@@ -33,6 +33,9 @@ pub enum Error {
     /// It kept running while another disk was trusted. Its next start copies the group's data.
     #[error("the group has given up this member's data, so it must rejoin")]
     GivenUp,
+    /// See [`crate::rejoin`](fn@crate::rejoin).
+    #[error("the operator has told this member to rejoin its group")]
+    Recalled,
     #[error("storage failed: {0}; free or repair the disk, then start the node again")]
     Storage(Arc<io::Error>),
     #[error("replication stopped: {0}; fix that, then start the node again")]

@@ -101,7 +101,7 @@ pub use old_keys::erase_old_keys;
 pub use proposal::Proposal;
 pub use rejoin::join::AMENDED;
 pub use rejoin::survey::ALL_EMPTY;
-pub use rejoin::trust::trust_disk;
+pub use rejoin::trust::{rejoin, trust_disk};
 pub use removal::{Remainder, check_removal, remove_members};
 pub use replica::Replica;
 pub use snapshot::SPARE_SUFFIX;

@@ -53,6 +53,7 @@ impl Life {
             () = self.dropped.cancelled() => Ok(()),
             replaced = node.roster.replaced(self.config.own_url().address()) => Err(replaced),
             error = divergence::noticed(&node) => Err(error),
+            () = node.recalled.cancelled() => Err(Error::Recalled),
             outcome = self.work(&node, damage, queued) => outcome,
             never = ask_around_while_leaderless(&node) => match never {},
             never = keep_calling_the_leader(&node) => match never {},
@@ -109,6 +110,7 @@ impl Life {
             stopped: Default::default(),
             transfer: Default::default(),
             diverged: Default::default(),
+            recalled: Default::default(),
             standing: Mutex::new(Standing {
                 condition,
                 floor: None,

@@ -64,6 +64,8 @@ pub(crate) struct Node {
     pub transfer: Arc<tokio::sync::Mutex<Option<Transfer>>>,
     /// See [`crate::rejoin::divergence`].
     pub diverged: CancellationToken,
+    /// Cancelled when the operator has the member [rejoin](fn@crate::rejoin).
+    pub recalled: CancellationToken,
     pub standing: Mutex<Standing>,
     pub leadership: watch::Sender<Leadership>,
     /// Raft learns it only at the end of each run of entries, which may be long.

@@ -145,6 +145,11 @@ impl Replication for Service {
         answer(&obeyed.await.map_err(unavailable)??)
     }
 
+    async fn rejoin(&self, request: Request<Frame>) -> Answer {
+        veil_rpc::require_role(&request, &[veil_rpc::Role::Admin])?;
+        answer(&trust::recall(&self.node).await)
+    }
+
     async fn remove_members(&self, request: Request<Frame>) -> Answer {
         answer(&removal::remove(&self.node, from_admin(&request)?).await?)
     }

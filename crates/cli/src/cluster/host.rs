@@ -5,6 +5,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use anyhow::{Context, bail, ensure};
 
+use super::dir::Node;
+
 const NAME_BYTES_MAX: usize = 253;
 const LABEL_BYTES_MAX: usize = 63;
 
@@ -17,6 +19,11 @@ pub(super) enum Host {
 }
 
 impl Host {
+    /// The machine that `node` runs on.
+    pub fn of(node: &Node) -> anyhow::Result<Self> {
+        Ok(Self::with_port(node.url.as_ref().map_or(&*node.monitor, |url| url.address()))?.0)
+    }
+
     /// Reads `HOST[:PORT]`.
     pub fn with_port(text: &str) -> anyhow::Result<(Self, Option<u16>)> {
         let text = text.to_lowercase();

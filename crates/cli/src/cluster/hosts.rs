@@ -18,10 +18,10 @@ const FIRST_MONITOR_PORT: u16 = 7200;
 /// What stands between the fields, also in a spreadsheet's export or two files that were joined.
 const SEPARATORS: &str = ",;|\"'\u{feff}";
 
-struct Line {
-    role: Role,
-    host: Host,
-    port: Option<u16>,
+pub(super) struct Line {
+    pub role: Role,
+    pub host: Host,
+    pub port: Option<u16>,
     member: usize,
 }
 
@@ -32,6 +32,12 @@ struct Ports(HashMap<u16, Vec<Host>>);
 /// Reads the nodes in `path`. `taken` holds the addresses that are already in use.
 pub(super) fn read(path: &Path, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
     parse(&pasted::read_file(path)?, taken).with_context(|| format!("in {}", path.display()))
+}
+
+/// The lines in `path`, before any is given a port.
+pub(super) fn read_lines(path: &Path) -> anyhow::Result<Vec<Line>> {
+    let lines = parse_lines(&pasted::read_file(path)?, &mut Ports::default());
+    lines.with_context(|| format!("in {}", path.display()))
 }
 
 /// [`read`] for a new cluster. If it names no builder, it gets some where no sequencer runs, so that
@@ -100,19 +106,24 @@ pub(super) fn one(role: Role, host: &str, taken: HashSet<String>) -> anyhow::Res
     Ok(parse(&format!("{role} {host}"), taken)?.remove(0))
 }
 
-fn parse(text: &str, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
-    let mut ports = Ports::default();
-    for (host, port) in taken.iter().flat_map(|address| Host::with_port(address)) {
-        ports.0.entry(port.unwrap_or_default()).or_default().push(host);
-    }
+fn parse_lines(text: &str, ports: &mut Ports) -> anyhow::Result<Vec<Line>> {
     let mut lines = Vec::new();
     for (line, number) in plain_lines(text)? {
-        lines.extend(parse_line(&line, &mut ports).with_context(|| format!("line {number}"))?);
+        lines.extend(parse_line(&line, ports).with_context(|| format!("line {number}"))?);
     }
     ensure!(
         !lines.is_empty(),
         "it lists no nodes; write a line such as `gateway host1:7100` for each"
     );
+    Ok(lines)
+}
+
+fn parse(text: &str, taken: HashSet<String>) -> anyhow::Result<Vec<Placement>> {
+    let mut ports = Ports::default();
+    for (host, port) in taken.iter().flat_map(|address| Host::with_port(address)) {
+        ports.0.entry(port.unwrap_or_default()).or_default().push(host);
+    }
+    let lines = parse_lines(text, &mut ports)?;
     let place = |Line { role, host, port, member }| {
         let given = port.map(|port| format!("{host}:{port}"));
         let mut or_spare =

@@ -1,6 +1,7 @@
 //! `veil cluster`.
 
 mod backup;
+mod control;
 mod courier;
 mod create;
 mod dir;
@@ -19,6 +20,7 @@ mod process;
 mod quorum;
 mod raise_formats;
 mod rebuild;
+mod recover;
 mod remove;
 mod replace;
 mod replace_machine;
@@ -46,6 +48,7 @@ pub use order_table::OrderTable;
 pub use status::{NodeStatus, Status};
 pub use up::Up;
 
+use self::control::Control;
 pub(crate) use self::courier::Courier;
 pub(crate) use self::dir::USUAL_DIR;
 pub(crate) use self::quorum::{GovernorKeys, Quorum};
@@ -72,8 +75,11 @@ pub enum Command {
     Restart {
         #[command(flatten)]
         dir: Dir,
-        /// The nodes to restart [default: all that are running].
+        /// The nodes to restart [default: all that are running, or with --exec all].
         names: Vec<String>,
+        /// A shell command that restarts one node, such as 'ssh {host} systemctl restart veil@{name}'.
+        #[arg(long, value_name = "COMMAND")]
+        exec: Option<String>,
     },
     /// Run the maker that `up --maker` starts.
     #[command(hide = true)]
@@ -116,6 +122,14 @@ pub enum Command {
         without: Vec<String>,
         #[command(flatten)]
         governor: GovernorKeys,
+    },
+    /// Make a group that has lost its majority serve again from one replica. It says what may be lost,
+    /// and returns when trades are taken.
+    Recover {
+        #[command(flatten)]
+        dir: Dir,
+        #[command(flatten)]
+        recover: recover::Recover,
     },
     /// Make sequencers that have lost their data, or that the ledger has left behind, go on from the
     /// ledger. It says what that gives up.
@@ -226,11 +240,10 @@ impl Command {
                     format!("Stopped {name}"),
                 )
             }
-            Self::Restart { dir, names } => {
-                let cluster = dir.open()?;
-                cluster.ensure_local()?;
-                cluster.upgrade()?;
-                restart::rolling(&cluster, &std::env::current_exe()?, &names).await?;
+            Self::Restart { dir, names, exec } => {
+                let (cluster, veil) = (dir.open()?, std::env::current_exe()?);
+                let control = exec.as_deref().map_or(Control::Local(&veil), Control::Command);
+                restart::rolling(&cluster, control, &names).await?;
                 print_status(&cluster, output).await
             }
             Self::Down(dir) => {
@@ -296,6 +309,9 @@ impl Command {
                         print_folders(&cluster, &nodes, output)
                     }
                 }
+            }
+            Self::Recover { dir, recover } => {
+                recover.run(&mut dir.open()?, &std::env::current_exe()?, output).await
             }
             Self::Rebuild { dir, yes } => {
                 let rebuilt =

@@ -24,6 +24,11 @@ impl ClusterDir {
         pid_file::holder(&self.node_dir(node))
     }
 
+    /// Whether the node is known not to run. Only the processes of a local cluster can be seen.
+    pub(super) fn has_stopped(&self, node: &Node) -> bool {
+        self.is_local() && self.pid(node).is_none()
+    }
+
     pub fn log_path(&self, node: &Node) -> PathBuf {
         self.node_dir(node).join("node.log")
     }

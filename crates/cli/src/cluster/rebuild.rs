@@ -61,7 +61,7 @@ pub async fn rebuild(
     let sequencers =
         SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
 
-    let mut progress = Progress(Instant::now());
+    let mut progress = Progress::new();
     let is_needed = is_needed(cluster, &sequencers, &mut progress).await?;
     ensure_no_node_objects(cluster).await?;
     if !is_needed {
@@ -95,11 +95,15 @@ pub async fn rebuild(
             return Err(cluster.stopped(node));
         }
     }
-    let status = tokio::select! {
-        status = wait_until_accepting(cluster) => status?,
-        status = until_long_accepting(cluster) => status?,
-    };
-    Ok(Some(status))
+    until_trading(cluster).await.map(Some)
+}
+
+/// Returns once every node serves, or trades have been taken for a while without some.
+pub(super) async fn until_trading(cluster: &ClusterDir) -> anyhow::Result<Status> {
+    tokio::select! {
+        status = wait_until_accepting(cluster) => status,
+        status = until_long_accepting(cluster) => status,
+    }
 }
 
 pub fn print(rebuilt: Option<Status>, output: Output) -> anyhow::Result<()> {
@@ -205,10 +209,14 @@ async fn waits(cluster: &ClusterDir) -> anyhow::Result<String> {
 }
 
 /// When it last said what it waits for.
-struct Progress(Instant);
+pub(super) struct Progress(Instant);
 
 impl Progress {
-    async fn wait(&mut self, reason: &str) {
+    pub fn new() -> Self {
+        Self(Instant::now())
+    }
+
+    pub async fn wait(&mut self, reason: &str) {
         if self.0.elapsed() >= PROGRESS_INTERVAL {
             self.0 = Instant::now();
             notice!("{reason}");

@@ -30,20 +30,19 @@ use crate::settings;
 /// It covers a restart.
 const MEMBER_PATIENCE: Duration = Duration::from_secs(10);
 
-/// Moves the replicas `names`, which are of different groups, to `host`. In a local cluster they are restarted
-/// there, with the program `veil`. The members in `lost` have no machine that holds their data.
+/// Moves each named replica to its host. In a local cluster they are restarted there, with the program `veil`.
+/// The members in `lost` have no machine that holds their data, and only such can move together in one group.
 pub async fn replace(
     cluster: &mut ClusterDir,
     veil: &Path,
-    names: &[&str],
-    host: &str,
+    moves: &[(&str, &str)],
     lost: &[String],
     governor: impl AsyncFnOnce(&ClusterDir) -> anyhow::Result<[SigningKey; 2]>,
 ) -> anyhow::Result<Vec<Node>> {
     cluster.ensure_upgraded()?;
     let _lock = cluster.lock_keys()?;
     let mut moved = Vec::new();
-    for name in names {
+    for (name, host) in moves {
         moved.push(plan(cluster, name, host, lost, &moved).await?);
     }
     let keys = if cluster.manifest.local { None } else { Some(governor(cluster).await?) };

@@ -10,8 +10,7 @@ use super::quorum::GovernorKeys;
 use super::{create, hosts, remove, replace};
 
 fn is_on(node: &Node, host: &Host) -> bool {
-    let address = node.url.as_ref().map_or(&*node.monitor, |url| url.address());
-    Host::with_port(address).is_ok_and(|(own, _)| own.is(host))
+    Host::of(node).is_ok_and(|own| own.is(host))
 }
 
 /// Puts the node `name`, or each node on the host of that name, on `host`. Returns the nodes whose
@@ -33,7 +32,7 @@ pub(super) async fn replace(
         .ok()
         .filter(|(old, port)| port.is_none() && is_known(old));
     let Some((old, _)) = old.filter(|_| cluster.node(name).is_err()) else {
-        return replace::replace(cluster, veil, &[name], host, lost, keys).await;
+        return replace::replace(cluster, veil, &[(name, host)], lost, keys).await;
     };
     let (new, port) = Host::with_port(&host.trim().to_lowercase())?;
     ensure!(port.is_none(), "give the new machine without a port, as each node gets its own");
@@ -51,8 +50,8 @@ pub(super) async fn replace(
         );
     }
     cluster.manifest.replaced_host = Some(old.to_string());
-    let names = Vec::from_iter(members.iter().map(|member| member.name.as_str()));
-    replace::replace(cluster, veil, &names, host, lost, keys).await?;
+    let moves = Vec::from_iter(members.iter().map(|member| (member.name.as_str(), host)));
+    replace::replace(cluster, veil, &moves, lost, keys).await?;
     for node in others {
         add_successor(cluster, node, host).await?;
         remove::remove(cluster, std::slice::from_ref(&node.name), governor).await?;

@@ -1,12 +1,12 @@
 //! `veil cluster restart`: one node at a time, each only after the one before is ready again.
 
-use std::path::Path;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use veil_api::ledger::LedgerClient;
 use veil_rpc::Role;
 
+use super::control::Control;
 use super::dir::{ClusterDir, Node};
 use super::raise_formats::is_at_newest_level;
 use super::status::Status;
@@ -17,14 +17,23 @@ const PEER_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a ledger replica's index may stand still before the restart goes on without it.
 const INDEX_PATIENCE: Duration = Duration::from_secs(30);
 
-/// Restarts the named nodes, or all that are running and the maker, with the program `veil`.
-pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> anyhow::Result<()> {
-    cluster.ensure_local()?;
+/// Restarts the named nodes. With no names it restarts all, or of a local cluster those that are running and
+/// the maker.
+pub(super) async fn rolling(
+    cluster: &ClusterDir,
+    control: Control<'_>,
+    names: &[String],
+) -> anyhow::Result<()> {
+    let is_due =
+        |node: &&Node| matches!(control, Control::Command(_)) || cluster.pid(node).is_some();
     let mut nodes: Vec<_> = match names {
-        [] => cluster.nodes().iter().filter(|node| cluster.pid(node).is_some()).collect(),
+        [] => cluster.nodes().iter().filter(is_due).collect(),
         names => names.iter().map(|name| cluster.node(name)).collect::<Result<_, _>>()?,
     };
-    // With leaders last, each group changes its leader only once.
+    control.check(cluster, &nodes)?;
+    if cluster.is_local() {
+        cluster.upgrade()?;
+    }
     let status = Status::of(cluster).await?;
     if status.verdict.accepting {
         let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), None)?;
@@ -34,20 +43,39 @@ pub async fn rolling(cluster: &ClusterDir, veil: &Path, names: &[String]) -> any
              operator upgrade` with release 0.6.0"
         );
     }
-    nodes.sort_by_key(|node| (node.role, status.leads(node)));
-    for node in nodes {
+    // An interrupted run may have left a node down. With leaders last, each group changes its leader only once.
+    nodes.sort_by_key(|node| (status.is_up(node), node.role, status.leads(node)));
+    let (stopped, running) = nodes.split_at(nodes.partition_point(|node| !status.is_up(node)));
+    for node in stopped {
+        notice!("Starting {}", node.name);
+        control.restart(cluster, node).await.context("no running node was restarted")?;
+    }
+    for node in stopped {
+        await_return(cluster, node).await.context("no running node was restarted")?;
+    }
+    for node in running {
+        ensure_spare(cluster, node).await.context("no running node was restarted")?;
+    }
+    for node in running {
         ensure_spare(cluster, node).await?;
         notice!("Restarting {}", node.name);
-        cluster.stop(node).await?;
-        cluster.start(veil, node, true).await?;
-        wait_until_ready(cluster, node, START_PATIENCE).await.context("the restart stops here")?;
-        if node.role == Role::Ledger {
-            await_index(&node.monitor).await;
-        }
+        control.restart(cluster, node).await.context("the restart stops here")?;
+        await_return(cluster, node).await.context("the restart stops here")?;
     }
     // The maker is a wallet, which cannot go back. So it keeps its program while the nodes can.
-    if names.is_empty() && is_at_newest_level(cluster).await {
+    if let Control::Local(veil) = control
+        && names.is_empty()
+        && is_at_newest_level(cluster).await
+    {
         cluster.restart_maker(veil).await?;
+    }
+    Ok(())
+}
+
+async fn await_return(cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
+    wait_until_ready(cluster, node, START_PATIENCE).await?;
+    if node.role == Role::Ledger {
+        await_index(&node.monitor).await;
     }
     Ok(())
 }
@@ -74,15 +102,12 @@ async fn await_index(monitor: &str) {
 }
 
 async fn unindexed_batches(monitor: &str) -> anyhow::Result<u64> {
-    let metrics = veil_monitor::fetch(monitor, "/metrics", None).await?;
-    let mut lines = metrics.text.lines();
-    let count = lines.find_map(|line| line.strip_prefix("veil_ledger_unindexed_batches "));
-    Ok(count.context("its metrics do not say")?.parse()?)
+    veil_monitor::run_at(monitor).await?.unindexed_batches.context("it does not say")
 }
 
 /// A restarted replica may need all the others to rejoin, so none may be missing.
 pub(super) async fn ensure_spare(cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
-    if cluster.pid(node).is_some() {
+    if !cluster.has_stopped(node) {
         for peer in cluster.members(node).filter(|peer| peer.name != node.name) {
             wait_until_ready(cluster, peer, PEER_PATIENCE).await.with_context(|| {
                 format!(
@@ -103,7 +128,7 @@ pub(super) async fn wait_until_ready(
     let started = Instant::now();
     loop {
         let reason = match veil_monitor::fetch(&node.monitor, "/ready", None).await {
-            _ if cluster.pid(node).is_none() => return Err(cluster.stopped(node)),
+            _ if cluster.has_stopped(node) => return Err(cluster.stopped(node)),
             Ok(reply) if reply.status == 200 => return Ok(()),
             Ok(reply) => reply.text,
             Err(error) => error.to_string(),
@@ -131,12 +156,10 @@ mod tests {
         let (stop, scrapes) = (CancellationToken::new(), Arc::new(AtomicU64::new(0)));
         let (monitor, counted) =
             (Monitor::start(Some(Config::new(address)), &stop), scrapes.clone());
-        monitor.sample(move |samples| {
+        monitor.count_unindexed(move || {
             let lacking = 3_u64.saturating_sub(counted.fetch_add(1, Relaxed));
             // A replica that is not ready leaves the number out.
-            if lacking != 2 {
-                samples.gauge("ledger_unindexed_batches", "", lacking);
-            }
+            (lacking != 2).then_some(lacking)
         });
         while veil_monitor::fetch(&address.to_string(), "/ready", None).await.is_err() {
             tokio::time::sleep(POLL).await;

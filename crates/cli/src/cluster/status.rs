@@ -130,6 +130,10 @@ impl Status {
         })
     }
 
+    pub fn is_up(&self, node: &Node) -> bool {
+        self.nodes.iter().any(|it| it.name == node.name && it.up)
+    }
+
     pub fn leads(&self, node: &Node) -> bool {
         self.nodes.iter().any(|it| it.name == node.name && it.leader)
     }
@@ -140,7 +144,7 @@ impl Status {
 }
 
 /// Traders get `cluster.toml` alone.
-fn ensure_is_operators(cluster: &ClusterDir) -> anyhow::Result<()> {
+pub(super) fn ensure_is_operators(cluster: &ClusterDir) -> anyhow::Result<()> {
     let pages = Vec::from_iter(cluster.with_role(Role::Gateway).map(Node::monitor_url));
     anyhow::ensure!(
         cluster.keys_dir().exists(),

@@ -137,8 +137,8 @@ async fn a_moved_replica_gets_a_new_certificate_and_the_revocations_of_all_its_e
     let keys = async |_: &ClusterDir| Ok([1, 2].map(|it| SigningKey::from_bytes(&[it; 32])));
     let mut had = vec![cluster.fingerprint(cluster.node("sequencer-1").unwrap()).unwrap()];
     for host in ["127.0.0.4", "127.0.0.5", "127.0.0.5"] {
-        let moving =
-            replace::replace(&mut cluster, Path::new("veil"), &["sequencer-1"], host, &[], keys);
+        let moves = [("sequencer-1", host)];
+        let moving = replace::replace(&mut cluster, Path::new("veil"), &moves, &[], keys);
         let node = moving.await.unwrap().remove(0);
         let (identity, new) =
             (cluster.identity(&node).unwrap(), cluster.fingerprint(&node).unwrap());

@@ -198,14 +198,15 @@ fn memo_dir() -> Option<PathBuf> {
 }
 
 /// A replica that learns that a move of its own was undone, or that its data was given up, must rejoin
-/// its group as at any start.
+/// its group as at any start. So must one that `veil cluster recover` goes on from.
 fn must_rejoin(error: &anyhow::Error) -> bool {
-    use veil_replication::Error::{GivenUp, MovedBack};
-    matches!(error.downcast_ref(), Some(veil_ledger::Error::Replication(MovedBack | GivenUp)))
-        || matches!(
-            error.downcast_ref(),
-            Some(veil_sequencer::Error::Replication(MovedBack | GivenUp))
-        )
+    use veil_replication::Error::{GivenUp, MovedBack, Recalled};
+    let cause = match (error.downcast_ref(), error.downcast_ref()) {
+        (Some(veil_ledger::Error::Replication(cause)), _)
+        | (_, Some(veil_sequencer::Error::Replication(cause))) => cause,
+        _ => return false,
+    };
+    matches!(cause, MovedBack | GivenUp | Recalled)
 }
 
 impl NodeConfig {

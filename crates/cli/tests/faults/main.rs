@@ -127,6 +127,17 @@ fn no_fill_or_cancel_is_undone_when_the_sequencers_run_on_backups() {
 }
 
 #[test]
+fn every_receipt_settles_when_most_sequencers_are_lost_and_their_recovery_is_interrupted() {
+    play(830, &[LoseSequencers]);
+}
+
+#[test]
+#[ignore = "`.ci/long` runs it"]
+fn no_receipt_or_order_is_lost_when_most_ledger_replicas_are_and_their_recovery_is_interrupted() {
+    play(831, &[LoseLedgers]);
+}
+
+#[test]
 fn what_killed_wallet_commands_report_is_what_settles() {
     let dir = play(300, &[KillWallets, Reorgs]);
     defects::plant(defects::IN_COMMANDS, &RunDir(dir.path().into()));

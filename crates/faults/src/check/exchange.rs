@@ -88,7 +88,7 @@ pub(super) fn stuck_funds(record: &Record) -> Vec<String> {
     troubles.chain(stuck.iter().map(|owner| format!("trader {owner} could not withdraw"))).collect()
 }
 
-/// A break takes an order off the book until its owner resumes it, and nothing else does.
+/// A break takes an order off the book until its owner resumes it, and nothing else does. A recovery ends it.
 pub(super) fn lost_orders(record: &Record) -> Vec<String> {
     let Some(vigil) = record.vigil else { return Vec::new() };
     let had_break = vigil.resumed_ms.is_some();
@@ -96,6 +96,11 @@ pub(super) fn lost_orders(record: &Record) -> Vec<String> {
         |is_suspended: bool| Found { is_open: true, is_suspended, is_on_book: !is_suspended };
     let mut faults = record.faults.iter().filter(|fault| fault.start_ms > vigil.rested_ms);
     let mut breaches = Vec::new();
+    if faults.clone().any(|fault| fault.kind == FaultKind::Recovered) {
+        let ended = Found { is_open: false, is_suspended: false, is_on_book: false };
+        let outlived = [vigil.before, vigil.after].into_iter().filter(|found| *found != ended);
+        return outlived.map(|found| format!("after a recovery, an order is {found:?}")).collect();
+    }
     if !had_break && faults.any(|fault| fault.kind == FaultKind::PowerCut) {
         breaches.push("the sequencers did not take a power cut for a break".into());
     }

@@ -187,6 +187,8 @@ pub enum FaultKind {
     Rewound,
     /// Every sequencer is down at once, so orders must be suspended. It excuses what any fault does.
     PowerCut,
+    /// The sequencers go on from one disk, so every order must end. It excuses what any fault does.
+    Recovered,
 }
 
 /// How one node fared.

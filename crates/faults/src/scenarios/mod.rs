@@ -114,6 +114,8 @@ impl<'a> Stage<'a> {
             RestoreUnderOrders => self.restore_group(Role::Sequencer).await?,
             RestartExchange => self.restart_exchange().await,
             Resize => self.resize().await?,
+            LoseSequencers => self.lose_majority(Role::Sequencer).await?,
+            LoseLedgers => self.lose_majority(Role::Ledger).await?,
             BackUp => self.back_up().await?,
             FullDisk => self.fill_disk().await?,
             ClockJump => self.jump_clocks().await?,

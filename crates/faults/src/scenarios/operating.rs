@@ -1,4 +1,4 @@
-//! What an operator does to the replicated groups while they trade: resizes and backups.
+//! What an operator does to the replicated groups while they trade: resizes, backups and recoveries.
 //!
 //! Other faults may interrupt a command. The manual says that each can be run again, so it is.
 
@@ -13,10 +13,13 @@ use tokio::time::{Instant, sleep, timeout};
 use veil_rpc::Role;
 
 use super::Stage;
-use crate::cluster::{Node, POLL};
+use crate::cluster::{Held, Node, POLL, disk};
+use crate::files::now_ms;
+use crate::record::FaultKind;
 
 /// With two, a group keeps an odd number of members.
 const NEWCOMERS: usize = 2;
+const INTERRUPTIONS: usize = 4;
 
 impl Stage<'_> {
     /// The newcomers have no proxies and meet no other scenario, so they are the ones that leave.
@@ -79,7 +82,7 @@ impl Stage<'_> {
         let place = self.cluster.beside("backup").display().to_string();
         let back_up = ["cluster", "backup", "--to", &place, "--dir"];
         while Instant::now() < self.end {
-            let lifetime = Duration::from_millis(self.rng.random_range(0..1500));
+            let lifetime = self.lifetime();
             let _ =
                 tokio::join!(timeout(lifetime, self.cluster.operate(&back_up)), sleep(lifetime));
         }
@@ -92,6 +95,35 @@ impl Stage<'_> {
         ensure!(refusal.to_string().contains("The backup is whole"), refusal);
         self.note("the last backup is whole");
         Ok(())
+    }
+
+    /// The leader is the one that is kept, as only it is sure to have every commit.
+    pub(super) async fn lose_majority(&mut self, role: Role) -> Result<()> {
+        let (kept, since) = (self.leader(role).await, now_ms());
+        let mut lost = self.cluster.with_role(role);
+        lost.retain(|node| node.name != kept.name);
+        let memos = Vec::from_iter(lost.iter().filter_map(|node| node.memo()));
+        let killed: Held = lost.iter().map(|node| node.kill()).collect();
+        memos.iter().try_for_each(fs::remove_file)?;
+        lost.iter().try_for_each(|node| disk::wipe(&node.data_dir()))?;
+        self.note(format!("every {role} but {} has lost its disk", kept.name));
+
+        let recover = ["cluster", "recover", "--keep", &kept.name, "--yes", "--dir"];
+        let _ = timeout(self.lifetime(), self.cluster.operate(&recover)).await;
+        drop(killed);
+        for _ in 0..INTERRUPTIONS {
+            let _ = timeout(self.lifetime(), self.cluster.operate(&recover)).await;
+        }
+        self.operate_until_done(&recover).await?;
+        if role == Role::Sequencer {
+            self.record(since, FaultKind::Recovered, "the sequencers go on from one disk");
+        }
+        Ok(())
+    }
+
+    /// How long a command runs before it is killed.
+    fn lifetime(&mut self) -> Duration {
+        Duration::from_millis(self.rng.random_range(0..1500))
     }
 
     async fn operate_until_done(&self, words: &[&str]) -> Result<()> {

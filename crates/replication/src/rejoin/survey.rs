@@ -161,8 +161,8 @@ impl fmt::Display for Waiting {
             Self::TooManyLost(members) => write!(
                 f,
                 "the data of members {members:?}, a majority, which is gone, damaged or given up; bring back \
-                 a disk, or accept possible loss by running `veil cluster trust-disk` on an intact member (the \
-                 setting trust_disk has no effect)"
+                 a disk, or accept possible loss by running `veil cluster recover` or `veil cluster trust-disk` \
+                 for an intact member (the setting trust_disk has no effect)"
             ),
             Self::AllEmpty => f.write_str(ALL_EMPTY),
         }

@@ -27,6 +27,25 @@ pub async fn trust_disk(url: &NodeUrl, admin: &Identity) -> Result<(), Status> {
     reply.map_err(|_| Status::deadline_exceeded("it did not answer in time"))?.map(drop)
 }
 
+/// Gets the replica at `url` ready for [`trust_disk`], which it takes only while it starts. One that has
+/// taken part since its start stops with [`Error::Recalled`](crate::Error::Recalled), for its node to start
+/// it again. That gives up nothing. Returns false once the replica can take the order.
+pub async fn rejoin(url: &NodeUrl, admin: &Identity) -> Result<bool, Status> {
+    let mut client = admin_client(url, admin)?;
+    let reply = timeout(ORDER_TIMEOUT, client.rejoin(Frame::of(&()))).await;
+    reply.map_err(|_| Status::deadline_exceeded("it did not answer in time"))??.get_ref().open()
+}
+
+/// A member that has come to lead, or has been trusted meanwhile, is left alone.
+pub(crate) async fn recall(node: &Node) -> bool {
+    let is_surveying = node.is_surveying.lock().await;
+    let is_vouched = node.standing.lock().condition == Condition::Vouched;
+    if !*is_surveying && !is_vouched && node.leadership.borrow().leading.is_none() {
+        node.recalled.cancel();
+    }
+    !*is_surveying || node.stopped.is_cancelled()
+}
+
 pub(crate) async fn obey(node: &Node) -> Result<(), Status> {
     let is_surveying = node.is_surveying.lock().await;
     let condition = node.standing.lock().condition;
@@ -46,8 +65,8 @@ pub(crate) async fn obey(node: &Node) -> Result<(), Status> {
             return vouch(node).await;
         }
         Condition::Restarted | Condition::Resuming | Condition::Amended | Condition::Current => {
-            "it is not waiting for other members' disks; if the others wait for lost ones, restart \
-             it and run this again"
+            "it is not waiting for other members' disks; if the others wait for lost ones, run \
+             `veil cluster recover`, or restart it and run this again"
         }
     };
     Err(Status::failed_precondition(refusal))

@@ -1,4 +1,4 @@
-//! The repair of docs/waiting-replicas.md, for a group that has lost most of its disks.
+//! The repair of docs/recovery.md, for a group that has lost most of its disks.
 
 use veil_replication::Tuning;
 

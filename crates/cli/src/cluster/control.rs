@@ -1,0 +1,122 @@
+//! How a node is restarted: as a process of this machine, or by a command of the operator's.
+
+use std::path::Path;
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, ensure};
+use tokio::time::timeout;
+
+use super::dir::{ClusterDir, Node};
+use super::host::Host;
+use super::up::{POLL, START_PATIENCE};
+
+/// How long the old process may go on answering, as after a command that does not wait for it.
+const STOP_PATIENCE: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy)]
+pub(super) enum Control<'a> {
+    /// The nodes are started with this program.
+    Local(&'a Path),
+    /// A line for the shell, with `{name}` and `{host}` in it.
+    Command(&'a str),
+}
+
+impl Control<'_> {
+    /// Fails unless each of `nodes` can be restarted by itself.
+    pub fn check(self, cluster: &ClusterDir, nodes: &[&Node]) -> anyhow::Result<()> {
+        let Self::Command(template) = self else {
+            ensure!(
+                cluster.is_local(),
+                "this cluster's nodes are on other machines; say how to restart one, as in --exec \
+                 'ssh {{host}} systemctl restart veil@{{name}}'"
+            );
+            return Ok(());
+        };
+        for node in nodes {
+            let line = line_for(template, node)?;
+            for other in cluster.nodes().iter().filter(|other| other.name != node.name) {
+                ensure!(
+                    line != line_for(template, other)?,
+                    "the command is the same for {} and {}; put {{name}} in it",
+                    node.name,
+                    other.name
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns once the node's old process no longer answers.
+    pub async fn restart(self, cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
+        match self {
+            Self::Local(veil) => {
+                cluster.stop(node).await?;
+                cluster.start(veil, node, true).await
+            }
+            Self::Command(template) => {
+                let old = start_of(node).await;
+                execute(&line_for(template, node)?).await?;
+                let since = Instant::now();
+                while old.is_some() && start_of(node).await == old {
+                    ensure!(
+                        since.elapsed() < STOP_PATIENCE,
+                        "the command succeeded, but the old process of {} still runs",
+                        node.name
+                    );
+                    tokio::time::sleep(POLL).await;
+                }
+                Ok(())
+            }
+        }
+    }
+}
+
+/// `None` if the node does not answer, or is of release 0.6.0, which does not say.
+async fn start_of(node: &Node) -> Option<u64> {
+    Some(veil_monitor::run_at(&node.monitor).await.ok()?.started_ms)
+}
+
+/// A host has been parsed, and so has nothing that a shell would act on. A name may have been edited.
+fn line_for(template: &str, node: &Node) -> anyhow::Result<String> {
+    let name = &node.name;
+    ensure!(
+        name.starts_with(|it: char| it.is_ascii_alphabetic())
+            && name.chars().all(|it| it.is_ascii_alphanumeric() || "-_.".contains(it)),
+        "the name {name:?} cannot go into a command"
+    );
+    let host = Host::of(node)?.to_string();
+    Ok(template.replace("{name}", name).replace("{host}", host.trim_matches(['[', ']'])))
+}
+
+/// Its output goes to standard error, which leaves standard output to the result.
+async fn execute(line: &str) -> anyhow::Result<()> {
+    let mut shell = tokio::process::Command::new("sh");
+    shell.args(["-c", line]).stdin(Stdio::null()).stdout(std::io::stderr()).kill_on_drop(true);
+    let ended = timeout(START_PATIENCE, shell.status()).await;
+    let status = ended.with_context(|| format!("`{line}` does not return"))?;
+    let status = status.context("cannot run sh")?;
+    ensure!(status.success(), "`{line}` failed ({status})");
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_rpc::Role;
+
+    use super::*;
+
+    #[test]
+    fn a_command_gets_a_bare_host_and_no_name_that_a_shell_would_act_on() {
+        let line = |name: &str, monitor: &str| {
+            let (name, monitor) = (name.into(), monitor.into());
+            let node = Node { name, role: Role::Prover, url: None, monitor, joins: None };
+            line_for("ssh {host} restart {name} {name}", &node).ok()
+        };
+        let expected = "ssh fd00::1 restart prover-0 prover-0";
+        assert_eq!(line("prover-0", "[fd00::1]:7200").as_deref(), Some(expected));
+        for (name, monitor) in [("a;b", "a:1"), ("-a", "a:1"), ("a", "$(b):1"), ("a", "-b:1")] {
+            assert_eq!(line(name, monitor), None, "{name} {monitor}");
+        }
+    }
+}

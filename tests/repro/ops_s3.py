@@ -39,11 +39,11 @@ def start_s3(c):
 
 
 class Uplink:
-    """A TCP proxy. All connections share `bits_per_second` towards the server. It closes a connection in place of the answer to the next `lost_answers` puts of a manifest. It refuses to get the objects in `archived`, as Amazon does."""
+    """A TCP proxy. All connections share `bits_per_second` towards the server. It closes a connection in place of the answer to the next `lost_answers` puts of a manifest, or leaves it silent if `loss` is "hung". It never answers the next `hung_answers` puts of a piece of over 128 KiB. It refuses to get the objects in `archived`, as Amazon does."""
 
     def __init__(self, port, bits_per_second=None):
         self.target, self.rate, self.lost_answers = port, bits_per_second, 0
-        self.archived = set()
+        self.archived, self.hung_answers, self.loss = set(), 0, "closed"
         self.sent, self.turn, self.free_at = 0, threading.Lock(), 0
         self.server = socket.create_server(("127.0.0.1", 0))
         self.server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 16)
@@ -60,15 +60,21 @@ class Uplink:
     def copy(self, source, sink, is_up, doomed):
         try:
             while data := source.recv(1 << 15):
+                if not is_up and doomed == ["hung"]:
+                    continue
                 if not is_up and doomed:
                     break
+                put = is_up and re.match(rb"(?is)PUT \S*/piece-.*?content-length: (\d+)", data)
+                if put and int(put[1]) > 128 << 10 and self.hung_answers:
+                    self.hung_answers -= 1
+                    doomed.append("hung")
                 wanted = is_up and re.match(rb"GET \S*/(piece-\S+) ", data)
                 if wanted and wanted[1].decode() in self.archived:
                     source.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")
                     continue
                 if is_up and self.lost_answers and re.match(rb"PUT \S*/manifest-", data):
                     self.lost_answers -= 1
-                    doomed.append(True)
+                    doomed.append(self.loss)
                 if is_up and self.rate:
                     with self.turn:
                         self.sent += len(data)

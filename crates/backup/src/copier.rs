@@ -10,9 +10,9 @@ use tonic::Status;
 use veil_replication::{HashedFile, Image, ImageSource};
 
 use crate::Error;
-use crate::manifest::{Copied, PIECE_BYTES, Piece, unmerged};
+use crate::manifest::{Copied, PIECE_BYTES, PIECES_AT_ONCE, Piece, unmerged};
 use crate::source::Taken;
-use crate::store::{PIECES_AT_ONCE, Store};
+use crate::store::Store;
 
 pub(crate) struct Copier<'a> {
     pub store: &'a Store,

@@ -10,6 +10,7 @@ mod backup;
 mod copier;
 mod error;
 mod manifest;
+mod patience;
 mod place;
 mod source;
 mod store;

@@ -9,6 +9,8 @@ use veil_replication::Image;
 
 /// A piece ends with the first chunk that takes it to this size.
 pub(crate) const PIECE_BYTES: u64 = 16 << 20;
+/// How many pieces are on their way at once.
+pub(crate) const PIECES_AT_ONCE: usize = 4;
 /// The last pieces are written anew as one if that is so many times larger than each of them.
 const MERGE_FACTOR: u64 = 8;
 /// How much of a piece's hash is in its name.

@@ -9,14 +9,14 @@ use object_store::aws::{AmazonS3, AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::path::Path as Prefix;
 use object_store::{ClientConfigKey, ObjectStore, ObjectStoreExt, PutMode};
 use tokio::task::spawn_blocking;
+use tokio::time::{Instant, timeout};
 use veil_disk::durable::{self, at};
 
 use crate::Error;
 use crate::manifest::DRAFT;
+use crate::patience::{Patience, SILENCE_MAX};
 
-/// How long a server may be silent. For a put, the client counts the time of sending too.
-const SILENCE_MAX: &str = "30s";
-/// A larger put has no such limit. TCP ends it if the link carries nothing for as long.
+/// The client counts a put's time of sending as silence, so a larger one is left to [`Patience`].
 const SMALL_PUT_BYTES: usize = 128 << 10;
 /// The pieces that are sent at once take this long at about 300 kbit/s.
 const REQUEST_TIME_MAX: &str = "30m";
@@ -24,7 +24,7 @@ const REQUEST_TIME_MAX: &str = "30m";
 /// A folder, or a prefix in an S3 bucket.
 pub enum Place {
     Folder(PathBuf),
-    Bucket { bucket: AmazonS3, for_large_puts: AmazonS3, prefix: Prefix },
+    Bucket { bucket: AmazonS3, for_large_puts: AmazonS3, patience: Patience, prefix: Prefix },
 }
 
 impl Place {
@@ -53,8 +53,10 @@ impl Place {
                 .with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), REQUEST_TIME_MAX);
         }
         let silence = AmazonS3ConfigKey::Client(ClientConfigKey::ReadTimeout);
-        let bucket = builder.clone().with_config(silence, SILENCE_MAX).build()?;
-        Ok(Self::Bucket { bucket, for_large_puts: builder.build()?, prefix })
+        let bucket =
+            builder.clone().with_config(silence, format!("{}s", SILENCE_MAX.as_secs())).build()?;
+        let (for_large_puts, patience) = (builder.build()?, Patience::default());
+        Ok(Self::Bucket { bucket, for_large_puts, patience, prefix })
     }
 
     /// Each object's name and size.
@@ -107,15 +109,20 @@ impl Place {
                     written => Ok(written?),
                 }
             }
-            Self::Bucket { bucket, for_large_puts, prefix } => {
-                let bucket = if bytes.len() > SMALL_PUT_BYTES { for_large_puts } else { bucket };
+            Self::Bucket { bucket, for_large_puts, patience, prefix } => {
                 let (path, bytes) = (prefix.clone().join(name), Bytes::from(bytes));
-                match bucket.put_opts(&path, bytes.clone().into(), mode.into()).await {
-                    // The client repeats a put whose answer was lost, and then meets its own object.
-                    Err(object_store::Error::AlreadyExists { .. }) => {
-                        (self.get(name).await? == bytes).then_some(()).ok_or(Error::Contested)
-                    }
-                    written => Ok(written.map(drop)?),
+                let written = match bytes.len() > SMALL_PUT_BYTES {
+                    true => put_large(for_large_puts, bucket, patience, &path, &bytes, &mode).await,
+                    false => put(bucket, &path, &bytes, &mode).await,
+                };
+                match written {
+                    // The put may have been stored and its answer lost. If the client has repeated it, it
+                    // has then met its own object.
+                    Err(error) if mode == PutMode::Create => match self.get(name).await {
+                        Ok(stored) => (stored == bytes).then_some(()).ok_or(Error::Contested),
+                        Err(_) => Err(error.into()),
+                    },
+                    written => Ok(written?),
                 }
             }
         }
@@ -128,6 +135,37 @@ impl Place {
                 Ok(bucket.delete(&prefix.clone().join(name)).await?)
             }
         }
+    }
+}
+
+async fn put(
+    bucket: &AmazonS3,
+    path: &Prefix,
+    bytes: &Bytes,
+    mode: &PutMode,
+) -> object_store::Result<()> {
+    bucket.put_opts(path, bytes.clone().into(), mode.clone().into()).await.map(drop)
+}
+
+/// Tries again for as long as the server answers `prompt`, until the client's own limit on a request ends it.
+async fn put_large(
+    bucket: &AmazonS3,
+    prompt: &AmazonS3,
+    patience: &Patience,
+    path: &Prefix,
+    bytes: &Bytes,
+    mode: &PutMode,
+) -> object_store::Result<()> {
+    loop {
+        let (allowed, started) = (patience.for_put(bytes.len()), Instant::now());
+        if let Ok(written) = timeout(allowed, put(bucket, path, bytes, mode)).await {
+            return written.inspect(|()| patience.note_done(bytes.len(), started.elapsed()));
+        }
+        match prompt.head(path).await {
+            Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
+            Err(error) => return Err(error),
+        }
+        patience.note_given_up(bytes.len(), allowed);
     }
 }
 

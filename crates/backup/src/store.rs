@@ -7,11 +7,8 @@ use object_store::PutMode;
 use veil_disk::DataKey;
 use veil_protocol::{Encoded, Signature, SigningKey};
 
-use crate::manifest::{Manifest, Piece, writer_of};
+use crate::manifest::{Manifest, PIECES_AT_ONCE, Piece, writer_of};
 use crate::{Error, Place};
-
-/// How many pieces are on their way at once.
-pub(crate) const PIECES_AT_ONCE: usize = 4;
 
 const MANIFEST_DOMAIN: &str = "veil/backup/manifest";
 

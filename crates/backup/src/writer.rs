@@ -8,8 +8,8 @@ use veil_disk::DataKey;
 
 use crate::copier::Copier;
 use crate::error::Failure;
-use crate::manifest::{Manifest, Piece, writer_of};
-use crate::store::{PIECES_AT_ONCE, Store, latest_in};
+use crate::manifest::{Manifest, PIECES_AT_ONCE, Piece, writer_of};
+use crate::store::{Store, latest_in};
 use crate::succession::{Succession, ensure_follows};
 use crate::{Capture, Error, Files, Group, Keys, Moment, ORDERS_ERA, Place, Source, Warning};
 

@@ -63,6 +63,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [listing-moves](listing-moves.md) | How does an answer list all moves of its order? | A move waits for its record, and a warning names one that is late | Reasoned | |
 | [sealed-orders](sealed-orders.md) | What must an exchange see of an order? | Only its ticket, so a deposit needs no move | Measured | |
 | [choice-of-notes](choice-of-notes.md) | How does a busy wallet choose its notes? | An immediate order takes the smallest that fits, and others pass it while it waits | Measured | |
+| [one-pass](one-pass.md) | How does a trade take only one pass through the log? | A `Set` follows its `Open`, extensions share a message, and a new id needs no first round | Measured | |
 | [rehearsing-moves](rehearsing-moves.md) | How does an order avoid paying for moves that lead nowhere? | The desk rehearses the plan first | Reasoned | |
 | [stops-in-a-thin-book](stops-in-a-thin-book.md) | When may a stop fire in a book that is refilling? | Once makers have had time to return | Reasoned | |
 | [quote-stays-on-book](quote-stays-on-book.md) | Where is a quote while it is signed anew? | On the book, at its old price | Measured | |

@@ -9,7 +9,7 @@ A model found it by reading.
 **Fix.** The desk's first `Set` ends at the call's deadline. Once the exchange has accepted it, the desk sends the next revision with the quote's own end.
 If the quote lapses all the same, the desk states it again. So the message keeps its format.
 
-**Cost.** Each setting takes two messages. The call does not wait for the second.
+**Cost.** Each setting takes two messages. The call does not wait for the second. The second has since [become cheap](../one-pass.md).
 
 **What failed.** Extending under the same revision [cost quotes their places](quote_loses_place_on_old_exchange.md) at an exchange of 0.5.0.
 

@@ -82,11 +82,11 @@ impl Book {
         for event in &entry.events {
             self.apply(event);
         }
-        self.answer_judged_sets();
         self.heard.forget(entry.moment.time);
         self.forget_sweeps();
         self.unmatched.append(&mut self.blocked);
         self.run();
+        self.answer_judged_sets();
     }
 
     pub fn set_credit(&mut self, credit: Credit) {

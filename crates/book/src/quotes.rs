@@ -1,6 +1,8 @@
 //! Quotes, whose prices and totals only the leader knows.
 
-use veil_market::{FromExchange, LimitOrder, Misfit, OffBook, OrderId, RowId, Set, Setting, Trade};
+use veil_market::{
+    Extension, FromExchange, LimitOrder, Misfit, OffBook, OrderId, RowId, Set, Setting, Trade,
+};
 use veil_protocol::PublicKey;
 
 use crate::book::Book;
@@ -31,9 +33,10 @@ impl Book {
                 let result = self.check_statement(order, &set);
                 let leadership = self.leadership.as_ref().filter(|_| order.has_fills_in_flight());
                 let fills = leadership.map_or(Vec::new(), |led| led.unjudged_fills_of(id));
+                let is_early = !order.is_confirmed();
                 self.state(id, &set, result);
-                if !fills.is_empty() {
-                    self.unanswered.insert(id, Unanswered { trader, set, result, fills });
+                if is_early || !fills.is_empty() {
+                    self.unanswered.insert(id, Unanswered { trader, set, result, is_early, fills });
                     return;
                 }
                 result
@@ -48,6 +51,21 @@ impl Book {
             }
         };
         self.answer_set(trader, set, result);
+    }
+
+    /// It moves nothing on the book, and the alarm at the earlier end only sets the next one.
+    pub(crate) fn extend(&mut self, trader: PublicKey, extension: &Extension) {
+        let Extension { id, revision, until } = *extension;
+        let order = match self.orders.get_mut(&RowId::of(&trader, id)) {
+            Some(order) => Some(order).filter(|order| order.revision == revision),
+            None => self
+                .orders
+                .get_mut(&next_row(&trader, id))
+                .filter(|heir| heir.legacy.is_some_and(|legacy| legacy.revision == revision)),
+        };
+        if let Some(statement) = order.and_then(|order| order.statement.as_mut()) {
+            statement.until = statement.until.max(until);
+        }
     }
 
     /// Comes before a replaced row is dropped. A quote's next row stands by the old one's settings
@@ -102,12 +120,12 @@ impl Book {
         }
     }
 
-    /// Answers each `Set` whose earlier matches have been judged.
+    /// Answers each `Set` whose `Open` and earlier matches have been judged.
     pub(crate) fn answer_judged_sets(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let judged = self.unanswered.extract_if(.., |_, Unanswered { fills, .. }| {
+        let judged = self.unanswered.extract_if(.., |id, Unanswered { fills, .. }| {
             fills.retain(|(number, _)| leadership.awaits_match(*number));
-            fills.is_empty()
+            fills.is_empty() && self.orders.get(id).is_none_or(|order| order.is_confirmed())
         });
         for (id, Unanswered { trader, set, result, .. }) in Vec::from_iter(judged) {
             self.answer_set(trader, set, result);
@@ -140,9 +158,12 @@ impl Book {
         order.statement = None;
         order.off_book = Some(reason);
         self.marked.push(id);
-        if let Some(leadership) = &self.leadership
-            && !self.unanswered.contains_key(&id)
-        {
+        if let Some(unanswered) = self.unanswered.get_mut(&id) {
+            // A quote that would take as it opens has never stood.
+            if unanswered.is_early && reason == OffBook::WouldTake {
+                unanswered.result = Err(reason);
+            }
+        } else if let Some(leadership) = &self.leadership {
             let notice = FromExchange::Stated {
                 id: order.ticket.id,
                 term: leadership.term,

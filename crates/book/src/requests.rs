@@ -36,6 +36,9 @@ impl Book {
                 }
                 self.set(trader, set)
             }
+            ToExchange::Extend { term, quotes } if leading == Some(term) => {
+                quotes.iter().for_each(|extension| self.extend(trader, extension))
+            }
             ToExchange::Present { guard, term, until } if leading == Some(term) => {
                 self.note_presence(trader, guard, until)
             }

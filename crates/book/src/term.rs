@@ -38,6 +38,8 @@ pub struct Unanswered {
     pub trader: PublicKey,
     pub set: Set,
     pub result: Result<(), OffBook>,
+    /// It came before the verdict on the quote's `Open`, and waits for that too.
+    pub is_early: bool,
     /// For each of those fills, the number of its command and its taker.
     pub fills: Vec<(u64, RowId)>,
 }

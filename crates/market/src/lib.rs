@@ -62,7 +62,9 @@ pub use request::{
 pub use row::{Progress, Row};
 pub use rules::{Misfit, RuleChange, Rules};
 pub use sent_open::{SealedOpen, SentOpen};
-pub use session::{FromExchange, GUARD_LIFETIME, OffBook, Set, Setting, ToExchange};
+pub use session::{
+    EXTENSIONS_MAX, Extension, FromExchange, GUARD_LIFETIME, OffBook, Set, Setting, ToExchange,
+};
 pub use spacing::{IDLE_MAX, OVERLOADED, Spacer};
 pub use stamp::{AnswerTree, Moment, SignedAnswer, SignedMoment};
 pub use ticket::{BadTicket, DATE_LEAD_MAX, GuardId, TICKET_LIFETIME, Ticket};

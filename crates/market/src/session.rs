@@ -13,6 +13,8 @@ use crate::{
 
 /// The longest that a guard stays present without a word. It outlasts a change of leader.
 pub const GUARD_LIFETIME: Duration = Duration::from_secs(4);
+/// So many extensions fit in one message.
+pub const EXTENSIONS_MAX: usize = 256;
 
 /// A stream's messages take effect in the order sent, and any can be repeated safely. A standby
 /// heeds only cancels and sweeps.
@@ -32,9 +34,22 @@ pub enum ToExchange {
     Look(OrderId),
     /// Asks for a market's best prices, on a stream whose prices are rationed.
     Price(Pair),
+    /// Lets settings stand for longer, and gets no answer. It needs format level 3.
+    Extend {
+        term: Term,
+        quotes: Arc<[Extension]>,
+    },
 }
 
-/// States a quote. It may follow the quote's `Open` at once.
+/// A later end for a quote's setting. It does nothing unless that setting is the latest, and stands.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Extension {
+    pub id: OrderId,
+    pub revision: u64,
+    pub until: Time,
+}
+
+/// States a quote. It may follow the quote's `Open` at once, and is then answered after the log's verdict.
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Set {
     pub id: OrderId,

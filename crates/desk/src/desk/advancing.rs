@@ -116,6 +116,10 @@ impl Desk {
             if tries > 0 {
                 self.read(order, open.ticket().id, tries);
             }
+            // The exchange may have dropped the `Set` that followed an earlier copy.
+            if let Some(quote) = order.work.quote.as_mut().filter(|_| !order.has_opened) {
+                quote.sent = None;
+            }
             // Only the folder knows of a permit's charge, and which request a move was signed for.
             if order.work.charge.is_some() || has_move {
                 self.tell_leader_once_synced(open.ticket().exchange, ToExchange::Open(open));

@@ -49,7 +49,6 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
-use veil_market::ToExchange;
 
 use self::following::News;
 pub use self::state::Desk;
@@ -89,6 +88,7 @@ impl Desk {
             journal: Journal::new(history, records),
             outputs: Vec::new(),
             advancing: Vec::new(),
+            extensions: BTreeMap::new(),
             links: BTreeMap::new(),
             spacers: BTreeMap::new(),
             calls: Calls::default(),
@@ -166,9 +166,7 @@ impl Desk {
         while self.serve_queues() {
             self.advance_stirred();
         }
-        for (exchange, set) in std::mem::take(&mut self.advancing) {
-            self.tell_leader(exchange, ToExchange::Set(set));
-        }
+        self.send_settings();
         self.send_chores();
         self.pursue_search();
         self.send_requests();

@@ -23,7 +23,9 @@ impl Desk {
         let is_due = |caller: &mut Caller| match caller.awaits {
             Awaits::Placed(tag) if order.row.is_some() && order.request_tag != Some(tag) => true,
             Awaits::Placed(_) => is_quiet && has_entered && !is_short,
-            Awaits::Stated | Awaits::Superseded | Awaits::Rejoined { .. } => is_quiet && is_stated,
+            Awaits::Stated | Awaits::Superseded | Awaits::Offered | Awaits::Rejoined { .. } => {
+                is_quiet && is_stated
+            }
             Awaits::Ended => false,
         };
         let mut callers = std::mem::take(&mut order.work.callers);
@@ -98,7 +100,11 @@ impl Desk {
         }
         for caller in std::mem::take(&mut order.work.callers) {
             let failure = order.work.failure.clone();
-            let outcome = match (caller.awaits, failure, &refusal) {
+            let awaits = match caller.awaits {
+                Awaits::Offered if !order.has_opened => Awaits::Stated,
+                awaits => awaits,
+            };
+            let outcome = match (awaits, failure, &refusal) {
                 (Awaits::Rejoined { request, earlier_fills }, ..)
                     if let Some(past) = self.journal.past(order.id) =>
                 {

@@ -292,7 +292,7 @@ impl Desk {
         // The setting before may have traded, so a failure of this one is not also its failure.
         if before.as_ref().is_some_and(|before| before.offered_in.is_some()) {
             let waiting = order.work.callers.iter_mut().filter(|it| it.awaits == Awaits::Stated);
-            waiting.for_each(|caller| caller.awaits = Awaits::Superseded);
+            waiting.for_each(|caller| caller.awaits = Awaits::Offered);
         }
         let last_price = before.as_ref().and_then(|before| before.last_price);
         order.work.quote = Some(Stating {
@@ -323,6 +323,7 @@ impl Desk {
             short_set: None,
             is_extended: false,
             is_acknowledged: false,
+            was_answered_early: false,
             is_settled: false,
         });
         order.work.callers.push(caller);

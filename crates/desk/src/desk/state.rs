@@ -6,8 +6,8 @@ use std::time::Duration;
 
 use rand::rngs::StdRng;
 use veil_market::{
-    Era, ExchangeId, GuardId, OrderId, Pair, Set, SignedMoment, SignedRequest, Spacer, Term, Time,
-    ToExchange,
+    Era, ExchangeId, Extension, GuardId, OrderId, Pair, Set, SignedMoment, SignedRequest, Spacer,
+    Term, Time, ToExchange,
 };
 use veil_protocol::{
     Action, AgreedKey, Asset, ChainId, Fee, HEIGHT_LIMIT, Height, Nullifier, Seed, SigningKey,
@@ -51,6 +51,8 @@ pub struct Desk {
     pub(super) outputs: Vec<Output>,
     /// These go last in a poll, as a quote that backs away may be making room for them.
     pub(super) advancing: Vec<(ExchangeId, Set)>,
+    /// Those of one poll share a message.
+    pub(super) extensions: BTreeMap<ExchangeId, Vec<Extension>>,
     pub(super) links: BTreeMap<ExchangeId, Link>,
     /// For each member that is overloaded.
     pub(super) spacers: BTreeMap<Stream, Spacer>,

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use veil_market::{Misfit, OffBook, OrderId, Rate, Set, Side, Term, ToExchange};
+use veil_market::{
+    EXTENSIONS_MAX, Extension, Misfit, OffBook, OrderId, Rate, Set, Side, Term, ToExchange,
+};
 
 use super::state::Desk;
 use crate::order::{Offer, Order, Statement};
@@ -23,35 +25,22 @@ impl Desk {
         order.wanted.order.expiry = self.expiry(quote.lifetime);
     }
 
-    /// Tells the leader where the quote is to stand. If its row does not allow the price, the old
-    /// price is better for its owner, and stands until the next row opens. A row that allows too many
-    /// fills, or is being cancelled, is taken off the book.
+    /// Tells the leader where the quote is to stand.
     pub(super) fn state_quote(&mut self, order: &mut Order) {
-        let (Some(row), Some((_, term))) = (order.open_row(), self.leader(order.wanted.exchange))
+        let (Some(quote), Some((_, term))) =
+            (&order.work.quote, self.leader(order.wanted.exchange))
         else {
             return;
         };
-        let Some(quote) = order.work.quote.as_ref().filter(|_| !row.is_suspended) else { return };
-        let signed = row.ticket.order;
-        // One that has traded its total keeps that, so that other devices can tell.
-        let until = row.ticket.deadline.min(order.wanted.deadline);
-        let (size, fills_max) = (order.wanted.order.size, order.fills_max);
-        let wanted = Offer { price: quote.price, size, fills_max, until };
-        // The row may have been signed for a later setting, with more fills than the old one has left.
-        let old = quote.last_offer.filter(|old| !order.can_fill_beyond(old.fills_max));
-        let old = old.map(|old| Offer {
-            size: old.size.min(wanted.size),
-            until: old.until.min(until),
-            ..old
-        });
-        let has_outgrown = order.has_outgrown_row();
-        let must_leave = order.is_cancelled || (has_outgrown && order.can_fill_beyond(fills_max));
-        let mut offers = [wanted].into_iter().chain(old);
-        let offer = offers.find(|offer| !must_leave && signed.improved_to(offer.price).is_some());
-        let Offer { price, size, until, .. } =
-            offer.unwrap_or(Offer { price: signed.price, size: 0, ..wanted });
+        let Some((ticket, offer)) = order.offer(quote) else { return };
+        let signed = ticket.order;
+        let (price, size, until) = match offer {
+            Some(Offer { price, size, until, .. }) => (price, size, until),
+            None => (signed.price, 0, ticket.deadline.min(order.wanted.deadline)),
+        };
         let total = size.saturating_sub(order.work.filled_before).min(signed.size);
         let statement = Statement { row: order.log_id(), term, price, total };
+        let has_outgrown = order.has_outgrown_row();
         let lacks_fills = quote.filled_at_set > Some(order.traded.filled(signed.side));
         let must_wait = self.predecessor_of(order).is_some()
             || (lacks_fills && self.now < order.work.arrived + FILLS_PATIENCE);
@@ -60,6 +49,7 @@ impl Desk {
         if quote.sent.replace(statement) != Some(statement) {
             quote.revision += 1;
             quote.is_acknowledged = false;
+            quote.was_answered_early = false;
             quote.is_off_book &= total == 0;
             if quote.is_offered_by(statement) {
                 quote.offered_in.get_or_insert(quote.revision);
@@ -82,7 +72,10 @@ impl Desk {
             quote.is_extended = false;
             quote.last_offer = offer;
             let before = quote.last_price.replace(price);
-            if total == 0 || before.is_some_and(|before| backs_away(signed.side, before, price)) {
+            if !order.has_opened {
+                // It must not pass the quote's `Open`, which waits for a sync.
+                self.tell_leader_once_synced(order.wanted.exchange, ToExchange::Set(set));
+            } else if total == 0 || before.is_some_and(|it| backs_away(signed.side, it, price)) {
                 self.tell_leader(order.wanted.exchange, ToExchange::Set(set));
             } else {
                 self.advancing.push((order.wanted.exchange, set));
@@ -90,9 +83,28 @@ impl Desk {
         } else if let Some(set) = quote.short_set.filter(|_| quote.is_settled && is_acknowledged)
             && !std::mem::replace(&mut quote.is_extended, true)
         {
-            quote.revision += 1;
-            let extension = Set { revision: quote.revision, until, ..set };
-            self.tell_leader(order.wanted.exchange, ToExchange::Set(extension));
+            let exchange = order.wanted.exchange;
+            if self.is_at_third_level() {
+                let extension = Extension { id: set.id, revision: set.revision, until };
+                self.extensions.entry(exchange).or_default().push(extension);
+            } else {
+                quote.revision += 1;
+                let extension = Set { revision: quote.revision, until, ..set };
+                self.tell_leader(exchange, ToExchange::Set(extension));
+            }
+        }
+    }
+
+    /// Sends what a poll has left for its end.
+    pub(super) fn send_settings(&mut self) {
+        for (exchange, set) in std::mem::take(&mut self.advancing) {
+            self.tell_leader(exchange, ToExchange::Set(set));
+        }
+        for (exchange, extensions) in std::mem::take(&mut self.extensions) {
+            let Some((_, term)) = self.leader(exchange) else { continue };
+            for quotes in extensions.chunks(EXTENSIONS_MAX).map(Into::into) {
+                self.tell_leader_once_synced(exchange, ToExchange::Extend { term, quotes });
+            }
         }
     }
 
@@ -115,13 +127,18 @@ impl Desk {
         let has_outgrown = order.has_outgrown_row();
         let is_its_row = order.row.as_ref().is_some_and(|row| row.ticket.id == id);
         let Some(quote) = order.work.quote.as_mut() else { return };
+        // Its `Open` has failed or is yet to be heard of, or the exchange is of release 0.6.0.
+        if !order.has_opened {
+            quote.was_answered_early |= quote.revision == revision;
+            return;
+        }
         // The answer to any later `Set` counts this setting's own fills too.
         if !quote.is_settled && is_its_row && quote.offered_in == Some(revision) {
             let earlier = order.work.filled_before.saturating_add(filled);
             quote.filled_at_set = quote.filled_at_set.max(Some(earlier));
         }
         let is_short = |set: &mut Set| (set.id, set.term, set.revision) == (id, term, revision);
-        // It came late, or the `Set` that extends it did.
+        // It came late, or its extension did.
         if result == Err(OffBook::Expired) && quote.short_set.take_if(is_short).is_some() {
             quote.revision += 1;
             quote.is_acknowledged = false;

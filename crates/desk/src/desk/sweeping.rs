@@ -97,7 +97,7 @@ impl Desk {
     }
 
     /// The level is raised before the seventh rules start, and nothing else shows it with no round trip.
-    fn is_at_third_level(&self) -> bool {
+    pub(super) fn is_at_third_level(&self) -> bool {
         self.chain.charter.version() >= RulesVersion::Seventh
     }
 

@@ -1,6 +1,7 @@
 //! One order: what its owner wants, what the log has said of it, and what is under way.
 
 mod facts;
+mod offering;
 mod stating;
 mod tickets;
 mod transitions;

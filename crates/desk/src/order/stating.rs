@@ -38,13 +38,15 @@ pub(crate) struct Stating {
     pub sent: Option<Statement>,
     /// The latest `Set`, if it ends at its call's deadline. One that is held up must not stand later.
     pub short_set: Option<Set>,
-    /// Whether that has been followed by one with the quote's own end.
+    /// Whether that has been extended to the quote's own end.
     pub is_extended: bool,
     /// The price of its latest `Set`, even if that was for an earlier call.
     pub last_price: Option<Rate>,
     /// What that `Set` offered, if anything.
     pub last_offer: Option<Offer>,
     pub is_acknowledged: bool,
+    /// The answer to its latest `Set` came before its first row, and so says nothing of that.
+    pub was_answered_early: bool,
     /// No `Set` has offered it since it opened, or since a leader showed that it cannot trade.
     pub is_off_book: bool,
     /// It has stood as its latest call asked.

@@ -50,7 +50,11 @@ impl Order {
 
     fn begin_row(&mut self, row: &Row, now: Duration) {
         let attempt = self.work.attempt.take();
-        if attempt.is_some_and(|attempt| attempt.open.ticket_hash() == row.ticket_hash) {
+        let is_attempt = attempt.is_some_and(|attempt| attempt.open.ticket_hash() == row.ticket_hash);
+        if let Some(quote) = &mut self.work.quote {
+            quote.sent.take_if(|_| quote.was_answered_early || (!is_attempt && !self.has_opened));
+        }
+        if is_attempt {
             self.work.was_opened_here |= generation_of(&row.ticket) == 0;
             self.work.filled_before = self.work.filled_at_signing;
             if let Some(quote) = &mut self.work.quote {

@@ -153,6 +153,8 @@ pub(crate) enum Awaits {
     Stated,
     /// It has ended, or stands as a later call has asked.
     Superseded,
+    /// The same, for a setting that may have traded. It fails if its quote never opens.
+    Offered,
     /// The same, for the repeat of a setting that came after `earlier_fills`.
     Rejoined {
         request: OrderId,

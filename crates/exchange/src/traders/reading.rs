@@ -152,6 +152,7 @@ impl Reading<'_> {
                 _ => &signed.request.trader,
             },
             ToExchange::Set(_)
+            | ToExchange::Extend { .. }
             | ToExchange::Present { .. }
             | ToExchange::Look(_)
             | ToExchange::Price(_) => trader,

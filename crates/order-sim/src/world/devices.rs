@@ -129,6 +129,11 @@ impl World {
         self.devices[device.0].busy
     }
 
+    /// How many messages it has sent to exchanges' leaders.
+    pub fn messages(&self, device: Device) -> usize {
+        self.devices[device.0].messages
+    }
+
     pub fn order_id(&self, device: Device, request_id: &str) -> OrderId {
         order_id(&self.trader_of(device).seed, &self.log.memory.chain(), request_id)
     }
@@ -298,6 +303,7 @@ impl World {
             sync_time: 2 * HOP,
             distance: HOP,
             busy: Duration::ZERO,
+            messages: 0,
         });
         let device = Device(self.devices.len() - 1);
         self.start(device);
@@ -309,6 +315,7 @@ impl World {
         let start = host.start;
         match output {
             Output::ToMember(stream, message) => {
+                host.messages += 1;
                 if let ToExchange::Open(open) = &message {
                     let shown = open.plain().and_then(|open| open.funding_move.as_ref());
                     let is_plain = matches!(shown, Some(FundingMove::Plain(_)));

@@ -125,6 +125,7 @@ pub(super) struct Host {
     pub distance: Duration,
     /// The processor time that its desk has taken.
     pub busy: Duration,
+    pub messages: usize,
 }
 
 pub(super) struct Made {

@@ -15,6 +15,7 @@ mod moves;
 mod notes;
 mod other_devices;
 mod overload;
+mod passes;
 mod permits;
 mod pipelining;
 mod placing;

@@ -1,0 +1,87 @@
+//! A call takes one round trip and few messages, and its outcome is as true for that.
+
+use veil_desk::{Failure, Outcome, Quote, Status, Wish};
+use veil_market::OffBook;
+use veil_market::Side::{Buy, Sell};
+use veil_order_sim::wishes::*;
+use veil_order_sim::{Device, World};
+
+use super::scene::*;
+
+fn asking(tokens: u64, at: u64) -> Wish {
+    set([("ask", Some(Quote { limit: price(at), ..quote(Sell, tokens, at) }))])
+}
+
+fn bought(world: &mut World, taker: Device, request_id: &str, at: u64) -> u64 {
+    place(world, taker, request_id, immediate(Buy, 9, at)).traded.got.amount / UNIT
+}
+
+#[test]
+fn a_new_quote_stands_after_one_round_trip() {
+    let (mut world, alice, bob) = scene();
+    world.set_distance(alice, ms(50));
+    let answered = world.ask(alice, "ask", asking(1, 2000));
+    assert!(answered.after < ms(150), "it took {:?}", answered.after);
+    assert_eq!(done(&parts(answered)[0]).status, Status::Open);
+    assert_eq!(bought(&mut world, bob, "take", 2000), 1);
+}
+
+#[test]
+fn the_settings_of_a_call_share_the_message_that_extends_them() {
+    let (mut world, alice, bob) = scene();
+    let names = Vec::from_iter((0..8).map(|level| level.to_string()));
+    let ladder = |at| set(names.iter().map(|name| (name.as_str(), Some(quote(Sell, 1, at)))));
+    world.ask(alice, "first", ladder(2010));
+    world.run(ms(100));
+    let before = world.messages(alice);
+    world.ask(alice, "second", ladder(2000));
+    world.run(ms(20_000));
+    assert_eq!(world.messages(alice) - before, 9);
+    assert_eq!(bought(&mut world, bob, "take", 2000), 8);
+}
+
+#[test]
+fn a_new_quote_that_crosses_another_of_its_call_is_refused() {
+    let (mut world, alice, _) = scene();
+    world.deposit(alice, &[(FEE, UNIT), (ETH, 200 * UNIT)]);
+    let both = set([("ask", Some(quote(Sell, 1, 2000))), ("bid", Some(quote(Buy, 1, 2010)))]);
+    let parts = parts(world.ask(alice, "both", both));
+    let refused = Outcome::Failed(OffBook::WouldTake.into());
+    assert_eq!(parts.iter().filter(|part| **part == refused).count(), 1);
+}
+
+#[test]
+fn a_new_quote_that_is_set_again_as_it_opens_leaves_no_old_price_and_a_true_outcome() {
+    for (tokens, steps) in [2, 900].into_iter().flat_map(|it| (0..30).map(move |steps| (it, steps)))
+    {
+        let (mut world, alice, bob) = scene();
+        bought(&mut world, bob, "ready", 2000);
+        let first = world.call(alice, "first", asking(1, 2000));
+        (0..steps).for_each(|_| world.step());
+        let early = world.call(bob, "early", Wish::Place(immediate(Buy, 9, 2000)));
+        world.ask(alice, "second", asking(tokens, 2050));
+        assert_eq!(bought(&mut world, bob, "late", 2000), 0, "after {steps} steps");
+        let has_traded = done(&world.wait(early).outcome).traded.fills > 0;
+        let is_done = matches!(parts(world.wait(first))[0], Outcome::Done(_));
+        assert!(is_done || !has_traded, "after {steps} steps");
+        let open = if tokens == 2 { 2 } else { 0 };
+        assert_eq!(bought(&mut world, bob, "new", 2050), open, "after {steps} steps");
+        world.settle();
+    }
+}
+
+#[test]
+fn no_setting_of_a_quote_that_never_opens_is_done() {
+    let (mut world, alice, _) = scene();
+    world.set_sequencers_up(false);
+    let first = world.call(alice, "first", asking(1, 2000));
+    world.run(ms(50));
+    let second = world.call(alice, "second", asking(1, 2050));
+    world.run(ms(8000));
+    world.set_sequencers_up(true);
+    for call in [first, second] {
+        let outcome = &parts(world.wait(call))[0];
+        let cause: Failure = refusal(outcome);
+        assert!(cause.retry_after_ms().is_some(), "{cause}");
+    }
+}

@@ -46,6 +46,9 @@ pub struct Call {
     /// When its request id was made, by its caller's clock. An order is placed under an id with a date
     /// only if the log cannot have forgotten it.
     pub first_sent: Option<Time>,
+    /// No earlier call, in any folder, can have had its request id. Its order then need not wait for a
+    /// starting desk's first round.
+    pub is_new: bool,
     /// When it reached the program, which may be well before it reaches the desk.
     pub arrived: Duration,
     /// How long after that it is answered at the latest, and never over a minute. By default that

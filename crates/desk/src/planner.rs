@@ -41,7 +41,7 @@ pub(crate) enum Obstacle {
     Crowd(Move),
     /// A busy note will do, or will help.
     Busy,
-    /// Only the orders at an exchange that is out of reach can spare what it lacks.
+    /// It waits for an exchange that is out of reach, or for news of the notes.
     Away,
     /// The free and busy notes have too little of this.
     Short(Asset),

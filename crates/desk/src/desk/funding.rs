@@ -77,6 +77,11 @@ impl Desk {
                 self.draft_replacement(old, terms, self.fills_to_pay(order))
             }
         };
+        // The notes may be out of date, so an order gets one try on them as they are.
+        let is_ahead = self.search.finished == 0 && order.row.is_none();
+        if is_ahead && (draft.is_err() || order.work.signings > 0) {
+            return Err(Obstacle::Away);
+        }
         // The exchange has the last word on its rules, unless asking it would cost moves.
         let is_costly =
             matches!(draft, Err(Obstacle::Moves(_) | Obstacle::Crowd(_) | Obstacle::Short(_)));

@@ -44,12 +44,6 @@ impl Desk {
         self.chain.charter.version() >= RulesVersion::Seventh
     }
 
-    /// Whether an order in `market` must wait. It would be as of before a sweep that its owner has
-    /// already asked for, or the desk has yet to find what other folders have placed and traded.
-    pub(super) fn must_wait(&self, market: Option<Pair>) -> bool {
-        self.search.finished == 0 || self.is_sweeping(market)
-    }
-
     /// Returns `false` if the call has to wait.
     pub(super) fn place(&mut self, call: &Call) -> bool {
         let id = order_id(&self.seed, self.chain_id(), &call.request_id);
@@ -97,9 +91,11 @@ impl Desk {
     fn new_order(&mut self, call: &Call, id: OrderId) -> Option<Result<Order, Failure>> {
         let market =
             if let Wish::Place(place) = call.wish { Some(place.market.pair()) } else { None };
-        let moment = self.moment_to_decide().filter(|_| !self.must_wait(market))?;
+        let is_ahead = self.search.is_starting()
+            && matches!(call.wish, Wish::Place(place) if call.is_new && !place.sells_all);
+        let moment = self.moment_to_decide().filter(|_| !self.is_sweeping(market))?;
         // A break may have lost the id of an order that has traded, which only its fills then show.
-        if !self.search.has_searched_this_era() {
+        if !self.search.has_searched_this_era() && !is_ahead {
             return None;
         }
         let misdated = self.check_date(call, moment.era)?.err();
@@ -164,7 +160,7 @@ impl Desk {
             if order.work.pays && get.asset != Asset::FEE { self.fee_of_fill(&order) } else { 0 };
         let freed = order.work.replacing.map_or(0, |old| self.committed_by(old.order, give.asset));
         order.work.failure = self.shortfall(&Need { funds: give, fees, room: None }, freed);
-        if order.work.failure.is_some() && self.may_have_been_paid(call.id) {
+        if order.work.failure.is_some() && (is_ahead || self.may_have_been_paid(call.id)) {
             return None;
         }
         if let Err(forbidden) = self.permit_order(call.id, &mut order) {

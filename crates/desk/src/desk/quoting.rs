@@ -39,7 +39,10 @@ impl Desk {
         // A cancel needs neither the clock nor the sequencers, unless it must stay behind another call.
         let only_cancels =
             changes.iter().all(|(_, quote)| quote.is_none()) && self.calls.undecided.is_empty();
-        let moment = self.moment_to_decide().filter(|_| !self.must_wait(None));
+        // Only the folder knows a quote's name, so a first round can only correct the orders that it has.
+        let is_informed =
+            self.search.finished > 0 || (self.search.is_starting() && self.orders.len() == 0);
+        let moment = self.moment_to_decide().filter(|_| is_informed && !self.is_sweeping(None));
         if moment.is_none() && !only_cancels {
             self.cancel_ahead(call, changes);
             return false;
@@ -208,10 +211,11 @@ impl Desk {
 
     /// Whether the setting lacks funds that may have arrived unseen.
     fn awaits_payment(&mut self, call: &Call, name: &str, quote: &Quote) -> bool {
-        self.payments.read.is_some()
-            && self.now < call.arrived + PAYMENT_PATIENCE
+        let is_ahead = self.search.finished == 0;
+        let can_wait = self.payments.read.is_some() && self.now < call.arrived + PAYMENT_PATIENCE;
+        (is_ahead || can_wait)
             && self.shortfall_of_quote(name, &self.terms_to_sign(quote)).is_some()
-            && self.may_have_been_paid(call.id)
+            && (is_ahead || self.may_have_been_paid(call.id))
     }
 
     fn set_quote(

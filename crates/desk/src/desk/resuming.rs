@@ -16,7 +16,7 @@ impl Desk {
             return true;
         }
         let Some(moment) = self.moment_to_decide() else { return false };
-        if self.must_wait(None) || !self.search.has_searched_this_era() {
+        if self.is_sweeping(None) || !self.search.has_searched_this_era() {
             return false;
         }
         // A restore may have brought back an order that this folder has cancelled.

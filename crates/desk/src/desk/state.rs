@@ -310,6 +310,11 @@ impl Search {
         self.is_wanted || self.finished < self.started
     }
 
+    /// Whether its first round has yet to end, and it has heard of no break.
+    pub fn is_starting(&self) -> bool {
+        self.finished == 0 && self.last_unfit == 0
+    }
+
     /// Whether a whole round has passed since the desk started, and since the latest break.
     pub fn has_searched_this_era(&self) -> bool {
         self.finished > self.last_unfit

@@ -176,10 +176,20 @@ impl Desk {
     fn turn_away(&mut self, waiter: Waiter, lacking: Asset) {
         let failure = if lacking == Asset::FEE { Failure::NoFees } else { Failure::NoFunds };
         match waiter {
+            Waiter::Order(id) if self.is_crowded_out(id, lacking) => {
+                self.fail_signing(id, Failure::FundsHeld)
+            }
             Waiter::Order(id) => self.fail_signing(id, failure),
             Waiter::Loan(call, ..) => self.finish(call, Outcome::Failed(failure)),
             Waiter::HardCancel(call) => self.finish(call, Outcome::Failed(Failure::NotSpent)),
         }
+    }
+
+    /// Whether orders that the desk has heard of since it took this one hold the `asset` that it gives.
+    fn is_crowded_out(&self, id: OrderId, asset: Asset) -> bool {
+        let gives = self.orders.get(id).map(Order::gives).filter(|gives| gives.asset == asset);
+        self.orders.committed(asset) > self.unlent(asset)
+            && gives.is_some_and(|gives| self.balance(asset).total >= gives.amount.into())
     }
 
     pub(super) fn fail_signing(&mut self, id: OrderId, failure: Failure) {

@@ -86,12 +86,23 @@ impl Brokerage {
         self.work(trader, |session| session.call(new_request_id(), wish)).await.await
     }
 
+    /// Makes a call under a new request id, and repeats it until its outcome is known.
+    pub async fn insist(&self, trader: Trader, wish: &Wish) -> Outcome {
+        let request_id = new_request_id();
+        let first = (request_id.clone(), wish.clone());
+        match self.work(trader, |session| session.call(first.0, first.1)).await.await {
+            Outcome::Unknown => self.repeat(trader, &request_id, wish).await,
+            known => known,
+        }
+    }
+
     /// Repeats a call until its outcome is known.
-    pub async fn insist(&self, trader: Trader, request_id: &str, wish: &Wish) -> Outcome {
+    pub async fn repeat(&self, trader: Trader, request_id: &str, wish: &Wish) -> Outcome {
         loop {
             let request_id = request_id.to_owned();
             let wish = wish.clone();
-            match self.work(trader, |session| session.call(request_id, wish)).await.await {
+            match self.work(trader, |session| session.call_as(request_id, false, wish)).await.await
+            {
                 Outcome::Unknown => {}
                 known => return known,
             }

@@ -149,10 +149,19 @@ impl Session {
         self.desk.handle(input, self.now);
     }
 
-    /// The call is made even if its outcome is not awaited.
+    /// The call is made even if its outcome is not awaited. Its request id must be new.
     pub fn call(
         &mut self,
         request_id: String,
+        wish: Wish,
+    ) -> impl Future<Output = Outcome> + use<> {
+        self.call_as(request_id, true, wish)
+    }
+
+    pub(super) fn call_as(
+        &mut self,
+        request_id: String,
+        is_new: bool,
         wish: Wish,
     ) -> impl Future<Output = Outcome> + use<> {
         let clock = self.office.exchanges.clock.read().clone();
@@ -164,6 +173,7 @@ impl Session {
         self.callers.insert(self.last_call, caller);
         self.handle(Input::Call(Call {
             first_sent: None,
+            is_new,
             id: CallId(self.last_call),
             request_id,
             arrived: self.now,

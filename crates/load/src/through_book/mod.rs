@@ -21,7 +21,7 @@ use veil_protocol::Receipt;
 
 use self::fills::{Half, Halves, Made, Taken};
 pub(crate) use self::opening::Books;
-use crate::brokerage::{Session, new_request_id};
+use crate::brokerage::Session;
 use crate::events::{Departure, Event, Reason, Turn};
 use crate::setback::{NEVER_ENDED, ONE_SIDED, PATIENCE, Setback, order_of};
 use crate::venue::{Pit, Venue};
@@ -89,7 +89,7 @@ impl ThroughBook {
         let Books { arena, brokerage, .. } = &self.books;
         let sweep = Wish::Sweep { market: None, is_hard: false };
         let owners = arena.makers.clone().chain(arena.bystanders.clone());
-        join_all(owners.map(|owner| brokerage.insist(owner, "the end", &sweep))).await;
+        join_all(owners.map(|owner| brokerage.insist(owner, &sweep))).await;
     }
 }
 
@@ -129,7 +129,7 @@ impl Venue for ThroughBook {
         brokerage.take_room(market)?;
         let placed = Instant::now();
         departure.sent = Some(*departure.asked.get_or_insert(placed - self.pit.events.start));
-        let outcome = brokerage.insist(taker, &new_request_id(), &Wish::Place(placement)).await;
+        let outcome = brokerage.insist(taker, &Wish::Place(placement)).await;
         brokerage.report_moves(&self.pit.events);
         let order = match order_of(outcome, taker, self.pit.swap(trade).get) {
             Ok(order) => order,

@@ -11,7 +11,7 @@ use veil_market::{Kind, Market, Side};
 
 use super::ladder::{QUOTES, whole};
 use super::maker::Maker;
-use crate::brokerage::{Brokerage, new_request_id};
+use crate::brokerage::Brokerage;
 use crate::tokens::Tokens;
 use crate::workload::{Arena, Trader, zipf};
 
@@ -100,10 +100,7 @@ impl Books {
             exchange: None,
         });
         let trader = bystanders.start + (number % bystanders.len()) as Trader;
-        while !matches!(
-            self.brokerage.insist(trader, &new_request_id(), &wish).await,
-            Outcome::Done(_)
-        ) {
+        while !matches!(self.brokerage.insist(trader, &wish).await, Outcome::Done(_)) {
             sleep(RETRY_PAUSE).await;
         }
     }

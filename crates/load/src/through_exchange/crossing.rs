@@ -59,7 +59,7 @@ impl ThroughExchange {
         };
         let outcome = match outcome {
             Outcome::Unknown => {
-                self.brokerage.insist(sale.taker, &request_id, &purchase(&sale)).await
+                self.brokerage.repeat(sale.taker, &request_id, &purchase(&sale)).await
             }
             known => known,
         };

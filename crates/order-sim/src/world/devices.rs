@@ -205,6 +205,7 @@ impl World {
                 .split_once('@')
                 .and_then(|(_, date)| date.parse().ok())
                 .map(Time),
+            is_new: self.request_ids.insert(order),
             arrived,
             patience: None,
             origin: veil_desk::Origin::Here,

@@ -75,6 +75,7 @@ impl World {
             traders: Vec::new(),
             devices: Vec::new(),
             calls: BTreeMap::new(),
+            request_ids: Default::default(),
             referee: Default::default(),
             testimony: Default::default(),
         };

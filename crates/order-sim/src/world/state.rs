@@ -34,6 +34,8 @@ pub struct World {
     pub(super) traders: Vec<Trader>,
     pub(super) devices: Vec<Host>,
     pub(super) calls: BTreeMap<CallId, Made>,
+    /// Those that any device has used, by their orders' ids.
+    pub(super) request_ids: std::collections::BTreeSet<(PublicKey, veil_market::OrderId)>,
     pub(super) referee: Referee,
     pub(super) testimony: Testimony,
 }

@@ -85,7 +85,7 @@ fn two_daemons_on_two_exchanges_cannot_both_quote_the_same_funds() {
     });
     let [one, other] = calls.map(|call| parts(world.wait(call)).remove(0));
     assert_eq!(done(&one).status, Status::Open);
-    assert_eq!(failure(&other), Failure::NoFunds);
+    assert_eq!(failure(&other), Failure::FundsHeld);
     world.settle();
 }
 

@@ -85,3 +85,63 @@ fn no_setting_of_a_quote_that_never_opens_is_done() {
         assert!(cause.retry_after_ms().is_some(), "{cause}");
     }
 }
+
+/// It is 50 ms away, and has just started.
+fn restart(world: &mut World, device: Device) {
+    world.run(ms(100));
+    world.crash(device);
+    world.set_distance(device, ms(50));
+    world.start(device);
+    while world.desk(device).log_time().is_none() {
+        world.step();
+    }
+    assert!(!world.desk(device).has_searched());
+}
+
+#[test]
+fn a_starting_desk_places_a_new_order_or_quote_in_one_round_trip() {
+    let (mut world, alice, bob) = scene();
+    for (device, wish) in [(alice, asking(1, 2000)), (bob, Wish::Place(immediate(Buy, 1, 2000)))] {
+        restart(&mut world, device);
+        let answered = world.ask(device, "first", wish);
+        assert!(answered.after < ms(150), "it took {:?}", answered.after);
+    }
+    assert_eq!(world.trades(), 1);
+    world.settle();
+}
+
+#[test]
+fn a_starting_desk_spends_what_another_device_has_left_and_no_more() {
+    for (tokens, is_left) in [(40, true), (70, false)] {
+        let (mut world, alice, _) = scene();
+        world.run(ms(100));
+        let phone = world.restore_phrase(alice);
+        world.crash(alice);
+        place(&mut world, phone, "other", limit(Sell, 50, 3000));
+        restart(&mut world, alice);
+        let outcome = world.ask(alice, "own", Wish::Place(limit(Sell, tokens, 3000))).outcome;
+        match is_left {
+            true => assert_eq!(done(&outcome).status, Status::Open),
+            false => assert_eq!(refusal(&outcome), Failure::FundsHeld),
+        }
+        world.settle();
+    }
+}
+
+#[test]
+fn a_starting_desk_refuses_nothing_that_unseen_proceeds_cover() {
+    for quotes in [false, true] {
+        let (mut world, alice, bob) = scene();
+        world.run(ms(100));
+        let phone = world.restore_phrase(alice);
+        world.crash(alice);
+        place(&mut world, bob, "ask", limit(Sell, 50, 2000));
+        place(&mut world, phone, "buy", immediate(Buy, 50, 2000));
+        restart(&mut world, alice);
+        let outcome = match quotes {
+            true => parts(world.ask(alice, "all", asking(150, 3000))).remove(0),
+            false => world.ask(alice, "all", Wish::Place(limit(Sell, 150, 3000))).outcome,
+        };
+        assert_eq!(done(&outcome).status, Status::Open);
+    }
+}

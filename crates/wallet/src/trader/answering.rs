@@ -193,6 +193,7 @@ impl Clerk {
                     id,
                     request_id,
                     first_sent,
+                    is_new: false,
                     arrived: self.engine.time_at(arrival.at),
                     patience: Some(
                         Duration::from_millis(patience_ms).saturating_sub(arrival.doubt),

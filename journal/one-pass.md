@@ -28,3 +28,11 @@ A setting stands only until its call's deadline, and [is then extended](bugs/hel
 | **One `Extend` for all, with no answer** | 9 and 8 | Chosen |
 
 Both rules together need some message after the desk has heard. An extension now changes one field of the order, and is not checked, staged or answered. If it is lost, the quote lapses, the exchange says so, and the desk states it again.
+
+## A new request id needs no first round
+
+A starting desk took two round trips through a gateway before it signed anything, since another folder may have used the request id or the notes. The caller now says if the id is new: a command that made
+its id up, a first attempt at the API, or the load tool. That takes such an order from three round trips to one, and a starting maker's quote from four to one. A quote needs no such word, as only its folder knows its request id.
+
+The prototype had the host promise that its notes were all that the wallet has, which only the load tool could. Now nothing is assumed of the notes. A stale one costs a decline, and no order fails for lack of funds before the round has ended.
+The simulator marks every first use of an id as new, so all of its scenarios and seeds play this.

@@ -171,7 +171,7 @@ impl Clerk {
         let since = Instant::now();
         let mut deadline = since + question.patience();
         let awaited = match question {
-            Question::Call { request_id, first_sent, patience_ms, wish, permit } => {
+            Question::Call { request_id, first_sent, is_new, patience_ms, wish, permit } => {
                 if let Some(trouble) = self.engine.disk_trouble(DISK_PATIENCE)
                     && !wish.only_ends()
                 {
@@ -193,7 +193,7 @@ impl Clerk {
                     id,
                     request_id,
                     first_sent,
-                    is_new: false,
+                    is_new,
                     arrived: self.engine.time_at(arrival.at),
                     patience: Some(
                         Duration::from_millis(patience_ms).saturating_sub(arrival.doubt),

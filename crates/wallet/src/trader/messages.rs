@@ -21,6 +21,7 @@ pub(super) enum Question {
     Call {
         request_id: String,
         first_sent: Option<Time>,
+        is_new: bool,
         patience_ms: u64,
         wish: Wish,
         permit: Option<Arc<Permit>>,

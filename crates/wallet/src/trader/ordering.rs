@@ -167,7 +167,8 @@ impl Trader {
         let permit = self.permit.clone();
         // A repeat may leave `first_sent` out, so an id's own date is the one that counts.
         let first_sent = date_in(&request_id).or(self.first_sent).map(log_time);
-        let call = Question::Call { request_id, first_sent, patience_ms, wish, permit };
+        let is_new = self.is_first_attempt;
+        let call = Question::Call { request_id, first_sent, is_new, patience_ms, wish, permit };
         match self.deliver(call).await? {
             Ok(Reply::Called(called)) => Ok(called),
             Err(error @ TradeError::Unsaved(_)) => Err(error.into()),
@@ -196,11 +197,12 @@ impl Trader {
         };
         let request_id = run.request_id.clone().unwrap_or_else(random_name);
         let dated = self.clone().first_sent(run.began.or(self.first_sent));
+        let is_new = self.is_first_attempt || (id.is_none() && !run.may_be_rerun);
+        let dated = dated.first_attempt(is_new && !run.may_be_rerun);
         let outcome = match dated.call(Some(&request_id), wish.clone()).await {
             Ok(called) => {
                 let placed = self.placed(&called, &request_id, id.is_none(), &wish).await;
                 let mut outcome = self.outcome(&called, placed);
-                let is_new = self.is_first_attempt || (id.is_none() && !run.may_be_rerun);
                 if let Ending::Failed(failure) = &called.outcome
                     && outcome.verdict == Verdict::Failed
                     && !is_new

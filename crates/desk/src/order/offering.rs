@@ -30,7 +30,7 @@ impl Order {
     /// A new quote's `Set` follows its `Open`. A later setting or a cancel only takes that offer back,
     /// as its row will tell what it allows.
     fn first_offer(&self, quote: &Stating) -> Option<(&Ticket, Option<Offer>)> {
-        let ticket = &self.work.attempt.as_ref().filter(|_| !self.has_opened)?.open.ticket;
+        let ticket = self.work.attempt.as_ref().filter(|_| !self.has_opened)?.open.ticket();
         let is_wanted = self.work.signings > quote.signings_before && !self.is_given_up();
         let offer = is_wanted.then(|| self.wanted_offer(quote, ticket));
         (is_wanted || quote.last_price.is_some()).then_some((ticket, offer))

@@ -50,7 +50,8 @@ impl Order {
 
     fn begin_row(&mut self, row: &Row, now: Duration) {
         let attempt = self.work.attempt.take();
-        let is_attempt = attempt.is_some_and(|attempt| attempt.open.ticket_hash() == row.ticket_hash);
+        let is_attempt =
+            attempt.is_some_and(|attempt| attempt.open.ticket_hash() == row.ticket_hash);
         if let Some(quote) = &mut self.work.quote {
             quote.sent.take_if(|_| quote.was_answered_early || (!is_attempt && !self.has_opened));
         }

@@ -5,8 +5,8 @@ set -euo pipefail
 
 if [[ $# -lt 3 ]]; then
   cat >&2 <<'END'
-Usage: benches/order-log.sh RESTING_ORDERS SECONDS RATE...
-Needs jq, and `cargo build --release --workspace --bin veil-unproven --example order_log`.
+Usage: benches/order-log.sh RESTING_ORDERS SECONDS RATE... [--moves SHARE] [--turn TIME]
+Needs jq, ss and `cargo build --release --workspace --bin veil-unproven --example order_log`.
 VEIL names the program to measure, and EXAMPLES the folder of the example.
 FLAGS go to `veil cluster up`. DURING is run beside each run.
 END
@@ -28,6 +28,12 @@ ticks() {
   done <"$work/measured" | awk '{ sub(/-?[0-9]+$/, "", $2); print $1, $2, $14 + $15 }'
 }
 
+# Prints the bytes that the leader has sent on its open connections.
+sent() {
+  ss --tcp --info --numeric --processes --oneline | grep "pid=$(awk '$1 == "leader" { print $2 }' "$work/measured")," |
+    grep -o 'bytes_sent:[0-9]*' | awk -F: '{ sum += $2 } END { printf "%.0f", sum }'
+}
+
 # costs FILLS
 costs() {
   ticks | awk -v scale="$((1000000 / $(getconf CLK_TCK)))" -v fills="$1" '
@@ -40,16 +46,18 @@ costs() {
 read -ra flags <<<"${FLAGS:-}"
 "$veil" cluster up --dir "$cluster" --detach --builders 1 --gateways 1 --exchanges 4 --exchange-members 1 \
   --proof-cost 0s --block-time 3s --provers 1 --prover-slots 32 "${flags[@]}" >/dev/null
-nodes 'select(.role | test("sequencer|builder")) | "\(if .leader then "leader" else .name end) \(.pid)"' >"$work/measured"
+nodes 'select(.role | test("sequencer|builder")) | "\(if .leader and .role == "sequencer" then "leader" else .name end) \(.pid)"' >"$work/measured"
 # The example takes the place of the exchanges.
 for name in $(nodes 'select(.role == "exchange").name'); do "$veil" cluster stop --dir "$cluster" "$name" >/dev/null; done
 
 "$examples/order_log" "$cluster" "$@" | while read -r line; do
   if [[ $line == start ]]; then
     ticks >"$work/before"
+    sent_before=$(sent)
     "${DURING:-true}" "$work/measured" </dev/null &
   else
     echo "$line"
     costs "${line%% *}"
+    echo "  the leader sent $((($(sent) - sent_before) / ${line%% *})) bytes a fill"
   fi
 done

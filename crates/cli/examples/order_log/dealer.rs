@@ -5,10 +5,10 @@ use std::sync::Arc;
 use rand::prelude::*;
 use veil_chain::{Call, DEPOSIT_NOTES_MAX, NewNote, Transaction};
 use veil_market::{
-    Command, ExchangeId, Kind, LimitOrder, MakerFill, Moment, Open, Rate, Side, Ticket,
+    Command, ExchangeId, FundingMove, Kind, LimitOrder, MakerFill, Moment, Open, Rate, Side, Ticket,
 };
 use veil_orders::testing::{Dealers, Trader};
-use veil_protocol::{Balances, Fee, Fill, HeldNote, KeyKind, Note, Nullifier, Rules};
+use veil_protocol::{Balances, Fee, Fill, HeldNote, KeyKind, Note, Nullifier, Rules, SealingKey};
 
 const FUNDS: u64 = 1 << 30;
 const LOT: u64 = 10;
@@ -72,22 +72,26 @@ impl Dealer {
 
     /// Opens or replaces the order of this maker.
     pub fn quote(&mut self, maker: usize, now: Moment) -> Command {
-        self.order(maker, Side::Sell, FUNDS / 4, Kind::PostOnly, now)
+        Command::Open(self.order(maker, Side::Sell, FUNDS / 4, Kind::PostOnly, now).into())
     }
 
     /// An immediate order, its fill, and perhaps a replacement. A few makers get most fills.
-    pub fn trade(&mut self, now: Moment) -> Vec<Command> {
+    /// This share of the immediate orders has a move, which is sealed to `move_key`.
+    pub fn trade(&mut self, now: Moment, moves: f64, move_key: SealingKey) -> Vec<Command> {
         let taker = self.fills % TAKERS;
         let maker = TAKERS + BUSY_MAKERS.powf(self.rng.random()) as usize;
         self.fills += 1;
+        let funding_move = self.rng.random_bool(moves).then(|| self.split(taker, move_key));
         let open = self.order(taker, Side::Buy, LOT, Kind::ImmediateOrCancel, now);
+        let open = Open { funding_move, ..Arc::unwrap_or_clone(open) };
         let fill = MakerFill {
             maker: self.fill(maker, Fee::ZERO).row_id(),
             maker_gives: LOT,
             taker_gives: LOT,
         };
         let taker = self.fill(taker, self.rules.fee).row_id();
-        let mut commands = vec![open, Command::Match { taker, fills: vec![fill] }];
+        let mut commands =
+            vec![Command::Open(open.into()), Command::Match { taker, fills: vec![fill] }];
         if self.rng.random_bool(REPLACEMENTS_PER_FILL) {
             let first = self.rng.random_range(self.makers());
             let mut makers = (first..self.seats.len()).chain(self.makers());
@@ -97,7 +101,16 @@ impl Dealer {
         commands
     }
 
-    fn order(&mut self, seat: usize, side: Side, size: u64, kind: Kind, now: Moment) -> Command {
+    /// The seat goes on with the rest of its note.
+    fn split(&mut self, seat: usize, move_key: SealingKey) -> FundingMove {
+        let (trader, held) =
+            (&mut self.traders[seat / DEPOSIT_NOTES_MAX], &mut self.seats[seat].held);
+        let action;
+        (action, [*held, _]) = trader.split(held, (Dealers::MARKET.base, 1), &self.rules);
+        FundingMove::Sealed(move_key.seal_action(&action).expect("the key is strong"))
+    }
+
+    fn order(&mut self, seat: usize, side: Side, size: u64, kind: Kind, now: Moment) -> Arc<Open> {
         let trader = &mut self.traders[seat / DEPOSIT_NOTES_MAX];
         let seat = &mut self.seats[seat];
         let price = Rate::new(1, 1).expect("it is a price");
@@ -114,7 +127,7 @@ impl Dealer {
             replaces: old.map(|old| old.ticket.id),
             ..trader.ticket(self.exchange, limit, now)
         };
-        Command::Open(seat.order.insert(trader.sign(ticket, &seat.held).into()).clone().into())
+        seat.order.insert(trader.sign(ticket, &seat.held).into()).clone()
     }
 
     fn fill(&mut self, seat: usize, fee: Fee) -> Ticket {

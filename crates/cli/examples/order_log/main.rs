@@ -1,6 +1,6 @@
 //! Stands in for a cluster's exchanges and their traders, so as to time the sequencers alone.
 //!
-//!     order_log CLUSTER RESTING_ORDERS SECONDS RATE...
+//!     order_log CLUSTER RESTING_ORDERS SECONDS RATE... [--moves SHARE] [--turn TIME]
 //!
 //! Their own members must be stopped. `benches/order-log.sh` sets that up. Each fill comes with
 //! one immediate order and 0.7 replacements, which are all signed before their run begins.
@@ -36,6 +36,12 @@ struct Options {
     resting_orders: usize,
     seconds: u32,
     rates: Vec<u32>,
+    /// The share of the immediate orders that have a move.
+    #[arg(long, default_value_t = 0.0)]
+    moves: f64,
+    /// The time between an exchange's parcels. A longer one gives a low rate the entries of a high one.
+    #[arg(long, default_value = "1ms", value_parser = humantime::parse_duration)]
+    turn: Duration,
 }
 
 type Steps = Vec<Vec<Command>>;
@@ -114,14 +120,18 @@ async fn main() -> Result<()> {
         dealer.makers().map(|maker| vec![dealer.quote(maker, now)]).collect()
     };
     let quotes = try_join_all(venues.iter_mut().map(|venue| venue.sign(quote))).await?;
-    play(&mut venues, quotes, u32::MAX).await?;
+    play(&mut venues, quotes, u32::MAX, options.turn).await?;
+    let listed = GatewayClient::new(&cluster.urls(Role::Gateway))?.listing().await?;
+    let (moves, move_key) = (options.moves, listed.listing.move_key);
     for rate in options.rates {
         let fills = (rate * options.seconds) as usize / (exchanges * DEALERS);
-        let trade = move |dealer: &mut Dealer, now| (0..fills).map(|_| dealer.trade(now)).collect();
+        let trade = move |dealer: &mut Dealer, now| {
+            (0..fills).map(|_| dealer.trade(now, moves, move_key)).collect()
+        };
         let trades = try_join_all(venues.iter_mut().map(|venue| venue.sign(trade))).await?;
         println!("start");
         let start = Instant::now();
-        let mut waits = play(&mut venues, trades, rate).await?;
+        let mut waits = play(&mut venues, trades, rate, options.turn).await?;
         let carried = waits.len() as f64 / start.elapsed().as_secs_f64();
         waits.sort_unstable();
         let [p50, p99] = [50, 99].map(|percent| waits[waits.len() * percent / 100]);
@@ -130,11 +140,19 @@ async fn main() -> Result<()> {
             waits.len()
         );
     }
+    // The script reads the counts of the open connections.
+    tokio::time::sleep(Duration::from_secs(1)).await;
     Ok(())
 }
 
-async fn play(venues: &mut [Venue], steps: Vec<Steps>, rate: u32) -> Result<Vec<Duration>> {
+async fn play(
+    venues: &mut [Venue],
+    steps: Vec<Steps>,
+    rate: u32,
+    turn: Duration,
+) -> Result<Vec<Duration>> {
     let share = rate / venues.len() as u32;
-    let plays = venues.iter_mut().zip(steps).map(|(venue, steps)| venue.member.play(steps, share));
+    let plays =
+        venues.iter_mut().zip(steps).map(|(venue, steps)| venue.member.play(steps, share, turn));
     Ok(try_join_all(plays).await?.concat())
 }

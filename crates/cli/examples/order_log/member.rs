@@ -7,7 +7,6 @@ use anyhow::{Result, bail};
 use veil_api::orders::{FromLog, LeadStream, OrdersClient, ToLog};
 use veil_market::{Answer, Claim, Command, Event, ExchangeId, MemberId, Moment, Parcel, Term};
 
-const TURN: Duration = Duration::from_millis(1);
 const PARCEL_STEPS_MAX: usize = 128;
 
 pub struct Member {
@@ -32,13 +31,19 @@ impl Member {
         }
     }
 
-    /// Sends `rate` steps a second, within its credit. Returns each one's wait from when it was due.
-    pub async fn play(&mut self, steps: Vec<Vec<Command>>, rate: u32) -> Result<Vec<Duration>> {
+    /// Sends `rate` steps a second, in a parcel each `turn` and within its credit.
+    /// Returns each one's wait from when it was due.
+    pub async fn play(
+        &mut self,
+        steps: Vec<Vec<Command>>,
+        rate: u32,
+        turn: Duration,
+    ) -> Result<Vec<Duration>> {
         let (start, count) = (Instant::now(), steps.len());
         let due_times = (0..).map(|number| start + Duration::from_secs(number) / rate);
         let mut steps = due_times.zip(steps).peekable();
         let (mut unjudged, mut waits) = (VecDeque::new(), Vec::new());
-        let mut turns = tokio::time::interval(TURN);
+        let mut turns = tokio::time::interval(turn);
         while waits.len() < count {
             tokio::select! {
                 news = self.stream.from_log.receive() => {

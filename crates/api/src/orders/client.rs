@@ -78,6 +78,11 @@ impl OrdersClient {
         self.replicas.directory().routes()[position].url()
     }
 
+    /// Whether the replica in `seat` last answered, and there are others.
+    pub fn uses_one_of_several(&self, seat: usize) -> bool {
+        self.replicas.current().0 == seat && self.replicas.positions().len() > 1
+    }
+
     /// The exchange's image, and the entries after it. The `nth` replica, counting round, is asked first.
     pub async fn follow(
         &self,
@@ -88,8 +93,9 @@ impl OrdersClient {
         let request =
             &FollowRequest { exchange: exchange.0, reached: reached.as_ref().map(Packed::new) };
         let open = |mut replica: Stub| async move { replica.follow(request.clone()).await };
-        let messages = self.replicas.starting_at(nth).call_hedged(Duration::ZERO, open).await?;
-        FollowStream::start(Unpacking::new(messages.into_inner())).await
+        let replicas = self.replicas.starting_at(nth);
+        let messages = replicas.call_hedged(Duration::ZERO, open).await?;
+        FollowStream::start(Unpacking::new(messages.into_inner()), replicas.current().0).await
     }
 
     /// Opens a stream to the leader, and sends `claim` on it. The leader must answer the call before

@@ -49,12 +49,17 @@ fn in_pieces<T>(items: Vec<T>) -> impl Iterator<Item = Vec<T>> {
 }
 
 /// The entries after an image.
-pub struct FollowStream(Unpacking<Followed>);
+pub struct FollowStream {
+    messages: Unpacking<Followed>,
+    /// That of the replica which sends them.
+    pub seat: usize,
+}
 
 impl FollowStream {
     /// Reads the image with which `messages` start, unless they resume.
     pub(super) async fn start(
         mut messages: Unpacking<Followed>,
+        seat: usize,
     ) -> Result<(Option<Image>, Self), Status> {
         let (mut rows, mut timers) = (Vec::new(), Vec::new());
         loop {
@@ -62,9 +67,9 @@ impl FollowStream {
                 Followed::Rows(piece) => rows.extend(piece),
                 Followed::Timers(piece) => timers.extend(piece),
                 Followed::Image(rest) => {
-                    return Ok((Some(Image { rows, timers, ..*rest }), Self(messages)));
+                    return Ok((Some(Image { rows, timers, ..*rest }), Self { messages, seat }));
                 }
-                Followed::Resumed => return Ok((None, Self(messages))),
+                Followed::Resumed => return Ok((None, Self { messages, seat })),
                 Followed::Entry(_) => return Err(out_of_turn()),
             }
         }
@@ -72,7 +77,7 @@ impl FollowStream {
 
     /// It loses nothing if it is cancelled. After an error, start again from a new image.
     pub async fn receive(&mut self) -> Result<Entry, Status> {
-        match self.0.receive().await? {
+        match self.messages.receive().await? {
             Followed::Entry(entry) => Ok(entry),
             _ => Err(out_of_turn()),
         }

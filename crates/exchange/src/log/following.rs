@@ -16,9 +16,14 @@ const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// A replica that is paused or cut off closes nothing. Another is tried once it has been silent for
 /// this long while it lacks the entry that gave this member a term.
 const SUSPICIOUS_LAG: Duration = Duration::from_millis(250);
+/// The sequencers' leader is the busiest node. So a member that has had this many events from it tries
+/// another replica, and again each time that number has doubled.
+const EVENTS_FROM_LEADER: usize = 1 << 14;
 
 pub struct Follower<'a> {
     pub sequencers: OrdersClient,
+    /// The claim's client, which stays with the sequencers' leader.
+    pub leader: OrdersClient,
     pub shared: &'a Shared,
     pub news: &'a mpsc::Sender<News>,
     /// The time of the entry that granted the present claim, or zero.
@@ -38,6 +43,7 @@ impl Follower<'_> {
     pub async fn run(self) -> Infallible {
         let mut place = Place { replica: rand::random::<u16>().into(), reached: None };
         let mut opened = self.open(&mut place).await;
+        let (mut from_leader, mut leave_at) = (0, EVENTS_FROM_LEADER);
         loop {
             let (image, mut stream) = opened;
             let mut next = image.map(|image| Followed::Image(Box::new(image)));
@@ -47,10 +53,22 @@ impl Follower<'_> {
                     place.reached = Some(followed.moment());
                     let _ = self.news.send(News::Followed(followed)).await;
                 }
+                if from_leader >= leave_at {
+                    leave_at *= 2;
+                    if let Ok(other) = self.try_next(&mut place).await {
+                        break other;
+                    }
+                }
                 tokio::select! {
                     biased;
                     received = stream.receive() => match received {
-                        Ok(entry) => next = Some(Followed::Entry(entry)),
+                        Ok(entry) => {
+                            match self.leader.uses_one_of_several(stream.seat) {
+                                true => from_leader += entry.events.len(),
+                                false => (from_leader, leave_at) = (0, EVENTS_FROM_LEADER),
+                            }
+                            next = Some(Followed::Entry(entry));
+                        }
                         Err(failure) => {
                             self.note(Some(&failure));
                             break self.open(&mut place).await;

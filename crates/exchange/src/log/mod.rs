@@ -29,10 +29,10 @@ pub async fn run(
     let client = || OrdersClient::new(&config.sequencers, &config.identity);
     let granted = watch::Sender::new(Time::default());
     // An image is large, so it must not share a connection with a term's parcels.
-    let follower =
-        Follower { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
+    let (sequencers, leader) = (client()?, client()?);
     let claimer =
-        Claimer { sequencers: client()?, shared: &shared, news: &news, granted: &granted };
+        Claimer { sequencers: leader.clone(), shared: &shared, news: &news, granted: &granted };
+    let follower = Follower { sequencers, leader, shared: &shared, news: &news, granted: &granted };
     let measuring =
         distance::measure(claimer.sequencers.clone(), &config.identity, &shared.distance);
     let witnessing = witnessing::run(claimer.sequencers.clone(), &shared.block_signed);

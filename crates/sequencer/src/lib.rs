@@ -40,6 +40,7 @@ mod log;
 mod machine;
 mod metrics;
 mod node;
+mod offload;
 mod ordering;
 mod orders;
 mod parcel;

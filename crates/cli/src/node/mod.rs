@@ -275,11 +275,11 @@ impl NodeConfig {
                 veil_ledger::run_with(config, Verifier::new(proofs.by_ledgers)?, shutdown).await?
             }
             NodeConfig::Sequencer(config) => {
-                on_few_threads(veil_sequencer::run_with(config, proofs.by_builders, shutdown))?
+                on_few_threads(3, veil_sequencer::run_with(config, proofs.by_builders, shutdown))?
                     .await??
             }
             NodeConfig::Gateway(config) => {
-                on_few_threads(veil_gateway::run(config, shutdown))?.await??
+                on_few_threads(2, veil_gateway::run(config, shutdown))?.await??
             }
             NodeConfig::Builder(config) => {
                 veil_builder::run_with(config, proofs.by_builders, shutdown).await?
@@ -288,7 +288,7 @@ impl NodeConfig {
                 veil_prover::run_with(config, proofs.engine, shutdown).await?
             }
             NodeConfig::Exchange(config) => {
-                on_few_threads(veil_exchange::run(config, shutdown))?.await??
+                on_few_threads(2, veil_exchange::run(config, shutdown))?.await??
             }
         }
         Ok(())
@@ -297,11 +297,15 @@ impl NodeConfig {
 
 /// For a node whose tasks only move messages, and compute on other threads. With a thread for each
 /// core, much of its time would go to waking them.
-fn on_few_threads<F>(node: F) -> std::io::Result<veil_host::Thread<F::Output>>
+fn on_few_threads<F>(
+    per_eight_cores: usize,
+    node: F,
+) -> std::io::Result<veil_host::Thread<F::Output>>
 where
     F: Future<Output: Send> + Send + 'static,
 {
-    veil_host::threads("node", (std::thread::available_parallelism()?.get() / 4).max(2), node)
+    let cores = std::thread::available_parallelism()?.get();
+    veil_host::threads("node", (cores * per_eight_cores / 8).max(2), node)
 }
 
 /// JSON lines on standard error, or plain text for a terminal. `RUST_LOG` sets the level.

@@ -11,7 +11,7 @@ use futures::stream::FuturesOrdered;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use veil_monitor::Stage;
-use veil_orders::{BoundedParcel, VerifiedParcel};
+use veil_orders::BoundedParcel;
 
 use crate::core::{Call, CallId, Input};
 use crate::node::Node;
@@ -70,10 +70,6 @@ async fn next_round(arrivals: &mut mpsc::UnboundedReceiver<Arrival>, due: Instan
 }
 
 fn split(round: Vec<Arrival>) -> Vec<Vec<Arrival>> {
-    let weight_of = |arrival: &Arrival| match arrival.content {
-        Content::Unchecked { weight, .. } => weight,
-        Content::Checked(_) => 0,
-    };
     let total: usize = round.iter().map(weight_of).sum();
     let share = total.div_ceil(total.div_ceil(JOB_WEIGHT).max(1));
     let (mut jobs, mut job, mut job_weight) = (Vec::new(), Vec::new(), 0);
@@ -90,7 +86,14 @@ fn split(round: Vec<Arrival>) -> Vec<Vec<Arrival>> {
     jobs
 }
 
-/// Checks the parcels of `job` on a worker.
+fn weight_of(arrival: &Arrival) -> usize {
+    match arrival.content {
+        Content::Unchecked { weight, .. } => weight,
+        Content::Checked(_) => 0,
+    }
+}
+
+/// Has the parcels of `job` checked.
 async fn check(node: &Node, job: Vec<Arrival>) -> Vec<Input> {
     // The core ignores all input while it has no state.
     let rules = node.core.summary.borrow().as_ref().map(|summary| summary.rules);
@@ -102,9 +105,8 @@ async fn check(node: &Node, job: Vec<Arrival>) -> Vec<Input> {
     let began = Instant::now();
     let mut verified = Vec::new().into_iter();
     if !parcels.is_empty() {
-        let move_key = node.receipt_signer.move_key();
-        let verify = move || VerifiedParcel::each(parcels, rules, &move_key);
-        verified = node.workers.run(verify).await.into_iter();
+        let weight = job.iter().map(weight_of).sum();
+        verified = node.offloader.verify_parcels(parcels, weight, rules).await.into_iter();
     }
     let input = |Arrival { call, epoch, content }| {
         let message = match content {

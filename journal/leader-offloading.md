@@ -1,0 +1,69 @@
+# Followers check and sign for a busy leader
+
+## The problem
+
+On separate machines the sequencers' leader [carried 26,000 trades a second with full cores](where-time-goes.md), while each follower used two. It spent 215 to 245 µs a trade, and may spend about 130 if 30,000 are to have a p99 of 100 ms.
+A model read a profile of it at 20,000 a second. These shares of the leader's time need no state, and are sums of the named functions.
+
+| Work | Share |
+|---|---|
+| Unsealing moves, and checking and hashing orders and moves | About 16% |
+| Signing receipts | 10% |
+| Checking the Ed25519 signatures of lists, reads and cancels | About 7% |
+
+A trade has one signature for its receipt and one for each move's. All other answers of an entry already share one. So there was no signature to drop.
+
+## The design
+
+The leader sends such a *job* to a follower in one call, and does it itself if no answer comes in time. The follower runs the function that the leader would have run. Neither the log nor any message to an exchange changes.
+
+- **Only in heavy traffic.** The leader adds up an estimate of each job's cost, and keeps all jobs while they need under a twelfth of its cores. Above that it sends them all. Jobs go on in order, so sending only some would delay them all alike.
+- **To the follower with the least in hand,** among those that are prompt. A late job costs one wait of 20 ms. That follower then gets only probes, which no order waits for, until one comes back within 10 ms. So a follower in a distant site is never used.
+- **It adds two round trips** to a trade in heavy traffic, one before the log and one after it.
+
+The leader's network threads carry the calls, so a sequencer now has three of those for eight cores, where it had two. That number was not measured.
+
+An exchange's members also chose a replica to follow at random, so the leader wrote and sent a third of their streams. A member now moves on once it has had 16,384 events from the leader.
+
+## Whose word counts
+
+Followers once vouched for direct swaps, and [that was taken out](bugs/known-19-dishonest-sequencer.md), as a false word could get a receipt for an unsigned action. A follower that signed whatever its caller sent would be worse, since a TLS key would then be worth the receipt key.
+
+So a job and its answer are encrypted under a key that is derived from the receipt key. Whoever can give a false word, or get a false promise signed, can already sign any receipt. A stolen sequencer still can, and can also win an election.
+What is new is that a stolen follower can stop settlement in heavy traffic without first becoming the leader, and that a fault in a follower's processor can spoil a verdict or a receipt as one in the leader's always could.
+
+The key also depends on the charter's revision and the format level. So a follower that would choose another key, or lacks one, fails the call, and never declines a good order.
+
+Asking both followers would remove the single word. It would double their work and the bytes, and the loss of either would put everything back on the leader. It was not built.
+
+## What it gains
+
+**It has not run on separate machines.** Here all nodes shared four virtual cores. Each sequencer was started on one core and then pinned to one of its own, so that 2,400 fills a second count as heavy traffic.
+The driver sent a parcel every 30 ms, which gives entries about the size that they have at 30,000.
+
+```sh
+benches/order-log.sh 0 5 2400 --moves 0.4 --turn 30ms
+```
+
+A fill has 1.7 plain orders and 0.4 sealed moves, and there are no lists. What a node spends by the second is spread over few fills, so only the differences mean anything.
+
+| µs a fill, in one run each | 9486ce48 | Offloading, with messages encoded on the network's threads |
+|---|---|---|
+| The leader's workers | 166 | 63 |
+| Its network threads | 61 | 102 |
+| The whole leader | 359 | 301 |
+| Each follower's workers | 29 and 34 | 88 and 107 |
+| Bytes that the leader sent | 5,290 | 6,850 |
+
+**The calls take back 40% of the gain, and the leader sends more.** So large messages are now encoded and decoded on its workers.
+
+## Not built
+
+| Option | It would save | Why not |
+|---|---|---|
+| An exchange's leader takes its signed entries from a follower | About 2.7 KB and 25 µs more, and one round trip, by calculation | A pause of that follower would have to be made up from the recent entries, which last under half a second at the peak. It is the next step if the leader's link is the limit |
+| Exchanges send each parcel to all replicas, as gateways do | Most of the bytes of jobs and of the log, and half a round trip | Each follower would have to unseal every order to fill in its log |
+| An answer has only the commands that the check has changed | Little | Orders are sealed, so nearly all of them change |
+| An immediate order and its match as one command | 20 µs, by an earlier estimate | It changes the log, the book and every desk |
+| Followers answer lists | Their look-ups' signatures and their calls. The check of their signatures has moved | The rest is small |
+| Not freezing the table for a member that only resumes | Nothing | A freeze copies no row, and that copy is dropped at once |

@@ -4,9 +4,10 @@
 //!
 //! ```sh
 //! VEIL_PASSPHRASE=... cargo run --release --example market_maker -- \
-//!     --cluster cluster --wallet maker ETH/USDC --price 2000 --size 1
+//!     --cluster cluster --wallet maker ETH/USDC --price 2000 --size 1 --show 0.5
 //! ```
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -35,6 +36,9 @@ pub struct Options {
     /// The amount of each quote.
     #[arg(long)]
     size: String,
+    /// How much of that anyone may see [default: nothing].
+    #[arg(long)]
+    show: Option<String>,
     /// How far each quote is from the middle, in hundredths of a percent.
     #[arg(long, default_value_t = 50)]
     spread: u16,
@@ -55,6 +59,7 @@ struct Bot {
     exchange: Option<ExchangeId>,
     middle: Rate,
     size: u64,
+    show: Option<NonZeroU64>,
     spread: i128,
     /// The base units that the wallet held at the start.
     neutral: u128,
@@ -99,9 +104,12 @@ impl Bot {
         let market = wallet.rollup().market(&options.market)?;
         let neutral = held(&mut wallet, market).await?;
         let rollup = wallet.rollup();
+        let units =
+            |amount: &str| rollup.funds(amount, rollup.symbol(market.base)).map(|it| it.amount);
         Ok(Self {
             middle: rollup.price(&options.price, market)?,
-            size: rollup.funds(&options.size, rollup.symbol(market.base))?.amount,
+            size: units(&options.size)?,
+            show: options.show.as_deref().map(units).transpose()?.and_then(NonZeroU64::new),
             spread: options.spread.into(),
             exchange: options.target.named_exchange()?,
             market,
@@ -149,6 +157,7 @@ impl Bot {
         OrderRequest {
             kind: Kind::PostOnly,
             lifetime_ms: LIFETIME_MS,
+            show: self.show,
             exchange: self.exchange,
             ..OrderRequest::limit(self.market, side, self.size, price)
         }

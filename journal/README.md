@@ -165,6 +165,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [fill-record](fill-record.md) | How does a bot miss no fill? | The daemon keeps a numbered log | Reasoned | [order-host](order-host.md) |
 | [immediate-orders](immediate-orders.md) | How does a taker send 1,000 orders a second? | The quoter took the usual course. It was taken out again | Partly | [order-desk](order-desk.md) |
 | [candles](candles.md) | Who keeps a market's past prices? | The exchange's members, from the public prices | Partly | |
+| [shown-size](shown-size.md) | How can a taker size an order? | A maker may put a fixed size in its ticket | Reasoned | |
 | [market-rules](market-rules.md) | What stops dust and a book filled for free? | Ticks, least values and shorter chains | Reasoned | |
 | [payments](payments.md) | How is someone paid in private? | Invoices, under keys that every device watches | Reasoned | |
 | [paying-once](paying-once.md) | What keeps two folders from paying one request twice? | Both need a note or a nonce that its id determines | Reasoned | [failed-payments](failed-payments.md) |

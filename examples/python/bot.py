@@ -34,6 +34,8 @@ def quotes(market: str, bought: Decimal) -> list[NewQuote]:
             "market": market,
             "side": side,
             "amount": str(size),
+            # Anyone can see this, so it must not follow the position.
+            "show": str(size / 2),
             "price": f"{middle * (1 + sign * SPREAD):.2f}",
             "limit": f"{middle * (1 + sign * (SPREAD - BAND)):.2f}",
         }

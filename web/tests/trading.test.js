@@ -133,6 +133,17 @@ test("a trade made by keyboard goes from its receipt to final", async () => {
   assert.match((await page.locator("#chart path.bad").getAttribute("d")) ?? "", /^M/);
 });
 
+test("an order shows the size that it is given, and the next shows none", async () => {
+  await choose("Open orders");
+  await fillInBid("950");
+  await page.getByLabel("Shown size").fill("0.05");
+  await button("Buy ETH").click();
+  await shows("#list tr", "0.1, showing 0.05");
+  await shows("#best", "950 0.05 shown");
+  assert.equal(await page.getByLabel("Shown size").inputValue(), "");
+  await cancelAll();
+});
+
 test("a double click places one order, and cancels one", async () => {
   await choose("Open orders");
   for (const price of ["901", "902"]) {

@@ -58,7 +58,7 @@ function orderList(orders) {
     .slice(-ROWS_MAX)
     .map((order) => [
       direction(order),
-      decimal(order.amount),
+      decimal(order.amount) + (order.show ? `, showing ${decimal(order.show)}` : ""),
       decimal(order.price ?? order.limit ?? "") +
         (order.stop ? `, stop ${decimal(order.stop)}` : ""),
       decimal(order.filled),

@@ -16,18 +16,21 @@ function row({ market, bid, ask }) {
   return [name, el("span.good", decimal(bid)), el("span.bad", decimal(ask))];
 }
 
+/** @param {string | null | undefined} size */
+const shown = (size) => (size ? [el("small", ` ${decimal(size)} shown`)] : []);
+
 export function paintMarkets() {
   const rows = [...state.prices.values()].map(row);
   const none = hasPrices() ? "No order rests in any market. Any two tokens make one." : "";
   const more = state.hasMoreMarkets ? [note("There are more. Type one in to open it.")] : [];
   show("markets", [rows.length ? table(["Market", "Bid", "Ask"], rows) : note(none), ...more]);
 
-  const { bid, ask } = state.prices.get(state.market) ?? {};
+  const { bid, ask, bid_size, ask_size } = state.prices.get(state.market) ?? {};
   const spread = bid && ask ? `${(100 * (1 - Number(bid) / Number(ask))).toFixed(2)}%` : "–";
   show("market-name", [new Text(state.market || "No market")]);
   show("best", [
-    term("Best bid", el("span.good", decimal(bid))),
-    term("Best ask", el("span.bad", decimal(ask))),
+    term("Best bid", el("span.good", decimal(bid), ...shown(bid_size))),
+    term("Best ask", el("span.bad", decimal(ask), ...shown(ask_size))),
     term("Spread", spread),
   ]);
   for (const id of ["markets", "best"])

@@ -553,7 +553,11 @@ export interface components {
         };
         BookReport: {
             ask?: string | null;
+            /** @description The same at the ask. */
+            ask_size?: string | null;
             bid?: string | null;
+            /** @description What makers have chosen to show at the bid, in the base asset. There may be more or less. */
+            bid_size?: string | null;
             /** @description The one that was named, or else the market's home. */
             exchange?: string | null;
             /** @description The least amount of the base asset that can be traded at both of those prices. */
@@ -604,6 +608,8 @@ export interface components {
             reason?: string | null;
             /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
             request_id?: string | null;
+            /** @description What anyone may see at its price. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -697,6 +703,8 @@ export interface components {
             repeated: boolean;
             /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
             request_id?: string | null;
+            /** @description What anyone may see at its price. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -830,6 +838,8 @@ export interface components {
             repeated: boolean;
             /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
             request_id?: string | null;
+            /** @description What anyone may see at its price. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -1137,6 +1147,8 @@ export interface components {
             price: string;
             /** @description Why it is not open, in words. */
             reason?: string | null;
+            /** @description What anyone may see at its price. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @enum {string} */
@@ -1168,6 +1180,8 @@ export interface components {
             reason?: string | null;
             /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
             request_id?: string | null;
+            /** @description What anyone may see at its price. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -1178,7 +1192,11 @@ export interface components {
             value: string;
         } | {
             ask?: string | null;
+            /** @description The same at the ask. */
+            ask_size?: string | null;
             bid?: string | null;
+            /** @description What makers have chosen to show at the bid, in the base asset. There may be more or less. */
+            bid_size?: string | null;
             exchange?: string | null;
             market: string;
             /**
@@ -1234,6 +1252,11 @@ export interface components {
             /** @description Your own name for this place on a book, as in "eth-bid". */
             name: string;
             price: string;
+            /**
+             * @description How much anyone may see at its price [default: nothing]. Fills do not change it. A setting that
+             *     does makes a new order, which cannot show more than its `amount`.
+             */
+            show?: string | null;
             side: components["schemas"]["SideName"];
         };
         /** @description A trade of an order or quote, with the operator's receipt. */
@@ -1326,6 +1349,8 @@ export interface components {
             /** @description The worst price. Give this or `slippage`. */
             price?: string | null;
             request_id: string;
+            /** @description How much of the base asset anyone may see at its price, up to `amount`. Fills do not change it [default: nothing]. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             /** @description Makes it a market order, up to this far from the best price, as in "0.5%". */
             slippage?: string | null;
@@ -1360,6 +1385,8 @@ export interface components {
             reason?: string | null;
             /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
             request_id?: string | null;
+            /** @description What anyone may see at its price. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -1394,6 +1421,8 @@ export interface components {
             reason?: string | null;
             /** @description That of the call that placed it. Only the wallet directory that took the call knows it. */
             request_id?: string | null;
+            /** @description What anyone may see at its price. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
             /** @description It enters the book once the best price on the other side has reached this. */
@@ -1433,7 +1462,11 @@ export interface components {
         };
         PricesRow: {
             ask?: string | null;
+            /** @description The same at the ask. */
+            ask_size?: string | null;
             bid?: string | null;
+            /** @description What makers have chosen to show at the bid, in the base asset. There may be more or less. */
+            bid_size?: string | null;
             market: string;
         };
         /** @description Whatever stood under the name before is gone, even if this is refused. */
@@ -1462,6 +1495,8 @@ export interface components {
             price: string;
             /** @description Why it is not open, in words. */
             reason?: string | null;
+            /** @description What anyone may see at its price. */
+            show?: string | null;
             side: components["schemas"]["SideName"];
             status: components["schemas"]["OrderStatus"];
         };

@@ -37,6 +37,7 @@ function read() {
     // The wallet would sell all that is free when the call arrives, which may be more.
     amount: amount === "all" ? shownAll : amount,
     stop: readNumber(valueOf(form, "stop")),
+    shown: valueOf(form, "show"),
     percent: Number(slippage) < 100 ? slippage : undefined,
   };
 }
@@ -58,7 +59,7 @@ function limitPrice() {
 
 /** Why the order cannot be sent, if so. The wallet judges the rest. */
 function flaw() {
-  const { side, best, type, isAll, amount, stop, percent } = read();
+  const { side, best, type, isAll, amount, stop, shown, percent } = read();
   const { base } = assetsOf(shownMarket);
   if (isAll && side === "buy") return "only a sale can be for all; type an amount";
   if (isAll && base === "FEE") return "some FEE must stay for the fees; type an amount";
@@ -70,7 +71,8 @@ function flaw() {
     return hasPrices() ? "no order rests on the other side" : "the best price is not known";
   }
   if (!limitPrice()) return `the limit price ${NUMBER_RULE}`;
-  if (type === "limit") return undefined;
+  if (type === "limit")
+    return shown && !readNumber(shown) ? `the shown size ${NUMBER_RULE}` : undefined;
   if (!stop) return `the stop price ${NUMBER_RULE}`;
   if (!best && !hasPrices()) return "the best price is not known";
   // A price that may be old still counts, as a stop that is reached would trade at once.
@@ -94,7 +96,7 @@ function meaning() {
 export function paintOrderForm() {
   if (shownMarket !== state.market) {
     // One market's price would be a costly mistake in another.
-    for (const name of ["amount", "price", "stop"]) field(form, name).value = "";
+    for (const name of ["amount", "price", "stop", "show"]) field(form, name).value = "";
     shownMarket = state.market;
   }
   shownPrices = state.prices.get(shownMarket);
@@ -123,11 +125,16 @@ export function paintOrderForm() {
 }
 
 function conditions() {
-  const { type, stop } = read();
+  const { type, stop, shown } = read();
   if (type === "market") return { ioc: true };
   if (type === "stop") return { stop };
   const force = valueOf(form, "force");
-  return { post_only: force === "post_only", ioc: force === "ioc", fok: force === "fok" };
+  return {
+    post_only: force === "post_only",
+    ioc: force === "ioc",
+    fok: force === "fok",
+    show: readNumber(shown),
+  };
 }
 
 function title() {
@@ -144,8 +151,10 @@ onSubmit(form, () => {
   if (cause) return refuse(title(), cause);
   const { side, amount = "" } = read();
   const body = { market: shownMarket, side, amount, price: limitPrice(), ...conditions() };
-  // With no amount left, a second press has nothing to send, however soon the first is done.
-  if (send("order", title(), { path: "/orders", body })) field(form, "amount").value = "";
+  if (!send("order", title(), { path: "/orders", body })) return;
+  // With no amount left, a second press has nothing to send, however soon the first is done. And
+  // each order is private unless its owner says otherwise.
+  for (const name of ["amount", "show"]) field(form, name).value = "";
 });
 
 // A price that would wait on one side trades at once on the other.

@@ -86,3 +86,24 @@ def test_a_bots_orders_leave_out_quotes(exchange: veilmarket, daemon: Daemon) ->
     quotes = asyncio.run(quote()) - before
     assert len(quotes) == 2
     assert not quotes & {order["id"] for order in exchange.fetch_orders()}
+
+
+def test_a_shown_size_reaches_tickers_and_books_and_fills_do_not_change_it(
+    exchange: veilmarket, other: veilmarket, daemon: Daemon
+) -> None:
+    async def run(bot: pro.veilmarket) -> None:
+        other.create_limit_sell_order(MARKET, 2, 2050, {"show": 1.5})
+        await until(lambda: bot.watch_ticker(MARKET), lambda it: it["askVolume"] == 1.5)
+        other.create_limit_sell_order(MARKET, 1, 2050, {"show": 0.5})
+        await until(lambda: bot.watch_order_book(MARKET), lambda it: it["asks"] == [[2050, 2]])
+        assert (await bot.create_limit_buy_order(MARKET, 1.9, 2050))["filled"] == 1.9
+        assert exchange.fetch_order_book(MARKET)["asks"] == [[2050, 2]]
+        assert exchange.fetch_tickers([MARKET])[MARKET]["askVolume"] == 2
+        with pytest.raises(ccxt.InvalidOrder, match="show more"):
+            other.create_limit_sell_order(MARKET, 1, 2050, {"show": 2})
+
+    async def main() -> None:
+        async with pro.veilmarket(daemon.config()) as bot:
+            await run(bot)
+
+    asyncio.run(main())

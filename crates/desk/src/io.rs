@@ -74,6 +74,12 @@ impl Chain {
     }
 }
 
+/// Whether orders can show sizes. That needs format level 3, which wallets cannot see, but which
+/// the seventh rules imply.
+pub fn can_show(charter: &Charter) -> bool {
+    charter.version() >= veil_protocol::RulesVersion::Seventh
+}
+
 /// One of the host's streams, each of which leads to one member of an exchange.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stream {

@@ -81,7 +81,7 @@ pub use checked::Checked;
 pub use conference::{Briefing, Holding, Holdings, Sighting, Spend, UnmadeLeg};
 pub use desk::Desk;
 pub use exact::ExactLeg;
-pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream};
+pub use io::{Chain, Input, Legacy, Output, Report, Setup, Stream, can_show};
 pub use mark::{Mark, RequestTag};
 pub use moment::{Moment, MomentKey};
 pub use move_causes::MoveCause;

@@ -80,7 +80,7 @@ impl Reader {
         Self { watches_prices, ..Self::default() }
     }
 
-    /// A wallet of release 0.6.0 cannot decode prices that have sizes, so a reader must ask for them.
+    /// A client of release 0.6.0 cannot decode prices that have sizes, so a reader must ask for them.
     pub fn with_sizes(self, reads_sizes: bool) -> Self {
         Self { reads_sizes, ..self }
     }

@@ -111,8 +111,12 @@ impl PricesRow {
 impl fmt::Display for PricesRow {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let [bid, ask] = [&self.bid, &self.ask].map(|best| best.as_deref().unwrap_or("none"));
-        let [bid_size, ask_size] = [&self.bid_size, &self.ask_size]
-            .map(|size| size.as_ref().map_or(String::new(), |size| format!(" (showing {size})")));
-        write!(f, "{}: bid {bid}{bid_size}, ask {ask}{ask_size}", self.market)
+        write!(f, "{}: bid {bid}, ask {ask}", self.market)?;
+        match (&self.bid_size, &self.ask_size) {
+            (Some(bid), Some(ask)) => write!(f, "; shown: {bid} at the bid, {ask} at the ask"),
+            (Some(bid), None) => write!(f, "; shown: {bid} at the bid"),
+            (None, Some(ask)) => write!(f, "; shown: {ask} at the ask"),
+            (None, None) => Ok(()),
+        }
     }
 }

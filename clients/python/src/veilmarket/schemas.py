@@ -133,7 +133,9 @@ class LedgerAccount(TypedDict):
 
 class PricesMessage(TypedDict):
     ask: NotRequired[str | None]
+    ask_size: NotRequired[str | None]
     bid: NotRequired[str | None]
+    bid_size: NotRequired[str | None]
     exchange: NotRequired[str | None]
     market: str
     time: NotRequired[str | None]
@@ -184,7 +186,9 @@ class PayCall(TypedDict):
 
 class PricesRow(TypedDict):
     ask: NotRequired[str | None]
+    ask_size: NotRequired[str | None]
     bid: NotRequired[str | None]
+    bid_size: NotRequired[str | None]
     market: str
 
 
@@ -311,7 +315,9 @@ class BatchedCall3(TypedDict):
 
 class BookReport(TypedDict):
     ask: NotRequired[str | None]
+    ask_size: NotRequired[str | None]
     bid: NotRequired[str | None]
+    bid_size: NotRequired[str | None]
     exchange: NotRequired[str | None]
     least_amount: NotRequired[str | None]
     market: str
@@ -518,6 +524,7 @@ class QuoteMessage(TypedDict):
     name: str
     price: str
     reason: NotRequired[str | None]
+    show: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     type: Literal["quote"]
@@ -543,6 +550,7 @@ class OrderMessage(TypedDict):
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
     request_id: NotRequired[str | None]
+    show: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -576,6 +584,7 @@ class NewQuote(TypedDict):
     market: str
     name: str
     price: str
+    show: NotRequired[str | None]
     side: SideName
 
 
@@ -625,6 +634,7 @@ class OrderCall(TypedDict):
     post_only: NotRequired[bool]
     price: NotRequired[str | None]
     request_id: str
+    show: NotRequired[str | None]
     side: SideName
     slippage: NotRequired[str | None]
     stop: NotRequired[str | None]
@@ -651,6 +661,7 @@ class OrderDetails(TypedDict):
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
     request_id: NotRequired[str | None]
+    show: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -677,6 +688,7 @@ class OrderRow(TypedDict):
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
     request_id: NotRequired[str | None]
+    show: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -700,6 +712,7 @@ class QuoteRow(TypedDict):
     name: str
     price: str
     reason: NotRequired[str | None]
+    show: NotRequired[str | None]
     side: SideName
     status: OrderStatus
 
@@ -773,6 +786,7 @@ class Cancelled1(TypedDict):
     price: NotRequired[str | None]
     reason: NotRequired[str | None]
     request_id: NotRequired[str | None]
+    show: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -814,6 +828,7 @@ class DoneCancelled1(TypedDict):
     reason: NotRequired[str | None]
     repeated: bool
     request_id: NotRequired[str | None]
+    show: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]
@@ -861,6 +876,7 @@ class DoneOrderDetails(TypedDict):
     reason: NotRequired[str | None]
     repeated: bool
     request_id: NotRequired[str | None]
+    show: NotRequired[str | None]
     side: SideName
     status: OrderStatus
     stop: NotRequired[str | None]

@@ -1,6 +1,7 @@
 //! Every kind of input at random, with odd prices, in both namings of a market.
 
 use std::collections::BTreeSet;
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rand::rngs::StdRng;
@@ -14,6 +15,7 @@ use veil_protocol::Unavailable;
 use super::scene::{EXCHANGE, MARKET, Scene, trader};
 use crate::Book;
 use crate::order::{Order, Usage};
+use crate::sizes::ShownSizes;
 
 const TRADERS: u64 = 5;
 const CREDIT: Credit = Credit { opens: 99, fills: 99, refusal: None };
@@ -53,6 +55,7 @@ impl Fuzz {
         let ticket = Ticket {
             trader: trader(id % TRADERS),
             order: LimitOrder { market, price, ..plain.order },
+            show: NonZeroU64::new(id % 3).filter(|_| kind != Kind::ImmediateOrCancel),
             is_quote: kind == Kind::PostOnly && random.random(),
             stop: (kind != Kind::PostOnly && random.random_ratio(1, 6)).then_some(stop),
             guard: random.random_ratio(1, 8).then_some(GuardId(0)),
@@ -138,6 +141,15 @@ impl Fuzz {
         assert!(!(is_matching && is_crossed), "two orders that could trade both rest");
         let prices = book.prices(MARKET.pair());
         assert!(prices.bid.zip(prices.ask).is_none_or(|(bid, ask)| bid < ask), "crossed prices");
+        let Some(queue) = book.queues.get(&MARKET.pair()) else { return };
+        for (side, price) in [(1, prices.bid), (0, prices.ask)] {
+            let Some(price) = price else { continue };
+            let mut recounted = ShownSizes::default();
+            for order in book.orders.values() {
+                recounted.count(order.id, &order.ticket, order.side(), order.shows_at());
+            }
+            assert!(queue.sizes.at(side, price) == recounted.at(side, price), "a sum has drifted");
+        }
     }
 
     /// Once nothing hinders the book, it has just the log's rows, and nothing is set aside.

@@ -1,6 +1,7 @@
 //! The maker of `veil cluster up --maker`, which gives a newcomer something to trade against.
 
 use std::fs;
+use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
@@ -9,7 +10,7 @@ use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_market::Side;
 use veil_rpc::{Role, keyfile};
-use veil_wallet::trader::{Failure, OrderRequest, ReplaceRequest, Status, TradeError};
+use veil_wallet::trader::{Failure, OrderRequest, ReplaceRequest, Status, TradeError, can_show};
 use veil_wallet::{Command, Connection, Error, Phrase, Request, Rollup, Vault, Wallet};
 
 use super::dir::{ClusterDir, Node};
@@ -22,6 +23,8 @@ const QUOTES: [(&str, &str, [&str; 2]); 3] = [
     ("BTC/USDC", "10", ["59700", "60300"]),
     ("FEE/USDC", "100", ["0.99", "1.01"]),
 ];
+/// An order shows one part in this many of its size.
+const SHOWN_PARTS: u64 = 10;
 const FUNDS: [(&str, &str); 4] =
     [("100000000", "USDC"), ("10000", "ETH"), ("1000", "BTC"), ("1000", "FEE")];
 const ROUND: Duration = Duration::from_secs(1);
@@ -160,13 +163,15 @@ async fn quote(wallet: &mut Wallet) -> anyhow::Result<()> {
     for (market, size, prices) in QUOTES {
         let market = rollup.market(market)?;
         let size = rollup.funds(size, rollup.symbol(market.base))?.amount;
+        let show = NonZeroU64::new(size / SHOWN_PARTS).filter(|_| can_show(&rollup.charter()));
         for (side, price) in [Side::Buy, Side::Sell].into_iter().zip(prices) {
             let standing =
                 open.iter().find(|order| order.terms.market == market && order.terms.side == side);
             let outcome = match standing {
                 None => {
                     let price = rollup.price(price, market)?;
-                    trader.place(OrderRequest::limit(market, side, size, price), None).await
+                    let request = OrderRequest::limit(market, side, size, price);
+                    trader.place(OrderRequest { show, ..request }, None).await
                 }
                 Some(order) if order.status == Status::Suspended => {
                     let anew = ReplaceRequest { order: order.id, size: Some(size), price: None };

@@ -6,7 +6,7 @@ use veil_market::{
     BadTicket, Cause, ExchangeId, Kind, LimitOrder, Moment, OrderId, Pair, Rate, Side,
     TICKET_LIFETIME, Ticket,
 };
-use veil_protocol::{Asset, RulesVersion, Slot};
+use veil_protocol::{Asset, Slot};
 
 use super::calls::patience_of;
 use super::signing::FILLS_USUAL;
@@ -15,6 +15,7 @@ use super::state::{Desk, Stopped};
 use crate::call::{
     Balance, Call, FILLS_MAX, Failure, Limit, Origin, Outcome, Placement, Status, Wish,
 };
+use crate::io::can_show;
 use crate::names::{Tag, order_id};
 use crate::order::{Awaits, Caller, Order, Replacing, give_and_get, plain_ticket};
 use crate::permit::Forbidden;
@@ -39,9 +40,8 @@ impl Desk {
         self.chain.charter.version().has_pins()
     }
 
-    /// The seventh rules begin only at format level 3, which a ticket needs to show a size.
     pub(super) fn can_show(&self) -> bool {
-        self.chain.charter.version() >= RulesVersion::Seventh
+        can_show(&self.chain.charter)
     }
 
     /// Returns `false` if the call has to wait.

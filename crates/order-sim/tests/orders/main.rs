@@ -25,6 +25,7 @@ mod scene;
 mod sealing;
 mod seeds;
 mod settings;
+mod sizes;
 mod switches;
 mod taking_back;
 

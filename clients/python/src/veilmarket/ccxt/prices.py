@@ -16,6 +16,7 @@ from .streams import Follower
 BEHIND_MS = 1000
 # A reader that is forgotten only gets the current prices once more.
 READERS_REMEMBERED = 10_000
+SHOWN = ("bid", "ask", "bidVolume", "askVolume")
 
 
 class Latest(NamedTuple):
@@ -91,7 +92,7 @@ class Prices(Follower):
     def _note(self, ticker: Structure, home: str | None) -> None:
         symbol, change = ticker["symbol"], self._changes + 1
         last = self._latest.get(symbol)
-        if last and all(last.ticker[side] == ticker[side] for side in ("bid", "ask")):
+        if last and all(last.ticker[field] == ticker[field] for field in SHOWN):
             change = last.change
         self._changes = max(self._changes, change)
         self._latest[symbol] = Latest(change, home, ticker)

@@ -85,17 +85,20 @@ def ticker(exchange: Base, prices: schemas.PricesRow, time: int | None) -> Struc
         "timestamp": time,
         "datetime": exchange.iso8601(time),
         "bid": prices.get("bid"),
+        "bidVolume": prices.get("bid_size"),
         "ask": prices.get("ask"),
+        "askVolume": prices.get("ask_size"),
         "info": prices,
     }
     return Structure(exchange.safe_ticker(fields))
 
 
 def order_book(exchange: Base, ticker: Structure) -> Structure:
-    """Depth is private, so each side has its best price and no amount."""
-    amount = exchange.options["hiddenAmount"]
+    """Depth is private, so each side has its best price and only the size that makers show."""
+    hidden = exchange.options["hiddenAmount"]
     sides = {
-        f"{side}s": [[ticker[side], amount]] if ticker[side] else [] for side in ("bid", "ask")
+        f"{side}s": [[ticker[side], ticker[f"{side}Volume"] or hidden]] if ticker[side] else []
+        for side in ("bid", "ask")
     }
     return {
         **sides,

@@ -13,7 +13,16 @@ from .base import Base, Number, Params, Structure, decimal, meant, read_params
 from .markets import load
 
 STOPS = ("triggerPrice", "stopPrice", "stopLossPrice")
-OPTIONS = ("clientOrderId", "timeInForce", "postOnly", "slippage", "expires", "exchange", *STOPS)
+OPTIONS = (
+    "clientOrderId",
+    "timeInForce",
+    "postOnly",
+    "slippage",
+    "expires",
+    "exchange",
+    "show",
+    *STOPS,
+)
 # No order trades beyond the limit that was given, and no stop fires before its price.
 LIMIT_ROUNDING = {"buy": ROUND_FLOOR, "sell": ROUND_CEILING}
 STOP_ROUNDING = {"buy": ROUND_CEILING, "sell": ROUND_FLOOR}
@@ -72,6 +81,8 @@ async def order_call(
         expires=given.get("expires"),
         exchange=given.get("exchange"),
     )
+    if "show" in given:
+        call["show"] = exchange.amount_to_precision(symbol, decimal("show", given["show"]))
     slippage = fraction(given.get("slippage", exchange.options["defaultSlippage"]))
     if price is None:
         # The wallet takes whole millionths.

@@ -40,7 +40,7 @@ pub fn start_of(text: &str) -> anyhow::Result<SystemTime> {
 /// When the day or the second in `text` is over.
 pub fn end_of(text: &str) -> anyhow::Result<SystemTime> {
     let (start, length) = period(text)?;
-    Ok(start.checked_add(length)?.into())
+    Ok(start.saturating_add(length)?.into())
 }
 
 /// The start and the end that a call's `since` and `until` give.
@@ -56,9 +56,13 @@ pub fn range(
 
 fn period(text: &str) -> anyhow::Result<(Timestamp, SignedDuration)> {
     let (text, second) = (text.trim(), SignedDuration::from_secs(1));
-    let in_utc = |time: DateTime| TimeZone::UTC.to_timestamp(time).ok();
+    // Programs write 9999-12-31 for "no end", which is a day past the last timestamp.
+    let in_utc = |time: DateTime| {
+        TimeZone::UTC.to_timestamp(time).ok().or((time.year() > 0).then_some(Timestamp::MAX))
+    };
+    let civil = || text.strip_suffix('Z').unwrap_or(text).parse().ok();
     let period = match text.contains(':') {
-        true => text.parse().ok().or_else(|| in_utc(text.parse().ok()?)).map(|it| (it, second)),
+        true => text.parse().ok().or_else(|| in_utc(civil()?)).map(|it| (it, second)),
         false => {
             text.parse::<Date>().ok().and_then(|day| Some((in_utc(day.into())?, 86_400 * second)))
         }
@@ -78,5 +82,13 @@ mod tests {
             assert_eq!(span(text), ["2027-01-31T13:30:00Z", "2027-01-31T13:30:01Z"]);
         }
         assert!(["01/02/2027", "2027-02-30", ""].iter().all(|text| start_of(text).is_err()));
+    }
+
+    #[test]
+    fn a_range_may_end_on_the_last_day_that_can_be_written() {
+        for until in ["9999-12-30", "9999-12-31", "9999-12-31T23:59:59Z"] {
+            let (_, before) = range(Some("1970-01-01"), Some(until)).unwrap();
+            assert!(shown(before.unwrap()).starts_with("9999-12-30"));
+        }
     }
 }

@@ -21,12 +21,13 @@ pub struct LogClock {
 impl LogClock {
     /// `ledger` is when the ledger's replicas say that they made their latest block. The clock steps
     /// forward to a time that both they and `wall` have passed, as after a machine was suspended.
-    /// It also steps into the charter's `cycle`, whatever its own date is.
+    /// It also steps into the charter's `cycle`, whatever its own date is. `ledger` is zero if unknown.
     pub fn read(&self, now: Instant, wall: Duration, ledger: Duration, cycle: u32) -> Time {
         let elapsed = now - self.at;
         let steady = self.time + elapsed;
         if steady.cycle() < cycle {
-            return Time(0).in_cycle(cycle) + wall.clamp(ledger, ledger + LEAD_MAX);
+            let date = if ledger.is_zero() { wall } else { wall.clamp(ledger, ledger + LEAD_MAX) };
+            return Time(0).in_cycle(cycle) + date;
         }
         let slew = elapsed / SLEW_PARTS;
         let start = Time(0).in_cycle(steady.cycle());
@@ -68,6 +69,8 @@ mod tests {
         let read = |wall, cycle| clock.read(clock.at, seconds(wall), seconds(5000), cycle);
         let stepped = [5003, 9000, 1000].map(|wall| read(wall, 2));
         assert_eq!(stepped, [5003, 5015, 5000].map(|date| time(date, 2)));
+        // A ledger that was imported from an export has no time until its next block.
+        assert_eq!(clock.read(clock.at, seconds(5003), Duration::ZERO, 2), time(5003, 2));
         assert_eq!([0, 1].map(|cycle| read(5003, cycle)), [clock.time; 2]);
     }
 }

@@ -4,11 +4,11 @@ use std::time::{Duration, Instant, SystemTime};
 
 use veil_node::LedgerTip;
 use veil_protocol::tree::LEAVES_MAX;
-use veil_protocol::{BATCH_ACTIONS_MAX, Refusal, Unavailable};
+use veil_protocol::{Height, BATCH_ACTIONS_MAX, Refusal, Unavailable};
 use veil_settlement::Gate;
 
 use super::agreement::{Agreement, has_displaced_receipt, is_anchored};
-use super::fencing::Fencing;
+use super::fencing::{Fencing, can_fence};
 use super::messages::Surroundings;
 use crate::ordering::{Lineage, OrderingState};
 
@@ -69,6 +69,12 @@ impl Admission {
     /// The cycle that the log's clock must be in, unless it is in a later one.
     pub(super) fn cycle(&self) -> u32 {
         self.ledger().map_or(0, |tip| tip.status.charter.cycle)
+    }
+
+    /// The height of the last final batch. Zero if the chain can take no fence.
+    pub(super) fn settled_height(&self) -> Height {
+        let status = self.ledger().map(|tip| &tip.status).filter(|it| can_fence(it));
+        status.filter(|it| !it.finalized.frozen).map_or(0, |it| it.finalized.rollup.height)
     }
 
     pub(super) fn is_frozen(&self) -> bool {

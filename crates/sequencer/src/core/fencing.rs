@@ -175,6 +175,6 @@ fn proven_loss(
 }
 
 /// It goes by the ledger's charter, as the log may be a backup from before an upgrade.
-fn can_fence(status: &LedgerStatus) -> bool {
+pub fn can_fence(status: &LedgerStatus) -> bool {
     status.charter.version().allows_empty_batch()
 }

@@ -19,7 +19,7 @@ use super::messages::{Decision, Output, Reply, Request, StreamId, StreamStanding
 use super::table::{LogClock, Step, TableLeader};
 use super::traffic::Traffic;
 use super::triage::{Logged, Ticket, Triage};
-use crate::ordering::{Command, OrderingState, Verdict};
+use crate::ordering::{Lineage, Command, OrderingState, Verdict};
 
 pub struct Leader {
     pub epoch: u64,
@@ -142,7 +142,10 @@ impl Leader {
         now: Instant,
         outputs: &mut Vec<Output>,
     ) {
-        let lineage = admission.lineage(ordering, now).zip(admission.ledger());
+        let owed = self.table.breaks.fence_owed(ordering, admission.settled_height()).unwrap_or(0);
+        let lineage = admission.lineage(ordering, now);
+        let lineage =
+            lineage.map(|it| Lineage { fence: it.fence.max(owed), ..it }).zip(admission.ledger());
         let has_lineage = lineage.is_some();
         let chore =
             lineage.and_then(|(it, tip)| self.chores.log_lineage(it, ordering, &tip.status));

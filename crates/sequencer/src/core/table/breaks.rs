@@ -2,13 +2,16 @@
 
 use veil_market::Era;
 use veil_orders::Input;
+use veil_protocol::Height;
+use veil_rpc::release::THIRD_LEVEL;
 
 use crate::ordering::OrderingState;
 
 /// What one leader knows of the era.
 #[derive(Default)]
 pub struct Breaks {
-    has_asked: bool,
+    /// The log's fence when it asked the other replicas.
+    first_fence: Option<Height>,
     /// The name for the next era. `None` until the other replicas have answered.
     next_era: Option<Era>,
     /// No majority has run since the era began, and this leader has yet to propose a break.
@@ -19,8 +22,21 @@ pub struct Breaks {
 
 impl Breaks {
     /// Whether the other replicas have yet to be asked if they kept running. It is true once.
-    pub fn must_ask(&mut self) -> bool {
-        !std::mem::replace(&mut self.has_asked, true)
+    pub fn must_ask(&mut self, ordering: &OrderingState) -> bool {
+        let must_ask = self.first_fence.is_none();
+        self.first_fence.get_or_insert(ordering.state().lineage.fence);
+        must_ask
+    }
+
+    /// The fence that must be logged before the break, as an action below level 3 need name no era. A fence
+    /// marks the notes whose refusals may be lost, and one that the ledger has `settled` stops no trade.
+    pub fn fence_owed(&self, ordering: &OrderingState, settled: Height) -> Option<Height> {
+        let fence = ordering.state().lineage.fence;
+        let is_owed = self.is_broken
+            && ordering.orders().table().level() < THIRD_LEVEL
+            && self.first_fence == Some(fence)
+            && settled > 0;
+        is_owed.then_some(fence + 1)
     }
 
     pub fn learn(&mut self, is_unbroken: bool, next_era: Era) {

@@ -186,7 +186,7 @@ impl TableLeader {
 
     /// Does all that has become possible.
     pub fn work(&mut self, mut step: Step) {
-        if self.breaks.must_ask() {
+        if self.breaks.must_ask(step.ordering) {
             let (since, era) = (step.ordering.orders().record.break_index, step.ordering.era());
             step.outputs.push(Output::LookForBreak { epoch: self.epoch, since, era });
         }
@@ -266,6 +266,9 @@ impl TableLeader {
     }
 
     fn begin_era(&mut self, step: &mut Step) {
+        if self.breaks.fence_owed(step.ordering, step.admission.settled_height()).is_some() {
+            return;
+        }
         if let Some(input) = self.breaks.propose(step.ordering, step.admission.has_noticed_loss()) {
             self.propose(vec![input], Proposed::default(), false, step);
         }

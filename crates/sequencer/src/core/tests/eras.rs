@@ -92,6 +92,24 @@ fn after_a_fence_an_action_that_names_no_era_spends_earlier_notes_only_if_it_is_
 }
 
 #[test]
+fn a_restore_that_nobody_notices_lets_no_resend_without_an_era_spend_earlier_notes() {
+    for (is_unbroken, resend, placed) in [(false, true, 0), (false, false, 1), (true, true, 1)] {
+        let (mut world, chain) = in_era(LOST, 1);
+        world.raise_level(2);
+        world.status().finalized.rollup.height = 5;
+        world.begin_epoch();
+        world.learn_of_break(is_unbroken, 8);
+        world.step(Input::Joined { stream: 0, epoch: EPOCH + 1 });
+        let (action, fence) = (chain[0].clone(), world.core.ordering.state().lineage.fence);
+        let request = Request { id: 0, action, resend, until: None, decline: None, era: None, fence };
+        world.step(Input::Requests { stream: 0, requests: vec![request] });
+        world.commit();
+        assert_eq!(world.placed(), placed, "unbroken: {is_unbroken}, resend: {resend}");
+        assert!(world.decisions.contains_key(&0));
+    }
+}
+
+#[test]
 fn a_leaders_entry_does_not_undo_the_fence_of_a_rebuild_that_it_has_raced() {
     let (mut world, _) = in_era(LOST, 0);
     world.raise_level(3);

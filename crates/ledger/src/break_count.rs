@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use parking_lot::Mutex;
+use veil_disk::checked;
 
 /// It is beside the replica's genesis file, so that it outlasts a restore of the replica's data.
 const FILE: &str = "sequencer-breaks";
@@ -20,7 +21,9 @@ pub(crate) struct BreakCount {
 impl BreakCount {
     pub fn beside(genesis: &Path) -> Self {
         let path = genesis.with_file_name(FILE);
-        let saved = std::fs::read(&path).ok().and_then(|bytes| decode(&bytes));
+        // A count that damage has raised would suspend every order.
+        let saved = checked::read(&path).ok().flatten();
+        let saved = saved.and_then(|bytes| bytes.try_into().ok()).map(u32::from_le_bytes);
         Self { path, count: Arc::new(Mutex::new(saved.unwrap_or(0))) }
     }
 
@@ -30,22 +33,12 @@ impl BreakCount {
         if told > *count {
             *count = told;
             // A full disk must not keep the sequencers from starting.
-            if let Err(error) = veil_disk::durable::write(&self.path, &encode(told)) {
+            if let Err(error) = checked::write(&self.path, &told.to_le_bytes()) {
                 tracing::warn!(%error, "the count of the sequencers' breaks is kept only in memory");
             }
         }
         *count
     }
-}
-
-/// With its complement, as a count that damage has raised would suspend every order.
-fn encode(count: u32) -> Vec<u8> {
-    [count, !count].map(u32::to_le_bytes).concat()
-}
-
-fn decode(bytes: &[u8]) -> Option<u32> {
-    let count = u32::from_le_bytes(*bytes.first_chunk()?);
-    (encode(count) == bytes).then_some(count)
 }
 
 #[cfg(test)]
@@ -57,8 +50,8 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let open = || BreakCount::beside(&dir.path().join("genesis"));
         assert_eq!([7, 3].map(|told| open().raise_to(told)), [7, 7]);
-        let mut damaged = encode(7);
-        damaged[2] ^= 1;
+        let mut damaged = std::fs::read(dir.path().join(FILE)).unwrap();
+        *damaged.last_mut().unwrap() ^= 1;
         std::fs::write(dir.path().join(FILE), damaged).unwrap();
         assert_eq!(open().raise_to(3), 3);
     }

@@ -48,6 +48,18 @@ A break costs two calls and a synced write at the ledger. A change of leader cos
 A count that is too high only suspends orders once. That can happen if a leader of 0.6.0 draws a random era after this release has counted a break, as in a power cut during a rolling upgrade.
 An era of 0.6.0 is told to the ledger only from level 3, so until then a copy from an even earlier era of 0.6.0 is noticed only half of the time.
 
+### A whole cluster that returns
+
+If the ledger has moved too, the first place holds no trace of the other run. Its disks and memos are those of a plain stop, so any rule that resumes orders after a plain stop resumes them here. `whole_cluster_returns_revives_order.py` shows it.
+
+| Option | Cost |
+|---|---|
+| Memos resume orders only if a majority of the ledger has kept running | Each `cluster stop` suspends every order, and each owner must resume each of them |
+| The operator confirms such a start, as in 0.6.0 | Every unattended start of a whole cluster waits for a person, whose mistake revives the order all the same |
+| Memos count only for a short stop | A move and a return can be as short as a stop, so it only narrows the case |
+
+None was built. The operator who does this also drops every block of the other run, and the manual has that operator reboot first.
+
 ## Actions
 
 [Four designs](bugs/refusal_after_rebuild.md) had failed, because an action does not say when it was signed. Now each copy names an era, outside its signature. Only the leader checks it, so the log's format is as it was.
@@ -59,7 +71,8 @@ Only an action that was found in a wallet's folder keeps its era, because a copy
 What this gives up: if the new era refuses the renewed copy, that refusal is only as good as the new era's receipts. A builder that the restored log does not know could still settle the lost batch. A wallet believes no refusal until it has spent the note, so this concerns only programs that use the gateway directly.
 
 This first removed the refusal of resends on notes from before a fence, and the fence of each stream. That was a mistake while level 2 lasts, as a wallet or a gateway of 0.6.0 names no era. Both are back, for such actions only.
-They do nothing after a restore that nobody notices, as in 0.6.0. The same refusal after every break would cover most of that, but would fail the payments that such wallets have in flight at a power cut. It was not built.
+They did nothing after a restore that nobody noticed, as in 0.6.0. So below level 3 a leader now raises the fence by one before each break. That fence lies behind the ledger's last batch, so nothing waits for it, but it marks the earlier notes in an entry that 0.6.0 understands.
+A power cut looks the same as a restore, so it fails the payments that such wallets have in flight. No design can spare those and refuse the others. A chain that has no final batch yet gets no such fence, as it would have to wait for one.
 
 ## What could not be deleted
 

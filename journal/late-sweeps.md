@@ -36,6 +36,18 @@ An exchange ends its orders from before the date, as it does after any refusal. 
 **What is left.** [The limits](../docs/limits.md#commands) have it: a refused sweep's rerun counts as its first run, a command in an outage relies on its machine's clock, and a late sweep turns away an order that is on its way just then.
 A trader with over 65,536 rows gets no late sweep from the log, since the table has no index by date. Its exchanges still end their earlier orders.
 
+## Clocks that are ahead
+
+A command in an outage dates its sweep by its machine's clock. If that is ahead, a late copy also ends the orders within the lead. For a copy that waited unread, nobody has a better date. For one that an exchange has read, that exchange has.
+
+| Option | Result |
+|---|---|
+| The exchange says when it read the sweep, and the log goes by the earlier date | It would work, and an early date only makes the log refuse, which an exchange can bring about anyway. It needs a new command in parcels and entries, and was not built |
+| An exchange drops a sweep that is dated ahead | The orders that its owner wanted to end would trade after the outage, which is worse |
+| The folder remembers how far its clock was ahead | It fails a new folder and a clock that has stepped since |
+
+`fast_clock_cancels_later_order.py` shows the bug.
+
 **Tests.** `a_sweep_that_an_exchange_has_kept_through_an_outage_ends_all_earlier_orders_and_only_once`, `the_repeat_of_a_sweep_ends_no_later_order_at_the_second_level_either`,
 `a_sweep_that_comes_after_its_call_has_ended_spares_later_orders`, `a_sweep_from_a_wrong_clock_ends_all_orders_and_bars_no_later_one`,
 `m23_a_named_sweep_is_taken_however_late_unless_a_row_was_asked_for_since` and `a_standby_keeps_a_named_sweep_through_an_outage_but_not_while_the_log_runs_without_it`.

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use veil_node::LedgerTip;
 use veil_protocol::tree::LEAVES_MAX;
-use veil_protocol::{Height, BATCH_ACTIONS_MAX, Refusal, Unavailable};
+use veil_protocol::{BATCH_ACTIONS_MAX, Height, Refusal, Unavailable};
 use veil_settlement::Gate;
 
 use super::agreement::{Agreement, has_displaced_receipt, is_anchored};

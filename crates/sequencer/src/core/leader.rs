@@ -19,7 +19,7 @@ use super::messages::{Decision, Output, Reply, Request, StreamId, StreamStanding
 use super::table::{LogClock, Step, TableLeader};
 use super::traffic::Traffic;
 use super::triage::{Logged, Ticket, Triage};
-use crate::ordering::{Lineage, Command, OrderingState, Verdict};
+use crate::ordering::{Command, Lineage, OrderingState, Verdict};
 
 pub struct Leader {
     pub epoch: u64,

@@ -101,7 +101,8 @@ fn a_restore_that_nobody_notices_lets_no_resend_without_an_era_spend_earlier_not
         world.learn_of_break(is_unbroken, 8);
         world.step(Input::Joined { stream: 0, epoch: EPOCH + 1 });
         let (action, fence) = (chain[0].clone(), world.core.ordering.state().lineage.fence);
-        let request = Request { id: 0, action, resend, until: None, decline: None, era: None, fence };
+        let request =
+            Request { id: 0, action, resend, until: None, decline: None, era: None, fence };
         world.step(Input::Requests { stream: 0, requests: vec![request] });
         world.commit();
         assert_eq!(world.placed(), placed, "unbroken: {is_unbroken}, resend: {resend}");

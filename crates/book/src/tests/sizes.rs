@@ -3,9 +3,10 @@
 use std::num::NonZeroU64;
 
 use veil_market::Side::{Buy, Sell};
-use veil_market::{Ask, LimitOrder, OrderId, Size, Ticket};
+use veil_market::{Ask, Credit, LimitOrder, OrderId, RowId, Size, Ticket};
 
 use super::scene::{MARKET, Scene, rate, trader};
+use crate::queue::Stage;
 
 fn showing(size: u64, ticket: Ticket) -> Ticket {
     Ticket { show: NonZeroU64::new(size), ..ticket }
@@ -96,17 +97,18 @@ fn an_order_that_is_signed_anew_after_a_fill_shows_the_same_throughout() {
         scene.place(scene.quote(5, Buy, 5, 8));
         scene.set(5, 1, 8, 5);
         let before = scene.shown.len();
+        let credit = |fills| Credit { opens: 9, fills, refusal: None };
         if has_line {
-            // A taker waits for the verdict on a bid, and the new row waits behind it.
-            scene.open(Ticket { replaces: Some(OrderId(1)), ..sale(&scene, 2, 2) });
-            scene.open(scene.maker(6, Buy, 1, 8));
-            scene.open(scene.taker(7, Sell, 6, 8));
-            scene.judge(1);
-            assert_eq!(sizes(&scene), [0, 5]);
-            scene.settle();
-        } else {
-            scene.place(Ticket { replaces: Some(OrderId(1)), ..sale(&scene, 2, 2) });
+            // A taker of the bid waits for credit, and the new row waits behind it.
+            scene.books[0].set_credit(credit(0));
+            scene.place(scene.taker(7, Sell, 1, 8));
         }
+        scene.place(Ticket { replaces: Some(OrderId(1)), ..sale(&scene, 2, 2) });
+        let stage = scene.books[0].orders[&RowId::of(&trader(1), OrderId(2))].stage;
+        assert_eq!(matches!(stage, Stage::Waiting(_)), has_line && !is_quote);
+        scene.books[0].set_credit(credit(9));
+        scene.collect();
+        scene.settle();
         assert!(scene.cause(1).is_some() && scene.cause(2).is_none());
         assert_eq!(sizes(&scene), [0, 5]);
         assert!(scene.shown[before..].iter().all(|prices| prices.sizes.ask.base == 5));

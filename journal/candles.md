@@ -45,7 +45,7 @@ All are from a build at opt-level 1, on four cores that other clusters shared, s
 | Saving | 5.2, 5.3, 5.2 s | 0.15% |
 | Encoding for two standbys | 0.91, 0.95, 0.92 s | 0.03% |
 
-That is 270 ns a sample, against a floor of perhaps 20 ns for an array that is indexed by market. The target was 2% of a busy exchange's time, which is more than a core, so it was left there. It has not been measured on a loaded exchange.
+That is 270 ns a sample, against a floor of perhaps 20 ns for an array that is indexed by market. The target was 2% of a busy exchange's time, which is more than a core, so it was left there.
 
 For the second table, a script wrote 13 periods of one market into one member's folder. The other two had every period's folder 10.6 s after all three started. Each row has 30 calls through a daemon.
 
@@ -58,3 +58,31 @@ For the second table, a script wrote 13 periods of one market into one member's 
 | All of a day | 0.3 ms | 8, 28 ms |
 
 The files were in the page cache. Pages of 30 minutes are slowest, as they are joined from 30,000 minutes. A tier of 15 minutes would cure that, if it ever matters.
+
+## A second check
+
+Another model checked those figures with an optimized build. [candles-check.patch](candles-check.patch) adds its script, which writes 13 periods into each of three members' folders.
+It ran once, on four cores that one other small cluster shared. Each of the twelve intervals had 30 calls through a daemon, and the times include Python's reading of the JSON.
+
+| Page | Median | Worst |
+|---|---|---|
+| 1,000 of a minute | 17 ms | 33 ms |
+| 1,000 of 30 minutes, the slowest | 33 ms | 82 ms |
+| The other nine intervals below a day | 18 to 24 ms | 80 ms |
+| All 413 days | 11 ms | 13 ms |
+
+Of 17 odd questions, 16 got a clear error or a page within 15 ms. The other was `until=9999-12-31`, which was told to write a date, and which now works. The command gave all 594,025 minutes in 9.8 s.
+
+The share of CPU time comes from one run of `benches/targets` with `many-markets`, on separate machines, at 175,000 changes a second in 1,500 markets. The lead changed once.
+
+| Member | The threads `candles` | All threads | Share |
+|---|---|---|---|
+| The first leader | 0.59 s | 55.4 s | 1.1% |
+| The second leader | 0.43 s | 70.5 s | 0.6% |
+| The standby | 0.26 s | 8.4 s | 3.1% |
+| The exchange | 1.28 s | 134.3 s | 1.0% |
+
+These are differences of `veil_threads_running_seconds`, which loses the threads that saved and have ended. By the first table, those add about 0.1 s a minute to each member, or 0.2 points to the exchange's share.
+So a busy exchange meets the target of 2%, and a standby by itself does not, as it has little else to do.
+
+The script does count those threads, but its own load was overloaded by builds on the same cores, and nearly every taker was refused. Candles then took 0.20 to 0.24 s of each member's minute, which was 1.8% of the leader's time and 4.5% of a standby's.

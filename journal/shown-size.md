@@ -1,6 +1,6 @@
 # Showing a size
 
-A language model designed and built this. Its privacy argument has not been reviewed yet.
+A language model designed and built this. A second one read the privacy argument against the book's code, and found no leak beyond those that are listed.
 
 ## The problem
 

@@ -55,6 +55,7 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 
 | Test | As strict as before? | Second reader |
 |---|---|---|
+| `.ci/bot`, and the list of markets in `truth.rs` | Yes. They still compare the whole answer, which now has shown sizes | None |
 | The order simulator's `two_daemons_on_two_exchanges_cannot_both_quote_the_same_funds` | Yes. The second quote now fails as `FundsHeld`, which is the truer cause, where it failed as `NoFunds` | None |
 | Tests and scripts that resumed orders as the operator | Yes. The owner resumes them, from a copy that never heard of the cancel where that is the fault. Those that need a suspension erase the memos | None |
 | `revoke_all_believes_gateway.py` | The command must now fail, as the false look-up is not signed. Its check of `done` is the same. The other tests' liar signs with the receipt key | None |

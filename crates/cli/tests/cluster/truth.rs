@@ -278,7 +278,10 @@ fn a_market_order_shows_what_it_paid_and_a_taker_is_renewed_until_it_is_filled()
         alice.json("sell 0.025 ETH/USDC --price 1000 --fills 1");
     }
     let markets = bob.json("markets");
-    assert_eq!(markets["markets"], json!([{ "market": "ETH/USDC", "bid": null, "ask": "1000" }]));
+    assert_eq!(
+        markets["markets"],
+        json!([{ "market": "ETH/USDC", "bid": null, "ask": "1000", "bid_size": null, "ask_size": null }])
+    );
     assert_eq!(markets["tokens"][1], json!({ "symbol": "USDC", "decimals": 6 }));
     assert_eq!(bob.json("book USDC/ETH")["bid"], "0.001");
     let bought = bob.json("buy 2 ETH/USDC --price 2000");

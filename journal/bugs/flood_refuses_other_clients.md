@@ -10,8 +10,8 @@ A model found it by reading. The default rate for one address is 200,000 actions
 
 **Cost.** Beside a flood, other clients wait for up to half a second.
 
-**Open.** Valid trades fill the provers' queue, which is one for all, as the sequencers do not know who sent an action. At 5,000 a second that costs 4 FEE a second. A lower default would refuse an exchange, which is one client too,
-and the documented load runs. `the_default_rate_leaves_part_of_a_cluster_to_others` in `veil-rpc` is expected to fail.
+**The provers.** Valid trades fill the provers' queue, which is one for all, as the sequencers do not know who sent an action. At 5,000 a second that costs 4 FEE a second. A lower default would refuse an exchange, which is one client too,
+and the documented load runs. [Quotas](../quotas.md) have since closed this, by another design than the one below.
 
 A lower rate would also refuse the one daemon that is meant to place 5,000 orders a second. The design to try is to stop shutting the gate for a backlog. Once three quarters of the time allowed is used, the sequencers would take actions
 only at the provers' pace. The queue would then form at gateways and exchanges, which already refuse the largest senders first.

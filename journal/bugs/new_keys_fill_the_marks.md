@@ -7,7 +7,9 @@ A model found it by reading, and a test of the table shows it.
 **One client can no longer do it.** A gateway takes 1,000 requests a second from a client that can leave a mark, where it took 22,000. A mark lasts a minute or two, and traders with no row have a million of the gateways' share
 beside one exchange. A client can still fill an exchange's share, so a desk takes a timer that finds no room there to a gateway, as it already did a bar.
 
-**Open** for a flood from many addresses, and for timers of over a minute. These were weighed:
+Its timers of over a minute are [counted](../quotas.md).
+
+**Open** for a flood from many addresses. These were weighed:
 
 | Design | Why not |
 |---|---|

@@ -1,6 +1,6 @@
 # A client with no funds fills the ledger's memory
 
-A model found it on real processes, in 0.5.0. Open, though a replica now [limits clients before its memory runs out](free_calls_exhaust_ledger_memory.md).
+A model found it on real processes, in 0.5.0. Open for many addresses and for a replica's own. Any other client has [a budget](../quotas.md), and a replica [limits clients before its memory runs out](free_calls_exhaust_ledger_memory.md).
 
 **How it showed.** 100,000 unfunded transfers met no rate limit, and took 81 bytes each. This reproduces [an earlier entry](refusals_have_no_bound.md).
 

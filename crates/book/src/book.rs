@@ -1,6 +1,7 @@
 //! The book's state, and what its caller reads of it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use foldhash::{HashMap, HashSet};
@@ -149,6 +150,13 @@ impl Book {
     /// The open orders, with those that the log has not judged yet.
     pub fn order_count(&self) -> usize {
         self.orders.len()
+    }
+
+    /// Keeps the `token` for as long as it has this order, so that its caller can count orders by their tokens.
+    pub fn attach(&mut self, id: RowId, token: Arc<dyn Send + Sync>) {
+        if let Some(order) = self.orders.get_mut(&id) {
+            order.token.get_or_insert(token);
+        }
     }
 
     /// How many more `Open`s it may have in flight.

@@ -1,6 +1,7 @@
 //! What the book knows of one order.
 
 use std::ops::{Add, Sub};
+use std::sync::Arc;
 use std::time::Duration;
 
 use num_integer::Integer;
@@ -124,6 +125,8 @@ pub struct Order {
     pub legacy: Option<Legacy>,
     /// When its stage must be worked out again.
     pub alarm: Time,
+    /// See [`Book::attach`](crate::Book::attach).
+    pub token: Option<Arc<dyn Send + Sync>>,
 }
 
 impl Order {
@@ -164,6 +167,7 @@ impl Order {
             closings: 0,
             revision: 0,
             has_crossed: false,
+            token: None,
             filled_at_revision: 0,
             statement: None,
             setting: None,

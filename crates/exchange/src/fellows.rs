@@ -2,6 +2,7 @@
 //! decides whether this one gives way.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
@@ -9,7 +10,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 use veil_api::orders::OrdersClient;
 use veil_api::trading::status_of;
-use veil_market::SignedListing;
+use veil_market::{SignedListing, TABLE_ROWS_MAX};
 use veil_rpc::{NodeUrl, Role};
 
 use crate::config::{Config, Error};
@@ -50,6 +51,8 @@ async fn find(
         let asked = Instant::now();
         if let Ok(SignedListing { listing, .. }) = sequencers.listing().await {
             *shared.log_round_trip.lock() = asked.elapsed();
+            let exchanges = listing.directory.exchanges.len().max(1);
+            shared.row_share.store(TABLE_ROWS_MAX as usize / exchanges, Relaxed);
             let members = listing.directory.exchanges.get(&config.exchange()).into_iter().flatten();
             let others = members.filter(|member| member.name != own_name);
             let found =

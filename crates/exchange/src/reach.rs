@@ -16,7 +16,7 @@ const SPREAD: Duration = Duration::from_secs(2);
 const PATIENCE: Duration = Duration::from_secs(6);
 /// This is longer than a caller takes to come back, and than the lead takes to pass every member.
 const MEMORY: Duration = Duration::from_secs(60);
-/// Anyone can open streams to the standbys alone. So it takes this many clients to move the lead away
+/// Anyone can open streams to the standbys alone. So it takes this many sites to move the lead away
 /// from traders who are being served.
 const CROWD: usize = 4;
 
@@ -55,7 +55,7 @@ impl Reach {
     /// The `client` has opened a stream.
     pub fn greet(&mut self, client: &Arc<Client>, now: Instant) {
         self.see(Sign::Arrival, now);
-        self.newcomers.retain(|(other, _)| !Arc::ptr_eq(other, client));
+        self.newcomers.retain(|(other, _)| !other.shares_site_with(client));
         self.newcomers.truncate(CROWD - 1);
         self.newcomers.push_front((client.clone(), now));
     }
@@ -176,6 +176,17 @@ mod tests {
     fn a_few_clients_that_call_only_others_never_depose_a_member_that_serves_traders() {
         assert_eq!(gives_way(1, |_| true, |_| false, true), None);
         assert_eq!(gives_way(3, |_| true, |_| false, true), None);
+    }
+
+    #[test]
+    fn the_networks_of_one_ipv6_site_are_no_crowd() {
+        let (known, now) = (Clients::new(ClientLimits::default()), Instant::now());
+        let mut reach = Reach::default();
+        for network in 0..100 {
+            let address = [0x2001, 0xdb8, 0, network, 0, 0, 0, 1];
+            reach.greet(&known.get(address.into(), now).unwrap(), now);
+        }
+        assert_eq!(reach.crowd_age_ms(now), None);
     }
 
     #[test]

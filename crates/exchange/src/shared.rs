@@ -1,11 +1,12 @@
 //! What a member's threads share.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
-use veil_market::ExchangeId;
+use veil_market::{ExchangeId, TABLE_ROWS_MAX};
 use veil_node::LOST_FINAL_BLOCKS;
 use veil_protocol::ChainId;
 
@@ -31,6 +32,8 @@ pub struct Shared {
     pub distance: Mutex<Distance>,
     /// How long its last listing took. That goes through the log, and waits for no check of an order.
     pub log_round_trip: Mutex<Duration>,
+    /// The exchange's share of the order table's open rows, by its last listing.
+    pub row_share: AtomicUsize,
     pub counts: Counts,
 }
 
@@ -74,6 +77,7 @@ impl Shared {
             reach: Mutex::default(),
             distance: Mutex::default(),
             log_round_trip: Mutex::default(),
+            row_share: AtomicUsize::new(TABLE_ROWS_MAX as usize),
             counts: Counts::new(),
         }
     }

@@ -2,6 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, Instant, SystemTime};
 
 use futures::future::BoxFuture;
@@ -66,6 +67,8 @@ pub struct Forwarder {
     outage: watch::Sender<Outage>,
     /// The era and the fence that a leader last named.
     era: watch::Sender<Option<(u64, Height)>>,
+    /// Whether the leader wants clients held to their quotas.
+    pub is_crowded: Arc<AtomicBool>,
 }
 
 impl Forwarder {
@@ -92,6 +95,7 @@ impl Forwarder {
             final_block,
             outage,
             era,
+            is_crowded: Arc::default(),
         }
     }
 
@@ -188,7 +192,8 @@ impl Forwarder {
         }
     }
 
-    fn deliver(&mut self, Answers { answers, terms, era, .. }: Answers) {
+    fn deliver(&mut self, Answers { answers, terms, era, is_crowded, .. }: Answers) {
+        self.is_crowded.store(is_crowded, Relaxed);
         if !terms.is_empty() {
             let terms = LeaderTerms::decode(&terms).inspect_err(|error| tracing::error!("{error}"));
             self.terms = terms.ok();

@@ -81,7 +81,9 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let (final_block, comparing) = custody.final_block(Some(block_file));
     let (block, saving_block) = SignedBlock::load(config.data_dir.join("signed-block"));
     let (eras, era) = watch::channel(None);
-    let forwarding = Forwarder::new(unsealing_key, final_block, cut_off, eras).run(
+    let forwarding = Forwarder::new(unsealing_key, final_block, cut_off, eras);
+    let is_crowded = forwarding.is_crowded.clone();
+    let forwarding = forwarding.run(
         sequencer.clone(),
         Evidence { receipt: last_receipt.clone(), block },
         arrivals,
@@ -89,6 +91,8 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let forwarding = AbortOnDropHandle::new(tokio::spawn(forwarding));
     let service = Service {
         clients: Clients::new(config.limits),
+        quotas: veil_api::quotas::quotas(),
+        is_crowded,
         tally: Arc::new(Tally::new()),
         shutdown: shutdown.clone(),
         lookups: Lookups::start(sequencer.clone()),

@@ -5,10 +5,12 @@ use std::time::Instant;
 
 use futures::StreamExt;
 use futures::stream::BoxStream;
+use parking_lot::Mutex;
 use tokio::time::timeout;
 use tonic::{Request, Status};
 use veil_api::limits::ANSWER_TIME_MAX;
 use veil_api::orders::{OrdersClient, Packed};
+use veil_api::quotas::LongTimers;
 use veil_market::{Ask, Fault, GatewayRequest, REQUEST_IDS_MAX};
 use veil_protocol::ChainId;
 use veil_rpc::{Client, ClientLimits, Clients};
@@ -31,6 +33,7 @@ pub struct OrderRequests {
     questions: Gatherer<GatewayRequest, Vec<Packed>>,
     /// It is apart from a client's other rate, so that its cancels and its actions cannot keep each other out.
     marking: Clients,
+    long_timers: Mutex<LongTimers>,
 }
 
 impl OrderRequests {
@@ -40,7 +43,8 @@ impl OrderRequests {
             let sequencers = shared.clone();
             async move { sequencers.read_log(&asked).await }
         });
-        Self { chain, sequencers, questions, marking: marking_within(limits) }
+        let long_timers = Mutex::new(LongTimers::new(Instant::now()));
+        Self { chain, sequencers, questions, marking: marking_within(limits), long_timers }
     }
 
     /// Only a request that its trader signed reaches the sequencers.
@@ -66,6 +70,13 @@ impl OrderRequests {
         let asked = checked
             .map_err(|_| Status::unavailable("this gateway is stopping"))?
             .ok_or_else(|| Status::unauthenticated(Fault::Forged.to_string()))?;
+        if let Some(marker) = self.marking.of_remote(request)?
+            && !self.long_timers.lock().admit(&marker, &asked.signed.request, Instant::now())
+        {
+            return Err(Status::resource_exhausted(
+                "too many timers of over a minute from this address; set a shorter one",
+            ));
+        }
         if asked.signed.request.ask.is_question() {
             let pages = in_time(self.questions.ask(asked)).await?;
             let keep_turn = move |page| {

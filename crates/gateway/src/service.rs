@@ -1,6 +1,7 @@
 //! The public gRPC service.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, Instant};
 
 use tokio::sync::{OwnedSemaphorePermit, mpsc, watch};
@@ -40,6 +41,8 @@ const PARTING_TIME: Duration = Duration::from_millis(200);
 /// The parts of a running gateway.
 pub struct Service {
     pub clients: Clients,
+    pub quotas: Clients,
+    pub is_crowded: Arc<AtomicBool>,
     pub tally: Arc<Tally>,
     pub sequencer: SequencerClient,
     pub lookups: Lookups,
@@ -128,6 +131,8 @@ impl Gateway for Service {
             forwarder: self.forwarder.clone(),
             tally: self.tally.clone(),
             client,
+            quota: self.quotas.of_remote(&request)?,
+            is_crowded: self.is_crowded.clone(),
             fence,
         };
         let (replies, reply_stream) = mpsc::channel(1);

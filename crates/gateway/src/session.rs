@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Instant;
 
 use tokio::sync::mpsc;
@@ -26,6 +27,9 @@ const NO_ERA: &str = "the action names no era of the sequencers; upgrade the pro
 
 pub struct Session {
     pub client: Arc<Client>,
+    pub quota: Option<Arc<Client>>,
+    /// Whether the quota counts.
+    pub is_crowded: Arc<AtomicBool>,
     pub forwarder: mpsc::Sender<Arrivals>,
     pub tally: Arc<Tally>,
     pub unsent: Unsent,
@@ -87,11 +91,13 @@ impl Session {
     async fn take(&self, actions: Vec<SubmittedAction>, stream: &Arc<Stream>) {
         let (arrived, client) = (Instant::now(), Arc::as_ptr(&self.client).addr());
         let within_rate = self.client.take(actions.len(), arrived);
-        let mut arrivals = Vec::with_capacity(within_rate);
+        let quota = self.quota.as_ref().filter(|_| self.is_crowded.load(Relaxed));
+        let allowed = quota.map_or(within_rate, |quota| quota.take(within_rate, arrived));
+        let mut arrivals = Vec::with_capacity(allowed);
         for (index, SubmittedAction { id, action, resend, era }) in actions.into_iter().enumerate()
         {
             let reply_to = ReplyTo::new(id, arrived, stream.clone());
-            match (index < within_rate).then(|| Submission::decode(&action)) {
+            match (index < allowed).then(|| Submission::decode(&action)) {
                 Some(Ok(_)) if era.is_none() && !resend && format_level() >= THIRD_LEVEL => {
                     reply_to.refuse(Refusal::Malformed(NO_ERA.into()));
                 }
@@ -100,6 +106,9 @@ impl Session {
                     arrivals.push(Arrival { action, resend, reply_to, client, era, fence })
                 }
                 Some(Err(error)) => reply_to.refuse(error.into()),
+                None if index < within_rate => {
+                    reply_to.turn_away(Unavailable::ProvingBacklog, resend)
+                }
                 None => reply_to.turn_away(Unavailable::RateLimited, resend),
             }
         }

@@ -161,7 +161,7 @@ pub async fn run_with(
     )?;
     let room = room::Room::new();
     metrics::report_to(&monitor, shared.clone(), replica.leadership(), room.clone());
-    let rations = Arc::new(rationing::Rations::new());
+    let rations = Arc::new(rationing::Rations::new(config.limits.budget_mib));
     let meter = limits::Meter::new(config.limits, rations.clone(), &monitor);
     let (report_flaw, flaws) = tokio::sync::mpsc::channel(1);
     let reads = reads::Reads::new(replica.clone(), shared.clone(), report_flaw.clone());

@@ -29,6 +29,9 @@ pub struct ClientLimits {
     pub units_per_second: NonZeroU32,
     /// Connections open at once.
     pub connections: NonZeroU16,
+    /// The transactions that it may send at once, and then in a year. `None` is a part of the machine's memory.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub budget_mib: Option<NonZeroU32>,
 }
 
 impl Default for ClientLimits {
@@ -37,6 +40,7 @@ impl Default for ClientLimits {
         Self {
             units_per_second: const { NonZeroU32::new(200_000).unwrap() },
             connections: veil_rpc::CONNECTIONS_PER_CLIENT,
+            budget_mib: None,
         }
     }
 }

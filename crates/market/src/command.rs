@@ -64,6 +64,9 @@ pub struct MakerFill {
     pub taker_gives: u64,
 }
 
+/// The most orders that can be open. Exchanges have equal shares of that (rule M31).
+pub const TABLE_ROWS_MAX: u64 = 1 << 21;
+
 /// How much the sequencers' leader lets an exchange have unjudged. It is not logged.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Credit {

@@ -44,7 +44,7 @@ pub use answer::{Answer, Cause, Decline, Ended, Reply, RequestFault};
 pub use blind::Blind;
 pub use command::{
     Claim, Command, Credit, Fault, MATCH_FILLS_MAX, MakerFill, OperatorCommand,
-    PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel,
+    PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel, TABLE_ROWS_MAX,
 };
 pub use directory::{Directory, Member};
 pub use event::{ChainTerms, Entry, Event, FillFault, Image, OrderFill, Timer, Trade};

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use veil_market::ExchangeId;
+use veil_market::{ExchangeId, TABLE_ROWS_MAX};
 
 /// One part in this many of an exchange's room is only for immediate orders.
 const RESERVE_PARTS: u64 = 16;
@@ -51,7 +51,13 @@ pub struct Room {
 
 impl Default for Limits {
     fn default() -> Self {
-        Self { exchanges: 64, rows: 1 << 21, orders: 1 << 23, marks: 1 << 22, upkeep: 1 << 10 }
+        Self {
+            exchanges: 64,
+            rows: TABLE_ROWS_MAX,
+            orders: 1 << 23,
+            marks: 1 << 22,
+            upkeep: 1 << 10,
+        }
     }
 }
 

@@ -16,7 +16,7 @@ use crate::memory::{ClientHeld, Held};
 /// The most clients remembered at once.
 const CLIENTS_MAX: usize = 1 << 20;
 
-/// A client may spend this much of its rate at once.
+/// A client may spend this much of a rate at once.
 const BURST: Duration = Duration::from_secs(1);
 
 /// The items of one client's slow queries that are worked on at once.
@@ -58,6 +58,8 @@ impl Default for ClientLimits {
 /// One client's allowance, shared by all of its calls.
 pub struct Client {
     cost_of_one: Duration,
+    /// The time in which a whole allowance is earned back.
+    period: Duration,
     /// When everything used so far will have been earned back.
     paid_up_at: Mutex<Instant>,
     streams: Arc<Semaphore>,
@@ -71,7 +73,7 @@ impl Client {
     pub fn take(&self, wanted: usize, now: Instant) -> usize {
         let mut paid_up_at = self.paid_up_at.lock();
         let debt = paid_up_at.saturating_duration_since(now);
-        let affordable = BURST.saturating_sub(debt).as_nanos() / self.cost_of_one.as_nanos();
+        let affordable = self.period.saturating_sub(debt).as_nanos() / self.cost_of_one.as_nanos();
         let granted = affordable.min(wanted as u128) as u32;
         *paid_up_at = now + debt + self.cost_of_one * granted;
         granted as usize
@@ -81,8 +83,8 @@ impl Client {
     pub fn charge(&self, cost: usize, now: Instant) -> Result<(), Status> {
         let cost = self.cost_of_one * cost.try_into().unwrap_or(u32::MAX);
         let mut paid_up_at = self.paid_up_at.lock();
-        let debt = paid_up_at.saturating_duration_since(now) + cost.min(BURST);
-        if debt > BURST {
+        let debt = paid_up_at.saturating_duration_since(now) + cost.min(self.period);
+        if debt > self.period {
             return Err(Status::resource_exhausted(
                 "this client is over its rate limit; ask less, or try again in 1 s",
             ));
@@ -95,8 +97,14 @@ impl Client {
     pub fn lend(&self, cost: usize, now: Instant) -> Result<(), Status> {
         self.charge(cost, now)?;
         let cost = self.cost_of_one * cost.try_into().unwrap_or(u32::MAX);
-        *self.paid_up_at.lock() += cost.saturating_sub(BURST);
+        *self.paid_up_at.lock() += cost.saturating_sub(self.period);
         Ok(())
+    }
+
+    /// For a cost that is known only once it has been incurred.
+    pub fn owe(&self, cost: usize, now: Instant) {
+        let mut paid_up_at = self.paid_up_at.lock();
+        *paid_up_at = now.max(*paid_up_at) + self.cost_of_one * cost.try_into().unwrap_or(u32::MAX);
     }
 
     /// Waits behind this client's own queries, so that few of them are ever ahead of another's. The
@@ -104,6 +112,11 @@ impl Client {
     pub async fn turn(&self, items: usize) -> OwnedSemaphorePermit {
         let turn = self.turns.clone().acquire_many_owned(items.clamp(1, TURNS) as u32);
         turn.await.expect("it is never closed")
+    }
+
+    /// Whether one customer may have both addresses.
+    pub fn shares_site_with(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.held.site, &other.held.site)
     }
 
     /// Counts a stream or a connection against the client until the result is dropped.
@@ -116,7 +129,8 @@ impl Client {
 
 /// Every client that is connected or has not yet earned back what it used.
 pub struct Clients {
-    per_second: NonZeroU32,
+    allowance: NonZeroU32,
+    period: Duration,
     streams: usize,
     known: Mutex<Known>,
 }
@@ -135,15 +149,27 @@ impl Clients {
 
     /// For a service with units of its own.
     pub fn with_rate(per_second: NonZeroU32, streams: usize) -> Self {
+        Self::with_allowance(per_second, BURST, streams)
+    }
+
+    /// The whole `allowance` may be used at once, and is earned back over the `period`.
+    pub fn with_allowance(allowance: NonZeroU32, period: Duration, streams: usize) -> Self {
         let (by_address, sites) = Default::default();
         let known = Known { by_address, sites, tidied_at: Instant::now() };
-        Self { per_second, streams, known: Mutex::new(known) }
+        Self { allowance, period, streams, known: Mutex::new(known) }
     }
 
     /// The allowance of whoever sent `request`.
     pub fn of<T>(&self, request: &Request<T>) -> Result<Arc<Client>, Status> {
         let peer = request.remote_addr().ok_or_else(|| Status::internal("no peer address"))?;
         self.get(peer.ip(), Instant::now())
+    }
+
+    /// The same, or `None` for the node's own address. That stands for a whole local cluster, or for
+    /// all behind a local proxy.
+    pub fn of_remote<T>(&self, request: &Request<T>) -> Result<Option<Arc<Client>>, Status> {
+        let [own, peer] = [request.local_addr(), request.remote_addr()].map(|it| Some(it?.ip()));
+        (own != peer).then(|| self.of(request)).transpose()
     }
 
     /// The allowance of the client at `address`.
@@ -162,7 +188,8 @@ impl Clients {
             let site = known_site.upgrade().unwrap_or_default();
             *known_site = Arc::downgrade(&site);
             Arc::new(Client {
-                cost_of_one: (BURST / self.per_second.get()).max(Duration::from_nanos(1)),
+                cost_of_one: (self.period / self.allowance.get()).max(Duration::from_nanos(1)),
+                period: self.period,
                 paid_up_at: Mutex::new(now),
                 streams: Arc::new(Semaphore::new(self.streams)),
                 turns: Arc::new(Semaphore::new(TURNS)),
@@ -266,14 +293,5 @@ mod tests {
         );
         drop(turns);
         assert!(flooder.turn(1).now_or_never().is_some());
-    }
-
-    /// The provers of a default deployment carry 5,000 trades a second.
-    #[test]
-    #[should_panic(expected = "one client may use a whole cluster")]
-    fn the_default_rate_leaves_part_of_a_cluster_to_others() {
-        let (clients, now) = (Clients::new(ClientLimits::default()), Instant::now());
-        let in_a_second = get(&clients, "192.0.2.1", now).take(usize::MAX, now);
-        assert!(in_a_second < 5000, "one client may use a whole cluster");
     }
 }

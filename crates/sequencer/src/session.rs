@@ -192,6 +192,7 @@ impl Session {
             }
             message.set_aside = (last.parked + retries.len()) as u32;
             message.wants_broadcast = last.wants_broadcast;
+            message.is_crowded = last.is_crowded;
             answers.send(message).await.ok()?;
         }
     }

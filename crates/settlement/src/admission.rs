@@ -13,12 +13,17 @@ pub const POSTING_PATIENCE_BLOCKS: u32 = 5;
 /// Fee tokens must cover this many more batches than are sealed, so that refusals start in time.
 const SPARE_BATCHES: u64 = 32;
 
+/// An early gate closes with one part in this many of a queue left.
+const RESERVE_PARTS: u32 = 8;
+
 /// Decides whether to admit new actions. Once a backlog has closed it, it reopens only when there
 /// is room for many. Actions spend each other's proceeds, so one refusal also makes all the actions
 /// behind it fail.
 #[derive(Debug, Clone, Default)]
 pub struct Gate {
     shut_at: Option<Instant>,
+    /// It leaves the last part of each queue to others.
+    is_early: bool,
 }
 
 /// A stage that batches wait for. The stages overlap, so the longest wait is the one that counts.
@@ -33,6 +38,16 @@ struct Queue {
 }
 
 impl Gate {
+    /// One that a backlog closes before the usual one, and that reopens after it.
+    pub fn early() -> Self {
+        Self { shut_at: None, is_early: true }
+    }
+
+    /// Whether a backlog has closed it.
+    pub fn is_shut(&self) -> bool {
+        self.shut_at.is_some()
+    }
+
     /// How many more actions may be admitted, at least one, after `unbuilt` that are admitted but in
     /// no built batch. The caller judges whether the ledger has stalled.
     pub fn room(
@@ -41,14 +56,18 @@ impl Gate {
         outlook: &Outlook,
         unbuilt: usize,
     ) -> Result<usize, Refusal> {
+        // An early gate takes all that waits for a little more than it is.
+        let unbuilt =
+            unbuilt + if self.is_early { unbuilt / (RESERVE_PARTS as usize - 1) } else { 0 };
         let posting = check_health(outlook, unbuilt)?;
         let shut_for = self.shut_at.map(|since| now - since);
-        let room = Self::least_room(outlook, &posting, unbuilt, shut_for);
+        let room = self.least_room(outlook, &posting, unbuilt, shut_for);
         self.shut_at = room.is_err().then(|| self.shut_at.unwrap_or(now));
         room
     }
 
     fn least_room(
+        &self,
         outlook: &Outlook,
         posting: &Posting,
         unbuilt: usize,
@@ -76,6 +95,11 @@ impl Gate {
                 cause: Unavailable::Overloaded,
             },
         ];
+        if self.is_early {
+            queues
+                .iter_mut()
+                .for_each(|queue| queue.backlog += queue.backlog / (RESERVE_PARTS - 1));
+        }
         // An action's own time counts in every queue, so the slower stage is the one to name.
         queues[..2].sort_by_key(|queue| Reverse(queue.per_batch));
         queues.iter().try_fold(outlook.disk_room as usize - unbuilt, |room, queue| {
@@ -146,6 +170,15 @@ mod tests {
             room.unwrap() / BATCH_ACTIONS_MAX
         };
         assert_eq!([10, 12, 20, 39, 21_600].map(batches), [5, 7, 15, 34, 34]);
+    }
+
+    #[test]
+    fn whoever_stops_at_the_early_gate_leaves_an_eighth_of_the_provers_queue_to_others() {
+        let (outlook, now) = (Outlook::at_rest(Duration::from_secs(12), 8), Instant::now());
+        let is_shut = |unbuilt: &usize| Gate::early().room(now, &outlook, *unbuilt).is_err();
+        let taken = (0..).step_by(100).find(is_shut).unwrap();
+        let left = Gate::default().room(now, &outlook, taken).unwrap_or(0);
+        assert!((taken / 8..taken / 6).contains(&left), "{left} are left after {taken}");
     }
 
     #[test]

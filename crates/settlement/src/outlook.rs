@@ -92,6 +92,11 @@ impl Outlook {
         }
     }
 
+    /// The same, if a new batch would `wait` this long for a prover.
+    pub fn behind(self, wait: Duration) -> Self {
+        Self { pool: Pool { backlog: wait * self.pool.trusted_slots as u32, ..self.pool }, ..self }
+    }
+
     /// Limits the outlook to a builder whose disks have room for this many more `actions`.
     pub fn within(self, actions: usize) -> Self {
         Self { disk_room: actions.try_into().unwrap_or(u32::MAX), ..self }

@@ -36,6 +36,8 @@ pub enum FromLog {
     Fault(Fault),
     /// A cancel or a sweep that came another way. Passing it back in a parcel acknowledges it.
     Shown(Arc<SignedRequest>),
+    /// From format level 3, it follows each credit while clients are to be held to their quotas.
+    Crowded,
 }
 
 /// An entry, with all that traders need to check what it says of them.

@@ -58,7 +58,7 @@ impl Tenure {
                 self.copies -= 1;
                 false
             }
-            FromLog::Credit(_) | FromLog::Fault(_) | FromLog::Shown(_) => true,
+            FromLog::Credit(_) | FromLog::Fault(_) | FromLog::Shown(_) | FromLog::Crowded => true,
         }
     }
 

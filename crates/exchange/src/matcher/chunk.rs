@@ -15,6 +15,7 @@ pub struct Chunk {
     pub items: Vec<Checked>,
     pub outbox: Arc<Outbox>,
     pub client: Arc<Client>,
+    pub quota: Option<Arc<Client>>,
     /// The credit for its `Open`s.
     pub credit: Option<OwnedSemaphorePermit>,
     /// When its first item came.

@@ -7,6 +7,7 @@ use veil_api::orders::FromLog;
 use veil_market::{Answer, Entry, Event, Fault, MemberId, REQUEST_IDS_MAX, ToExchange};
 
 use super::flight::Flight;
+use super::quotas::CROWDED_FOR;
 use super::state::Matcher;
 use crate::log::{Candidacy, Followed, News};
 
@@ -42,7 +43,7 @@ impl Matcher {
         let is_lost = |message: &FromLog| match message {
             FromLog::Entry(signed) => signed.entry.moment.time <= self.applied.0,
             FromLog::Fault(_) => true,
-            FromLog::Credit(_) | FromLog::Shown(_) => false,
+            FromLog::Credit(_) | FromLog::Shown(_) | FromLog::Crowded => false,
         };
         if self.led.front().is_some_and(is_lost) {
             self.stand(None);
@@ -91,6 +92,7 @@ impl Matcher {
                 self.shared.counts.is_paused.store(credit.refusal.is_some(), Relaxed);
                 self.book.set_credit(credit);
             }
+            FromLog::Crowded => self.crowded_until = Instant::now() + CROWDED_FOR,
             FromLog::Shown(signed) => {
                 // Nobody pays for these visits, and the log takes the request all the same.
                 let visits =

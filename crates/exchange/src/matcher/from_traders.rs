@@ -12,7 +12,7 @@ use crate::audience::Outgoing;
 impl Matcher {
     /// Returns how many items the chunk had.
     pub fn take(&mut self, chunk: Chunk) -> usize {
-        let Chunk { items, outbox, client, credit, came, checked_at } = chunk;
+        let Chunk { items, outbox, client, quota, credit, came, checked_at } = chunk;
         let count = items.len();
         Stage::Inbox.record_since(checked_at, count);
         credit.into_iter().for_each(|permit| self.permits.spend(permit));
@@ -31,7 +31,11 @@ impl Matcher {
                 }
                 _ => None,
             };
-            match self.take_item(trader, verdict) {
+            let taken = match &quota {
+                Some(quota) => self.take_within(quota, trader, verdict, checked_at),
+                None => self.take_item(trader, verdict),
+            };
+            match taken {
                 Ok(()) => immediate.into_iter().for_each(|order| self.arrivals.note(order, came)),
                 Err(rejection) => {
                     self.shared.counts.reject(rejection);

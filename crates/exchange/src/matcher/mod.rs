@@ -11,6 +11,7 @@ mod from_log;
 mod from_traders;
 #[cfg(test)]
 mod overload_tests;
+mod quotas;
 mod state;
 #[cfg(test)]
 mod tests;

@@ -6,6 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use veil_api::orders::{FromLog, ToLog};
+use veil_api::quotas::LongTimers;
 use veil_book::Book;
 use veil_market::{Command, FromExchange, Pair, Prices, SignedMoment, Time};
 use veil_protocol::PublicKey;
@@ -37,6 +38,9 @@ pub struct Matcher {
     pub flight: Flight,
     pub arrivals: Arrivals,
     pub permits: Permits,
+    /// Until then, clients are held to their quotas.
+    pub crowded_until: Instant,
+    pub long_timers: LongTimers,
     started: Instant,
 }
 
@@ -53,6 +57,8 @@ impl Matcher {
             flight: Flight::default(),
             arrivals: Arrivals::default(),
             permits: Permits::new(shared.credit.clone()),
+            crowded_until: Instant::now(),
+            long_timers: LongTimers::new(Instant::now()),
             started: Instant::now(),
             shared,
         }

@@ -1,6 +1,7 @@
 //! The matcher between a log in memory and one trader, with its two streams in every order.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use tokio::sync::mpsc;
@@ -14,6 +15,7 @@ use veil_market::{
 use veil_orders::testing::{Committed, MemoryLog, Trader};
 use veil_orders::{Input, Sender};
 use veil_protocol::{Asset, Balances, HEIGHT_LIMIT};
+use veil_rpc::Client;
 
 use super::chunk::Verdict;
 use super::state::Matcher;
@@ -28,6 +30,7 @@ struct Scene {
     trader: Trader,
     to_log: mpsc::UnboundedReceiver<ToLog>,
     withdrawn: CancellationToken,
+    began: Instant,
 }
 
 impl Scene {
@@ -39,6 +42,7 @@ impl Scene {
             log,
             to_log: mpsc::unbounded_channel().1,
             withdrawn: CancellationToken::new(),
+            began: Instant::now(),
         };
         scene.hear_image();
         scene
@@ -104,18 +108,17 @@ impl Scene {
     }
 
     fn sale(&mut self) -> Open {
+        self.sale_of_kind(Kind::PostOnly)
+    }
+
+    fn sale_of_kind(&mut self, kind: Kind) -> Open {
         let market = Market { base: Asset(2), quote: Asset(1) };
         let size = 1_000_000_000;
         let price = Rate::new(2, 1).unwrap();
-        let order = LimitOrder {
-            market,
-            side: Side::Sell,
-            size,
-            price,
-            kind: Kind::PostOnly,
-            expiry: HEIGHT_LIMIT - 1,
-        };
-        let held = self.trader.note(Balances::of(0, &[(market.base, size)]).unwrap());
+        let order =
+            LimitOrder { market, side: Side::Sell, size, price, kind, expiry: HEIGHT_LIMIT - 1 };
+        let fees = if kind == Kind::PostOnly { 0 } else { 64 * 800 };
+        let held = self.trader.note(Balances::of(fees, &[(market.base, size)]).unwrap());
         self.log.deposit(&held.note);
         let ticket = self.trader.ticket(EXCHANGE, order, self.log.table.moment());
         self.trader.sign(ticket, &held)
@@ -128,6 +131,23 @@ impl Scene {
         self.send(ToExchange::Open(open.into()), false).unwrap();
         let parcel = self.parcels().remove(0);
         (id, self.log.send(parcel).unwrap())
+    }
+
+    /// Sends so many orders at one moment, each under a new key. Returns how many the log opened.
+    fn flood(&mut self, quota: &Arc<Client>, kind: Kind, orders: usize) -> usize {
+        let (now, before) = (self.began, self.state().1);
+        for _ in 0..orders {
+            self.trader = Trader::new(self.log.now.0, self.log.chain());
+            let message = ToExchange::Open(self.sale_of_kind(kind).into());
+            let verdict = Verdict::Sound { message, is_over_limit: false };
+            self.matcher.take_within(quota, self.trader.key, verdict, now).unwrap();
+            self.matcher.flush();
+            for parcel in self.parcels() {
+                let committed = self.log.send(parcel).unwrap();
+                self.hear_led(&committed);
+            }
+        }
+        self.state().1 - before
     }
 
     fn parcels(&mut self) -> Vec<Parcel> {
@@ -164,6 +184,35 @@ fn a_log_that_falls_behind_gets_larger_parcels_and_no_more_orders_but_each_cance
         scene.ask(Ask::Cancel(vec![id]), false).unwrap();
         assert_eq!(scene.parcels().len(), 1);
     }
+}
+
+fn two_quotas() -> [Arc<Client>; 2] {
+    let quotas = veil_api::quotas::quotas();
+    [1, 2].map(|host| quotas.get([10, 0, 0, host].into(), Instant::now()).unwrap())
+}
+
+#[test]
+fn one_client_leaves_rows_to_others_whatever_its_keys_and_gets_its_own_back_as_they_end() {
+    let ([flooder, other], mut scene) = (two_quotas(), Scene::leading());
+    scene.matcher.shared.row_share.store(160, Relaxed);
+    assert_eq!(scene.flood(&flooder, Kind::PostOnly, 200), 122);
+    assert_eq!(scene.flood(&other, Kind::PostOnly, 10), 10);
+    let held = Arc::strong_count(&other);
+    scene.ask(Ask::Sweep(None), false).unwrap();
+    let parcel = scene.parcels().remove(0);
+    let swept = scene.log.send(parcel).unwrap();
+    scene.hear_led(&swept);
+    assert_eq!(Arc::strong_count(&other), held - 1);
+}
+
+#[test]
+fn only_while_the_sequencers_are_crowded_is_a_client_that_may_trade_held_to_its_quota() {
+    let ([flooder, other], mut scene) = (two_quotas(), Scene::leading());
+    assert_eq!(scene.flood(&flooder, Kind::GoodTillTime, 30), 30);
+    scene.hear(News::Led(FromLog::Crowded));
+    assert_eq!(scene.flood(&flooder, Kind::GoodTillTime, 30), 20);
+    assert_eq!(scene.flood(&flooder, Kind::PostOnly, 30), 30);
+    assert_eq!(scene.flood(&other, Kind::GoodTillTime, 5), 5);
 }
 
 #[test]

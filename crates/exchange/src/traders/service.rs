@@ -40,6 +40,7 @@ pub struct Service {
     shared: Arc<Shared>,
     clients: Arc<Clients>,
     seats: Arc<Clients>,
+    quotas: Arc<Clients>,
     workers: Workers,
     lanes: Lanes,
     matcher: mpsc::Sender<Chunk>,
@@ -102,7 +103,15 @@ impl Service {
         let seats = Arc::new(Clients::with_rate(NonZeroU32::MAX, CLIENT_TRADERS_MAX));
         let workers = Workers::new();
         let lanes = Lanes::start(shared.chain, workers.clone());
-        Self { shared, clients, seats, workers, lanes, matcher }
+        Self {
+            shared,
+            clients,
+            seats,
+            quotas: Arc::new(veil_api::quotas::quotas()),
+            workers,
+            lanes,
+            matcher,
+        }
     }
 
     pub fn routes(self) -> Routes {
@@ -118,6 +127,7 @@ impl Service {
         let stream = Stream {
             shared: self.shared.clone(),
             client: self.clients.of(request)?,
+            quota: self.quotas.of_remote(request)?,
             workers: self.workers.clone(),
             lanes: self.lanes.clone(),
             line: Mutex::new(Line::new(self.shared.credit.clone(), self.shared.overload.clone())),
@@ -176,6 +186,7 @@ impl Service {
                 items: gone,
                 outbox,
                 client: stream.client.clone(),
+                quota: None,
                 credit: None,
                 came: Instant::now(),
                 checked_at: Instant::now(),

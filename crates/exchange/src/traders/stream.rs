@@ -19,6 +19,8 @@ const SIGNATURES_PER_TURN: usize = 4;
 pub struct Stream {
     pub shared: Arc<Shared>,
     pub client: Arc<Client>,
+    /// The member's own address has none.
+    pub quota: Option<Arc<Client>>,
     pub workers: Workers,
     pub lanes: Lanes,
     pub line: Mutex<Line>,

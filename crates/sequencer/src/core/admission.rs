@@ -21,6 +21,8 @@ const INBOX_LEAVES: u64 = 1 << 32;
 pub struct Admission {
     block_time: Duration,
     gate: Gate,
+    early_gate: Gate,
+    is_crowded: bool,
     pub(super) agreement: Agreement,
     fencing: Fencing,
     unstored_batches_max: usize,
@@ -32,13 +34,28 @@ impl Admission {
     /// At most `unstored_batches_max` may wait for the keeper.
     pub fn new(block_time: Duration, unstored_batches_max: usize) -> Self {
         let (gate, agreement, fencing) = Default::default();
-        Self { block_time, gate, agreement, fencing, unstored_batches_max, surroundings: None }
+        Self {
+            block_time,
+            gate,
+            early_gate: Gate::early(),
+            is_crowded: false,
+            agreement,
+            fencing,
+            unstored_batches_max,
+            surroundings: None,
+        }
     }
 
     pub(super) fn observe(&mut self, surroundings: Surroundings, ordering: &OrderingState) {
         self.agreement.observe(&surroundings, ordering);
         self.fencing.observe(&surroundings, ordering, &self.agreement, self.block_time);
         self.surroundings = Some(surroundings);
+    }
+
+    /// Whether a backlog had left little room when that was last asked for. Gateways and exchanges then
+    /// hold each client to its quota.
+    pub(super) fn is_crowded(&self) -> bool {
+        self.is_crowded
     }
 
     pub(super) fn block_time(&self) -> Duration {
@@ -171,7 +188,15 @@ impl Admission {
             }
             Some(Surroundings { outlook: Some(outlook), .. }) => {
                 let unbuilt = ordering.load_after(outlook.built).actions + in_flight;
-                let in_time = self.gate.room(now, outlook, unbuilt)?;
+                let early = self.early_gate.room(now, outlook, unbuilt);
+                self.is_crowded = early.is_err_and(|refusal| is_for_backlog(&refusal));
+                let was_shut = self.gate.is_shut();
+                let in_time = self.gate.room(now, outlook, unbuilt).inspect_err(|refusal| {
+                    if self.gate.is_shut() && !was_shut {
+                        let unbuilt_batches = unbuilt / BATCH_ACTIONS_MAX;
+                        tracing::warn!(%refusal, unbuilt_batches, ?outlook, "a backlog has closed admission");
+                    }
+                })?;
                 // A freeze would break every receipt that has not settled.
                 if is_freeze_near {
                     return Err(Unavailable::PostingBacklog.retry_after(self.block_time));
@@ -184,6 +209,14 @@ impl Admission {
             }
         }
     }
+}
+
+fn is_for_backlog(refusal: &Refusal) -> bool {
+    use Unavailable::{Overloaded, PostingBacklog, ProvingBacklog};
+    matches!(
+        refusal,
+        Refusal::Unavailable { cause: ProvingBacklog | PostingBacklog | Overloaded, .. }
+    )
 }
 
 /// No batch can overfill a tree (rule B4). An action adds at most two leaves to each.

@@ -235,7 +235,11 @@ impl Leader {
                 };
                 let reply = Reply {
                     decisions: std::mem::take(&mut stream.decisions),
-                    standing: StreamStanding { parked, wants_broadcast },
+                    standing: StreamStanding {
+                        parked,
+                        wants_broadcast,
+                        is_crowded: admission.is_crowded(),
+                    },
                     terms: has_new_terms.then(|| (terms(), era)),
                     made_at: now,
                 };

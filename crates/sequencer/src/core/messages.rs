@@ -226,6 +226,8 @@ pub struct StreamStanding {
     pub parked: usize,
     /// Whether it should send its parcels to the followers too.
     pub wants_broadcast: bool,
+    /// Whether it should hold its clients to their quotas.
+    pub is_crowded: bool,
 }
 
 /// The core's state in brief, for status, metrics and the shells' own limits.

@@ -325,6 +325,10 @@ impl TableLeader {
             let tell =
                 |call| Output::Publish(Bulletin::Tell(call, FromLog::Credit(credit.clone())));
             step.outputs.extend(self.members.calls().map(tell));
+            if step.admission.is_crowded() && format_level() >= THIRD_LEVEL {
+                let tell = |call| Output::Publish(Bulletin::Tell(call, FromLog::Crowded));
+                step.outputs.extend(self.members.calls().map(tell));
+            }
             self.credited_at = step.now;
             self.credit = Some(credit);
         }

@@ -158,6 +158,28 @@ fn a_standby_leads_once_the_leader_has_left_or_been_silent_for_300_ms() {
     assert_eq!(floor.world.claimants(), [0, 1, 2]);
 }
 
+#[test]
+fn gateways_and_exchanges_hear_of_a_crowd_while_there_is_still_room() {
+    veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
+    let mut floor = Floor::new();
+    let (at_rest, mut states) = (floor.world.surroundings.outlook.unwrap(), Vec::new());
+    let block_time = floor.world.core.admission.block_time();
+    for blocks in (0..80).map(|quarters| f64::from(quarters) / 4.0) {
+        floor.world.surroundings.outlook = Some(at_rest.behind(block_time.mul_f64(blocks)));
+        floor.pass(TICK);
+        floor.world.news.clear();
+        floor.pass(veil_api::limits::PULSE + TICK);
+        floor.world.call(0, Call::Pulse);
+        let is_told = floor.world.news.iter().any(|(_, news)| matches!(news, FromLog::Crowded));
+        let has_room = floor.world.core.summary(floor.world.now).refusing.is_none();
+        states.push([floor.world.standing(0).is_crowded, is_told, has_room]);
+        // The ledger's news would otherwise grow stale.
+        floor.world.surroundings.ledger.as_mut().unwrap().asked_at = floor.world.now;
+    }
+    states.dedup();
+    assert_eq!(states, [[false, false, true], [true, true, true], [true, true, false]]);
+}
+
 /// A new leader of the sequencers, at which member 1 has a claim waiting.
 fn after_an_election() -> Floor {
     veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);

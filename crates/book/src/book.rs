@@ -59,8 +59,11 @@ pub struct Watch {
     pub restating_until: Duration,
     /// When this term began, for as long as it may have inherited absences.
     pub inherited_at: Option<Duration>,
-    /// The orders that this term began by awaiting, and the reading at which it asks who is there.
+    /// The orders that this term began by awaiting and that takers may still wait for, and the reading
+    /// at which it next asks who is there.
     pub roll: Option<(Duration, Vec<RowId>)>,
+    /// Whether it has asked in this term.
+    pub has_called_roll: bool,
     /// The markets in which a missing price has held back a stop since the last tick.
     pub holding_stops: BTreeSet<Pair>,
 }

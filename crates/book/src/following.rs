@@ -395,6 +395,7 @@ impl Book {
         if !awaited.is_empty() {
             watch.restating_until = watch.reading + AWAITED_MAX;
             watch.roll = Some((watch.reading + SHORT_WAIT, awaited));
+            watch.has_called_roll = false;
         }
     }
 

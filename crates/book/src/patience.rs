@@ -41,28 +41,32 @@ impl Book {
 
     /// Whether the term has only just begun, so that no order may yet rest across an awaited quote.
     pub(crate) fn is_before_roll(&self) -> bool {
-        self.watch.roll.as_ref().is_some_and(|(due, _)| self.watch.reading < *due)
+        !self.watch.has_called_roll
+            && self.watch.roll.as_ref().is_some_and(|(due, _)| self.watch.reading < *due)
     }
 
-    /// A new leader's takers wait long only for a maker that `is_signed_in`, which is slow and not gone.
+    /// A new leader's takers wait long only for a maker that `is_there`, which is slow and not gone.
     /// A delegate signs in with its price, so a mandate that has none by now is not in use. Stops
-    /// still wait for them all. This does nothing but once in a term, so call it as time passes.
-    pub fn call_roll(&mut self, is_signed_in: impl Fn(&PublicKey) -> bool) {
+    /// still wait for them all. This does nothing but a few times in a term, so call it as time passes.
+    pub fn call_roll(&mut self, mut is_there: impl FnMut(&PublicKey) -> bool) {
         let now = self.watch.reading;
         let Some((_, mut awaited)) = self.watch.roll.take_if(|(due, _)| *due <= now) else {
             return;
         };
-        awaited.retain(|id| self.absences.contains_key(id));
-        awaited.sort_unstable();
-        for id in awaited {
-            let is_gone = |order: &Order| {
-                self.needs_owner(order)
-                    && (order.is_mandate() || !is_signed_in(&order.ticket.trader))
-            };
-            if self.orders.get(&id).is_some_and(|order| is_gone(order)) {
-                self.pass_absence(id);
-            }
-        }
+        let is_awaited = |id: &RowId| {
+            self.absences.contains_key(id)
+                && self.orders.get(id).is_some_and(|order| self.needs_owner(order))
+        };
+        awaited.retain(is_awaited);
+        let is_gone = |id: &mut RowId| {
+            let order = &self.orders[id];
+            order.is_mandate() || !is_there(&order.ticket.trader)
+        };
+        let mut gone = Vec::from_iter(awaited.extract_if(.., is_gone));
+        gone.sort_unstable();
+        gone.into_iter().for_each(|id| self.pass_absence(id));
+        self.watch.roll = (!awaited.is_empty()).then_some((now + SHORT_WAIT, awaited));
+        self.watch.has_called_roll = true;
         self.run();
     }
 

@@ -8,9 +8,12 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio_util::sync::CancellationToken;
 use veil_api::trading::Rejection;
-use veil_market::{FromExchange, GuardId, Mandate, Time};
+use veil_market::{FromExchange, GUARD_LIFETIME, GuardId, Mandate, Time};
 use veil_protocol::PublicKey;
-use veil_rpc::Unsent;
+use veil_rpc::{CallersSocket, Unsent};
+
+/// A machine that has missed this many resends in a row is lost or cut off. That takes about a second.
+const TIMEOUTS_MAX: u8 = 2;
 
 #[derive(Default)]
 pub struct Audience(Mutex<HashMap<PublicKey, Vec<Listener>>>);
@@ -28,6 +31,7 @@ struct Listener {
 
 /// What waits to be written to one stream.
 pub struct Outbox {
+    socket: Option<CallersSocket>,
     queue: Mutex<Queue>,
     /// Something waits to be taken.
     pub filled: Notify,
@@ -84,9 +88,18 @@ impl Audience {
         left.guard.filter(|_| !is_kept)
     }
 
-    /// Whether the trader itself is signed in, and not only its delegates.
-    pub fn has(&self, trader: &PublicKey) -> bool {
-        self.0.lock().get(trader).is_some_and(|all| all.iter().any(|it| it.mandate.is_none()))
+    /// Tells whether a trader itself is signed in, and not only its delegates, on a stream that is not
+    /// lost. It asks the kernel once about each stream.
+    pub fn roll(&self) -> impl FnMut(&PublicKey) -> bool {
+        let mut are_lost = HashMap::default();
+        move |trader| {
+            let traders = self.0.lock();
+            let mut own =
+                traders.get(trader).into_iter().flatten().filter(|it| it.mandate.is_none());
+            own.any(|Listener { outbox, .. }| {
+                !*are_lost.entry(Arc::as_ptr(outbox)).or_insert_with(|| outbox.is_lost())
+            })
+        }
     }
 
     pub fn note_guard(&self, trader: &PublicKey, outbox: &Arc<Outbox>, guard: GuardId) {
@@ -121,9 +134,20 @@ impl Listener {
 }
 
 impl Outbox {
-    pub fn new(unsent: Unsent) -> Arc<Self> {
+    pub fn new(unsent: Unsent, socket: Option<CallersSocket>) -> Arc<Self> {
         let queue = Mutex::new(Queue { waiting: VecDeque::new(), unsent, has_overflowed: false });
-        Arc::new(Self { queue, filled: Notify::new(), overflowed: CancellationToken::new() })
+        Arc::new(Self {
+            socket,
+            queue,
+            filled: Notify::new(),
+            overflowed: CancellationToken::new(),
+        })
+    }
+
+    /// A paused program's machine still answers, so that counts as lost only once its guard would have lapsed.
+    fn is_lost(&self) -> bool {
+        let state = self.socket.map(CallersSocket::state).unwrap_or_default();
+        state.timeouts >= TIMEOUTS_MAX || state.age_of_last_data >= GUARD_LIFETIME
     }
 
     pub fn push(&self, outgoing: Outgoing) {

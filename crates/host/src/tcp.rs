@@ -8,8 +8,8 @@ use std::time::Duration;
 pub struct TcpState {
     /// The last data reached the socket at least this long ago, even if its process was paused.
     pub age_of_last_data: Duration,
-    /// Whether it has had to send its oldest packet again after a timeout, and still has no answer.
-    pub is_stalled: bool,
+    /// How often it has had to send its oldest packet again after a timeout, with no answer since.
+    pub timeouts: u8,
     /// The packets with data that it has sent, resends included. The count wraps round.
     pub packets_sent: u32,
     /// How many of those were resends.
@@ -38,7 +38,7 @@ impl TcpState {
         let age_ms = info.tcpi_last_data_recv.saturating_sub(TICK_MS);
         Self {
             age_of_last_data: Duration::from_millis(age_ms.into()),
-            is_stalled: info.tcpi_retransmits > 0,
+            timeouts: info.tcpi_retransmits,
             packets_sent: info.tcpi_data_segs_out,
             packets_resent: info.tcpi_total_retrans,
         }

@@ -51,6 +51,23 @@ fn takers_and_stops_give_makers_time_to_state_their_quotes_to_a_new_leader() {
 }
 
 #[test]
+fn takers_wait_for_a_new_leaders_silent_maker_only_until_it_turns_out_to_be_gone() {
+    let mut scene = Scene::new();
+    scene.place(scene.quote(1, Sell, 20, 5));
+    scene.set(1, 1, 10, 4);
+    scene.place(scene.maker(2, Sell, 5, 50));
+    scene.elect(1);
+    scene.place(scene.taker(3, Buy, 1, 99));
+    for (is_there, trades) in [(true, 0), (true, 0), (false, 1)] {
+        scene.wait(300);
+        scene.books[1].call_roll(|_| is_there);
+        scene.wait(20);
+        scene.settle();
+        assert_eq!(scene.log.trades.len(), trades);
+    }
+}
+
+#[test]
 fn a_stop_stays_triggered_through_a_failover() {
     let mut scene = Scene::new();
     scene.place(Ticket { stop: Some(rate(20)), ..scene.limit(1, Buy, 1, 15) });

@@ -18,8 +18,8 @@ use super::tenure::Tenure;
 use crate::shared::{Fitness, Shared};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
-/// The sequencers' leader grants a standby's claim after 300 ms of silence.
-const PULSE_INTERVAL: Duration = Duration::from_millis(50);
+/// The sequencers' leader grants a standby's claim after 150 to 300 ms of silence.
+const PULSE_INTERVAL: Duration = Duration::from_millis(33);
 /// A leader of the sequencers that is paused or cut off closes nothing. After this long without a
 /// word from it, the others are asked whether one of them leads. None is elected sooner.
 const SUSPICIOUS_SILENCE: Duration = Duration::from_millis(100);

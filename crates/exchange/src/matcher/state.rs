@@ -82,7 +82,7 @@ impl Matcher {
             }
             self.book.advance(now);
             if self.started.elapsed() > REDISCOVERY {
-                self.book.call_roll(|trader| self.shared.audience.has(trader));
+                self.book.call_roll(self.shared.audience.roll());
             }
         }
     }

@@ -123,7 +123,8 @@ impl Service {
         request: &mut Request<Streaming<TraderMessage>>,
         messages: &Messages,
     ) -> Result<(), Status> {
-        let outbox = Outbox::new(Unsent::of(request)?);
+        let socket = CallersSocket::of(request);
+        let outbox = Outbox::new(Unsent::of(request)?, socket);
         let stream = Stream {
             shared: self.shared.clone(),
             client: self.clients.of(request)?,
@@ -141,7 +142,6 @@ impl Service {
             traders: Vec::new(),
             items: 0,
         };
-        let socket = CallersSocket::of(request);
         let ended = tokio::select! {
             ended = self.converse(&mut reading, request.get_mut(), messages) => ended,
             never = self.note_presence(socket) => match never {},

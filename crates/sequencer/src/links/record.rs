@@ -44,7 +44,7 @@ impl Record {
         let check = state.map_or(Check::default(), |state| {
             let last = std::mem::replace(&mut self.last, state);
             Check {
-                stalls: (state.is_stalled || state.age_of_last_data > QUIET_MAX).into(),
+                stalls: (state.timeouts > 0 || state.age_of_last_data > QUIET_MAX).into(),
                 sent: state.packets_sent.saturating_sub(last.packets_sent),
                 resent: state.packets_resent.saturating_sub(last.packets_resent),
             }
@@ -90,8 +90,7 @@ mod tests {
     #[test]
     fn a_record_outlasts_its_connection_until_it_has_aged_or_the_link_is_mended() {
         let mut closed = Record::default();
-        (0..25)
-            .for_each(|_| closed.check(Some(TcpState { is_stalled: true, ..TcpState::default() })));
+        (0..25).for_each(|_| closed.check(Some(TcpState { timeouts: 1, ..TcpState::default() })));
         (0..25).for_each(|_| closed.check(None));
         assert!(closed.is_lossy());
         for resent in [0, 1] {

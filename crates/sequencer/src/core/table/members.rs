@@ -10,6 +10,15 @@ use crate::core::calls::CallId;
 /// A leader that has been silent for this long loses its term to a standby. So does one that has not
 /// come to resume it.
 const SILENCE_MAX: Duration = Duration::from_millis(300);
+/// One that has been steady loses it sooner, but only once it has missed several pulses.
+const SILENCE_MIN: Duration = Duration::from_millis(150);
+/// A leader may be silent for this many times as long as it has lately been. A needless change of
+/// leader costs every quote its place, so an unsteady machine gets all the time that there is.
+const MARGIN: u32 = 3;
+/// A silence is forgotten over this many times its length.
+const MEMORY_TIMES: u32 = 300;
+/// A new leader gets all of that time for this long.
+const SETTLING: Duration = Duration::from_secs(3);
 /// A longer gap between two steps is this replica's own pause, and no member's silence.
 const STEP_GAP_MAX: Duration = Duration::from_millis(40);
 
@@ -30,7 +39,9 @@ struct Exchange {
 
 pub struct Leader {
     call: CallId,
-    pub silence: Duration,
+    silence: Duration,
+    /// The longest that it has lately been silent.
+    longest_silence: Duration,
     /// Its inputs that the log has yet to judge. It may be silent because they fill its window.
     pub unjudged: usize,
     /// The log has yet to judge its claim, so the table's term is not its own.
@@ -104,21 +115,32 @@ impl Members {
     pub fn grant(&mut self, now: Instant, can_resume: impl Fn(ExchangeId) -> bool) -> Vec<Grant> {
         let gap = (now - self.stepped_at.replace(now).unwrap_or(now)).min(STEP_GAP_MAX);
         let grant = |(id, exchange): (&ExchangeId, &mut Exchange)| {
-            let silence = match &mut exchange.leader {
-                Some(leader) => {
-                    leader.silence += if leader.unjudged == 0 { gap } else { Duration::ZERO };
-                    leader.silence
-                }
+            let is_vacant = match &mut exchange.leader {
+                Some(leader) => leader.is_lost_after(gap),
                 None if can_resume(*id) => {
                     exchange.awaited += gap;
-                    exchange.awaited
+                    exchange.awaited >= SILENCE_MAX
                 }
-                None => SILENCE_MAX,
+                None => true,
             };
-            let (call, claim) = exchange.standbys.pop_front_if(|_| silence >= SILENCE_MAX)?;
+            let (call, claim) = exchange.standbys.pop_front_if(|_| is_vacant)?;
             Some(Grant { call, claim, deposed: exchange.seat(call, true) })
         };
         self.exchanges.iter_mut().filter_map(grant).collect()
+    }
+}
+
+impl Leader {
+    pub fn hear(&mut self) {
+        let silence = std::mem::take(&mut self.silence);
+        self.longest_silence = self.longest_silence.max(silence.min(SILENCE_MAX));
+    }
+
+    /// Lets the time of one step pass.
+    fn is_lost_after(&mut self, gap: Duration) -> bool {
+        self.silence += if self.unjudged == 0 { gap } else { Duration::ZERO };
+        self.longest_silence = self.longest_silence.saturating_sub(gap / MEMORY_TIMES);
+        self.silence >= (self.longest_silence * MARGIN).clamp(SILENCE_MIN, SILENCE_MAX)
     }
 }
 
@@ -127,7 +149,52 @@ impl Exchange {
     fn seat(&mut self, call: CallId, is_claiming: bool) -> Option<CallId> {
         self.awaited = SILENCE_MAX;
         let unjudged = is_claiming.into();
-        let leader = Leader { call, silence: Duration::ZERO, unjudged, is_claiming };
+        // A new leader has the most to do, and has yet to show that it is steady.
+        let (silence, longest_silence) =
+            (Duration::ZERO, SILENCE_MAX / MARGIN + SETTLING / MEMORY_TIMES);
+        let leader = Leader { call, silence, longest_silence, unjudged, is_claiming };
         self.leader.replace(leader).map(|old| old.call)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_market::MemberId;
+
+    use super::*;
+
+    const STEP_MS: u64 = 5;
+
+    /// For how many milliseconds a leader has been silent when it is deposed. It is heard after each of these `gaps`.
+    fn silence_at_its_end(gaps: impl IntoIterator<Item = u64>) -> u64 {
+        let (mut members, mut now) = (Members::default(), Instant::now());
+        for call in [0, 1] {
+            members.join(call, Claim { exchange: ExchangeId(0), member: MemberId(call) });
+        }
+        members.grant(now, |_| false);
+        members.leader_mut(0).unwrap().unjudged = 0;
+        for gap in gaps.into_iter().chain([1000]) {
+            for silence in (1..=gap / STEP_MS).map(|steps| steps * STEP_MS) {
+                now += Duration::from_millis(STEP_MS);
+                if !members.grant(now, |_| false).is_empty() {
+                    return silence;
+                }
+            }
+            members.leader_mut(0).unwrap().hear();
+        }
+        panic!("it is never deposed");
+    }
+
+    #[test]
+    fn a_steady_leader_is_replaced_sooner_than_a_new_or_unsteady_one() {
+        let steady = |seconds: usize| std::iter::repeat_n(50, 20 * seconds);
+        let hiccup = || steady(20).chain([140]);
+        assert_eq!(silence_at_its_end(steady(20)), 150);
+        assert_eq!(silence_at_its_end(steady(2)), 300);
+        assert_eq!(
+            silence_at_its_end(hiccup().chain(steady(10)).chain([290]).chain(steady(50))),
+            300
+        );
+        assert_eq!(silence_at_its_end(hiccup().chain(steady(30))), 150);
     }
 }

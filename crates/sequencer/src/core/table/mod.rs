@@ -119,7 +119,7 @@ impl TableLeader {
     ) {
         let origin = |weight| Origin { call: Some(call), weight };
         if let Some(leader) = self.members.leader_mut(call) {
-            leader.silence = Duration::ZERO;
+            leader.hear();
         }
         match message {
             Call::Claim(claim) => self.members.join(call, claim),

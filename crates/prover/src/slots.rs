@@ -23,14 +23,20 @@ pub(crate) struct Link {
     /// Sums in which each job counts for a quarter less than the next.
     downloading: Duration,
     in_all: Duration,
+    was_quick: bool,
 }
 
 impl Link {
     /// A shorter download says more about the round trip than about the bandwidth.
     const QUICK: Duration = Duration::from_millis(250);
+    /// A download of up to this long that follows a quick one may only have met a builder that hung.
+    const STALL_MAX: Duration = Duration::from_secs(12);
 
     pub fn record(&mut self, download: Duration, in_all: Duration) {
-        let download = if download > Self::QUICK { download } else { Duration::ZERO };
+        let is_quick = download <= Self::QUICK;
+        let is_stall =
+            std::mem::replace(&mut self.was_quick, is_quick) && download <= Self::STALL_MAX;
+        let download = if is_quick || is_stall { Duration::ZERO } else { download };
         self.downloading = self.downloading * 3 / 4 + download;
         self.in_all = self.in_all * 3 / 4 + in_all;
     }
@@ -47,6 +53,17 @@ impl Link {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn one_stalled_download_costs_no_slot_but_a_second_does() {
+        let (mut link, millis) = (Link::default(), Duration::from_millis);
+        (0..20).for_each(|_| link.record(millis(20), millis(400)));
+        let feeds = [(); 2].map(|()| {
+            link.record(millis(5000), millis(5400));
+            link.feeds(64)
+        });
+        assert_eq!(feeds, [64, 2]);
+    }
 
     #[test]
     fn a_slow_link_counts_for_the_slots_that_it_can_feed_until_it_recovers() {

@@ -6,7 +6,7 @@
 use std::fs::{File, OpenOptions};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use crate::durable::at;
 
@@ -15,14 +15,27 @@ pub const STEP_BYTES: usize = 1 << 20;
 
 /// Writes a file that is readable by its owner only, and syncs it one step at a time.
 pub fn write(path: &Path, bytes: &[u8]) -> io::Result<()> {
-    let mut options = OpenOptions::new();
-    let file = options.write(true).create(true).truncate(true).mode(0o600).open(path);
-    let mut file = file.map_err(at(path))?;
-    for step in bytes.chunks(STEP_BYTES) {
-        file.write_all(step).and_then(|()| file.sync_data()).map_err(at(path))?;
-        release_range(&file, 0, 0);
+    let mut file = Writer::create(path)?;
+    bytes.chunks(STEP_BYTES).try_for_each(|step| file.write_step(step))
+}
+
+pub(crate) struct Writer {
+    file: File,
+    path: PathBuf,
+}
+
+impl Writer {
+    pub fn create(path: &Path) -> io::Result<Self> {
+        let mut options = OpenOptions::new();
+        let file = options.write(true).create(true).truncate(true).mode(0o600).open(path);
+        Ok(Self { file: file.map_err(at(path))?, path: path.into() })
     }
-    Ok(())
+
+    pub fn write_step(&mut self, step: &[u8]) -> io::Result<()> {
+        self.file.write_all(step).and_then(|()| self.file.sync_data()).map_err(at(&self.path))?;
+        release_range(&self.file, 0, 0);
+        Ok(())
+    }
 }
 
 /// Reads a file from the disk itself: syncs it, drops its pages, and only then reads.

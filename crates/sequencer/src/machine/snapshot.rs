@@ -8,10 +8,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_chain::Hash;
-use veil_disk::{DataKey, uncached};
+use veil_disk::{DataKey, PieceReader, PieceWriter, uncached};
 use veil_orders::{FINAL_ROW_BYTES, FrozenTable};
 use veil_protocol::{ChainId, Encoded, Format, Genesis, Height};
 use veil_replication::{Finding, GrowingFiles, Inspector};
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_store::{IdsSeal, KeyFileCopy, Location, Seal, SpentSet};
 
 use super::legacy::{self, SecondSavedBook};
@@ -25,6 +26,8 @@ const HEIGHTS_FILE: &str = "heights";
 const LIVE_FILE: &str = "live";
 const ROWS_FILE: &str = "rows";
 const TABLE_FILE: &str = "table";
+/// It takes the place of that one from format level 3.
+const TABLE_PIECES_FILE: &str = "table-pieces";
 
 #[derive(BorshSerialize, BorshDeserialize)]
 struct SavedBook {
@@ -129,8 +132,19 @@ pub fn write(
     write_file(dir, key, LIVE_FILE, LiveNotes(live))
 }
 
-/// A table can take a gigabyte, so it is encoded and encrypted in one buffer that never grows.
+/// A table can take gigabytes. See `journal/table-in-pieces.md`.
 fn write_table(dir: &Path, key: &DataKey, table: FrozenTable) -> io::Result<()> {
+    if format_level() < THIRD_LEVEL {
+        return write_table_whole(dir, key, table);
+    }
+    let path = dir.join(TABLE_PIECES_FILE);
+    let mut pieces = PieceWriter::create(&path, key, TABLE_PIECES_FILE.as_bytes())?;
+    table.serialize(&mut pieces)?;
+    pieces.finish()
+}
+
+/// Release 0.6.0 reads only this form. Its one buffer never grows.
+fn write_table_whole(dir: &Path, key: &DataKey, table: FrozenTable) -> io::Result<()> {
     let mut sealed = Vec::with_capacity(borsh::object_length(&table)? + DataKey::OVERHEAD);
     key.seal_onto(&mut sealed, TABLE_FILE.as_bytes(), move |plain| {
         table.serialize(plain).expect("writing to memory cannot fail")
@@ -189,7 +203,7 @@ pub fn read(
     let rows = read_rows_seal(dir, key)?;
     let with_table = |(record, ids)| {
         // The file's hash has been checked, so a failure to decode it must not be reported as damage.
-        let table = borsh::from_slice(&read_file(dir, key, TABLE_FILE)?).map_err(io::Error::other);
+        let table = read_table(dir, key).map_err(io::Error::other);
         table.map(|table| SavedOrders { table, record, ids, rows })
     };
     Ok(Loaded {
@@ -200,6 +214,16 @@ pub fn read(
         frontiers,
         era,
     })
+}
+
+fn read_table(dir: &Path, key: &DataKey) -> io::Result<FrozenTable> {
+    let path = dir.join(TABLE_PIECES_FILE);
+    match path.try_exists()? {
+        true => {
+            borsh::from_reader(&mut PieceReader::open(&path, key, TABLE_PIECES_FILE.as_bytes())?)
+        }
+        false => borsh::from_slice(&read_file(dir, key, TABLE_FILE)?),
+    }
 }
 
 fn read_rows_seal(dir: &Path, key: &DataKey) -> io::Result<Option<IdsSeal<FINAL_ROW_BYTES>>> {

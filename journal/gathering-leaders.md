@@ -18,7 +18,8 @@ Only the last was built.
 
 ## The rule
 
-Each member times an empty call five times a second, on a connection of its own. It withdraws its claim while another member that does not lead yet is much nearer: its own best of 25 samples must exceed twice the other's median by a millisecond.
+Each member times an empty call five times a second, on a connection of its own. It withdraws its claim while another member that does not lead yet is much nearer: its own best of 25 samples must exceed twice the other's median by 6 ms.
+That margin was a millisecond, until a leader that took 175,000 changes a second gave way to an idle member at the same distance of 2 ms. The wider margin has not been tried under that load.
 Comparing the best with the median keeps a busy leader in its place. The nearest never withdraws, and the others claim again once it leads, so the exchange is without a standby for about a second.
 
 `tests/repro/leaders_gather.py` delays the links by 40 ms each way, and checks that the lead moves.

@@ -21,6 +21,7 @@ pub mod overview;
 mod packed;
 pub mod proving;
 mod query;
+#[cfg(unix)]
 pub mod quotas;
 mod relay;
 pub mod sequencer;

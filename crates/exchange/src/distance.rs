@@ -13,8 +13,8 @@ use veil_rpc::Identity;
 const INTERVAL: Duration = Duration::from_millis(200);
 const PATIENCE: Duration = Duration::from_secs(1);
 const SAMPLES: usize = 25;
-/// A smaller gain is not worth a change of leader.
-const GAIN_MIN: Duration = Duration::from_millis(1);
+/// A smaller gain is not worth a change of leader, and a busy machine adds as much to every call.
+const GAIN_MIN: Duration = Duration::from_millis(6);
 
 /// The latest round trips.
 #[derive(Default)]
@@ -78,6 +78,8 @@ mod tests {
         let gives_way =
             |own: &Distance, other: &Distance| own.is_beaten_by(other.median().unwrap());
         assert!(gives_way(&far, &near));
+        let (loaded, idle) = (distance(|_| 9_000), distance(|_| 2_000));
+        assert!(!gives_way(&loaded, &idle) && gives_way(&distance(|_| 12_000), &idle));
         assert!(!gives_way(&near, &far) && !gives_way(&busy, &near));
         assert!(!gives_way(&far, &distance(|_| 15_000)) && !gives_way(&Distance::default(), &near));
     }

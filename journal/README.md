@@ -40,6 +40,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [fills-of-a-setting](fills-of-a-setting.md) | Which setting does a quote's fill belong to? | The answer to a setting waits for the earlier matches | Reasoned | |
 | [table-levels](table-levels.md) | How do the table's rules change in a rolling upgrade? | The format level is an input in the log | Reasoned | [one-mode](one-mode.md) |
 | [order-desk](order-desk.md) | How does a wallet run all its orders and notes? | One engine, without I/O | Partly | |
+| [table-in-pieces](table-in-pieces.md) | How does a snapshot hold a table of gigabytes? | In pieces of 1 MiB, each sealed with the end of the one before | Reasoned | |
 | [table-in-the-sequencers](table-in-the-sequencers.md) | How does the table run in a sequencer? | On the core's thread, with a second copy for snapshots | Reasoned | [A frozen table](../docs/internals/sequencer.md) replaced the second copy |
 | [diskless-exchange](diskless-exchange.md) | What is left of an exchange's node? | A book that follows the log | Reasoned | |
 | [failover-at-the-peak](failover-at-the-peak.md) | How does the loss of a leader cost an exchange less? | Its term outlasts the sequencers' leader, and a standby is ready | Partly | |

@@ -1,7 +1,7 @@
 //! Keeps a claim at the sequencers' leader, and carries the term that comes of it.
 
 use std::convert::Infallible;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, watch};
@@ -136,6 +136,7 @@ impl Claimer<'_> {
                 return Ok(Word::OtherLeader(stream));
             }
             tracing::info!("resuming its term at the sequencers' leader");
+            self.shared.overload.lock().note_failover(Instant::now());
             tenure.lock().resume(stream.to_log);
             *from_log = stream.from_log;
         }

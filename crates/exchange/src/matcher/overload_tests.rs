@@ -35,6 +35,10 @@ struct Plan {
     /// As multiples of the capacity, in each step.
     offered: fn(u32) -> f64,
     speed: fn(u32) -> f64,
+    /// The steps from when a wallet lets an order pass until it arrives.
+    lag: u32,
+    /// The step at which the terms are resumed at another leader of the sequencers.
+    failover: Option<u32>,
     /// Orders come evenly, and the log keeps its speed.
     is_even: bool,
 }
@@ -49,6 +53,8 @@ const USUAL: Plan = Plan {
     obeys: |_| true,
     offered: |step| if BURST.contains(&step) { 4.0 } else { 0.5 },
     speed: |_| 1.0,
+    lag: 0,
+    failover: None,
     is_even: false,
 };
 
@@ -138,6 +144,7 @@ fn run(plan: Plan) -> Run {
     }));
     let mut queued: VecDeque<(usize, Order)> = VecDeque::new();
     let mut committing: VecDeque<(usize, Order)> = VecDeque::new();
+    let mut signing: VecDeque<(usize, Order)> = VecDeque::new();
     let (mut done, mut budget, mut luck) = (Vec::new(), 0.0, 1.0);
     for step in 0..END {
         let now = start + step * MS;
@@ -152,16 +159,22 @@ fn run(plan: Plan) -> Run {
         let spread = if plan.is_even { 1.0 } else { rng.random_range(0.0..2.0) };
         let offered = CAPACITY * (plan.offered)(step) * spread;
         for number in 0..(offered + rng.random::<f64>()) as usize {
-            let leader = &mut leaders[(step as usize + number) % plan.exchanges];
+            let exchange = (step as usize + number) % plan.exchanges;
             let stream = (plan.sender)(step, rng.random_range(0..plan.streams));
             let order = Order { came: step, stream, fate: Fate::Served, answered: step };
-            let spacer = &mut leader.streams[stream].spacer;
+            let spacer = &mut leaders[exchange].streams[stream].spacer;
             match !(plan.obeys)(stream) || spacer.take(step * MS, || rng.random()) {
-                true => leader.arrive(order, now),
+                true => signing.push_back((exchange, order)),
                 false => done.push(Order { fate: Fate::Unsigned, ..order }),
             }
         }
+        while let Some((exchange, order)) = signing.pop_front_if(|(_, it)| it.came + plan.lag <= step) {
+            leaders[exchange].arrive(Order { came: step, ..order }, now);
+        }
         for (exchange, leader) in leaders.iter_mut().enumerate() {
+            if plan.failover == Some(step) {
+                leader.overload.note_failover(now);
+            }
             let due = leader.streams.iter_mut().skip((step % plan.news_gap) as usize);
             for stream in due.step_by(plan.news_gap as usize) {
                 stream.spacer.spacing = leader.overload.tell(&mut stream.sender, now);
@@ -345,6 +358,34 @@ fn a_queue_that_will_drain_by_itself_refuses_nothing() {
     for (cause, plan) in plans {
         assert_eq!(run(plan).refused().count(), 0, "{cause}");
     }
+}
+
+#[test]
+fn a_busy_second_that_meets_a_new_leader_of_the_sequencers_is_served_although_that_starts_slowly() {
+    let plan = Plan {
+        offered: |step| if step / 1_000 == 4 { 0.99 } else { 0.33 },
+        speed: |step| match step {
+            4_000..4_150 => 0.0,
+            4_150..5_200 => 0.3,
+            _ => 1.0,
+        },
+        ..USUAL
+    };
+    let refused = |failover| run(Plan { failover, ..plan }).refused().count();
+    assert!(refused(None) > 0, "it would not pass for an overload anyway");
+    assert_eq!(refused(Some(4_120)), 0);
+}
+
+#[test]
+fn zz() {
+    let mut s = String::new();
+    for lag in [0, 30, 100, 200] { for (work, rt) in [(0, 5), (20, 5)] { for streams in [8] {
+        let run = run(Plan { lag, work, round_trip: rt, streams, offered: |step| if BURST.contains(&step) { 4.0 } else { 0.33 }, ..USUAL });
+        let n = |f| run.0.iter().filter(|o| o.fate == f).count();
+        let late = |from: u32| p99(run.served().filter(|o| o.came > BURST.start + from));
+        s += &format!("lag {lag} work {work}: carried {:.2} p99 {} after3s {} refused p99 {} declined {} dropped {}\n", run.carried(), p99(run.served()), late(3000), p99(run.refused()), n(Fate::Declined), n(Fate::Dropped));
+    }}}
+    panic!("{s}");
 }
 
 #[test]

@@ -84,6 +84,11 @@ impl Overload {
         self.control.is_some()
     }
 
+    /// The term goes on at another leader of the sequencers.
+    pub fn note_failover(&mut self, now: Instant) {
+        self.onset.excuse_failover(now);
+    }
+
     /// It is true once a second during an overload.
     pub fn take_notice(&mut self, now: Instant) -> bool {
         self.review(now);

@@ -91,6 +91,11 @@ impl Onset {
         self.was_busy = self.time_for(backlog as f64) > BUSY_QUEUE;
     }
 
+    /// A new leader of the sequencers is slow for longer than the pause before it lasted.
+    pub fn excuse_failover(&mut self, now: Instant) {
+        (self.resumed, self.excused) = (now, PAUSE_MAX);
+    }
+
     /// Takes the `period` that has just ended, and returns whether it shows an overload.
     pub fn judge(&mut self, period: Period, now: Instant) -> bool {
         self.periods.truncate(PERIODS_KEPT - 1);

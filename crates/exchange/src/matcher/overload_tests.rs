@@ -168,7 +168,9 @@ fn run(plan: Plan) -> Run {
                 false => done.push(Order { fate: Fate::Unsigned, ..order }),
             }
         }
-        while let Some((exchange, order)) = signing.pop_front_if(|(_, it)| it.came + plan.lag <= step) {
+        while let Some((exchange, order)) =
+            signing.pop_front_if(|(_, it)| it.came + plan.lag <= step)
+        {
             leaders[exchange].arrive(Order { came: step, ..order }, now);
         }
         for (exchange, leader) in leaders.iter_mut().enumerate() {
@@ -179,7 +181,8 @@ fn run(plan: Plan) -> Run {
             for stream in due.step_by(plan.news_gap as usize) {
                 stream.spacer.spacing = leader.overload.tell(&mut stream.sender, now);
             }
-            while let room = leader.flight.room_for_orders(plan.round_trip * MS, now)
+            let round_trip = plan.round_trip * MS + leader.overload.slack();
+            while let room = leader.flight.room_for_orders(round_trip, now)
                 && let Some(order) = leader.next(room > 0, start, now)
             {
                 if order.fate == Fate::Served {
@@ -376,16 +379,33 @@ fn a_busy_second_that_meets_a_new_leader_of_the_sequencers_is_served_although_th
     assert_eq!(refused(Some(4_120)), 0);
 }
 
+/// A machine whose host takes its cores for `stalled` steps of every 130, and that can still carry 1.5.
+fn stalling(step: u32, stalled: u32) -> f64 {
+    if step % 130 < stalled { 0.0 } else { 1.5 * 130.0 / f64::from(130 - stalled) }
+}
+
 #[test]
-fn zz() {
-    let mut s = String::new();
-    for lag in [0, 30, 100, 200] { for (work, rt) in [(0, 5), (20, 5)] { for streams in [8] {
-        let run = run(Plan { lag, work, round_trip: rt, streams, offered: |step| if BURST.contains(&step) { 4.0 } else { 0.33 }, ..USUAL });
-        let n = |f| run.0.iter().filter(|o| o.fate == f).count();
-        let late = |from: u32| p99(run.served().filter(|o| o.came > BURST.start + from));
-        s += &format!("lag {lag} work {work}: carried {:.2} p99 {} after3s {} refused p99 {} declined {} dropped {}\n", run.carried(), p99(run.served()), late(3000), p99(run.refused()), n(Fate::Declined), n(Fate::Dropped));
-    }}}
-    panic!("{s}");
+fn a_log_that_is_slow_for_stalls_or_long_checks_refuses_nothing_that_it_could_carry() {
+    let speeds: [fn(u32) -> f64; 3] =
+        [|_| 1.5, |step| stalling(step, 70), |step| stalling(step, 100)];
+    for (exchanges, round_trip, work) in [(1, 5, 25), (1, 40, 25), (4, 5, 25), (1, 5, 80)] {
+        for speed in speeds {
+            let plan = Plan { exchanges, round_trip, work, speed, ..USUAL };
+            let steady = run(Plan { offered: |_| 0.7, ..plan });
+            let (refused, wait) = (steady.refused().count(), p99(steady.served()));
+            assert!(refused == 0 && wait < 200, "{refused} were refused, at {wait} ms");
+            let burst = run(Plan { offered: |step| 1.5 * (USUAL.offered)(step), ..plan });
+            assert!(burst.carried() >= 0.9 * 1.5, "{} was carried", burst.carried());
+        }
+    }
+}
+
+#[test]
+fn the_spacing_settles_although_orders_come_a_while_after_their_wallets_let_them_pass() {
+    let offered = |step| if BURST.contains(&step) { 4.0 } else { 0.33 };
+    let run = run(Plan { lag: 100, work: 10, offered, ..USUAL });
+    let (carried, wait) = (run.carried(), p99(run.served()));
+    assert!(carried >= 0.95 && wait <= 250, "{carried} was carried, at {wait} ms");
 }
 
 #[test]

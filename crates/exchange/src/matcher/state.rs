@@ -106,7 +106,8 @@ impl Matcher {
                 let _ = candidacy.to_log.send(ToLog::Parcel(parcel));
             }
         }
-        let round_trip = *self.shared.log_round_trip.lock();
+        let slack = self.shared.overload.lock().slack();
+        let round_trip = *self.shared.log_round_trip.lock() + slack;
         let room = self.flight.room_for_orders(round_trip, Instant::now());
         self.permits.set_unused(room.min(self.book.unused_credit() as usize));
         let counts = &self.shared.counts;

@@ -2,7 +2,8 @@
 //!
 //! It is what the log has judged in the time that an order should take. While the sequencers keep up,
 //! that doubles with each round trip. Otherwise the queue stays here, where cancels overtake it and
-//! orders can be turned away unchecked. See `journal/bugs/burst_stops_fills.md`.
+//! orders can be turned away unchecked. See `journal/bugs/burst_stops_fills.md`, and
+//! [`crate::overload`] for the slack that is added to the round trip.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};

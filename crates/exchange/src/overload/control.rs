@@ -18,8 +18,10 @@ const AIM_STEP: f64 = 0.005;
 const PROBE: f64 = 1.015;
 /// The overload is over once so many times that rate may come, and less does.
 const AIM_MAX: f64 = 2.0;
-/// The weight of the latest period in the number of senders.
-const NEWS: f64 = 0.3;
+/// The weight of the latest period in the number of senders. Orders come a while after their wallets
+/// have let them pass, so with more the spacing would swing. Streams that ignore it have no such delay.
+const NEWS: f64 = 0.1;
+const NEWS_OF_SHEDDING: f64 = 0.3;
 /// An idle stream then gets one order in twenty through.
 const SPACING_MAX_S: f64 = 20.0;
 
@@ -48,7 +50,8 @@ impl Control {
             false => (self.aim + AIM_STEP * (1.0 - fullness).max(-1.0)).clamp(AIM_MIN, 1.0),
         };
         let senders = period.spacings.div_duration_f64(period.length);
-        self.senders = (self.senders + NEWS * (senders - self.senders)).max(1.0);
+        let news = if period.has_shed { NEWS_OF_SHEDDING } else { NEWS };
+        self.senders = (self.senders + news * (senders - self.senders)).max(1.0);
         self.spacing = spacing(self.senders, period, capacity * self.aim);
         self.aim < AIM_MAX || period.arrived as f64 > capacity * period.length.as_secs_f64()
     }

@@ -7,6 +7,7 @@
 
 mod control;
 mod onset;
+mod slack;
 
 use std::time::{Duration, Instant};
 
@@ -14,6 +15,7 @@ use veil_market::{IDLE_MAX, Spacer};
 
 use self::control::Control;
 use self::onset::{Onset, Period, WAIT_LIMIT, WAIT_MAX};
+use self::slack::Slack;
 
 const PERIOD: Duration = Duration::from_millis(25);
 /// In an overload a longer queue would serve nobody more.
@@ -22,6 +24,8 @@ const OVERLOADED_WAIT_MAX: Duration = Duration::from_millis(200);
 const SETTLING: Duration = Duration::from_secs(3);
 /// At the start of an overload, the log may be asked to decline the orders of so many seconds.
 const DECLINES_S: f64 = 0.5;
+/// Those take so much of its time for this long that its rate of orders says nothing.
+const DECLINING: Duration = Duration::from_millis(800);
 /// A stream is shed only beyond this many times its share, as it hears of each spacing late.
 const LENIENCE: u32 = 2;
 const SLACK: Duration = Duration::from_millis(250);
@@ -39,6 +43,7 @@ pub struct Overload {
     period: Period,
     period_began: Instant,
     onset: Onset,
+    slack: Slack,
     /// `None` unless there is an overload.
     control: Option<Control>,
     /// How many more shed orders the log may be asked to decline, in this overload.
@@ -74,6 +79,7 @@ impl Overload {
             period: Period::default(),
             period_began: now,
             onset: Onset::new(now),
+            slack: Slack::default(),
             control: None,
             declines: 0.0,
             notice_due: now,
@@ -82,6 +88,11 @@ impl Overload {
 
     pub fn is_on(&self) -> bool {
         self.control.is_some()
+    }
+
+    /// What the window is to add to the log's round trip.
+    pub fn slack(&self) -> Duration {
+        self.slack.time
     }
 
     /// The term goes on at another leader of the sequencers.
@@ -181,5 +192,10 @@ impl Overload {
             self.control = Some(Control::new(self.lines, &period, capacity, now));
             self.declines = DECLINES_S * capacity;
         }
+        let share = self.control.as_ref().map(|control| match now < control.began + DECLINING {
+            true => 1.0,
+            false => self.onset.rate() / capacity,
+        });
+        self.slack.adjust(length, period.wait, share, now);
     }
 }

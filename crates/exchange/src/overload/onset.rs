@@ -82,6 +82,11 @@ impl Onset {
         self.capacity
     }
 
+    /// The orders a second that it takes now.
+    pub fn rate(&self) -> f64 {
+        rate(self.periods.iter(), |period| period.served)
+    }
+
     /// An order has gone on, and left this `backlog`.
     pub fn note_service(&mut self, backlog: usize, now: Instant) {
         if let Some(pause) = self.pause(now) {

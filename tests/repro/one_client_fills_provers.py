@@ -21,13 +21,13 @@ meta skgid {OTHER} snat to 127.0.0.3
 def scenario():
     subprocess.run(["nft", "-f", "-"], input=ADDRESSES, text=True, check=True)
     with scratch_folder() as scratch:
-        flags = ("--block-time", "2s", "--proof-cost", "100s", "--provers", 1, "--gateways", 1)
+        flags = ("--block-time", "2s", "--proof-cost", "25s", "--provers", 1, "--gateways", 1)
         c = Cluster(Path(scratch), flags)
         try:
             c.up()
             (other,) = c.funded(other="1000 USDC 10 FEE")
             out = Path(scratch) / "load"
-            sizes = ["--rate", "400", "--traders", "400", "--seconds", "40", "--seed", "1"]
+            sizes = ["--rate", "700", "--traders", "400", "--seconds", "40", "--seed", "1"]
             load = subprocess.Popen(
                 [VEIL, "load", "--cluster", c.dir, "--out", out, *sizes],
                 env=ENV,

@@ -43,11 +43,6 @@ impl Gate {
         Self { shut_at: None, is_early: true }
     }
 
-    /// Whether a backlog has closed it.
-    pub fn is_shut(&self) -> bool {
-        self.shut_at.is_some()
-    }
-
     /// How many more actions may be admitted, at least one, after `unbuilt` that are admitted but in
     /// no built batch. The caller judges whether the ledger has stalled.
     pub fn room(

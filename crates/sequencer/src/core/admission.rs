@@ -23,6 +23,7 @@ pub struct Admission {
     gate: Gate,
     early_gate: Gate,
     is_crowded: bool,
+    warned_at: Option<Instant>,
     pub(super) agreement: Agreement,
     fencing: Fencing,
     unstored_batches_max: usize,
@@ -39,6 +40,7 @@ impl Admission {
             gate,
             early_gate: Gate::early(),
             is_crowded: false,
+            warned_at: None,
             agreement,
             fencing,
             unstored_batches_max,
@@ -190,9 +192,10 @@ impl Admission {
                 let unbuilt = ordering.load_after(outlook.built).actions + in_flight;
                 let early = self.early_gate.room(now, outlook, unbuilt);
                 self.is_crowded = early.is_err_and(|refusal| is_for_backlog(&refusal));
-                let was_shut = self.gate.is_shut();
                 let in_time = self.gate.room(now, outlook, unbuilt).inspect_err(|refusal| {
-                    if self.gate.is_shut() && !was_shut {
+                    let is_due = self.warned_at.is_none_or(|at| now >= at + self.block_time);
+if is_due && is_for_backlog(refusal) {
+self.warned_at = Some(now);
                         let unbuilt_batches = unbuilt / BATCH_ACTIONS_MAX;
                         tracing::warn!(%refusal, unbuilt_batches, ?outlook, "a backlog has closed admission");
                     }

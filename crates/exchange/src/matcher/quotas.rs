@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use veil_api::trading::Rejection;
-use veil_market::{Decline, Kind, Open, ToExchange};
+use veil_market::{Decline, Kind, SentOpen, ToExchange};
 use veil_protocol::{PublicKey, Unavailable};
 use veil_rpc::Client;
 
@@ -47,16 +47,16 @@ impl Matcher {
     fn open_within(
         &mut self,
         quota: &Arc<Client>,
-        open: Arc<Open>,
+        open: SentOpen,
         now: Instant,
     ) -> Result<(), Rejection> {
-        let (ticket, orders) = (open.ticket, self.book.order_count());
+        let (ticket, orders) = (*open.ticket(), self.book.order_count());
         let rows = self.shared.row_share.load(Relaxed);
         let may_rest = ticket.order.kind != Kind::ImmediateOrCancel || ticket.stop.is_some();
         let is_counted = may_rest && orders >= rows / UNCOUNTED_PARTS;
         let free_rows = (rows - rows / IMMEDIATE_PARTS).saturating_sub(orders);
-        let needs_provers = ticket.order.kind != Kind::PostOnly || open.funding_move.is_some();
-        let is_charged = needs_provers && now < self.crowded_until;
+        // Even an order that only rests may carry a move, which is sealed.
+        let is_charged = now < self.crowded_until;
 
         // Each counted order holds its client's quota. So do a few streams, which matters little.
         let is_full = is_counted

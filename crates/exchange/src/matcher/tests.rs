@@ -108,17 +108,18 @@ impl Scene {
     }
 
     fn sale(&mut self) -> Open {
-        self.sale_of_kind(Kind::PostOnly)
-    }
-
-    fn sale_of_kind(&mut self, kind: Kind) -> Open {
         let market = Market { base: Asset(2), quote: Asset(1) };
         let size = 1_000_000_000;
         let price = Rate::new(2, 1).unwrap();
-        let order =
-            LimitOrder { market, side: Side::Sell, size, price, kind, expiry: HEIGHT_LIMIT - 1 };
-        let fees = if kind == Kind::PostOnly { 0 } else { 64 * 800 };
-        let held = self.trader.note(Balances::of(fees, &[(market.base, size)]).unwrap());
+        let order = LimitOrder {
+            market,
+            side: Side::Sell,
+            size,
+            price,
+            kind: Kind::PostOnly,
+            expiry: HEIGHT_LIMIT - 1,
+        };
+        let held = self.trader.note(Balances::of(0, &[(market.base, size)]).unwrap());
         self.log.deposit(&held.note);
         let ticket = self.trader.ticket(EXCHANGE, order, self.log.table.moment());
         self.trader.sign(ticket, &held)
@@ -134,11 +135,11 @@ impl Scene {
     }
 
     /// Sends so many orders at one moment, each under a new key. Returns how many the log opened.
-    fn flood(&mut self, quota: &Arc<Client>, kind: Kind, orders: usize) -> usize {
+    fn flood(&mut self, quota: &Arc<Client>, orders: usize) -> usize {
         let (now, before) = (self.began, self.state().1);
         for _ in 0..orders {
             self.trader = Trader::new(self.log.now.0, self.log.chain());
-            let message = ToExchange::Open(self.sale_of_kind(kind).into());
+            let message = ToExchange::Open(self.sale().into());
             let verdict = Verdict::Sound { message, is_over_limit: false };
             self.matcher.take_within(quota, self.trader.key, verdict, now).unwrap();
             self.matcher.flush();
@@ -195,8 +196,8 @@ fn two_quotas() -> [Arc<Client>; 2] {
 fn one_client_leaves_rows_to_others_whatever_its_keys_and_gets_its_own_back_as_they_end() {
     let ([flooder, other], mut scene) = (two_quotas(), Scene::leading());
     scene.matcher.shared.row_share.store(160, Relaxed);
-    assert_eq!(scene.flood(&flooder, Kind::PostOnly, 200), 122);
-    assert_eq!(scene.flood(&other, Kind::PostOnly, 10), 10);
+    assert_eq!(scene.flood(&flooder, 200), 122);
+    assert_eq!(scene.flood(&other, 10), 10);
     let held = Arc::strong_count(&other);
     scene.ask(Ask::Sweep(None), false).unwrap();
     let parcel = scene.parcels().remove(0);
@@ -206,13 +207,12 @@ fn one_client_leaves_rows_to_others_whatever_its_keys_and_gets_its_own_back_as_t
 }
 
 #[test]
-fn only_while_the_sequencers_are_crowded_is_a_client_that_may_trade_held_to_its_quota() {
+fn only_while_the_sequencers_are_crowded_is_a_client_held_to_its_quota() {
     let ([flooder, other], mut scene) = (two_quotas(), Scene::leading());
-    assert_eq!(scene.flood(&flooder, Kind::GoodTillTime, 30), 30);
+    assert_eq!(scene.flood(&flooder, 30), 30);
     scene.hear(News::Led(FromLog::Crowded));
-    assert_eq!(scene.flood(&flooder, Kind::GoodTillTime, 30), 20);
-    assert_eq!(scene.flood(&flooder, Kind::PostOnly, 30), 30);
-    assert_eq!(scene.flood(&other, Kind::GoodTillTime, 5), 5);
+    assert_eq!(scene.flood(&flooder, 30), 20);
+    assert_eq!(scene.flood(&other, 5), 5);
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -14,7 +15,7 @@ use super::crossing::Deal;
 use super::markets::Spread;
 use super::quote::{Quote, Sale, Stand, Terms};
 use super::state::{Book, ThroughExchange};
-use crate::brokerage::new_request_id;
+use crate::brokerage::{Session, new_request_id};
 use crate::events::{Departure, Event, Quoted, Reason};
 use crate::setback::{Setback, order_of};
 use crate::workload::Trader;
@@ -23,6 +24,11 @@ use crate::workload::Trader;
 /// much, up to one part in 2^3, so that the busy markets get the funds.
 const FIRST_SHARE: u32 = 6;
 const GREATEST_SHARE: u32 = 3;
+/// A maker keeps quotes standing only while it has this many of its largest trades, in both assets. With
+/// less, its funds would lie idle in many notes, so it opens a quote for each trade.
+const STOCK_MIN: u128 = 64;
+/// It looks at its balances again after this long.
+const STOCKTAKING_GAP: Duration = Duration::from_secs(1);
 
 type Made = Result<Deal, Setback>;
 
@@ -34,7 +40,9 @@ impl ThroughExchange {
         let can_stand = |ask: &Rate| Terms::standing(&sale, sale.sold.amount, *ask).is_some();
         if let Some(ask) = ask.filter(|ask| is_market_maker && can_stand(ask)) {
             spread.makers.lock().insert(sale.maker);
-            return self.make_on_stand(sale, ask, departure).await;
+            if let Some((quote, _stand)) = self.claim_on_stand(&sale, ask).await? {
+                return self.make_on_stand(sale, quote, departure).await;
+            }
         }
         match ask.and_then(|ask| Terms::brief(new_request_id(), &sale, ask)) {
             Some(terms) => self.make_once(sale, terms, spread, departure).await,
@@ -109,34 +117,57 @@ impl ThroughExchange {
         made
     }
 
-    /// A quote is signed again only while no trade is under way on it, since a fill would overtake
-    /// its replacement.
+    /// A part of the maker's standing quote, which stays as it is while the lock is kept. `None` if
+    /// the trade needs a quote of its own.
+    ///
+    /// A fill would overtake a replacement. So a quote is signed again only while no trade is under way
+    /// on it, and no trade waits for that.
+    async fn claim_on_stand(
+        &self,
+        sale: &Sale,
+        ask: Rate,
+    ) -> Result<Option<(Arc<Quote>, OwnedRwLockReadGuard<Stand>)>, Setback> {
+        let place = self.book_of(sale.maker).lock().trade_in(sale);
+        // Trades claim in turn, so those behind one that restocks find its quote.
+        let turns = place.read().await.turns.clone();
+        let _turn = turns.lock().await;
+        let stand = place.clone().read_owned().await;
+        if let Some(quote) = stand.quote.clone().filter(|quote| quote.claim(sale)) {
+            return Ok(Some((quote, stand)));
+        } else if stand.lacked_funds.is_some_and(|time| time.elapsed() < STOCKTAKING_GAP) {
+            return Ok(None);
+        }
+        drop(stand);
+        let Ok(mut stand) = place.try_write_owned() else { return Ok(None) };
+        if !self.is_well_stocked(sale).await {
+            stand.lacked_funds = Some(Instant::now());
+            if let Some(quote) = stand.quote.take() {
+                let wish = Wish::Quotes(vec![(quote.terms.name.clone(), None)]);
+                let cancel = |session: &mut Session| drop(session.call(new_request_id(), wish));
+                drop(self.brokerage.work(sale.maker, cancel));
+            }
+            return Ok(None);
+        }
+        let quote = self.restock(&mut stand, sale, ask).await?;
+        Ok(Some((quote, stand.downgrade())))
+    }
+
+    async fn is_well_stocked(&self, sale: &Sale) -> bool {
+        let book = self.book_of(sale.maker);
+        let least = [sale.sold, sale.paid]
+            .map(|Slot { asset, .. }| (asset, STOCK_MIN * u128::from(book.lock().largest[&asset])));
+        let has_all = move |session: &mut Session| {
+            least.iter().all(|(asset, least)| session.desk.balance(*asset).total >= *least)
+        };
+        self.brokerage.work(sale.maker, has_all).await
+    }
+
     async fn make_on_stand(
         self: &Arc<Self>,
         sale: Sale,
-        ask: Rate,
+        quote: Arc<Quote>,
         departure: &mut Departure,
     ) -> Made {
-        let place = self.book_of(sale.maker).lock().trade_in(sale.market);
-        let claim = |stand: &Stand| stand.quote.clone().filter(|quote| quote.claim(&sale));
-        // Trades claim in turn. If each that finds the quote used up waited to sign the next one,
-        // each would also wait for the receipt of the one before it.
-        let turns = place.read().await.turns.clone();
-        let turn = turns.lock().await;
-        let stand = place.read().await;
-        let (quote, _stand) = match claim(&stand) {
-            Some(quote) => (quote, stand),
-            None => {
-                drop(stand);
-                let mut stand = place.write().await;
-                let quote = match claim(&stand) {
-                    Some(quote) => quote,
-                    None => self.restock(&mut stand, &sale, ask).await?,
-                };
-                (quote, stand.downgrade())
-            }
-        };
-        drop(turn);
         let unclaimed = quote.unclaimed.load(Ordering::Relaxed);
         let is_later = unclaimed + sale.sold.amount < quote.terms.size;
         let deal = self.cross(sale, quote, departure).await?;

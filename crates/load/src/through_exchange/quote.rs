@@ -16,7 +16,8 @@ const SIGNED_LIMIT: u64 = 970;
 /// Far enough below 2^64 that no fill can overflow a slot.
 const VALUE_MAX: u128 = 1 << 56;
 /// A quote for one trade has no cancel on disconnect, so a run that is killed leaves it this long.
-const BRIEF_LIFETIME: Duration = Duration::from_mins(1);
+/// A desk lets so brief a quote stand on a whole note.
+const BRIEF_LIFETIME: Duration = Duration::from_secs(10);
 
 /// One trade, as the maker's sale of the base of a market.
 #[derive(Clone, Copy)]
@@ -59,6 +60,8 @@ pub(super) struct Quote {
 pub(super) struct Stand {
     pub quote: Option<std::sync::Arc<Quote>>,
     pub signings: u32,
+    /// When its maker last had too little to keep a quote here.
+    pub lacked_funds: Option<std::time::Instant>,
     pub turns: std::sync::Arc<tokio::sync::Mutex<()>>,
 }
 

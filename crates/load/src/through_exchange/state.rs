@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, RwLock};
 use rand::seq::IteratorRandom;
 use veil_market::{Market, OrderId};
+use veil_protocol::Asset;
 
 use super::markets::Markets;
 use super::offers::Offers;
@@ -53,6 +54,8 @@ pub(super) struct Book {
     pub stands: BTreeMap<Market, Place>,
     /// Those that have had its latest trades, the earliest first. It requotes where it trades.
     pub recent: VecDeque<Place>,
+    /// The most of each asset that it has given or got in one trade.
+    pub largest: BTreeMap<Asset, u64>,
     /// Orders that rest only to be replaced, while no replacement is under way.
     pub replaceable: Vec<OrderId>,
 }
@@ -92,9 +95,13 @@ impl ThroughExchange {
 }
 
 impl Book {
-    /// The place for a trade in `market`.
-    pub fn trade_in(&mut self, market: Market) -> Place {
-        let place = self.stands.entry(market).or_default().clone();
+    /// The place for `sale`.
+    pub fn trade_in(&mut self, sale: &Sale) -> Place {
+        for funds in [sale.sold, sale.paid] {
+            let largest = self.largest.entry(funds.asset).or_default();
+            *largest = funds.amount.max(*largest);
+        }
+        let place = self.stands.entry(sale.market).or_default().clone();
         self.recent.retain(|other| !Arc::ptr_eq(other, &place));
         if self.recent.len() == RECENT_MAX {
             self.recent.pop_front();

@@ -1,4 +1,4 @@
-//! How long an immediate order keeps its note, by which the desk judges every wait for one.
+//! How long a short-lived order keeps its note, by which the desk judges every wait for one.
 
 use std::time::Duration;
 

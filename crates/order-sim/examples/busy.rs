@@ -16,6 +16,7 @@ fn main() {
     };
     let stocked = |stock| Shape { stock, shared_stock: stock, ..hot };
     let maker = Shape { role: Role::Maker(3), rate: 200.0, trades: hot.trades / 2, ..stocked(30) };
+    let dealer = Shape { role: Role::Dealer, rate: 2500.0, ..hot };
     let shapes = [
         ("taker, 100 markets", Shape { markets: 100, stock: 30, shared_stock: 300, ..hot }),
         ("taker, 100 thin markets", Shape { markets: 100, stock: 2, rate: 2000.0, ..hot }),
@@ -34,6 +35,10 @@ fn main() {
             "maker, 100 thin markets",
             Shape { markets: 100, stock: 12, shared_stock: 450, rate: 1000.0, ..maker },
         ),
+        ("dealer, hot", dealer),
+        ("dealer, 20 markets", Shape { markets: 20, stock: 30, ..dealer }),
+        ("dealer, 20 tight markets", Shape { markets: 20, stock: 30, shared_stock: 30, ..dealer }),
+        ("dealer, 100 markets", Shape { markets: 100, stock: 30, shared_stock: 300, ..dealer }),
         ("maker, hot", maker),
         ("maker, rich", Shape { stock: 3000, shared_stock: 3000, ..maker }),
     ];

@@ -53,6 +53,8 @@ pub enum Role {
     Taker,
     /// It quotes so many largest trades on each side, and sets a side again whenever that has traded.
     Maker(u64),
+    /// It opens a brief quote for each trade, which is taken as soon as it stands.
+    Dealer,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -107,6 +109,8 @@ struct Run {
     /// A maker's sides that are to be set again, and how many of its fills it has read.
     stale: Vec<(Market, Side)>,
     fills_read: usize,
+    /// A dealer's quotes that are opening, each with the order that is to take it.
+    opening: Vec<(CallId, Placement)>,
 }
 
 impl Shape {
@@ -133,11 +137,16 @@ impl Shape {
                 let gap = -(1.0 - run.rng.random::<f64>()).ln() * self.batch as f64 / self.rate;
                 run.world.run(Duration::from_secs_f64(gap));
                 run.set_stale_sides();
+                run.take_open_quotes();
             }
             if number == self.trades / 2 {
                 moves.push(run.moves());
             }
             run.trade(number);
+        }
+        while !run.opening.is_empty() {
+            run.world.step();
+            run.take_open_quotes();
         }
         run.figures(began, busy, &moves)
     }
@@ -166,6 +175,7 @@ impl Run {
             settings: BTreeMap::new(),
             stale: Vec::new(),
             fills_read: 0,
+            opening: Vec::new(),
         };
         for market in (1..=shape.markets).map(Shape::market) {
             for (side, price) in [(Side::Buy, BID), (Side::Sell, ASK)] {
@@ -174,6 +184,7 @@ impl Run {
                 let (device, wish) = match shape.role {
                     Role::Taker => (other, Wish::Place(wall)),
                     Role::Maker(amount) => (trader, setting(market, side, amount)),
+                    Role::Dealer => continue,
                 };
                 let answered = run.world.ask(device, &format!("{market:?} {side:?}"), wish);
                 assert!(is_done(&answered), "a side could not be opened");
@@ -211,7 +222,7 @@ impl Run {
             let (asset, worth) = if *side == Side::Buy { (HUB, ASK) } else { (market.base, 1) };
             // A maker's fills are under way for a while before its desk shows them.
             let spare = match self.shape.role {
-                Role::Taker => 0,
+                Role::Taker | Role::Dealer => 0,
                 Role::Maker(amount) => 2 * amount * LARGEST,
             };
             let available = self.world.desk(self.trader).balance(asset).available;
@@ -221,6 +232,7 @@ impl Run {
         let (taker, side) = match self.shape.role {
             Role::Taker => (self.trader, side),
             Role::Maker(_) => (self.other, side.opposite()),
+            Role::Dealer => return self.open_brief_quote(number, market, side, size),
         };
         let price = if side == Side::Buy { ASK } else { BID };
         let order = Placement { market, ..immediate(side, size, price) };
@@ -228,6 +240,27 @@ impl Run {
         self.takes.push(call);
         if taker == self.trader {
             self.calls.push((self.world.now(), call));
+        }
+    }
+
+    /// Its taker takes one whole quote, which may be another of that side.
+    fn open_brief_quote(&mut self, number: usize, market: Market, side: Side, size: u64) {
+        let price = if side == Side::Buy { BID } else { ASK };
+        let usual = quote(side, size, price);
+        let terms =
+            Quote { market, limit: usual.price, fills: Some(1), lifetime_ms: 10_000, ..usual };
+        let name = number.to_string();
+        let call = self.world.call(self.trader, &name, set([(name.as_str(), Some(terms))]));
+        self.calls.push((self.world.now(), call));
+        let order =
+            Placement { market, fills: Some(1), ..immediate(side.opposite(), LARGEST, price) };
+        self.opening.push((call, order));
+    }
+
+    fn take_open_quotes(&mut self) {
+        let answered = self.opening.extract_if(.., |(call, _)| self.world.answer(*call).is_some());
+        for (CallId(number), order) in Vec::from_iter(answered) {
+            self.takes.push(self.world.call(self.other, &number.to_string(), Wish::Place(order)));
         }
     }
 
@@ -264,7 +297,9 @@ impl Run {
         let wait = |part: usize| waits[(waits.len() - 1) * part / 100].div_duration_f64(ROUND_TRIP);
         let is_filled = |answered: Answered| {
             let filled = Status::Ended(Some(Cause::Filled));
-            matches!(answered.outcome, Outcome::Done(Effect::Order(order)) if order.status == filled)
+            let Outcome::Done(Effect::Order(order)) = answered.outcome else { return false };
+            order.status == filled
+                || (matches!(self.shape.role, Role::Dealer) && order.traded.fills > 0)
         };
         let trades = self.takes.len();
         let unfilled = self.takes.iter().filter(|call| !is_filled(self.world.wait(**call))).count();

@@ -71,7 +71,10 @@ impl Desk {
     }
 
     pub(super) fn set_claim(&mut self, order: &mut Order, name: Option<PublicKey>) {
-        let is_leaving = order.is_immediate() || order.is_cancelled || order.end.is_some();
+        let is_leaving = order.is_immediate()
+            || self.is_still_brief(order)
+            || order.is_cancelled
+            || order.end.is_some();
         let claim = name.map(|name| (name, if is_leaving { Use::Busy } else { Use::Resting }));
         let before = std::mem::replace(&mut order.work.listing.claim, claim);
         if let Some((old_name, _)) = before.filter(|(old_name, _)| Some(*old_name) != name) {
@@ -80,6 +83,10 @@ impl Desk {
         if let Some((name, usage)) = claim.filter(|_| claim != before) {
             self.notes.claim(name, order.id, Some(usage));
         }
+    }
+
+    fn is_still_brief(&self, order: &Order) -> bool {
+        order.brief_until().is_some_and(|until| self.now < until)
     }
 
     /// What it may still give or pay, and what else its note holds that a replacement could free.
@@ -118,13 +125,16 @@ impl Desk {
         if !order.has_outgrown_row() {
             give.amount = give.amount.min(held(balances, give.asset));
         }
-        let spare = balances.held().filter(|_| order.rests(self.now)).map(|slot| {
-            let needs = [give, fees].into_iter().filter(|need| need.asset == slot.asset);
-            Slot {
-                amount: needs.fold(slot.amount, |left, need| left.saturating_sub(need.amount)),
-                ..slot
-            }
-        });
+        let spare = balances
+            .held()
+            .filter(|_| order.rests(self.now) && !self.is_still_brief(order))
+            .map(|slot| {
+                let needs = [give, fees].into_iter().filter(|need| need.asset == slot.asset);
+                Slot {
+                    amount: needs.fold(slot.amount, |left, need| left.saturating_sub(need.amount)),
+                    ..slot
+                }
+            });
         (vec![give, fees], spare.filter(|slot| slot.amount > 0).collect())
     }
 

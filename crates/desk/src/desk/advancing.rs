@@ -41,12 +41,14 @@ impl Desk {
             }
             self.chase_sight(&mut order);
             let deadline = order.setting_deadline();
+            let brief_until = order.brief_until();
             let work = &mut order.work;
             let alarms = [work.cools_until, work.gives_up, work.rests_at];
             let alarms = alarms
                 .into_iter()
                 .chain(work.sight.awaited_until)
                 .chain(deadline)
+                .chain(brief_until)
                 .filter(|time| *time > self.now);
             let wake = alarms.chain(work.chases.end_pass()).min();
             self.orders.set_wake(&mut order, wake);

@@ -2,7 +2,7 @@
 //!
 //! | Order | Stands on |
 //! |---|---|
-//! | Immediate | The smallest note that holds enough, which is free again when it ends |
+//! | Immediate, or a brief quote | The smallest note that holds enough, which is free again when it ends |
 //! | Resting | A small note that holds enough, or else one that is split off with just its amount, and its fees if it may take |
 //! | Quote | The same, with up to four times its amount while funds are idle |
 //!
@@ -120,7 +120,7 @@ impl Desk {
     /// back, the one that it waits for may be stuck, but in a crowd all answers are more likely slow.
     fn patience(&self, order: &Order, waiting: usize) -> Patience {
         let arrived = order.work.arrived;
-        let is_overdue = order.is_immediate() && self.round_trip.has_passed_since(arrived);
+        let is_overdue = order.is_short_lived() && self.round_trip.has_passed_since(arrived);
         let is_stuck = waiting == 1 && self.now >= arrived + ROUND_TRIP_MAX;
         if is_overdue || is_stuck { Patience::Gathers } else { Patience::Waits }
     }
@@ -133,7 +133,7 @@ impl Desk {
         queue.range(..queue.partition_point(|place| place.since <= end))
     }
 
-    /// The split that an immediate order takes along, if too few notes can serve orders like it.
+    /// The split that a short-lived order takes along, if too few notes can serve orders like it.
     fn halving(&self, order: &Order, key: &Key, need: &Need) -> Option<Move> {
         let crowd = self.crowd_behind(order, self.round_trip.mean() * 3 / 2);
         let holds =
@@ -165,8 +165,8 @@ impl Desk {
     fn draft_first(&self, order: &Order, waiting: usize) -> Result<Draft, Obstacle> {
         let terms = LimitOrder { size: order.left(), ..order.wanted.order };
         let fills = self.fills_to_pay(order);
-        let drafted = match order.is_immediate() {
-            true => self.draft_immediate(order, terms, fills, waiting),
+        let drafted = match order.is_short_lived() {
+            true => self.draft_short_lived(order, terms, fills, waiting),
             false => self.draft_resting(order, terms, fills, waiting),
         };
         let lacks_fees = match drafted {
@@ -183,7 +183,7 @@ impl Desk {
         if is_fit { Ok(Draft::on(key, terms, fills)) } else { drafted }
     }
 
-    fn draft_immediate(
+    fn draft_short_lived(
         &self,
         order: &Order,
         terms: LimitOrder,
@@ -193,8 +193,10 @@ impl Desk {
         let planner = self.planner();
         let need = self.need_of(order, &terms, fills);
         // It holds no more than it must, but may pay for as many fills as the note allows.
-        let fills = order.fills_left().map_or(fills.max(FILLS_USUAL), u64::from);
-        let is_sealed = self.chain.seals_orders();
+        let fills = u64::from(order.work.pays)
+            * order.fills_left().map_or(fills.max(FILLS_USUAL), u64::from);
+        // Other folders would not know that a quote rests on a hidden note.
+        let is_sealed = self.chain.seals_orders() && order.is_immediate();
         let is_ready =
             |key: &Key| self.notes.pool.get(key).is_some_and(|it| it.suits_immediate(is_sealed));
         let found = planner.snug(&need, is_sealed).map(Ok).unwrap_or_else(|| {
@@ -293,13 +295,15 @@ impl Desk {
             return 0;
         }
         let taken = Need { funds: Slot { asset, amount }, ..*need };
-        self.idle_share(from, asset, &taken).min(order.traded.gave.amount)
+        // A few quotes need to leave each other less.
+        let share = (self.quotes.len() as u128).clamp(2, SHARE);
+        self.idle_share(from, asset, &taken, share).min(order.traded.gave.amount)
     }
 
-    /// The most of `asset` that one order takes from the note `from`, beyond its `need`.
-    fn idle_share(&self, from: &Key, asset: Asset, need: &Need) -> u64 {
+    /// One part in `share` of the `asset` that is idle in the note `from`, beyond a `need`.
+    fn idle_share(&self, from: &Key, asset: Asset, need: &Need, share: u128) -> u64 {
         let surplus = self.notes.pool.get(from).map_or(0, |note| note.held(asset) - need.of(asset));
-        (self.available(asset).min(surplus.into()) / SHARE) as u64
+        (self.available(asset).min(surplus.into()) / share) as u64
     }
 
     /// A quote's terms at a multiple of their size, as far as the note `from` is idle beyond `need`.
@@ -311,8 +315,8 @@ impl Desk {
         need: &Need,
     ) -> LimitOrder {
         let (give, _) = give_and_get(&terms, terms.size);
-        let more =
-            (self.idle_share(from, give.asset, need) / give.amount.max(1)).min(QUOTE_ROOM - 1);
+        let more = (self.idle_share(from, give.asset, need, SHARE) / give.amount.max(1))
+            .min(QUOTE_ROOM - 1);
         let size = terms.size.checked_mul(1 + more).filter(|_| order.work.quote.is_some());
         size.map(|size| LimitOrder { size, ..terms })
             .filter(|terms| terms.total().is_ok())

@@ -47,7 +47,8 @@ impl Desk {
     pub(super) fn retire(&mut self, order: &mut Order) {
         self.notes.release(Holder::Order(order.id));
         self.set_claim(order, None);
-        if order.is_immediate() && order.work.was_opened_here {
+        let was_taken = order.is_short_lived() && order.traded.fills > 0;
+        if (order.is_immediate() || was_taken) && order.work.was_opened_here {
             self.round_trip.note(order.work.last_signed, self.now);
         }
         self.orders.forget(order);

@@ -3,7 +3,7 @@
 //! Only its replacement can spend a held note. So this is also how the desk gets at an open order's
 //! proceeds or a quote's room: the replacement's move splits them off.
 
-use veil_market::{LimitOrder, OrderId, Side};
+use veil_market::{Flaw, LimitOrder, OrderId, Rate, Side};
 use veil_protocol::{Asset, STEP_LIMIT, Slot};
 
 use super::signing::Draft;
@@ -17,6 +17,8 @@ use crate::pool::{Key, Use, held};
 const STEPS_LOW: u32 = 8;
 /// How many of the orders with the most to spare are looked at.
 const PROBES: usize = 16;
+/// An order counts as filled if no more than one part in this many is left.
+const DUST_PARTS: u64 = 1000;
 
 /// What a replacement is to do with the old row's note.
 #[derive(Clone, Copy, PartialEq)]
@@ -129,15 +131,15 @@ impl Desk {
 
     fn replace_unasked(&mut self, id: OrderId, purpose: Purpose) -> Result<(), Obstacle> {
         let order = self.orders.get(id).expect("the caller found it");
-        if order.left() == 0 {
-            // A quote that has traded all that it stated holds nothing but room.
+        let draft = (order.left() > 0).then(|| self.draft_next_generation(order, purpose));
+        if let Some(draft) = draft.transpose()?.filter(|draft| draft.terms.size > 0) {
+            self.sign(id, draft);
+        } else {
+            // A quote that has traded all that it can holds nothing but room.
             let mut order = self.orders.take(id).expect("it is there");
             order.is_cancelled = true;
             self.put_back(order);
             self.orders.stir(id);
-        } else {
-            let draft = self.draft_next_generation(order, purpose)?;
-            self.sign(id, draft);
         }
         Ok(())
     }
@@ -169,8 +171,7 @@ impl Desk {
         if order.wanted.is_quote && purpose != Purpose::Free(give.asset) {
             // A quote that shrinks would otherwise be signed again for each smaller amount.
             let most = if order.has_size_to_spare() { QUOTE_ROOM / 2 } else { QUOTE_ROOM };
-            let room = (holds / give.amount.max(1)).clamp(1, most);
-            terms.size = terms.size.saturating_mul(room);
+            terms = stretched(terms, holds, most);
         }
         if holds < give.amount && terms.side == Side::Buy && !order.has_outgrown_row() {
             // A buyer's total is rounded up, so what is left of it can be a unit short.
@@ -180,7 +181,7 @@ impl Desk {
         // A stop that is still to be reached keeps its fees. Any other order only rests from now on.
         let budget = if order.awaits_stop() { row.ticket.fee_budget } else { 0 };
         let fills = budget.checked_div(row.ticket.max_fee.units().unsigned_abs()).unwrap_or(0);
-        self.draft_on_row(order, terms, fills, purpose)
+        self.draft_on_row(order, with_whole_value(order, terms), fills, purpose)
     }
 
     fn draft_on_row(
@@ -223,7 +224,10 @@ impl Desk {
         let terms = self.with_room(old, draft.terms, &from, &donor);
         let gives = |terms: &LimitOrder| give_and_get(terms, terms.size).0.amount;
         let amount = lacking.funds.amount + (gives(&terms) - gives(&draft.terms));
-        let amount = amount + self.stock_for(old, &from, &donor, amount);
+        let stock = self.stock_for(old, &from, &donor, amount);
+        let roomy = stretched(draft.terms, gives(&terms).saturating_add(stock), QUOTE_ROOM);
+        let terms = if stock > 0 && roomy.total().is_ok() { roomy } else { terms };
+        let amount = amount + stock;
         let step = Move::giving(
             from,
             Some(key),
@@ -240,4 +244,32 @@ impl Desk {
         let freed = freed.map_or(Slot::default(), |asset| Slot { asset, amount: spare(asset) });
         self.planner().move_out(kept.key(), freed, spare(Asset::FEE))
     }
+}
+
+/// Fills can leave a small remainder whose value is no whole amount, and that cannot be signed. A quote's
+/// limit is then rounded in its owner's favour. Otherwise the part of a lot is left out, which could not trade.
+fn with_whole_value(order: &Order, terms: LimitOrder) -> LimitOrder {
+    if terms.total() != Err(Flaw::Fractional) {
+        return terms;
+    }
+    let stated = order.work.quote.as_ref().map(|quote| quote.price);
+    let limit = Rate::new(terms.price.value(terms.size, terms.side), terms.size.into());
+    let rounded = limit.map(|price| LimitOrder { price, ..terms });
+    if let Some(rounded) = rounded.filter(|it| stated.and_then(|at| it.improved_to(at)).is_some()) {
+        return rounded;
+    }
+    let at_price = stated.and_then(|price| terms.improved_to(price)).unwrap_or(terms);
+    let excess = terms.size % at_price.price.lot();
+    let may_shrink = match stated {
+        Some(_) => !order.has_outgrown_row(),
+        None => excess < terms.size && excess <= order.wanted.order.size / DUST_PARTS,
+    };
+    if may_shrink { LimitOrder { size: terms.size - excess, ..at_price } } else { terms }
+}
+
+/// A quote's `terms` for up to `most` times their size, as far as its note `holds` that. Its next settings
+/// then need no signature until that room has traded. A multiple is on any lot that the size is on.
+fn stretched(terms: LimitOrder, holds: u64, most: u64) -> LimitOrder {
+    let times = holds / give_and_get(&terms, terms.size).0.amount.max(1);
+    LimitOrder { size: terms.size.saturating_mul(times.clamp(1, most)), ..terms }
 }

@@ -1,5 +1,5 @@
 //! The queues for notes. The oldest waiter has the first choice, so small orders cannot starve a
-//! large one. Immediate orders pass each other, but never take a note that an earlier one will need.
+//! large one. Short-lived orders pass each other, but never take a note that an earlier one will need.
 //! Anyone passes those who wait for an exchange that is out of reach, or for news of payments.
 
 use std::time::Duration;
@@ -65,7 +65,7 @@ impl Desk {
         let may_pass = || {
             passed.overtaken < OVERTAKEN_MAX
                 && self.notes.pool.sum(Use::Free, asset) > 0
-                && self.immediate_order(waiter).is_some()
+                && self.short_lived_order(waiter).is_some()
         };
         if passed.overtaken > 0 && !may_pass() {
             return false;
@@ -152,7 +152,7 @@ impl Desk {
     /// Lets others pass the first waiter if it allows that, and returns whether it does.
     fn overtake(&mut self, asset: Asset, passed: &mut Passed) -> bool {
         let queue = &self.queues[&asset];
-        let funds = self.immediate_order(queue[0].waiter).map(Order::gives);
+        let funds = self.short_lived_order(queue[0].waiter).map(Order::gives);
         // Those who pass would spend the FEE that a rehearsal has counted on.
         let Some(funds) = funds.filter(|_| self.has_plenty_of_fees(0)) else { return false };
         for key in self.planner().to_gather(funds) {
@@ -163,9 +163,9 @@ impl Desk {
         true
     }
 
-    fn immediate_order(&self, waiter: Waiter) -> Option<&Order> {
+    fn short_lived_order(&self, waiter: Waiter) -> Option<&Order> {
         let Waiter::Order(id) = waiter else { return None };
-        self.orders.get(id).filter(|order| order.is_immediate())
+        self.orders.get(id).filter(|order| order.is_short_lived())
     }
 
     fn dequeue(&mut self, asset: Asset) -> Option<Place> {

@@ -19,6 +19,10 @@ use crate::times::Times;
 
 /// A quote's note holds up to this many times its amount, or every fill would need a move as well.
 pub(crate) const QUOTE_ROOM: u64 = 4;
+/// A quote for one fill that lasts no longer than this is *brief*.
+const BRIEF_LIFETIME: Duration = Duration::from_secs(10);
+/// Others wait this long for a brief quote's note, and then take back what it can spare.
+const BRIEF_HOLD: Duration = Duration::from_secs(1);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub(crate) struct Order {
@@ -295,6 +299,20 @@ impl Order {
     /// Whether it is over within a round trip or two.
     pub fn is_immediate(&self) -> bool {
         self.wanted.order.kind == Kind::ImmediateOrCancel && self.wanted.stop.is_none()
+    }
+
+    /// Whether it is expected to give its note back soon, as an immediate order or a brief quote does.
+    /// It then stands on a whole note.
+    pub fn is_short_lived(&self) -> bool {
+        let is_brief = |quote: &Stating| quote.fills == Some(1) && quote.lifetime <= BRIEF_LIFETIME;
+        self.is_immediate()
+            || (self.generation == 0 && self.work.quote.as_ref().is_some_and(is_brief))
+    }
+
+    /// When a brief quote that nobody has taken comes to rest on its note like any other.
+    pub fn brief_until(&self) -> Option<Duration> {
+        let is_brief = self.row.is_some() && self.wanted.is_quote && self.is_short_lived();
+        is_brief.then_some(self.work.row_heard + BRIEF_HOLD)
     }
 
     /// The checked fills of this generation's row.

@@ -280,6 +280,12 @@ impl Order {
             Decline::NothingToReplace if !self.has_opened => return Some(Remedy::ListRows),
             // A quote goes on under a new row once the desk has heard of this one's end.
             Decline::NothingToReplace if self.work.quote.is_some() => self.work.is_in_doubt = true,
+            // Takers wait for its next try, and it has seen the fills that came between.
+            Decline::Overtaken
+                if self.traded.filled(self.wanted.order.side) > self.work.filled_at_signing =>
+            {
+                self.work.cools_until = now;
+            }
             Decline::NoSuchNote
             | Decline::Overtaken
             | Decline::Contested

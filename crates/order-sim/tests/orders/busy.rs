@@ -1,6 +1,6 @@
 //! A busy trader keeps up while its funds cover its orders in flight. The example `busy` plays more shapes.
 
-use veil_order_sim::traffic::{Shape, Sides, Sizes};
+use veil_order_sim::traffic::{Role, Shape, Sides, Sizes};
 
 const SHORT: Shape =
     Shape { trades: 1500, rate: 1500.0, stock: 12, shared_stock: 12, ..Shape::HOT };
@@ -31,4 +31,20 @@ fn a_taker_keeps_up_with_long_runs_on_one_side() {
 #[test]
 fn a_taker_keeps_up_in_many_markets() {
     keeps_up(Shape { markets: 30, shared_stock: 40, ..SHORT }, 0.1);
+}
+
+/// Its quotes keep their notes for twice as long as a taker's orders do.
+#[test]
+fn a_dealer_keeps_up_in_one_market_or_many() {
+    let dealer = Shape { role: Role::Dealer, trades: 2000, rate: 1000.0, ..Shape::HOT };
+    keeps_up(dealer, 0.05);
+    keeps_up(Shape { markets: 100, stock: 30, shared_stock: 300, ..dealer }, 0.05);
+}
+
+#[test]
+fn a_maker_who_turns_its_funds_over_keeps_its_quotes_full() {
+    let maker = Shape { role: Role::Maker(3), rate: 200.0, stock: 30, shared_stock: 30, ..SHORT };
+    let figures = maker.play();
+    assert!(figures.unfilled < figures.trades / 40 && figures.p99_wait < 8.0, "{figures}");
+    assert!(figures.failed == 0 && figures.late_moves < 0.06, "{figures}");
 }

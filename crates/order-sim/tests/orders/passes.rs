@@ -1,8 +1,8 @@
 //! A call takes one round trip and few messages, and its outcome is as true for that.
 
-use veil_desk::{Failure, Outcome, Quote, Status, Wish};
-use veil_market::OffBook;
+use veil_desk::{Failure, Limit, Outcome, Placement, Quote, Status, Wish};
 use veil_market::Side::{Buy, Sell};
+use veil_market::{OffBook, OperatorCommand, Rate, Rules};
 use veil_order_sim::wishes::*;
 use veil_order_sim::{Device, World};
 
@@ -143,5 +143,50 @@ fn a_starting_desk_refuses_nothing_that_unseen_proceeds_cover() {
             false => world.ask(alice, "all", Wish::Place(limit(Sell, 150, 3000))).outcome,
         };
         assert_eq!(done(&outcome).status, Status::Open);
+    }
+}
+
+#[test]
+fn a_brief_quote_needs_no_move_and_holds_the_rest_of_its_note_for_a_second_at_most() {
+    let (mut world, alice, bob) = scene();
+    let brief = Quote { fills: Some(1), lifetime_ms: 10_000, ..quote(Sell, 1, 2000) };
+    world.ask(alice, "first", set([("first", Some(brief))]));
+    assert_eq!(bought(&mut world, bob, "take", 2000), 1);
+    world.ask(alice, "end", set([("first", None)]));
+    let moves = world.moves_of(alice);
+    done(&parts(world.ask(alice, "second", set([("second", Some(brief))])))[0]);
+    assert_eq!(world.moves_of(alice), moves);
+    let rest = world.ask(alice, "rest", Wish::Place(limit(Sell, 98, 3000)));
+    assert!(done(&rest.outcome).status == Status::Open && rest.after < ms(1100));
+    assert_eq!(bought(&mut world, bob, "again", 2000), 1);
+    world.settle();
+}
+
+#[test]
+fn the_proceeds_of_an_order_are_freed_though_its_remainder_has_no_whole_value() {
+    // Three base units are worth one, and what is left is no multiple of three.
+    let rate = Rate::new(1, 3).unwrap();
+    let size = 6 * UNIT;
+    for (quotes, left) in [(true, 1000), (true, 2), (false, 1000)] {
+        let mut world = World::at_level(1, 1, super::LEVEL);
+        let alice = world.trader(&[(FEE, UNIT), (ETH, size)]);
+        let bob = world.trader(&FUNDS);
+        let rules = Rules { tick: Some(rate), least: Some(1), ..Rules::usual(ETH_USDC, [6, 6]) };
+        world.operate(OperatorCommand::Rules(rules));
+        world.run(ms(200));
+        let at = Limit::Price(rate);
+        let order = Placement { size, limit: at, ..limit(Sell, 1, 1) };
+        let ask = Quote { size, price: price(1), limit: rate, ..quote(Sell, 1, 1) };
+        world.ask(
+            alice,
+            "ask",
+            if quotes { set([("ask", Some(ask))]) } else { Wish::Place(order) },
+        );
+        let most = Placement { size: size - left, ..immediate(Buy, 1, 1) };
+        assert_eq!(place(&mut world, bob, "take", most).status, FILLED);
+        world.run(ms(2000));
+        let proceeds = u64::try_from(world.desk(alice).balance(USDC).available).unwrap();
+        let spend = Placement { market: BTC_USDC, size: proceeds, ..immediate(Buy, 1, 1) };
+        place(&mut world, alice, "spend", spend);
     }
 }

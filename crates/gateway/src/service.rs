@@ -202,7 +202,11 @@ impl Gateway for Service {
         request: Request<SequencerStatusRequest>,
     ) -> Result<Response<SequencerStatusReply>, Status> {
         self.charge(&request, 1)?;
-        let mut status = self.sequencer.status().await?;
+        // A caller would take the cause of a broken connection for this gateway's own.
+        let mut status = self.sequencer.status().await.map_err(|cause| {
+            let message = format!("it is up, but no sequencer answers it: {}", cause.message());
+            Status::new(cause.code(), message)
+        })?;
         status.waiting_for = self.outage.borrow().map(String::from);
         Ok(Response::new(status.into()))
     }

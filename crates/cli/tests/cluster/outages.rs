@@ -60,3 +60,12 @@ fn the_status_tells_an_exchange_with_no_member_up_from_one_with_a_single_member_
     assert!(!text.contains("Taking trades"));
     assert!(!passes() && cluster.json("cluster status")["trading"] == false);
 }
+
+#[test]
+fn a_withdrawal_does_not_blame_the_gateway_for_sequencers_that_are_down() {
+    let cluster = Cluster::up_with("--sequencers 1 --gateways 1", "--block-time 1s");
+    let (alice, _) = cluster.trader("alice", "100 USDC 1 FEE");
+    await_deposits(&[&alice]);
+    cluster.json("cluster stop sequencer-0");
+    alice.fails("withdraw 1 USDC", "it is up, but no sequencer answers it");
+}

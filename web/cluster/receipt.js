@@ -1,7 +1,7 @@
 // Receipt look-up. The answer follows the receipt until it can no longer change.
 
 import { STAGE_PHRASES } from "./batch.js";
-import { count, el, note, show } from "../shared/dom.js";
+import { byId, count, el, note, show } from "../shared/dom.js";
 
 const PATIENCE_MS = 12_000;
 const REPEAT_MS = 2000;
@@ -24,7 +24,9 @@ export async function follow(receipt) {
     const { answer, lasts, cause } = await lookUp(receipt);
     if (!cause) known = answer;
     const shown = known && cause ? [known, note(`That may be out of date: ${cause}.`)] : [answer];
-    if (!signal.aborted) show("finding", shown);
+    if (signal.aborted) return;
+    show("finding", shown);
+    byId("finding").scrollIntoView({ block: "nearest" });
     if (lasts) return;
     await new Promise((resolve) => setTimeout(resolve, REPEAT_MS));
   }

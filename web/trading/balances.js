@@ -25,7 +25,7 @@ function worth(held) {
 
 export function paintBalances() {
   if (!state.balance) return show("balances", [note("Reading…")]);
-  const { balances, arriving, withdrawing, paying_out } = state.balance;
+  const { balances, arriving, withdrawing, paying_out, ledger_balances } = state.balance;
   const rows = balances.map(({ asset, amount }) => [
     el("b", asset),
     decimal(amount),
@@ -42,6 +42,10 @@ export function paintBalances() {
   for (const [name, list] of Object.entries(moving)) {
     if (list.length) parts.push(el("p.alert.calm", `${name}: ${list.map(funds).join(", ")}`));
   }
+  // A faucet's spare FEE would otherwise always be listed.
+  const outside = ledger_balances.filter(({ asset }) => asset !== "FEE");
+  if (outside.length)
+    parts.push(note(`On the ledger, outside the rollup: ${outside.map(funds).join(", ")}`));
   show(
     "balances",
     parts.length ? parts : [note("The wallet is empty. Make a deposit, or request a payment.")],

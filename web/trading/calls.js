@@ -81,7 +81,10 @@ export function send(source, title, call) {
   // It is saved under the lock, or another tab could make the first attempt.
   void withLock(id, async () => {
     try {
-      await keep(prefix + id, open);
+      // A cancel must go out even if the browser's storage is full.
+      await keep(prefix + id, open).catch(
+        (error) => call.path === "/cancel" || Promise.reject(error),
+      );
       save(open);
       markSent(prefix + id, open);
     } catch {

@@ -34,8 +34,11 @@ async function transact(work) {
  */
 export const keep = (key, open) => transact((store) => store.put(open, key));
 
-/** @param {string} key */
-export const release = (key) => transact((store) => store.delete(key));
+/**
+ * A copy that stays behind only brings a reminder back.
+ * @param {string} key
+ */
+export const release = (key) => transact((store) => store.delete(key)).catch(() => {});
 
 /**
  * @param {string} prefix

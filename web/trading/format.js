@@ -10,6 +10,8 @@ export const NUMBER_RULE = "must be a number such as 1250 or 0.75, with a point 
  * @param {string} text
  */
 export function readNumber(text) {
+  // Some phones' keyboards have only a decimal comma.
+  if (/^(0?,\d+|\d+,(\d{1,2}|\d{4,}))$/.test(text)) return text.replace(",", ".");
   const isRegular = /^\+?(\d*|[1-9]\d{0,2}([,_' \u00a0\u202f]\d{3})+)(\.[\d_]*)?$/.test(text);
   const isClear = /\d/.test(text) && !/^[^,.]*,[^,.]*$/.test(text);
   return isRegular && isClear ? text.replace(/[^\d.]/g, "") : undefined;
@@ -21,6 +23,15 @@ export const readAmount = (text) => (text.toLowerCase() === "all" ? "all" : read
 /** @param {string | null | undefined} text */
 export const decimal = (text) =>
   text?.replace(/^\d+/, (whole) => BigInt(whole).toLocaleString("en-US")) ?? "–";
+
+/**
+ * A price that the wallet has worked out from two amounts can have many digits.
+ * @param {string | null | undefined} text
+ */
+export const shortPrice = (text) =>
+  text && text.replace(/^[0.]*|\./g, "").length > 12
+    ? `≈${Number(text).toLocaleString("en-US", { maximumSignificantDigits: 8 })}`
+    : decimal(text);
 
 /** @param {Pick<Funds, "amount" | "asset">} funds */
 export const funds = ({ amount, asset }) => `${decimal(amount)} ${asset}`;

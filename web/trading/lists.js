@@ -3,7 +3,7 @@
 import { el, note, show } from "../shared/dom.js";
 import { maySend, send } from "./calls.js";
 import { button, choiceOf, onPress, table } from "./controls.js";
-import { capital, clock, decimal, funds, sentence } from "./format.js";
+import { capital, clock, decimal, funds, sentence, shortPrice } from "./format.js";
 import { ROWS_MAX } from "./live.js";
 import { state } from "./state.js";
 
@@ -90,7 +90,7 @@ function fillList(fills) {
   const rows = trades.map((fill) => [
     direction(fill),
     decimal(fill.base.amount),
-    decimal(fill.price),
+    shortPrice(fill.price),
     funds(fill.quote),
     clock(fill.time) + (fill.approximate_time ? " or later" : ""),
     stage(statusOf(fill)),

@@ -10,7 +10,7 @@ import { paintMarkets } from "./markets.js";
 import { paintOrderForm } from "./order-form.js";
 import { changed, onChange } from "./state.js";
 import { paintStatus } from "./status.js";
-import { paintTokenLists } from "./transfers.js";
+import { paintDialogs } from "./transfers.js";
 
 // The first half of a double click may have moved another button under the pointer, such as the
 // one that cancels the next order.
@@ -41,7 +41,7 @@ document.addEventListener("pointerdown", ({ target, pointerId }) => {
   paintBalances,
   paintLists,
   paintChart,
-  paintTokenLists,
+  paintDialogs,
 ].forEach(onChange);
 document.addEventListener("input", changed);
 addEventListener("resize", changed);

@@ -93,6 +93,18 @@ function meaning() {
   return `Waits for up to a day until the best ${trigger} to the stop price, and then trades at the limit price or better. You may be offline.`;
 }
 
+function rules() {
+  const rules = state.book?.market === state.market ? state.book.rules : undefined;
+  if (!rules) return "";
+  const { base, quote } = assetsOf(rules.market);
+  const steps = rules.tick
+    ? `Prices go in steps of ${decimal(rules.tick)} ${quote}.`
+    : "A resting price may have two decimals, or five digits.";
+  const least = rules.least_amount ? ` or ${decimal(rules.least_amount)} ${base}` : "";
+  const way = rules.market === state.market ? "" : `These rules count as in ${rules.market}. `;
+  return `${way}${steps} Amounts go in lots of ${decimal(rules.lot)} ${base}. The least order is ${decimal(rules.least)} ${quote}${least}.`;
+}
+
 export function paintOrderForm() {
   if (shownMarket !== state.market) {
     // One market's price would be a costly mistake in another.
@@ -122,6 +134,7 @@ export function paintOrderForm() {
   show("place", [new Text(`${capital(side)} ${base}`)]);
   byId("place").className = `toned ${side}`;
   show("order-meaning", [new Text(meaning())]);
+  show("order-rules", [new Text(rules())]);
 }
 
 function conditions() {

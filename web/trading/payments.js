@@ -4,7 +4,7 @@ import { el, note, show } from "../shared/dom.js";
 import { causeOf, post } from "./api.js";
 import { formById, term, valueOf } from "./controls.js";
 import { clock, funds, sentence } from "./format.js";
-import { fundsIn, sendsCall } from "./transfers.js";
+import { available, fundsIn, sendsCall } from "./transfers.js";
 
 const ASK_AGAIN_MS = 10_000;
 
@@ -41,6 +41,7 @@ async function read(file) {
         term("You pay", el("b", funds(terms.funds))),
         term("And for the payee's fees", funds(terms.allowance)),
         term("And your own fee", `at least ${funds(terms.fee)}`),
+        available(terms.funds.asset),
         term("Invoice", terms.id),
         term("Expires", terms.expires_at ? clock(terms.expires_at) : "–"),
       ),

@@ -140,7 +140,7 @@ export function paintStatus() {
     [...openCalls().map(openCall), ...[...outcomes].reverse().map(outcome)].map(keyed),
   );
   byId("desk").hidden = state.link === "locked";
-  byId("order-card").hidden = state.wallet?.may_trade === false;
+  byId("order-card").hidden = byId("skip").hidden = state.wallet?.may_trade === false;
   for (const opener of all("[data-opens]")) opener.hidden = state.wallet?.may_move_funds === false;
   // A button that is really disabled would lose the keyboard's focus.
   for (const sender of all("[data-sends]"))

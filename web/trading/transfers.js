@@ -1,15 +1,21 @@
 // The dialogs that move funds, and those among them that deposit and withdraw.
 
-import { show } from "../shared/dom.js";
+import { el, show } from "../shared/dom.js";
 import { send } from "./calls.js";
 import { all, field, formById, onSubmit, term, valueOf } from "./controls.js";
-import { NUMBER_RULE, funds, readAmount } from "./format.js";
-import { state } from "./state.js";
+import { NUMBER_RULE, decimal, funds, readAmount } from "./format.js";
+import { availableOf, state } from "./state.js";
 
 /** @import { Call } from "./types.js" */
 
+const unsent = el("p.alert.bad", "Not sent: the page is not connected to the wallet.");
+unsent.role = "alert";
+
+/** @param {string} asset */
+export const available = (asset) => term("Available", `${decimal(availableOf(asset))} ${asset}`);
+
 /** A dialog may be opened before the tokens are known. Once it lists them, its choice stays. */
-export function paintTokenLists() {
+export function paintDialogs() {
   const held = state.balance?.balances.map(({ asset }) => asset) ?? [];
   for (const list of all("dialog[open] [data-lists]:empty")) {
     const assets = list.dataset.lists === "held" ? held : [...state.tokens.keys()];
@@ -17,11 +23,13 @@ export function paintTokenLists() {
     const sorted = assets.toSorted((one, other) => Number(one === "FEE") - Number(other === "FEE"));
     list.append(...sorted.map((asset) => new Option(asset)));
   }
+  show("withdraw-available", [available(valueOf(formById("withdraw"), "asset"))]);
 }
 
 /** @param {HTMLFormElement} form */
 function open(form) {
   form.reset();
+  unsent.remove();
   form.querySelector("[data-lists]")?.replaceChildren();
   if (form.id === "deposit" && state.balance) {
     const { account, ledger_balances } = state.balance;
@@ -34,7 +42,7 @@ function open(form) {
     ]);
   }
   form.closest("dialog")?.showModal();
-  paintTokenLists();
+  paintDialogs();
 }
 
 /**
@@ -45,6 +53,9 @@ export function sendsCall(id, read) {
   const form = formById(id);
   onSubmit(form, () => {
     const wanted = read(form);
+    // The page's own notices are behind the dialog.
+    if (state.link !== "live") return form.querySelector(".actions")?.before(unsent);
+    unsent.remove();
     if (wanted && send(id, wanted.title, wanted.call)) form.closest("dialog")?.close();
   });
 }

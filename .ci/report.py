@@ -17,7 +17,10 @@ from typing import Any, NamedTuple
 from xml.etree import ElementTree
 
 RESULTS = Path("target/nextest")
-OTHER_CHECKS = ("promises", "demo", "bot", "operators", "old_cpu", "python_client", "trading_page")
+OTHER_CHECKS = (
+    *("promises", "demo", "bot", "operators", "old_cpu", "python_client", "trading_page"),
+    *("trading_page_in_browser", "browser_wallet", "browser_wallet_in_firefox"),
+)
 
 
 class Timing(NamedTuple):

@@ -173,6 +173,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [view-keys](view-keys.md) | What is less than the whole phrase? | View keys, and mandates as certificates | Reasoned | |
 | [limited-tokens](limited-tokens.md) | Where are a token's limits enforced? | In the desk | Reasoned | |
 | [trading-page](trading-page.md) | Where does the trading page run? | In the wallet's daemon, on its public API | Reasoned | |
+| [browser-wallet](browser_wallet.md) | How does a trader trade from a link? | The same daemon runs in a worker, with its TLS inside WebSockets | Partly | |
 | [python-client](python-client.md) | How does a CCXT script trade? | One body for CCXT's two forms | Reasoned | |
 | [failed-payments](failed-payments.md) | Which outcomes use up a payment's request id? | Only `done` | Reasoned | |
 | [complete-streams](complete-streams.md) | What does a list or a stream do when it cannot be complete? | It says so | Reasoned | |

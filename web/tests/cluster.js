@@ -9,7 +9,7 @@ import { promisify } from "node:util";
 
 import { chromium } from "playwright-core";
 
-const VEIL = process.env.VEIL ?? join(import.meta.dirname, "../../target/release/veil");
+export const VEIL = process.env.VEIL ?? join(import.meta.dirname, "../../target/release/veil");
 
 export const root = mkdtempSync(join(tmpdir(), "veil-page-"));
 const env = { ...process.env, VEIL_CLUSTER: "cluster", VEIL_PASSPHRASE: "test" };
@@ -18,8 +18,11 @@ const env = { ...process.env, VEIL_CLUSTER: "cluster", VEIL_PASSPHRASE: "test" }
  * Runs a command in `root`, and returns its JSON.
  * @param {string} line
  */
-export async function veil(line, input = "") {
-  const run = promisify(execFile)(VEIL, [...line.split(" "), "--json"], { cwd: root, env });
+export async function veil(line, input = "", variables = {}) {
+  const run = promisify(execFile)(VEIL, [...line.split(" "), "--json"], {
+    cwd: root,
+    env: { ...env, ...variables },
+  });
   run.child.stdin?.end(input);
   return JSON.parse((await run).stdout);
 }

@@ -1,4 +1,6 @@
 // The trading page in Chromium, against one real cluster. The tests run in order.
+//
+// With WALLET=browser, the wallet behind the page runs in a browser too.
 
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
@@ -15,6 +17,9 @@ import { launchBrowser, removeCluster, root, start, veil } from "./cluster.js";
 const MARKUP = "<img src=x onerror=alert(1)>";
 const PATIENCE_MS = Number(process.env.PATIENCE_MS ?? 120_000);
 
+const isInBrowser = process.env.WALLET === "browser";
+const ofProgram = { skip: isInBrowser && "it is about the program's own server" };
+
 const browser = await launchBrowser();
 const context = await browser.newContext();
 context.setDefaultTimeout(PATIENCE_MS);
@@ -27,7 +32,7 @@ const errors = [];
 page.on("request", (request) => requests.push(request.url()));
 page.on("pageerror", (error) => errors.push(error));
 
-/** @type {Awaited<ReturnType<typeof start>>} */
+/** @type {{ child: import("node:child_process").ChildProcess, printed: any }} */
 let app;
 
 /**
@@ -89,10 +94,12 @@ async function cancelAll() {
 before(async () => {
   const nodes = "--sequencers 1 --gateways 1 --provers 1 --prover-slots 2 --exchange-members 1";
   await veil(`cluster up --dir cluster --block-time 1s --proof-cost 0s ${nodes}`);
-  await Promise.all([veil("wallet new"), veil("wallet --wallet friend new")]);
+  const [{ phrase }] = await Promise.all([veil("wallet new"), veil("wallet --wallet friend new")]);
   await veil("wallet --wallet friend fund 10 ETH 100 USDC");
   await veil("wallet --wallet friend sell 5 ETH/USDC --price 2000");
-  app = await start("wallet app --listen 127.0.0.1:0");
+  app = isInBrowser
+    ? await (await import("./relay.js")).relay(context, phrase)
+    : await start("wallet app --listen 127.0.0.1:0");
   await page.goto(app.printed.url);
 });
 
@@ -235,10 +242,12 @@ test("a requested payment arrives, and a withdrawal leaves", async () => {
   await shows("#outcomes", "This invoice has been paid.");
 
   await fillInDialog("Withdraw", "15");
+  await shows("#withdraw-available", "3,015 USDC");
   await button("Withdraw", "dialog").click();
   await shows("#outcomes", "15 USDC will reach veil1");
   await choose("History");
   await shows("#list tr", /Withdrawal15 USDC/);
+  await shows("#balances", "On the ledger, outside the rollup: 15 USDC");
 });
 
 test("hostile text stays text", async () => {
@@ -285,9 +294,13 @@ test("it fits a phone", async () => {
   await fillInBid("1e99");
   await button("Buy ETH").click();
   await shows("#outcomes .bad", "1e99");
+  await fillInDialog("Withdraw", "1");
   app.child.kill("SIGSTOP");
   try {
     await shows("#alerts", "The wallet has not answered");
+    await page.getByRole("dialog").getByLabel("Amount").press("Enter");
+    await shows("dialog[open]", "Not sent");
+    await button("Close").click();
     await page.locator("footer").scrollIntoViewIfNeeded();
     const isInSight = await page.locator("#alerts").evaluate((alerts) => {
       const { x, y } = alerts.getBoundingClientRect();
@@ -300,39 +313,43 @@ test("it fits a phone", async () => {
   await page.setViewportSize({ width: 1280, height: 720 });
 });
 
-test("another site can neither read, drive nor frame it, even with the token", async (t) => {
-  const site = createServer((_, response) =>
-    response
-      .setHeader("content-type", "text/html")
-      .end(`<iframe src="${app.printed.url}"></iframe>`),
-  );
-  await once(site.listen(0, "127.0.0.1"), "listening");
-  const other = await context.newPage();
-  t.after(() => other.close().then(() => site.close().closeAllConnections()));
-  await other.goto(
-    `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}`,
-  );
-  const tries = await other.evaluate(async ({ api, token }) => {
-    const body = '{"request_id":"a","market":"ETH/USDC","side":"buy","amount":"1","price":"904"}';
-    const headers = { Authorization: `Bearer ${token}` };
-    const feed = new WebSocket(`${api.replace("http", "ws")}/feed`, ["bearer", token]);
-    const tries = await Promise.allSettled([
-      fetch(`${api}/balance`, { headers }),
-      fetch(`${api}/orders`, { method: "POST", body, headers }),
-      fetch(`${api}/orders`, { method: "POST", body, mode: "no-cors", credentials: "include" }),
-      new Promise((onopen, onerror) => Object.assign(feed, { onopen, onerror })),
-    ]);
-    return tries.map(({ status }) => status);
-  }, app.printed);
-  assert.deepEqual(tries, Array(4).fill("rejected"));
-  assert.equal(await other.frameLocator("iframe").locator("#desk").count(), 0);
-  assert.deepEqual(await openPrices(), []);
+test(
+  "another site can neither read, drive nor frame it, even with the token",
+  ofProgram,
+  async (t) => {
+    const site = createServer((_, response) =>
+      response
+        .setHeader("content-type", "text/html")
+        .end(`<iframe src="${app.printed.url}"></iframe>`),
+    );
+    await once(site.listen(0, "127.0.0.1"), "listening");
+    const other = await context.newPage();
+    t.after(() => other.close().then(() => site.close().closeAllConnections()));
+    await other.goto(
+      `http://127.0.0.1:${/** @type {import("node:net").AddressInfo} */ (site.address()).port}`,
+    );
+    const tries = await other.evaluate(async ({ api, token }) => {
+      const body = '{"request_id":"a","market":"ETH/USDC","side":"buy","amount":"1","price":"904"}';
+      const headers = { Authorization: `Bearer ${token}` };
+      const feed = new WebSocket(`${api.replace("http", "ws")}/feed`, ["bearer", token]);
+      const tries = await Promise.allSettled([
+        fetch(`${api}/balance`, { headers }),
+        fetch(`${api}/orders`, { method: "POST", body, headers }),
+        fetch(`${api}/orders`, { method: "POST", body, mode: "no-cors", credentials: "include" }),
+        new Promise((onopen, onerror) => Object.assign(feed, { onopen, onerror })),
+      ]);
+      return tries.map(({ status }) => status);
+    }, app.printed);
+    assert.deepEqual(tries, Array(4).fill("rejected"));
+    assert.equal(await other.frameLocator("iframe").locator("#desk").count(), 0);
+    assert.deepEqual(await openPrices(), []);
 
-  await other.goto(app.printed.api);
-  await other.getByText("Open the whole address").waitFor();
-});
+    await other.goto(app.printed.api);
+    await other.getByText("Open the whole address").waitFor();
+  },
+);
 
-test("it says when the wallet hangs or has started anew, and comes back", async () => {
+test("it says when the wallet hangs or has started anew, and comes back", ofProgram, async () => {
   app.child.kill("SIGSTOP");
   await shows("#alerts", "The wallet has not answered since");
   assert.ok(await button("Buy ETH").isDisabled());
@@ -446,6 +463,9 @@ test("a number is sent as its total reads it, or not at all", async () => {
   }
   await page.locator("#order-amount").fill("1 000");
   await shows("#order-sums", "about 20,000 USDC");
+  await page.locator("#order-amount").fill("0,5");
+  await shows("#order-sums", "about 10 USDC");
+  await shows("#order-rules", "Amounts go in lots of 1 T0.");
 
   await fillInDialog("Withdraw", "0 010");
   await button("Withdraw", "dialog").click();
@@ -712,7 +732,7 @@ async function serveInstead(wallet) {
   await page.locator("#place[aria-disabled=false]").waitFor({ state: "attached" });
 }
 
-test("another wallet at the same address is not shown this one's invoice", async () => {
+test("another wallet at the same address is not shown this one's invoice", ofProgram, async () => {
   await settle();
   await fillInDialog("Request", "77");
   await button("Make invoice").click();
@@ -721,12 +741,13 @@ test("another wallet at the same address is not shown this one's invoice", async
   assert.doesNotMatch(await page.locator("#outcomes").innerText(), /77 USDC/);
 });
 
-test("a wallet that only watches says so, and offers no way to spend", async () => {
+test("a wallet that only watches says so, and offers no way to spend", ofProgram, async () => {
   await veil("wallet --wallet books watch", (await veil("wallet view-key")).view_key);
   await serveInstead("books");
   await shows("#alerts", /^This wallet is watch only[^:]*$/);
   assert.equal(await button("Withdraw").count(), 0);
   assert.ok(await page.locator("#place").isHidden());
+  assert.ok(await page.locator("#skip").isHidden());
 });
 
 test("it has asked nobody else, and has had no error", () => {
@@ -737,7 +758,7 @@ test("it has asked nobody else, and has had no error", () => {
   assert.deepEqual(errors, []);
 });
 
-test("it fits the types of the API as it is served", async () => {
+test("it fits the types of the API as it is served", ofProgram, async () => {
   const web = join(import.meta.dirname, "..");
   const cwd = join(root, "web");
   for (const name of ["package.json", "tsconfig.json", "shared", "trading"]) {

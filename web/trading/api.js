@@ -1,25 +1,17 @@
-// The wallet's API, and the token that opens it.
+// The wallet's API.
 
 import { state } from "./state.js";
 
-/** @import { Body, Done, Failure, GetPath, PostPath, Query, Report } from "./types.js" */
+/** @import { Body, Carrier, Done, Failure, GetPath, Message, PostPath, Query, Report } from "./types.js" */
 
 /** The wallet ends an order's call sooner. A call that moves funds is simply repeated. */
 const PATIENCE_MS = 30_000;
 
-// A cookie would go to every port of this machine, and with other sites' requests. The token comes
-// in the address's fragment, which no request carries, and stays with this tab.
-function takeToken() {
-  const given = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (!given) return false;
-  sessionStorage.setItem("token", given);
-  history.replaceState(null, "", location.pathname);
-  return true;
-}
-takeToken();
-addEventListener("hashchange", () => takeToken() && location.reload());
-const token = sessionStorage.getItem("token") ?? "none";
-const hexToken = token.replace(/./g, (character) => character.charCodeAt(0).toString(16));
+/** @type {Carrier} */
+let carrier;
+
+/** @param {Carrier} chosen */
+export const useCarrier = (chosen) => void (carrier = chosen);
 
 /** The wallet has answered, and not with a result. */
 export class Problem extends Error {
@@ -29,7 +21,11 @@ export class Problem extends Error {
    */
   constructor(status, failure) {
     // The page already shows what such a command would.
-    super(failure.error.message.replace(/; see `veil wallet (balance|orders)[^`]*`$/, ""));
+    super(
+      failure.error.message
+        .replace(/; see `veil wallet (balance|orders)[^`]*`$/, "")
+        .replace("`veil wallet book` shows", "the order form shows"),
+    );
     this.status = status;
     this.code = failure.error.code;
     this.warnings = failure.error.warnings;
@@ -66,22 +62,16 @@ export const logTime = () => Date.now() + logAheadMs;
 
 /**
  * @param {string} target
- * @param {RequestInit} options
+ * @param {string} [body]
+ * @param {Record<string, string>} [headers]
  */
-async function request(target, options) {
-  // The browser keeps its connections, and the end of a bot's feed would otherwise shut them out.
-  const headers = new Headers({ Authorization: `Bearer ${token}`, "Veil-Session": "none" });
-  if (state.wallet) headers.set("Veil-Account", state.wallet.account);
-  new Headers(options.headers).forEach((value, name) => headers.set(name, value));
-  const response = await fetch(target, {
-    signal: AbortSignal.timeout(PATIENCE_MS),
-    ...options,
-    headers,
-  });
-  const told = response.headers.get("Veil-Time");
-  if (told) logAheadMs = Number(told) - Date.now();
-  const answer = await response.json();
-  if (!response.ok) throw new Problem(response.status, answer);
+async function request(target, body, headers = {}) {
+  if (state.wallet) headers["Veil-Account"] = state.wallet.account;
+  const options = { headers, body, signal: AbortSignal.timeout(PATIENCE_MS) };
+  const { status, text, time } = await carrier.request(target, options);
+  if (time) logAheadMs = Number(time) - Date.now();
+  const answer = JSON.parse(text);
+  if (status !== 200) throw new Problem(status, answer);
   return answer;
 }
 
@@ -91,7 +81,7 @@ async function request(target, options) {
  * @param {Query<Path>} [query]
  * @returns {Promise<Report<Path>>}
  */
-export const get = (path, query) => request(path + search(query), {});
+export const get = (path, query) => request(path + search(query));
 
 /**
  * @template {PostPath} Path
@@ -101,15 +91,12 @@ export const get = (path, query) => request(path + search(query), {});
  * @returns {Promise<Done<Path>>}
  */
 export const post = (path, body, isFirst = false) =>
-  request(path, {
-    method: "POST",
-    body: JSON.stringify(body),
-    headers: { "Veil-First-Attempt": String(isFirst) },
-  });
+  request(path, JSON.stringify(body), { "Veil-First-Attempt": String(isFirst) });
 
 /**
- * A browser can add no header to a WebSocket but its list of protocols, which cannot have every character.
  * @param {Query<"/feed">} query
+ * @param {(message: Message) => void} hear
+ * @param {() => void} onEnd
  */
-export const openFeed = (query) =>
-  new WebSocket(`ws://${location.host}/feed${search(query)}`, ["bearer-hex", hexToken]);
+export const openFeed = (query, hear, onEnd) =>
+  carrier.openFeed(`/feed${search(query)}`, (text) => hear(JSON.parse(text)), onEnd);

@@ -6,7 +6,7 @@ import { tell } from "./outcomes.js";
 import { sample } from "./samples.js";
 import { changed, hasPrices, state } from "./state.js";
 
-/** @import { Message, Prices } from "./types.js" */
+/** @import { Feed, Message, Prices } from "./types.js" */
 
 export const ROWS_MAX = 200;
 /** Anyone can make thousands of markets, and the feed's address names each one that is listed. */
@@ -20,7 +20,7 @@ const REST_MS = 400;
 /** The part that the feed keeps up to date. */
 const FEED = "prices and fills";
 
-/** @type {WebSocket | undefined} */
+/** @type {Feed | undefined} */
 let feed;
 let feedMarkets = "";
 let readAllAt = 0;
@@ -140,15 +140,13 @@ async function listen(markets) {
   const { fills } = await get("/fills", { after, limit: ROWS_MAX });
   feed?.close();
   state.fills = fills;
-  const socket = openFeed({ markets, quiet: true, after: after + fills.length });
-  socket.onmessage = (event) => hear(JSON.parse(event.data));
-  socket.onclose = () => {
-    if (feed !== socket) return;
+  const opened = openFeed({ markets, quiet: true, after: after + fills.length }, hear, () => {
+    if (feed !== opened) return;
     state.hasFeed = false;
     state.doubts.set(FEED, "the wallet's feed has closed");
     changed();
-  };
-  feed = socket;
+  });
+  feed = opened;
   feedMarkets = markets;
 }
 
@@ -186,8 +184,7 @@ const readMarkets = reader("markets", async () => {
 
   // A feed of prices cannot be opened while the exchange is out of reach.
   const wanted = markets ? [...state.prices.keys()].join(",") : "";
-  const isClosed = !feed || feed.readyState === WebSocket.CLOSED;
-  if (isClosed || (markets && wanted !== feedMarkets)) await listen(wanted);
+  if (!feed?.isOpen || (markets && wanted !== feedMarkets)) await listen(wanted);
   if (hasPrices()) sample(state.prices.values());
   return true;
 });

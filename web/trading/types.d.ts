@@ -48,3 +48,18 @@ export interface Saved {
   /** Why an attempt has left the outcome unknown. */
   doubt?: string;
 }
+
+/** How calls reach the wallet, which is a program on this machine or a worker in this browser. */
+export interface Carrier {
+  /** A call with a `body` is a POST. `time` is the answer's header `Veil-Time`. */
+  request(
+    target: string,
+    options: { headers: Record<string, string>; body?: string; signal: AbortSignal },
+  ): Promise<{ status: number; text: string; time?: string }>;
+  openFeed(target: string, hear: (text: string) => void, onEnd: () => void): Feed;
+}
+
+export interface Feed {
+  isOpen: boolean;
+  close(): void;
+}

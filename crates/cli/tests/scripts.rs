@@ -24,6 +24,9 @@ fn trials() -> Vec<Trial> {
         trial("bot", command("bash .ci/bot")),
         trial("python_client", command("bash .ci/python-client")),
         trial("trading_page", command("node --test web/tests/trading.test.js")),
+        trial("trading_page_in_browser", in_browser("trading", "chromium")),
+        trial("browser_wallet", in_browser("browser", "chromium")),
+        trial("browser_wallet_in_firefox", in_browser("browser", "firefox")),
         trial("operators", command("bash .ci/operators")),
         trial("old_cpu", command("bash .ci/old-cpu")),
     ];
@@ -35,6 +38,13 @@ fn trials() -> Vec<Trial> {
     assert!(list.status.success(), "{}", String::from_utf8_lossy(&list.stderr));
     trials.extend(String::from_utf8(list.stdout).unwrap().lines().map(repro));
     trials
+}
+
+/// Tests of the bundle that `scripts/browser-wallet` has built.
+fn in_browser(tests: &str, browser: &str) -> Command {
+    let mut run = command(&format!("node --test web/tests/{tests}.test.js"));
+    run.env("WALLET", "browser").env("BROWSER_KIND", browser);
+    run
 }
 
 /// The demo, as the README starts it.

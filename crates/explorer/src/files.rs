@@ -46,11 +46,13 @@ pub fn with_page(mut routes: Router, files: &[PageFile]) -> Router {
     routes.layer(map_response(harden))
 }
 
-fn media_type(name: &str) -> &'static str {
+pub(crate) fn media_type(name: &str) -> &'static str {
     match name.rsplit('.').next() {
         Some("html") => "text/html; charset=utf-8",
         Some("css") => "text/css",
         Some("svg") => "image/svg+xml",
+        Some("txt") => "text/plain",
+        Some("wasm") => "application/wasm",
         _ => "text/javascript",
     }
 }

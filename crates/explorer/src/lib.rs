@@ -4,6 +4,7 @@
 //! of nodes, and what the ledger publishes anyway. `veil cluster status` uses the same list of
 //! nodes, the same queries and the same [`Verdict`].
 
+pub mod browser_wallet;
 mod files;
 mod health;
 mod listing;

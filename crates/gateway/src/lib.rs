@@ -141,9 +141,12 @@ fn start_monitor(config: &Config, genesis: Genesis, service: &Service) -> Monito
         &config.identity,
         answers,
     );
-    let targets = veil_explorer::targets(listing_path(config));
+    let mut private = veil_explorer::targets(listing_path(config));
+    if config.monitor.as_ref().is_some_and(|monitor| monitor.listen.ip().is_loopback()) {
+        private = private.merge(veil_explorer::browser_wallet::routes(listing_path(config)));
+    }
     let monitor =
-        Monitor::start_with_private(config.monitor.clone(), &service.shutdown, page, targets);
+        Monitor::start_with_private(config.monitor.clone(), &service.shutdown, page, private);
     service.tally.report_to(&monitor);
     monitor
 }

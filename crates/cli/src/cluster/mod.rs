@@ -206,7 +206,16 @@ impl Dir {
 impl Command {
     pub async fn run(self, output: Output) -> anyhow::Result<()> {
         match self {
-            Self::Up(up) => print_status(&up.run(&std::env::current_exe()?).await?, output).await,
+            Self::Up(up) => {
+                let cluster = up.run(&std::env::current_exe()?).await?;
+                if !output.json && veil_explorer::browser_wallet::bundle().is_none() {
+                    notice!(
+                        "To serve the wallet for browsers too, run scripts/browser-wallet in the \
+                         repository, or put a release's folder browser-wallet beside this program."
+                    );
+                }
+                print_status(&cluster, output).await
+            }
             Self::Maker(dir) => dir.open()?.run_maker().await,
             Self::Status { dir, check } => {
                 let cluster = dir.open()?;

@@ -11,7 +11,7 @@ use tokio::time::timeout;
 use veil_api::ledger::LedgerClient;
 use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
-use veil_explorer::{Health, Verdict};
+use veil_explorer::{Health, Verdict, browser_wallet};
 use veil_replication::{Lacks, Need};
 use veil_rpc::release::Release;
 use veil_rpc::{NodeUrl, Role};
@@ -34,6 +34,8 @@ pub struct Status {
     pub height: Option<u32>,
     /// The web page, on a gateway that is up.
     pub page: Option<String>,
+    /// Where a browser opens the wallet, if the cluster is local and serves it.
+    pub wallet_url: Option<String>,
 }
 
 #[derive(Serialize)]
@@ -91,7 +93,8 @@ impl Status {
             Health::of(node, cluster.is_local().then_some(pid.is_some()), &admin)
         });
         let releases = listed.iter().map(|node| veil_monitor::release_at(&node.monitor));
-        let (healths, releases, sequencer, table, ledger) = tokio::join!(
+        let (wallet_url, healths, releases, sequencer, table, ledger) = tokio::join!(
+            wallet_url(cluster),
             join_all(Vec::from_iter(healths)),
             join_all(Vec::from_iter(releases)),
             sequencers.status(),
@@ -127,6 +130,7 @@ impl Status {
             height: head.map(|head| head.height),
             nodes,
             page,
+            wallet_url,
         })
     }
 
@@ -141,6 +145,15 @@ impl Status {
     pub fn leader(&self, role: Role) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| node.role == role && node.leader)
     }
+}
+
+/// Always on the first gateway, as a browser keeps a separate wallet for each port.
+async fn wallet_url(cluster: &ClusterDir) -> Option<String> {
+    let gateway = cluster.with_role(Role::Gateway).next().filter(|_| cluster.is_local())?;
+    let reply =
+        timeout(PATIENCE, veil_monitor::fetch(&gateway.monitor, browser_wallet::PATH, None));
+    let is_served = reply.await.ok()?.ok()?.status == 200;
+    is_served.then(|| format!("http://{}{}", gateway.monitor, browser_wallet::PATH))
 }
 
 /// Traders get `cluster.toml` alone.
@@ -225,6 +238,7 @@ impl fmt::Display for Status {
         if let Some(page) = &self.page {
             writeln!(f, "Web page: {page}")?;
         }
+        self.wallet_url.iter().try_for_each(|url| writeln!(f, "Browser wallet: {url}"))?;
         self.maker.iter().try_for_each(|state| writeln!(f, "Maker: {state}"))?;
         let Verdict { trading, refusing, exchanges, warnings, .. } = &self.verdict;
         warnings.iter().try_for_each(|warning| writeln!(f, "Warning: {warning}"))?;

@@ -1,0 +1,61 @@
+# The wallet in a browser
+
+## The problem
+
+Each trader needed x86-64 Linux, a terminal and a program that keeps running. The aim was that a trader opens a link and trades, with no second wallet to keep right, and no service that holds keys.
+The targets were a download of 2.5 MB, trading within 2 s of unlocking, a purchase within 25 ms of the program's, and a restore of 5,000 fills in 10 s.
+
+## The design
+
+The present daemon and its API are built for `wasm32-unknown-unknown`, and run in one dedicated worker. The trading page is unchanged but for its *carrier*, which sends messages in the place of HTTP calls.
+A service worker would be stopped when idle, and neither it nor a shared worker has synchronous files. WASI would have given only the clocks: it has no threads, locks or sockets either.
+
+### The clock
+
+On this target `Instant::now`, `SystemTime::now` and `sleep` panic, and Rust has no way to supply them. The wallet's crates use them in 72 files, and so do Tokio and h2.
+
+| Option | Verdict |
+|---|---|
+| A clock of our own in each file, and another runtime | It does not reach h2, and every later change could bring a panic back |
+| The linker's `--wrap` on five functions of the standard library | Chosen. Tokio's own runtime then runs, and its `sleep` ends a *turn* |
+
+That depends on symbols and on the layout of `Instant`, and rules out `lto`. So the build pins Rust 1.96.0. It fails if a symbol is missing, and the module checks the layout at its start.
+
+In a first trial, 4 of 8 purchases failed after the browser had been frozen, as the desk took buffered answers for fresh ones. The worker now drops its sockets after a gap of 2 s. A call has the time at which its tab sent it, so one that waited through a freeze has lapsed.
+
+### The transport
+
+The cluster's TLS runs inside a WebSocket, so the pinned authority, the binding to a connection and two-way streams all stay. gRPC-Web would lose the first and the last. A relay or a proxy would hide the browser's address from the limits.
+
+The node unwraps the WebSocket on its usual port. It knows a browser by its greeting, which offers HTTP/1.1 and does not ask for a role's name. So no address, listing or setting is new, and a folder still opens with 0.6.0.
+The switch is the file `browsers.pem`. One file with both the chain and the key cannot be half renewed. Plain `ws` is only for a page of the node's own machine, or any site could call a local cluster through its visitor.
+
+### The files
+
+A browser opens and renames files only asynchronously, and the wallet does both in the middle of synchronous code.
+
+| Option | Verdict |
+|---|---|
+| A pool of files that are opened at the start, with a table of names | The first trial had 128. Each payment's request id takes a file, so the pool must grow, and each start opens all of it |
+| redb as a file system | After a failed write it must be opened again, so it needs a cache of unsaved changes on top. Each start is after a kill, and would repair it |
+| Files in memory, and two append-only stores | Chosen. A sync is one frame and one flush, and a failed one is simply tried again. It is tested natively, with failed writes and power cuts |
+
+The cost is that the whole folder is in memory. A flaw with a whole frame behind it is reported as damage. A flaw in the last frame cannot be told from a write that was cut short, and takes the folder back by that one sync.
+
+### Tabs
+
+The worker that has the files holds a Web Lock, and other tabs call it over a `BroadcastChannel`. A locked page holds nothing, or a forgotten tab would own the wallet. No passphrase passes between tabs, so the next tab asks for it when the first has closed.
+A frozen tab keeps its files open, so no other can take over from it. The page says so.
+
+### Exits
+
+An exit can take days, and a claim from a frozen rollup needs the nullifier set. Both stay with the program. The page saves its folder as a tar archive, which the program opens, as that has the receipts that a phrase cannot bring back.
+
+## Size
+
+| Build | Module, MB | With gzip | With Brotli |
+|---|---|---|---|
+| `opt-level = "s"`, 16 units of code | 12.1 | 3.86 | 2.90 at quality 9 |
+| `opt-level = "z"`, one unit | 9.1 | 3.21 | 2.23 |
+
+Both have the cryptography at level 3. The target is met only with Brotli. `wasm-opt` was not tried, as it would be one more tool to pin.

@@ -1,0 +1,47 @@
+// The trading page, with the wallet itself in the browser. docs/browser.md says what it promises.
+
+import { byId, el, show } from "../shared/dom.js";
+import { useCarrier } from "../trading/api.js";
+import { WALLET } from "./names.js";
+
+/** Why the page was last loaded anew, in this tab's storage. */
+const ENDED = "wallet ended";
+
+/** @param {string} text */
+const tell = (text) => show("gate-news", [el("p.alert.warn", text)]);
+
+async function start() {
+  const { passGate } = await import("./gate.js");
+  const { offerKeys } = await import("./keys.js");
+  const line = await passGate();
+
+  /** @param {string} cause */
+  function startAnew(cause) {
+    line.close();
+    sessionStorage.setItem(ENDED, `${cause} Your open orders may still trade.`);
+    location.reload();
+  }
+  /** @param {unknown} cause */
+  const fail = (cause) => startAnew(`The wallet has stopped: ${cause}.`);
+  if (line.isOwn) line.ask({ verb: "awaitFailure" }).catch((error) => fail(error.message));
+  else {
+    const closed = "The tab that ran the wallet has been closed, reloaded or locked.";
+    void navigator.locks.request(WALLET, { mode: "shared" }, () => startAnew(closed));
+  }
+  // A page that the browser keeps for its Back button would keep the wallet from other tabs.
+  addEventListener("pagehide", () => line.close());
+  addEventListener("pageshow", ({ persisted }) => persisted && location.reload());
+
+  offerKeys(line, () => startAnew("The wallet is locked."));
+  useCarrier(line);
+  await import("../trading/page.js");
+  byId("gate").hidden = true;
+}
+
+const ended = sessionStorage.getItem(ENDED);
+sessionStorage.removeItem(ENDED);
+if (ended) tell(ended);
+// A host that sends no headers of its own does not keep other sites from framing the page.
+if (top !== self) tell("This wallet does not open inside another page.");
+else if (!isSecureContext) tell("This wallet opens only over HTTPS.");
+else start().catch((error) => tell(`The page could not start, so reload it. ${error}`));

@@ -78,3 +78,7 @@ The book already takes no order's word until the log has confirmed it. The excha
 | One ephemeral key for all exchanges | It would be one more link between them |
 | Have the listing announce the format level | Its bytes are signed and stored, and wallets of 0.6.0 must go on reading it |
 | Leave the name in the clear, and move every deposit before a withdrawal | It adds a move and a wait of up to 12 blocks to the withdrawals of those who never trade |
+
+## What it gained
+
+A run of the reference traffic with 9,888 trades of 2,000 new traders had 1,526 renewals before, and none after. Each figure is one run, and [the splits](whole-notes.md) had changed too. The cost of unsealing was not timed.

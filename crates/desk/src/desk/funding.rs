@@ -5,6 +5,7 @@
 //! | Immediate, or a brief quote | The smallest note that holds enough, which is free again when it ends |
 //! | Resting | A small note that holds enough, or else one that is split off with just its amount, and its fees if it may take |
 //! | Quote | The same, with up to four times its amount while funds are idle |
+//! | A wallet's only order, if it ends within a minute | The smallest marked note that holds enough, until it is signed anew |
 //!
 //! A replacement stands on the old row's note, which is for `replacing`.
 
@@ -13,7 +14,7 @@ use std::time::Duration;
 use veil_market::{Decline, LimitOrder, MATCH_FILLS_MAX, OrderId};
 use veil_protocol::{Asset, Slot};
 
-use super::signing::{Draft, FILLS_USUAL};
+use super::signing::{Draft, FILLS_USUAL, Standing};
 use super::state::{Desk, Place, Waiter};
 use crate::call::Failure;
 use crate::notes::Holder;
@@ -24,6 +25,8 @@ use crate::round_trip::ROUND_TRIP_MAX;
 
 /// An order takes at most this part of the idle funds as its room, or of the FEE as its fees.
 const SHARE: u128 = 8;
+/// A whole note may have to wait for its row's end, as when its exchange is away (journal/whole-notes.md).
+const WHOLE_NOTE_LIFETIME_MAX: Duration = Duration::from_mins(1);
 /// Once this many immediate orders wait, their notes are halved until there are two for each.
 const CROWD: usize = 4;
 /// A note serves one order at a time, and this many carry 5,000 a second at round trips of 100 ms.
@@ -255,6 +258,10 @@ impl Desk {
                 && self.need_of(order, &roomy, fills).is_met_by(&note.balances);
             return Ok(Draft::on(note.key, if fits { roomy } else { terms }, fills));
         }
+        let may_hold_all = fills == 0 && self.is_brief_and_alone(order);
+        if let Some(key) = may_hold_all.then(|| planner.snug(&need, false)).flatten() {
+            return Ok(Draft { note: Standing::Whole(key), ..Draft::on(key, terms, fills) });
+        }
         if asset != Asset::FEE && need.fees + planner.fee > fee_max() {
             return self.draft_beside_fees(need, terms, fills, self.patience(order, waiting));
         }
@@ -267,6 +274,16 @@ impl Desk {
         let terms = self.with_room(order, terms, &from, &with_split);
         let (funds, _) = give_and_get(&terms, terms.size);
         Ok(Draft::receiving(Move::giving(from, None, funds, need.fees, planner.fee), terms, fills))
+    }
+
+    /// Whether nothing else is likely to want its note's other funds before it ends. A program with
+    /// cancel on disconnect will place more.
+    fn is_brief_and_alone(&self, order: &Order) -> bool {
+        order.wanted.deadline <= self.clock.at(self.now) + WHOLE_NOTE_LIFETIME_MAX
+            && self.orders.len() == 1
+            && self.calls.pending.len() <= 1
+            && self.guard.is_none()
+            && !order.is_foreign_quote()
     }
 
     /// For fees that are too many to travel with the funds. They get a note first, which the funds then join.

@@ -10,7 +10,7 @@ use super::signing::Draft;
 use super::state::Desk;
 use crate::notes::Kept;
 use crate::order::{Order, QUOTE_ROOM, give_and_get};
-use crate::planner::{Move, Need, Obstacle, Patience};
+use crate::planner::{Move, Need, Obstacle, Patience, fee_max};
 use crate::pool::{Key, Use, held};
 
 /// A row is replaced when it has only this many steps left.
@@ -200,6 +200,8 @@ impl Desk {
             let funds = Slot { amount: lacks(need.funds.asset), ..need.funds };
             let fees = if funds.asset == Asset::FEE { 0 } else { lacks(Asset::FEE) };
             self.topped_up(old, as_it_is, kept.key(), Need { funds, fees, room: None })?
+        } else if let Some(split) = self.split_off_whole_note(old, kept, &need) {
+            Draft::receiving(split, terms, fills)
         } else {
             match purpose {
                 Purpose::Keep => as_it_is,
@@ -208,6 +210,16 @@ impl Desk {
             }
         };
         Ok(Draft { replaces: Some(old.log_id()), ..draft })
+    }
+
+    /// The split that the `old` order has put off, which frees all else that its note holds.
+    fn split_off_whole_note(&self, old: &Order, kept: &Kept, need: &Need) -> Option<Move> {
+        let (key, fee) = (kept.key(), self.fee());
+        let can_split = old.work.whole_note == Some(key)
+            && need.funds.amount > 0
+            && need.fees + fee <= fee_max()
+            && need.and_fees(fee).is_met_by(&kept.held.note.balances);
+        can_split.then(|| Move::giving(key, None, need.funds, need.fees, fee))
     }
 
     /// The `draft` after a move that brings the note `key` what it is `lacking`, and a quote its room.

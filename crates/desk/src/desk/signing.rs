@@ -32,6 +32,8 @@ pub(super) struct Draft {
 
 pub(super) enum Standing {
     On(Key),
+    /// On a note with funds that the wallet cannot spare for long.
+    Whole(Key),
     /// On what a move leaves of its sending note.
     Sender(Move),
     /// On what a move makes of its receiving note.
@@ -56,7 +58,7 @@ impl Draft {
 impl Standing {
     fn inputs(&self) -> Vec<Key> {
         match self {
-            Self::On(key) => vec![*key],
+            Self::On(key) | Self::Whole(key) => vec![*key],
             Self::Sender(step) | Self::Receiver(step) => {
                 [step.from].into_iter().chain(step.to).collect()
             }
@@ -154,6 +156,9 @@ impl Desk {
         if order.work.replacing.is_some() && order.row.is_none() {
             order.wanted.order.size = draft.terms.size;
         }
+        if let Standing::Whole(key) = draft.note {
+            order.work.whole_note = Some(key);
+        }
         order.work.signings += 1;
         order.work.last_signed = self.now;
         order.work.filled_at_signing = order.traded.filled(draft.terms.side);
@@ -180,7 +185,7 @@ impl Desk {
     fn make_note(&mut self, draft: &Draft) -> Result<(HeldNote, Option<Action>), Breach> {
         let held = |key: &Key| self.notes.get(key).expect("the draft is on a note").held.clone();
         let (step, is_sender) = match &draft.note {
-            Standing::On(key) => return Ok((held(key), None)),
+            Standing::On(key) | Standing::Whole(key) => return Ok((held(key), None)),
             Standing::Sender(step) => (step, true),
             Standing::Receiver(step) => (step, false),
         };

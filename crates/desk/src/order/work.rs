@@ -23,6 +23,8 @@ pub(crate) struct Work {
     /// The log has opened a ticket that this start signed.
     pub was_opened_here: bool,
     pub attempt: Option<Attempt>,
+    /// The key of the note on which it was signed in place of a split. Its next row is split off.
+    pub whole_note: Option<PublicKey>,
     /// The nonce of its first salt here, and the number of salts made since.
     pub first_nonce: u16,
     pub signings: u16,

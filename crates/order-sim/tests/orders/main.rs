@@ -28,6 +28,7 @@ mod settings;
 mod sizes;
 mod switches;
 mod taking_back;
+mod whole_notes;
 
 /// The format level of the scenarios.
 const LEVEL: u32 = 3;

@@ -289,3 +289,116 @@ tests:
         exp_samples:
           - { labels: '{alertname="BackupStale",instance="behind"}', value: 1 }
           - { labels: '{alertname="BackupStale",instance="stopped"}', value: 1 }
+
+  - name: a failover pages nobody, and orders that stay slow do
+    interval: 30s
+    input_series:
+      - { series: 'veil_exchange_member{instance="x",exchange="0"}', values: 1x60 }
+      - { series: 'veil_exchange_receipt_seconds_bucket{instance="x",le="0.1"}', values: 0+100x5 500+100x14 1900x40 }
+      - { series: 'veil_exchange_receipt_seconds_bucket{instance="x",le="2.5"}', values: 0+100x60 }
+      - { series: 'veil_exchange_receipt_seconds_bucket{instance="x",le="+Inf"}', values: 0+100x60 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"Orders.*"})
+        eval_time: 6m
+        exp_samples: []
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"Orders.*"})
+        eval_time: 10m
+        exp_samples: []
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"Orders.*"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="OrdersSlow"}', value: 1 }
+          - { labels: '{alertname="OrdersStalling"}', value: 1 }
+
+  - name: rejections page only if they are many and not the traders' own doing
+    interval: 30s
+    input_series:
+      - { series: 'veil_exchange_fills_total{instance="a"}', values: 0+100x20 }
+      - { series: 'veil_exchange_fills_total{instance="b"}', values: 0+100x20 }
+      - { series: 'veil_exchange_rejections_total{instance="a",reason="note_held"}', values: 0+500x20 }
+      - { series: 'veil_exchange_rejections_total{instance="a",reason="overloaded"}', values: 0+5x20 }
+      - { series: 'veil_exchange_rejections_total{instance="b",reason="overloaded"}', values: 0+50x20 }
+      - { series: 'veil_exchange_overloaded{instance="a"}', values: 0x7 1 0x12 }
+      - { series: 'veil_exchange_overloaded{instance="b"}', values: 1x20 }
+      - { series: 'veil_replica_leader{instance="a"}', values: 1x20 }
+      - { series: 'veil_replica_leader{instance="b"}', values: 1x20 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"OrdersRejected|ExchangeOverloaded"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="OrdersRejected",instance="b"}', value: 1 }
+          - { labels: '{alertname="ExchangeOverloaded",instance="b"}', value: 1 }
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"OrdersRejected|ExchangeOverloaded"})
+        eval_time: 9m
+        exp_samples:
+          - { labels: '{alertname="OrdersRejected",instance="b"}', value: 1 }
+          - { labels: '{alertname="ExchangeOverloaded",instance="b"}', value: 1 }
+
+  - name: a leak opens a ticket and then pages, and a cache that fills does neither
+    interval: 1m
+    input_series:
+      - { series: 'veil_memory_total_bytes{instance="leak"}', values: 1000x230 }
+      - { series: 'veil_memory_total_bytes{instance="cache"}', values: 1000x230 }
+      - { series: 'veil_memory_available_bytes{instance="leak"}', values: 900-4x200 96-4x20 }
+      - { series: 'veil_memory_available_bytes{instance="cache"}', values: 900-20x20 500x200 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"Memory.*"})
+        eval_time: 60m
+        exp_samples: []
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"Memory.*"})
+        eval_time: 180m
+        exp_samples:
+          - { labels: '{alertname="MemoryFalling",instance="leak"}', value: 1 }
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"MemoryLow"})
+        eval_time: 218m
+        exp_samples:
+          - { labels: '{alertname="MemoryLow",instance="leak"}', value: 1 }
+
+  - name: a slow disk and a wrong clock are named
+    interval: 30s
+    input_series:
+      - { series: 'veil_replica_log_sync_seconds_count{instance="a"}', values: 0+100x20 }
+      - { series: 'veil_replica_log_sync_seconds_count{instance="b"}', values: 0+100x20 }
+      - { series: 'veil_replica_log_sync_seconds_sum{instance="a"}', values: 0+1x20 }
+      - { series: 'veil_replica_log_sync_seconds_sum{instance="b"}', values: 0+10x20 }
+      - { series: 'veil_time_seconds{instance="a"}', values: 60+30x20 }
+      - { series: 'veil_time_seconds{instance="b"}', values: 1+30x20 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"DiskSlow|ClockWrong"})
+        eval_time: 6m
+        exp_samples:
+          - { labels: '{alertname="DiskSlow",instance="b"}', value: 1 }
+          - { labels: '{alertname="ClockWrong",instance="a"}', value: 1 }
+
+  - name: 5,000 trades a second need 75 slots, and so more than a pool of 100
+    interval: 15s
+    input_series:
+      - { series: 'veil_nullifiers{instance="s"}', values: 0+150000x120 }
+      - { series: 'veil_posting{instance="b"}', values: 1x120 }
+      - { series: 'veil_full_proof_seconds{instance="b"}', values: 30x120 }
+      - { series: 'veil_pool_slots{instance="b"}', values: 100x100 160x20 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"ProversTooFew"})
+        eval_time: 20m
+        exp_samples:
+          - { labels: '{alertname="ProversTooFew"}', value: 1 }
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"ProversTooFew"})
+        eval_time: 28m
+        exp_samples: []
+      - expr: round(veil:prover_slots_needed)
+        eval_time: 20m
+        exp_samples:
+          - { labels: "{}", value: 75 }
+
+  - name: a chain pages once it is too long to read in half of the exit delay
+    interval: 30s
+    input_series:
+      - { series: 'veil_ledger_final_actions_total{instance="l"}', values: 58000000000x5 59000000000x5 }
+    promql_expr_test:
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"RecoveryTooLong"})
+        eval_time: 2m
+        exp_samples: []
+      - expr: group by (alertname, instance) (ALERTS{alertstate="firing",alertname=~"RecoveryTooLong"})
+        eval_time: 5m
+        exp_samples:
+          - { labels: '{alertname="RecoveryTooLong"}', value: 1 }

@@ -2,6 +2,28 @@
 groups:
   - name: veil
     rules:
+      # A full batch has 4,000 nullifiers, or 2,000 trades. Trades that gateways refuse for want of proofs count too.
+      - record: veil:prover_slots_needed
+        expr: |
+          (
+            clamp_min(deriv(max(veil_nullifiers)[10m:15s]), 0) / 4000
+            + (sum(rate(veil_gateway_refusals_total{reason="proving_backlog"}[10m])) / 2000 or vector(0))
+          ) * max(veil_full_proof_seconds and veil_posting == 1)
+          + (sum(rate(veil_prover_group_seconds_sum[10m])) or vector(0))
+
+      # After a restore, or the loss of every builder, nothing settles until one has read the whole chain.
+      # The pace is calculated for a link of 128 MB/s.
+      - record: veil:builder_recovery_seconds
+        expr: max(veil_ledger_final_actions_total) / 450000
+
+      # Only immediate orders are timed to their receipts. The stage also has resting orders and cancels.
+      - record: veil:order_wait_seconds:p99
+        expr: |
+          max by (exchange) (histogram_quantile(0.99, sum by (exchange, stage, le) (
+            (rate(veil_exchange_receipt_seconds_bucket[2m]) or rate(veil_stage_seconds_bucket{stage="leader"}[2m]))
+            * on (instance) group_left (exchange) veil_exchange_member
+          )) >= 0)
+
       - alert: ReceiptsNearDeadline
         expr: veil_oldest_batch_age_seconds > veil_deadline_seconds / 2
         labels: { severity: page }
@@ -74,6 +96,39 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} cannot match, as the sequencers refuse its fills"
+
+      # A change of leader slows a few orders, and leaves the two minutes before these fire.
+      - alert: OrdersStalling
+        expr: veil:order_wait_seconds:p99 > 1
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "At exchange {{ $labels.exchange }}, the p99 wait of an order is above a second"
+
+      - alert: OrdersSlow
+        expr: veil:order_wait_seconds:p99 > 0.1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "At exchange {{ $labels.exchange }}, the p99 wait of an order is above 100 ms"
+
+      # The other reasons are a trader's own doing, so anyone could page you with them.
+      - alert: OrdersRejected
+        expr: |
+          rate(veil_exchange_rejections_total{reason=~"overloaded|unavailable|full"}[2m])
+          > on (instance) group_left rate(veil_exchange_fills_total[2m]) / 10
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} turns away many orders as {{ $labels.reason }}"
+
+      # Wallets fail the orders beyond the spacing themselves, so no rejection shows those.
+      - alert: ExchangeOverloaded
+        expr: avg_over_time(veil_exchange_overloaded[2m]) >= 0.5 and veil_replica_leader == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.instance }} is overloaded, and has traders space their orders"
 
       - alert: OrdersSuspended
         expr: max(veil_orders_suspended and on (instance) veil_replica_leader == 1) > 0
@@ -171,6 +226,14 @@ groups:
         annotations:
           summary: "Over 80% of the prover slots are in use; add provers"
 
+      # Twice the need lets the cluster go on after it has lost half of its provers.
+      - alert: ProversTooFew
+        expr: veil:prover_slots_needed > max(veil_pool_slots and veil_posting == 1) / 2
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: 'The load needs {{ $value | printf "%.1f" }} prover slots, which is over half of the pool; add provers'
+
       - alert: ProofsFailing
         expr: increase(veil_prover_failures_total[15m]) > 0
         labels: { severity: ticket }
@@ -196,6 +259,39 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The clock of {{ $labels.instance }} has stepped, and its replica has not followed"
+
+      # This also finds a clock that was wrong from its boot. A scrape may take up to its interval.
+      - alert: ClockWrong
+        expr: abs(veil_time_seconds - timestamp(veil_time_seconds)) > 5
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.instance }} differs from that of Prometheus by over 5 s"
+
+      - alert: MemoryLow
+        expr: veil_memory_available_bytes < veil_memory_total_bytes / 20
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The machine of {{ $labels.instance }} has under 5% of its memory left"
+
+      # A node fills its caches after a start, so a fall counts only once most of the memory is gone.
+      - alert: MemoryFalling
+        expr: |
+          predict_linear(veil_memory_available_bytes[1h], 6 * 3600) < 0
+          and veil_memory_available_bytes < veil_memory_total_bytes / 3
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The machine of {{ $labels.instance }} will run out of memory within six hours"
+
+      # Every receipt waits for a sync on most sequencers.
+      - alert: DiskSlow
+        expr: rate(veil_replica_log_sync_seconds_sum[2m]) / rate(veil_replica_log_sync_seconds_count[2m]) > 0.05
+        for: 3m
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.instance }} takes over 50 ms to sync its log"
 
       - alert: DiskLow
         expr: veil_disk_free_bytes < 2 ^ 31
@@ -232,6 +328,13 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "{{ $labels.instance }} could not recover from damage or a wipe on its disk"
+
+      # The number is half of the default exit delay. Change it if your chain has another.
+      - alert: RecoveryTooLong
+        expr: veil:builder_recovery_seconds > 36 * 3600
+        labels: { severity: page }
+        annotations:
+          summary: "A builder would need half of the exit delay to read the chain, so losing all of them could freeze it"
 
       - alert: OperatorFundsFalling
         expr: predict_linear(veil_ledger_operator_funds[1h], 24 * 3600) < 0

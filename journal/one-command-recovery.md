@@ -42,3 +42,30 @@ These were weighed on paper.
 ## The manual
 
 Seven pages on failures, and the second half of the page on backups, became [one](../docs/recovery.md) that starts from symptoms. Making backups is routine work and no symptom, so it keeps its page.
+
+## Measurements
+
+Each is one run on loopback, with the stand-in for proofs, 1-second blocks, a build at `opt-level = 1`, and four cores that two other clusters shared. The chains were a few minutes old, so copying took no time, and most of each recovery is the ten blocks for which the sequencers refuse trades.
+
+| Procedure | 0.6.0, by hand, with 3-second blocks | Now | Script |
+|---|---|---|---|
+| Three of five sequencers lost | 8 steps and 210 s, for two of three | 1 command and 11 s | `recover_local_majority.py` |
+| Both groups' majorities lost, to four new hosts | Not tried | 1 command, 4 copies, and 19 s from starting the new machines, with four interruptions | `recover_on_new_hosts.py` |
+| A rolling restart under orders | 15 nodes in 17 s | 1 command, and 12 nodes in 15 s, with no order refused | `restart_by_command.py` |
+
+One guess was wrong. The first version took a group to have a leader if any ready replica named one. With two of five left, the old leader knows that it has lost its majority, but its one follower goes on hearing from it for ever.
+The command then did nothing, and failed after a minute. It now asks whether any replica leads, or all agree on one that it cannot reach.
+
+## Alerts
+
+The new alerts need only three new gauges, of memory and of the clock. The rest are rules over what the nodes already report. The slots that the load needs are a recorded series too, because they combine the sequencers', builders', gateways' and provers' metrics.
+
+`alerts_follow_faults.py` divides every duration in the rules by six, so that a real Prometheus can go through four faults in about three minutes. It found a blind spot in the first version, which judged latency by immediate orders alone.
+With a disk that froze for 1.5 s at a time, every resting order waited for the freeze, the immediate one that followed it ran in the gap, and the p99 read 23 ms. The rule now also reads the exchange's wait for the sequencers, which counts every order and cancel.
+
+The script raises 15 of the alerts. The others are evaluated there and have their metrics checked, but fire only in `promtool`'s tests, if at all, because exhausting a shared machine's memory or disk is no option.
+
+## What was not built
+
+A backup still has no builder's trees, a restore still passes through one machine, and the index of nullifiers is still rewritten whole. The [known issues](../docs/known-issues.md#limits-of-a-long-chain) have the calculated limits.
+Listing less in each round of `backup --follow` would not make it proportional to what is new, because each manifest also names every piece. That needs manifests in levels, which is a new format.

@@ -97,12 +97,12 @@ class Fleet(Cluster):
             shutil.copytree(self.dir / name, self.home(name))
             self.start(name)
 
-    def start(self, *names):
+    def start(self, *names, env=None):
         for name in names:
             with open(self.scratch / f"{name}.log", "a") as log:
                 self.running[name] = subprocess.Popen(
                     [lib.VEIL, "node", "--config", self.home(name) / "node.toml"],
-                    env=ENV,
+                    env=ENV | (env or {}),
                     stdin=subprocess.DEVNULL,
                     stdout=log,
                     stderr=log,

@@ -2,17 +2,29 @@
 
 from fleet import *
 
+DEPLOY = HERE.parent.parent / "deploy"
+SECONDS = {"s": 1, "m": 60, "h": 3600, "d": 86400}
+
+
+def hastened(text, pace):
+    """Divides every duration of a query or a rule by `pace`."""
+    shorten = lambda it: f"{int(it[1]) * SECONDS[it[2]] * 1000 // pace}ms"
+    return re.sub(r"(?:(?<=[\[:])|(?<=for: ))(\d+)([smhd])\b", shorten, text)
+
 
 class Prometheus:
-    def __init__(self, c):
+    def __init__(self, c, pace=1):
+        """Time passes `pace` times as quickly for its scrapes and its rules."""
+        rules, interval = c.scratch / "alerts.yml", f"{5000 // pace}ms"
+        rules.write_text(hastened((DEPLOY / "alerts.yml").read_text(), pace))
         self.address, config = free_address(), c.scratch / "prometheus.yml"
         sources = [
             {"url": node["monitor"] + "targets", "refresh_interval": "5s"}
             for node in c.nodes("gateway")
         ]
         settings = {
-            "global": {"scrape_interval": "5s", "evaluation_interval": "5s"},
-            "rule_files": [str(HERE.parent.parent / "deploy" / "alerts.yml")],
+            "global": {"scrape_interval": interval, "evaluation_interval": interval},
+            "rule_files": [str(rules)],
             "scrape_configs": [{"job_name": "veil", "http_sd_configs": sources}],
         }
         config.write_text(json.dumps(settings))

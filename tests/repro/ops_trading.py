@@ -11,11 +11,11 @@ class Traders:
         self.alice, self.bob = c.funded(alice="5000 ETH 100 FEE", bob="5000000 USDC 100 FEE")
         self.seller, self.buyer = Daemon(self.alice), Daemon(self.bob)
 
-    def trade(self):
-        """Returns whether both orders were taken."""
-        sides = (self.seller, "sell"), (self.buyer, "buy")
-        codes = [it.post("/orders", False, side=side, **TERMS).code for it, side in sides]
-        return not any(codes)
+    def trade(self, **more):
+        """Returns whether both orders were taken. The buyer's has `more` terms."""
+        sale = self.seller.post("/orders", False, side="sell", **TERMS)
+        purchase = self.buyer.post("/orders", False, side="buy", **TERMS, **more)
+        return not (sale.code or purchase.code)
 
     def fills(self):
         return len(self.buyer.get("/fills")["fills"])

@@ -137,6 +137,13 @@ impl Monitor {
             if let Some(bytes) = Memory::resident() {
                 samples.gauge("memory_bytes", "The memory that the process holds", bytes);
             }
+            if let Some(Memory { total_bytes, available_bytes }) = Memory::now() {
+                let help = "Of its machine, or of its control group if that has less";
+                samples.gauge("memory_total_bytes", help, total_bytes);
+                samples.gauge("memory_available_bytes", "What is left of that", available_bytes);
+            }
+            let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+            samples.seconds("time_seconds", "Its machine's clock, in Unix time", now);
             if let Some(free) = *disks.free_bytes.lock() {
                 samples.gauge("disk_free_bytes", "On the fullest disk that the node uses", free);
             }

@@ -23,6 +23,10 @@ def scenario():
             for name in lost:
                 shutil.rmtree(c.home(name))
 
+            advice = lambda: " ".join(c.status()["warnings"])
+            is_advised = within(10, lambda: all(f"recover --keep {it}" in advice() for it in kept))
+            check(is_advised, f"the status advises: {advice()}")
+
             hosts = c.hosts_file(ledger=2, sequencer=2)
             keep = [word for name in kept for word in ("--keep", name)]
             refused("add --keep", "--keep", kept[1], "--yes")

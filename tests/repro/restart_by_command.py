@@ -1,4 +1,4 @@
-"""`cluster restart --exec` rolls a cluster on many hosts under orders. No order may be refused. It must restart nothing while a group lacks a member, notice a command that does nothing, and finish after a run that left a node down."""
+"""`cluster restart --exec` rolls a cluster on many hosts under orders. No order may be refused. It must restart nothing while a group lacks a member or a node is out of reach, notice a command that does nothing, and finish after a run that left a node down."""
 
 from ops_trading import *
 
@@ -32,6 +32,12 @@ def scenario():
             refused("put {name} in it", "--exec", "true")
             refused("failed", "--exec", "false {name}")
             refused("still runs", "--exec", "true {name}", "gateway-0")
+
+            # With the wrong ports in its list, the command sees what it would behind a firewall.
+            listed = (c.dir / "cluster.toml").read_text()
+            (c.dir / "cluster.toml").write_text(listed.replace(":7100", ":7101"))
+            refused("cannot tell whether", "--exec", command)
+            (c.dir / "cluster.toml").write_text(listed)
 
             is_broken.append(True)
             child = start_command(c, "restart", "--exec", command, "sequencer-1")

@@ -106,6 +106,7 @@ impl Verdict {
         let mut warnings =
             Vec::from_iter(suspended_orders.filter(|count| *count > 0).map(suspension));
         warnings.extend(loss);
+        warnings.extend([Role::Ledger, Role::Sequencer].iter().filter_map(|it| minority(nodes, *it)));
         warnings.extend(leader.filter(|it| it.lacks_bond).map(|_| LACKS_BOND.into()));
         let old_rules = if lacks(RulesVersion::Sixth) { NO_PINS } else { NO_FLOORS };
         warnings.extend(lacks(RulesVersion::Seventh).then(|| format!("{old_rules} {UPGRADE}")));
@@ -173,6 +174,20 @@ fn empty_group(nodes: &[(Listed, Health)]) -> Option<String> {
         "every {group}'s data directory is empty, though the cluster is not new; mount or bring back \
          their disks, or {last_resort}"
     ))
+}
+
+/// The advice for a group of which some replicas run, but no majority.
+fn minority(nodes: &[(Listed, Health)], role: Role) -> Option<String> {
+    let members = Vec::from_iter(nodes.iter().filter(|(node, _)| node.role == role));
+    let running = Vec::from_iter(members.iter().filter(|(_, health)| health.up));
+    let (survivor, _) = running.first().filter(|_| running.len() <= members.len() / 2)?;
+    running.iter().all(|(_, health)| !health.leader).then(|| {
+        format!(
+            "No majority of the {role} replicas is up. Start the others. If they are gone for good, \
+             run `veil cluster recover --keep {}`.",
+            survivor.name
+        )
+    })
 }
 
 /// Names the gateways and exchanges that miss final blocks. One with no proof stops only its own clients.

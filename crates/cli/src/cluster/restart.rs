@@ -1,8 +1,12 @@
 //! `veil cluster restart`: one node at a time, each only after the one before is ready again.
 
+use std::io::ErrorKind;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
+use futures::future::try_join_all;
+use tokio::net::TcpStream;
+use tokio::time::timeout;
 use veil_api::ledger::LedgerClient;
 use veil_rpc::Role;
 
@@ -43,6 +47,9 @@ pub(super) async fn rolling(
              operator upgrade` with release 0.6.0"
         );
     }
+    if let Control::Command(_) = control {
+        ensure_in_sight(&nodes, &status).await.context("nothing was restarted")?;
+    }
     // An interrupted run may have left a node down. With leaders last, each group changes its leader only once.
     nodes.sort_by_key(|node| (status.is_up(node), node.role, status.leads(node)));
     let (stopped, running) = nodes.split_at(nodes.partition_point(|node| !status.is_up(node)));
@@ -70,6 +77,30 @@ pub(super) async fn rolling(
         cluster.restart_maker(veil).await?;
     }
     Ok(())
+}
+
+/// A node that this machine cannot reach may be running. It must not pass for one that is down, as those are
+/// started without waiting for each other.
+async fn ensure_in_sight(nodes: &[&Node], status: &Status) -> anyhow::Result<()> {
+    ensure!(
+        status.nodes.iter().any(|node| node.up),
+        "no node answers; start them on their hosts, or open their ports to this machine"
+    );
+    let checks = nodes.iter().map(async |node| {
+        let Node { name, monitor, .. } = node;
+        let call = timeout(PEER_PATIENCE, TcpStream::connect(monitor)).await;
+        let is_consistent = match call.unwrap_or(Err(ErrorKind::TimedOut.into())) {
+            Ok(_) => status.is_up(node),
+            Err(error) => error.kind() == ErrorKind::ConnectionRefused && !status.is_up(node),
+        };
+        ensure!(
+            is_consistent,
+            "cannot tell whether {name} runs; open both its port and {monitor} to this machine, or \
+             replace its machine if that is gone"
+        );
+        Ok(())
+    });
+    try_join_all(checks).await.map(drop)
 }
 
 async fn await_return(cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {

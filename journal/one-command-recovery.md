@@ -53,6 +53,9 @@ Each is one run on loopback, with the stand-in for proofs, 1-second blocks, a bu
 | Both groups' majorities lost, to four new hosts | Not tried | 1 command, 4 copies, and 19 s from starting the new machines, with four interruptions | `recover_on_new_hosts.py` |
 | A rolling restart under orders | 15 nodes in 17 s | 1 command, and 12 nodes in 15 s, with no order refused | `restart_by_command.py` |
 
+Two fault schedules were each played once with real proofs, on four cores where they ask for eight. Seed 830, `lose-sequencers`, kept every promise, with 5,579 receipts.
+Seed 831, `lose-ledgers`, kept all but one: 627 of 5,340 trades in healthy periods were refused as `proving_backlog`, nearly all over 40 s after the recovery had ended. That fits the lack of cores, but it has not been played on eight.
+
 One guess was wrong. The first version took a group to have a leader if any ready replica named one. With two of five left, the old leader knows that it has lost its majority, but its one follower goes on hearing from it for ever.
 The command then did nothing, and failed after a minute. It now asks whether any replica leads, or all agree on one that it cannot reach.
 
@@ -63,7 +66,7 @@ The new alerts need only three new gauges, of memory and of the clock. The rest 
 `alerts_follow_faults.py` divides every duration in the rules by six, so that a real Prometheus can go through four faults in about three minutes. It found a blind spot in the first version, which judged latency by immediate orders alone.
 With a disk that froze for 1.5 s at a time, every resting order waited for the freeze, the immediate one that followed it ran in the gap, and the p99 read 23 ms. The rule now also reads the exchange's wait for the sequencers, which counts every order and cancel.
 
-The script raises 15 of the alerts. The others are evaluated there and have their metrics checked, but fire only in `promtool`'s tests, if at all, because exhausting a shared machine's memory or disk is no option.
+The script requires 14 of the alerts to fire. The others are evaluated there and have their metrics checked, but fire only in `promtool`'s tests, if at all, because exhausting a shared machine's memory or disk is no option.
 
 ## What was not built
 

@@ -106,7 +106,8 @@ impl Verdict {
         let mut warnings =
             Vec::from_iter(suspended_orders.filter(|count| *count > 0).map(suspension));
         warnings.extend(loss);
-        warnings.extend([Role::Ledger, Role::Sequencer].iter().filter_map(|it| minority(nodes, *it)));
+        warnings
+            .extend([Role::Ledger, Role::Sequencer].iter().filter_map(|it| minority(nodes, *it)));
         warnings.extend(leader.filter(|it| it.lacks_bond).map(|_| LACKS_BOND.into()));
         let old_rules = if lacks(RulesVersion::Sixth) { NO_PINS } else { NO_FLOORS };
         warnings.extend(lacks(RulesVersion::Seventh).then(|| format!("{old_rules} {UPGRADE}")));

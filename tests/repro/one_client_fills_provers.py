@@ -51,7 +51,9 @@ def scenario():
         raise Broken(f"{summary['refused']} trades were refused, beside {len(codes)} withdrawals")
     check(not any(codes), f"{sum(map(bool, codes))} of {len(codes)} withdrawals were refused")
     check(not summary["late"], f"{summary['late']} receipts were late")
-    return f"all {len(codes)} withdrawals passed beside {summary['receipted']} of the flood's trades"
+    return (
+        f"all {len(codes)} withdrawals passed beside {summary['receipted']} of the flood's trades"
+    )
 
 
 main(scenario)

@@ -53,9 +53,23 @@ An exit can take days, and a claim from a frozen rollup needs the nullifier set.
 
 ## Size
 
-| Build | Module, MB | With gzip | With Brotli |
-|---|---|---|---|
-| `opt-level = "s"`, 16 units of code | 12.1 | 3.86 | 2.90 at quality 9 |
-| `opt-level = "z"`, one unit | 9.1 | 3.21 | 2.23 |
+| Our crates | Dependencies | Module, MB | With gzip | With Brotli |
+|---|---|---|---|---|
+| `opt-level = "s"`, 16 units of code | Level 3 | 12.1 | 3.86 | 2.90 at quality 9 |
+| `"z"`, one unit | Level 3 | 9.1 | 3.21 | 2.23 |
+| `"z"`, one unit | `"z"` | 8.5 | 2.94 | 2.12 |
 
-Both have the cryptography at level 3. The target is met only with Brotli. `wasm-opt` was not tried, as it would be one more tool to pin.
+The last was chosen. All have the cryptography at level 3. The target is met only with Brotli. `wasm-opt` was not tried, as it would be one more tool to pin.
+The first two rows were an accident: a Cargo configuration in a parent folder set the dependencies' level. Such a file also changes the bundle's fingerprint.
+
+## Speed
+
+`web/tests/measure.js` ran twice on four cores that also had the cluster, with a wallet of 5,000 fills. The program was built at level 1.
+
+| Files on | Unlocking, s | Restoring, s | The program's restore, s | Median purchase, ms | The program's, ms |
+|---|---|---|---|---|---|
+| Memory | 1.38; 1.39; 1.91 | 2.6; 3.2; 3.5 | 1.9 to 2.4 | 21; 31; 37 | 19; 20; 17 |
+| A shared disk | 1.39; 1.45; 1.44 | 3.7; 3.1; 3.2 | 2.3 to 2.7 | 48; 45; 42 | 18; 18; 27 |
+
+An earlier attempt, whose code was lost, took 3.5 s to unlock and 10.9 s to restore, so it is not known what made the difference.
+On the disk, a purchase misses its target in two rounds of three. That has not been profiled. The likely causes are that a flush holds up the worker's one thread, and that the open page reads its balance and history there meanwhile, which nobody asked of the program.

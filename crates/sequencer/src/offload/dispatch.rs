@@ -11,7 +11,7 @@ const CORES_FOR_ONE: u32 = 12;
 /// It also keeps a burst that this share of its cores could work off in this time.
 const BURST: Duration = Duration::from_millis(100);
 /// A call costs the leader about as much as a job of this size.
-const COST_MIN: Duration = Duration::from_micros(100);
+const COST_MIN: Duration = Duration::from_micros(250);
 /// The pause before a follower is probed. It doubles with each late job, until one is in time.
 const PAUSE_MIN: Duration = Duration::from_millis(25);
 const PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -57,12 +57,21 @@ impl Dispatch {
         Self { cores: cores as u32, busy_until: now, followers }
     }
 
+    /// Whether a large job would go to a follower now.
+    pub fn is_offloading(&self, now: Instant) -> bool {
+        self.is_heavy(now) && self.followers.values().any(|it| it.standing == Standing::Prompt)
+    }
+
+    fn is_heavy(&self, now: Instant) -> bool {
+        self.busy_until > now + BURST
+    }
+
     /// The outcome of the job and of each probe must be noted.
     pub fn choose(&mut self, cost: Duration, now: Instant) -> Choice {
         let busy_until = self.busy_until.max(now) + cost * CORES_FOR_ONE / self.cores;
         self.busy_until = busy_until.min(now + 2 * BURST);
         let mut choice = Choice::default();
-        if self.busy_until <= now + BURST || cost < COST_MIN {
+        if !self.is_heavy(now) || cost < COST_MIN {
             return choice;
         }
         for (seat, follower) in &mut self.followers {

@@ -53,6 +53,10 @@ impl Offloader {
         Self { peers, workers, signer, dispatch, done, taken_back }
     }
 
+    pub fn is_offloading(&self) -> bool {
+        self.dispatch.lock().is_offloading(Instant::now())
+    }
+
     /// [`VerifiedParcel::each`], for parcels of this `weight` in all.
     pub async fn verify_parcels(
         &self,

@@ -20,6 +20,8 @@ use crate::rounds::ROUND_GAP;
 /// A round is split evenly into jobs of up to about this weight, which take a worker a millisecond or two
 /// each. Larger ones would leave cores idle while orders wait, and smaller ones would leave vector lanes empty.
 const JOB_WEIGHT: usize = 128;
+/// A job for a follower is larger, as each costs the leader a call, and its entry another.
+const OFFLOADED_JOB_WEIGHT: usize = 2 * JOB_WEIGHT;
 
 /// Each sender has a bound of its own on what it has here.
 pub type Intake = mpsc::UnboundedSender<Arrival>;
@@ -52,7 +54,8 @@ pub fn intake(node: Arc<Node>) -> (Intake, impl Future<Output = Infallible>) {
                 Some(inputs) = jobs.next() => node.core.send_together(inputs).await,
                 round = next_round(&mut arrivals, due) => {
                     due = Instant::now() + ROUND_GAP;
-                    jobs.extend(split(round).into_iter().map(|job| check(&node, job)));
+                    let most = if node.offloader.is_offloading() { OFFLOADED_JOB_WEIGHT } else { JOB_WEIGHT };
+                    jobs.extend(split(round, most).into_iter().map(|job| check(&node, job)));
                 }
             }
         }
@@ -69,9 +72,9 @@ async fn next_round(arrivals: &mut mpsc::UnboundedReceiver<Arrival>, due: Instan
     round
 }
 
-fn split(round: Vec<Arrival>) -> Vec<Vec<Arrival>> {
+fn split(round: Vec<Arrival>, most: usize) -> Vec<Vec<Arrival>> {
     let total: usize = round.iter().map(weight_of).sum();
-    let share = total.div_ceil(total.div_ceil(JOB_WEIGHT).max(1));
+    let share = total.div_ceil(total.div_ceil(most).max(1));
     let (mut jobs, mut job, mut job_weight) = (Vec::new(), Vec::new(), 0);
     for arrival in round {
         let weight = weight_of(&arrival);

@@ -444,7 +444,7 @@ async fn flood(market: &mut Market) -> Option<usize> {
         unsigned.signed.signature = market.buy.signed.signature;
         let mut commands = vec![Command::Trigger(veil_market::RowId([0; 16])); 200];
         commands.push(Command::Open(unsigned.into()));
-        commands.extend((number == parcels).then(|| Dealers::fill(&market.buy, &market.sell, 12)));
+        commands.extend((number == parcels).then(|| Dealers::fill(&market.buy, &market.sell, 30)));
         leader.send(commands);
     }
     let (chain, key) = (market.cluster.genesis.rules().chain, market.cluster.genesis.receipt_key);

@@ -39,23 +39,36 @@ Asking both followers would remove the single word. It would double their work a
 ## What it gains
 
 **It has not run on separate machines.** Here all nodes shared four virtual cores. Each sequencer was started on one core and then pinned to one of its own, so that 2,400 fills a second count as heavy traffic.
-The driver sent a parcel every 30 ms, which gives entries about the size that they have at 30,000.
+Each exchange sent a parcel every 30 ms. By the consensus threads' time, entries were still about a third as large as at 30,000.
 
 ```sh
 benches/order-log.sh 0 5 2400 --moves 0.4 --turn 30ms
 ```
 
-A fill has 1.7 plain orders and 0.4 sealed moves, and there are no lists. What a node spends by the second is spread over few fills, so only the differences mean anything.
+A fill has 1.7 plain orders and 0.4 sealed moves, and there are no lists. Each column is one run, and the machine was crowded. The core thread's work did not change, so its row shows how slow the machine was.
 
-| µs a fill, in one run each | 9486ce48 | Offloading, with messages encoded on the network's threads |
-|---|---|---|
-| The leader's workers | 166 | 63 |
-| Its network threads | 61 | 102 |
-| The whole leader | 359 | 301 |
-| Each follower's workers | 29 and 34 | 88 and 107 |
-| Bytes that the leader sent | 5,290 | 6,850 |
+| µs a fill | 9486ce48 | Offloading, encoded on the network's threads | 9486ce48 | bc056b29, which encodes on workers |
+|---|---|---|---|---|
+| The leader's core thread | 31 | 33 | 22 | 28 |
+| Its workers | 166 | 63 | 113 | 68 |
+| Its network threads | 61 | 102 | 38 | 84 |
+| The whole leader | 359 | 301 | 238 | 264 |
+| The same, over its core thread | 11.7 | 9.0 | 10.9 | 9.6 |
+| Each follower's workers | 29 and 34 | 88 and 107 | 18 | 67 and 78 |
+| Bytes that the leader sent | 5,290 | 6,850 | 5,290 | 6,900 |
 
-**The calls take back 40% of the gain, and the leader sends more.** So large messages are now encoded and decoded on its workers.
+**Allowing for the machine, the leader's workers do under half as much. But the whole leader saves only 12 to 23%, and it sends more.** In the second pair it took more time than before, on a machine that was then a quarter slower.
+We had guessed that a call costs the leader 50 to 100 µs. It costs about 300 here, if each parcel and each entry made one, and moving the encoding to workers changed little.
+
+So the leader now keeps any job under 250 µs, and makes jobs twice as large while it offloads. **Neither change was measured.** By calculation 30,000 trades a second then make about 1,500 calls a second,
+and the leader takes about 165 µs a trade where it took 215. That is short of the aim of 130.
+
+In one run of two exchanges with three members each, none followed the leader after 28 s at 600 trades a second. A member that does so costs the leader about 2 KB for each of its exchange's trades, by calculation.
+
+## The pause of a second
+
+Receipts had once stopped for a second at 30,000, and no periodic job of the sequencers was found to do that. The table's indexes grow in 1,024 shards, and a freeze copies no row.
+In five minutes at 20,000 a second, with eleven snapshots, no item spent over 0.31 s in any of the leader's stages.
 
 ## Not built
 
@@ -63,6 +76,7 @@ A fill has 1.7 plain orders and 0.4 sealed moves, and there are no lists. What a
 |---|---|---|
 | An exchange's leader takes its signed entries from a follower | About 2.7 KB and 25 µs more, and one round trip, by calculation | A pause of that follower would have to be made up from the recent entries, which last under half a second at the peak. It is the next step if the leader's link is the limit |
 | Exchanges send each parcel to all replicas, as gateways do | Most of the bytes of jobs and of the log, and half a round trip | Each follower would have to unseal every order to fill in its log |
+| Jobs share one stream to each follower | A part of each call's cost | It needs its own numbering and reconnecting, which should wait for a profile on separate machines |
 | An answer has only the commands that the check has changed | Little | Orders are sealed, so nearly all of them change |
 | An immediate order and its match as one command | 20 µs, by an earlier estimate | It changes the log, the book and every desk |
 | Followers answer lists | Their look-ups' signatures and their calls. The check of their signatures has moved | The rest is small |

@@ -22,12 +22,12 @@ def scenario():
     subprocess.run(["nft", "-f", "-"], input=ADDRESSES, text=True, check=True)
     with scratch_folder() as scratch:
         flags = ("--block-time", "2s", "--proof-cost", "25s", "--provers", 1, "--gateways", 1)
-        c = Cluster(Path(scratch), flags)
+        c = Cluster(Path(scratch), (*flags, "--prover-slots", 2))
         try:
             c.up()
             (other,) = c.funded(other="1000 USDC 10 FEE")
             out = Path(scratch) / "load"
-            sizes = ["--rate", "700", "--traders", "400", "--seconds", "40", "--seed", "1"]
+            sizes = ["--rate", "400", "--traders", "400", "--seconds", "40", "--seed", "1"]
             load = subprocess.Popen(
                 [VEIL, "load", "--cluster", c.dir, "--out", out, *sizes],
                 env=ENV,

@@ -76,11 +76,31 @@ These are `benches/targets run failover --rate 200 --traders 2000`, once each. T
 
 Six more runs, three of each version, met a machine with no idle cores. Both versions then refused hundreds to thousands of trades, before the first fault too, so their waits say nothing. Every balance was exact in all runs.
 
+## A paused leader of an exchange
+
+A standby led after 310 to 340 ms, which left too little of the half second for stating the quotes. A shorter fixed time would depose a leader at each hiccup of a busy host, and that costs every quote its place.
+So a leader may now be silent for three times as long as it has lately been, between 150 and 300 ms. A new one gets all 300, and members send a pulse every 33 ms.
+
+| Build | Longest gaps between receipts, at two pauses |
+|---|---|
+| Before | 420 and 475 ms |
+| After | 303 and 304 ms |
+
+Each row is one run of `failover --pause` at 200 trades a second, on four cores of a busy machine. Nothing was refused. On separate machines at 5,000 a second the pause was 0.8 s before this change, so **the target is probably still missed there.**
+
+An exchange also excused only the length of a pause before it called a queue an overload. In the model, a busy second that met a slow new leader of the sequencers was then refused in part. A resumed term now gets the 2 s that a new term gets.
+
+## A maker that says nothing
+
+Takers cannot both get a silent maker's price and not wait for it, as only the old leader knew that price. `failover_passes_slow_maker.py` requires them to wait for a paused maker. But the kernel can tell a lost machine from a paused program, because only the second still acknowledges packets.
+
+The roll is now called every 200 ms, and a stream does not count once two resends to it have timed out, or once it has been silent for the 4 s of a guard. In `lost_maker_holds_market.py` a sale used to expire untraded, and now fills after 0.7 to 0.8 s.
+
+Logging each price that has stood for a while would let a new leader trade on a hung maker's quote. It was not built. The next change of such a price would have to wait for the log, and a maker that hangs just after a change would still hold its market.
+
 ## What is left
 
-- **A paused leader of an exchange misses the target.** A standby leads after 310 to 340 ms, which leaves too little for stating the quotes and for the first of the backlog. The 300 ms could be shorter, or follow the gaps that were lately seen.
-  That was not tried, because a needless change of leader costs every quote its place.
-- A maker that hangs with its connection open, or whose machine is lost together with the leader's, still holds its markets' takers for up to 4 s.
+- A maker whose program hangs while its machine answers still holds its markets' takers, [for up to 4 s](#a-maker-that-says-nothing).
 - A leader that is cut off from the other sequencers, but not from the exchange, is left only when its lease of 400 ms ends.
 - The missed entries come from the clerk, so a resumption waits while that copies the table for a snapshot.
 - A standby learns of its grant through the replica that it follows. On overloaded cores that seems to have taken over a second.

@@ -22,6 +22,13 @@ It would not be enough either, as a client has that rate at each gateway and exc
 
 A node's own address has none of these limits, as with connections. It stands for a local cluster, or for all behind a proxy.
 
+## On real processes
+
+In `one_client_fills_provers.py`, one address offers 400 trades a second to provers that carry 160, while another withdraws. Before, 30 of its 51 withdrawals were refused. Now all 56 passed, and the flood got 6,836 receipts in 40 s. That is one run of each, through a gateway.
+
+Two earlier forms of the script failed with the quotas too. In both, the stand-in prover shared its cores and ran at under half of the pace that it had claimed, so admission closed for everyone. An eighth of the queue does not cover such an error.
+The quotas at an exchange, on timers and at the ledger have only unit tests.
+
 ## What it costs
 
 A heavy client is refused an eighth of the queue sooner than before, so a burst from a few addresses gets seven eighths of the receipts that the queue could hold. The steady rate is the same.

@@ -344,6 +344,7 @@ These are in the order of their files' names.
 - [An exchange can spot the fills of a note's later quotes](later_quotes_can_be_spotted.md)
 - [A leader that was cut off from every exchange kept the lead](leader_cut_from_exchanges.md)
 - [A leader that lost its large packets kept the lead](leader_loses_large_packets.md)
+- [One stalled download may have left a prover with one slot](stall_shrinks_prover.md)
 - [A leader whose links to the gateways lost many packets kept the lead](leader_loses_packets_to_gateways.md)
 - [A leader that could not be called was never replaced](leader_port_closed.md)
 - [A leader whose port took no new connections kept the lead](leader_takes_no_new_callers.md)

@@ -12,8 +12,8 @@ It cannot shut a sound cluster. Only an answer counts as a loss, and silence doe
 A member begins to compare only once the sequencers' leader has signed a block for it. A ledger that starts on a backup makes final blocks of its own at once, to raise its floor.
 A member that started then used to remember one of those, and so refused the right data when it came back, until the member was restarted.
 
-A new gateway or builder had the same fault, and kept the block on its disk. Each now saves its first block only once the ledger has made a batch final since its start, as the sequencers give none to a ledger that they refuse.
-Until then it is no witness of the blocks, except that a gateway has the one that the sequencers have signed.
+A new gateway or builder still has that fault, and keeps the block on its disk. Having it wait for a new final batch was tried and taken back, as a builder then missed the loss of a block with no batch.
+A gateway that waited for one signed block failed too, probably because that block was from before the ledger went back. [A patch](../new-gateway-waits.patch) that waits for two has not been run. The sequencers sign no block for a builder.
 
 **Test.** `tests/repro/gateway_misses_lost_blocks.py`, `ledger_backup_ends_orders.py` and `new_node_meets_wrong_ledger.py`.
 

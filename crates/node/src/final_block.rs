@@ -63,9 +63,6 @@ async fn follow(
 ) -> Infallible {
     let stored = path.clone();
     let mut seen = veil_host::blocking(move || read(&stored?)).await.ok().flatten();
-    // A ledger that has started on a backup makes blocks too, but gets no batch while the sequencers refuse
-    // it. So the first block to be saved comes with a new batch, or the right ledger could be refused for good.
-    let mut first_batches = None;
     loop {
         let status = tips.borrow_and_update().as_ref().map(|tip| tip.status.clone());
         if let Some(status) = status
@@ -73,10 +70,7 @@ async fn follow(
         {
             need.send_replace((!has_block).then_some(LOST_FINAL_BLOCKS));
             let last = (status.finalized.height, status.finalized.hash().0);
-            let batches = status.finalized.rollup.batches;
-            let is_in_use =
-                seen.is_some() || path.is_none() || batches > *first_batches.get_or_insert(batches);
-            if has_block && is_in_use && last.0 > seen.map_or(0, |(height, _)| height) {
+            if has_block && last.0 > seen.map_or(0, |(height, _)| height) {
                 seen = Some(last);
                 if let Some(path) = path.clone()
                     && let Ok(Err(error)) = veil_host::blocking(move || write(&path, last)).await

@@ -62,6 +62,8 @@ An exit can take days, and a claim from a frozen rollup needs the nullifier set.
 The last was chosen. All have the cryptography at level 3. The target is met only with Brotli. `wasm-opt` was not tried, as it would be one more tool to pin.
 The first two rows were an accident: a Cargo configuration in a parent folder set the dependencies' level. Such a file also changes the bundle's fingerprint.
 
+Two builds in different folders of one machine gave the same fingerprint. Two machines have not been compared, and the way through rustup has not been run.
+
 ## Speed
 
 `web/tests/measure.js` ran twice on four cores that also had the cluster, with a wallet of 5,000 fills. The program was built at level 1.

@@ -164,6 +164,9 @@ impl Run {
         if self.rng.random_bool(0.3) {
             quote.limit = quote.price;
         }
+        if level == 2 {
+            (quote.fills, quote.lifetime_ms) = (Some(1), 10_000);
+        }
         (name, self.rng.random_bool(0.9).then_some(quote))
     }
 

@@ -125,6 +125,7 @@ const held = ({ balances }) => balances.map(({ amount, asset }) => `${amount} ${
 
 /** @param {string} folder */
 async function saveFolder(folder) {
+  mkdirSync(DOWNLOADS, { recursive: true });
   await button("Save folder").click();
   const saved = () => readdirSync(DOWNLOADS).filter((name) => !/\.(part|crdownload)$/.test(name));
   await until(async () => saved().some((name) => statSync(join(DOWNLOADS, name)).size));

@@ -224,7 +224,9 @@ impl Desk {
         let draft = Draft::on(key, terms, fills);
         Ok(match self.halving(order, &key, &need).or(renewal) {
             Some(step) => draft.after(step),
-            None => draft,
+            None if order.is_immediate() => draft,
+            // A quote can be kept up, so its next row must be split off.
+            None => Draft { note: Standing::Whole(key), ..draft },
         })
     }
 

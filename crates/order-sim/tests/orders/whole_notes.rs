@@ -78,6 +78,20 @@ fn a_quote_that_is_kept_up_leaves_the_other_funds_to_other_devices() {
 }
 
 #[test]
+fn a_quote_for_one_fill_that_is_kept_up_leaves_the_other_funds_too() {
+    let (mut world, alice, _) = traded();
+    let once = Quote { fills: Some(1), lifetime_ms: 10_000, ..quote(Sell, 1, 2100) };
+    quoted(&mut world, alice, "set", once);
+    assert_eq!(world.moves_of(alice), 0);
+    for number in 0..30 {
+        world.run(ms(5000));
+        quoted(&mut world, alice, &number.to_string(), once);
+    }
+    assert_eq!(world.moves_of(alice), 1);
+    world.settle();
+}
+
+#[test]
 fn with_its_exchange_down_any_devices_cancel_frees_the_note_and_so_does_a_minute() {
     for is_cancelled in [true, false] {
         let mut world = World::at_level(1, 2, super::LEVEL);

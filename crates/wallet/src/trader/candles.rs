@@ -45,8 +45,10 @@ impl Trader {
             }
             _ => Member::all(directory, exchange, connection.authority().ok_or(Error::NoGateway)?),
         };
+        // A finer time would show the offset of this device's clock, which could link its requests.
         let unix_ms = |time: SystemTime| {
-            time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis() as u64)
+            let millis = time.duration_since(UNIX_EPOCH).map_or(0, |since| since.as_millis());
+            u64::try_from(millis.next_multiple_of(60_000)).unwrap_or(u64::MAX)
         };
         let request = CandlesRequest {
             exchange: exchange.0,

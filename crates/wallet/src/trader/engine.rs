@@ -256,6 +256,7 @@ impl Engine {
                         took_offered_note,
                         came_late,
                         unsaved,
+                        was_redelivered: false,
                     };
                     let _ = reply.send(Ok(Reply::Called(called)));
                 }

@@ -111,6 +111,9 @@ pub(super) struct Called {
     pub came_late: bool,
     /// Why the folder may forget it. Only a cancel is answered then.
     pub unsaved: Option<String>,
+    /// Another process had the call first and fell silent, so its order may be on its way.
+    #[borsh(skip)]
+    pub was_redelivered: bool,
 }
 
 /// When and how a question reached the program.

@@ -180,6 +180,7 @@ impl Trader {
                 took_offered_note: false,
                 came_late: false,
                 unsaved: None,
+                was_redelivered: false,
             }),
         }
     }
@@ -205,7 +206,7 @@ impl Trader {
                 let mut outcome = self.outcome(&called, placed);
                 if let Ending::Failed(failure) = &called.outcome
                     && outcome.verdict == Verdict::Failed
-                    && !is_new
+                    && (!is_new || called.was_redelivered)
                     && !rules_out_other_runs(failure, run.began)
                 {
                     outcome.verdict = Verdict::Unknown;

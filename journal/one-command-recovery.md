@@ -35,6 +35,8 @@ These were weighed on paper.
 
 - A majority that the operator's machine cannot reach may still be at work. New machines beside the survivor would make a second one. So the sequencers are not recovered while a gateway takes trades.
   The ledger has no such witness that is quick enough, so the manual's first step says to keep the lost machines down.
+  A model that tested the command cut off a whole site with its gateway, and got two clusters that both gave receipts. Nothing on the operator's side can tell that from a dead site.
+  The old majority also ran on after the links were back, because only a member with no leader asks who the members are. Having it stop at the survivor's refusal would end the split, but would also choose which history is lost.
 - A replica names its leader for a moment after the majority is gone. So a leader is believed at once only if a majority answers with data.
 - `systemctl restart --no-block`, or a command with a wrong unit, returns while the old process still answers `/ready`. The roll would then take down two members at once. Each node therefore gives its start time at `/run`, and the roll waits for that to change.
   `/metrics` has the same number, but answers only scrapers, which the operator's machine need not be. The ledger's count of unindexed batches is at `/run` for the same reason.

@@ -48,7 +48,7 @@ impl<'a> Group<'a> {
         loop {
             let survey = Survey::of(self.cluster, role).await;
             // Replicas go on naming a leader for a moment after it has lost its majority.
-            if survey.has_leader() && survey.is_majority(has_data) {
+            if survey.serves() {
                 return Ok(survey);
             }
             let is_starting = |node: &Node| node.name == *name || self.cluster.pid(node).is_some();
@@ -92,16 +92,22 @@ impl<'a> Group<'a> {
         join_all(asked).await.into_iter().flatten().next()
     }
 
-    /// Returns once the group has a leader. Copying the data takes as long as it takes.
+    /// Returns once the group serves. Copying the data takes as long as it takes.
     pub async fn revive(&self) -> anyhow::Result<()> {
         let (mut progress, mut stuck_since) = (Progress::new(), Instant::now());
         let mut is_checked = false;
         loop {
             let survey = Survey::of(self.cluster, self.role()).await;
-            if survey.has_leader() {
+            if survey.serves() {
                 return Ok(());
             }
             let holdup = match survey.status_of(self.kept) {
+                // The first successor to start ends every old machine, so this majority will not last.
+                _ if survey.has_leader() && !survey.is_majority(|_| true) => format!(
+                    "lost {} replicas have come back; stop them, and then start the new ones",
+                    self.role()
+                ),
+                _ if survey.has_leader() => "waiting for a new replica to copy the data".into(),
                 Some(_) if !survey.is_majority(|_| true) => {
                     let silent = Vec::from_iter(survey.silent().map(|node| node.name.as_str()));
                     self.ensure_some_run(&survey)?;
@@ -210,6 +216,11 @@ impl<'a> Survey<'a> {
         let views = Vec::from_iter(views.filter(|it| it.ready));
         views.iter().any(|it| it.leading.is_some())
             || (!views.is_empty() && views.iter().all(|it| it.leader.is_some()))
+    }
+
+    /// Whether it has a leader, and a majority on the machines that the cluster's files name.
+    fn serves(&self) -> bool {
+        self.has_leader() && self.is_majority(has_data)
     }
 
     pub fn members(&self) -> impl Iterator<Item = &'a Node> {

@@ -12,8 +12,6 @@ Found by a model that read the code.
 
 **Cost.** Above 18,000 actions a second, the leader needs the cores that the followers spent on signatures. That was not measured, and the recorded run at 50,000 a second is from before.
 
-**Later.** For exchanges' orders, a busy leader [takes a follower's word again](../leader-offloading.md#whose-word-counts), but only one that proves that it has the receipt key.
-
 **What remains.** A stolen sequencer needs no false word: it has the receipt key, and can win an election. Raft tolerates members that fail, and not members that lie. A fix needs receipts that a
 majority signs after each has checked, which is a new receipt format and new ledger rules. In a group of three [even that fails](known-2-one-machine-holds-both-keys.md).
 `a_stolen_leader_that_logs_an_unsigned_action_does_not_stop_settlement` is expected to fail. It hands an honest replica the log entry of such a leader, as real processes would take a sequencer that was changed.

@@ -105,15 +105,6 @@ impl Told {
         self.news.iter().any(|(audience, _)| audience.includes(Sender::Exchange(exchange)))
     }
 
-    /// Those of its fills and its moves.
-    pub fn promises(&self) -> impl Iterator<Item = &Promise> {
-        self.news.iter().filter_map(|(_, news)| match news {
-            News::Traded(number) => Some(&self.trades[*number].1),
-            News::Other(Event::Moved { promise, .. }) => Some(promise),
-            _ => None,
-        })
-    }
-
     fn fills(&self) -> Vec<[OrderFill; 2]> {
         Trade::fills(&Vec::from_iter(self.trades.iter().map(|(trade, _)| &**trade)))
     }

@@ -1,4 +1,4 @@
-//! What the log holds for the table. The leader has signatures checked once, before it logs an input.
+//! What the log holds for the table. Only the leader checks signatures, before it logs an input.
 
 use std::sync::Arc;
 
@@ -36,7 +36,7 @@ pub enum Input {
     Level(u32),
 }
 
-/// A parcel within its limits, whose signatures are good. Decode one only from a sequencer.
+/// A parcel within its limits, whose signatures are good. Decode one only from the log.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct VerifiedParcel {
     pub(crate) exchange: ExchangeId,
@@ -48,12 +48,12 @@ pub struct VerifiedParcel {
     pub(crate) refusal: Option<Refusal>,
 }
 
-/// A request that its trader signed. Decode one only from a sequencer.
+/// A request that its trader signed. Decode one only from the log.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct VerifiedRequest(pub(crate) Arc<SignedRequest>);
 
-/// A parcel that keeps rule M2. Its signatures have not been checked. Decode one only from a sequencer.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// A parcel that keeps rule M2. Its signatures have not been checked.
+#[derive(Clone)]
 pub struct BoundedParcel(Parcel);
 
 impl BoundedParcel {

@@ -33,7 +33,7 @@
 //!
 //! | Stage | Where | Does |
 //! |---|---|---|
-//! | [`Input`] | One replica's workers | Check limits and signatures. This is what the log holds |
+//! | [`Input`] | The leader's workers | Check limits and signatures. This is what the log holds |
 //! | [`Prepared`] | Every replica's workers | All else that needs no state |
 //! | [`Table::apply`] | Every replica's core | Judges an entry, and places its actions through [`Rollup`] |
 //! | [`Applied::into_events`] | Workers | Write out the events, for exchanges and traders |

@@ -40,7 +40,6 @@ mod log;
 mod machine;
 mod metrics;
 mod node;
-mod offload;
 mod ordering;
 mod orders;
 mod parcel;

@@ -12,10 +12,6 @@ use crate::node::Node;
 pub fn report_to(monitor: &Monitor, node: Arc<Node>) {
     let bad_parcels = "Parcels from gateways that failed the second check";
     monitor.register("bad_parcels", bad_parcels, &node.bad_parcels);
-    let done = "Checks and signatures that a follower did for this leader, in jobs";
-    monitor.register("offloaded_jobs", done, &node.offloader.done);
-    let taken_back = "Jobs that this leader did itself after all, as a follower failed or was late";
-    monitor.register("jobs_taken_back", taken_back, &node.offloader.taken_back);
     let finality = "From a batch's first receipt until it is final";
     monitor.register("final_seconds", finality, &node.core.final_seconds);
     node.recovery_room.report_to(monitor);

@@ -21,7 +21,6 @@ use crate::driver::CoreHandle;
 use crate::history::History;
 use crate::links::{Callers, ExchangeLinks};
 use crate::log::Codec;
-use crate::offload::Offloader;
 use crate::ordering::Placement;
 use crate::peers::Peers;
 use crate::receipt_signer::{LacksKey, ReceiptSigner};
@@ -52,7 +51,6 @@ pub struct Node {
     pub history: watch::Receiver<Option<History>>,
     pub second_check: SecondCheck,
     pub workers: Workers,
-    pub offloader: Offloader,
     pub receipt_signer: ReceiptSigner,
     pub archive: Archive,
     /// The parcels that failed the second check.

@@ -97,13 +97,6 @@ impl Peers {
         self.others().next().is_none()
     }
 
-    pub fn in_seat(&self, seat: usize) -> Option<Stub> {
-        self.members[seat]
-            .as_ref()
-            .filter(|(route, _)| !route.is_vacant())
-            .map(|(_, it)| it.clone())
-    }
-
     /// Each with its seat.
     fn others(&self) -> impl Iterator<Item = (usize, Stub)> {
         let taken = self.other_seats().filter(|(_, (route, _))| !route.is_vacant());

@@ -8,13 +8,11 @@ use tonic::Status;
 use veil_api::building::{Endorsed, SealedBatch};
 use veil_api::gateway::proto::{LookupReply, LookupRequest};
 use veil_api::guide::Leaves;
-use veil_disk::DataKey;
 use veil_market::{
     Answer, AnswerTree, Directory, Listing, Moment, MoveKey, Rules, SignedListing, SignedMoment,
 };
 use veil_node::{LedgerTip, SigningKeys};
 use veil_protocol::{Charter, Height, PostedAction, Promise, PublicKey, Receipt, SigningKey};
-use veil_rpc::release::format_level;
 
 use crate::core::Summary;
 use crate::ordering::Placement;
@@ -132,13 +130,6 @@ impl ReceiptSigner {
         let mut derived = self.move_key.lock();
         derived.take_if(|derived| derived.receipt_key != latest.public());
         derived.get_or_insert_with(derive).move_key.clone()
-    }
-
-    /// Seals what the leader offloads. Replicas that share it choose the same keys, and check alike.
-    pub fn job_key(&self) -> Result<DataKey, LacksKey> {
-        let charter = self.charter();
-        let key = self.key(&charter.receipt_key)?;
-        Ok(DataKey::new(*key.derive("veil/job-key", &(charter.revision, format_level()))))
     }
 
     pub fn key_at(&self, height: Height) -> Result<Arc<SigningKey>, LacksKey> {

@@ -17,7 +17,6 @@ use veil_api::gateway::proto::{
     SequencerStatusRequest,
 };
 use veil_api::limits::MESSAGE_ITEMS_MAX;
-use veil_api::orders::Packed;
 use veil_api::sequencer::proto::sequencer_server::{Sequencer, SequencerServer};
 use veil_api::sequencer::proto::{
     Answers, BatchReply, BatchRequest, CommitmentsRequest, DisputedReceipt, LookupReplies,
@@ -181,11 +180,6 @@ impl Sequencer for Service {
     async fn confirm_log(&self, request: Request<Nothing>) -> Result<Response<Nothing>, Status> {
         require_role(&request, &[Role::Sequencer])?;
         self.node.check_has_no_doubt().map(|()| Response::new(Nothing {}))
-    }
-
-    async fn do_job(&self, request: Request<Packed>) -> Result<Response<Packed>, Status> {
-        require_role(&request, &[Role::Sequencer])?;
-        self.node.offloader.serve(request.into_inner()).await.map(Response::new)
     }
 
     async fn get_batch(

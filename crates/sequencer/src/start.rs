@@ -28,7 +28,6 @@ use crate::links::{self, Callers};
 use crate::log::Codec;
 use crate::machine::Machine;
 use crate::node::Node;
-use crate::offload::Offloader;
 use crate::orders::Publisher;
 use crate::parcel_cache::ParcelCache;
 use crate::peers::Peers;
@@ -207,7 +206,6 @@ pub async fn start(
     ));
     let node = Arc::new(Node {
         second_check: SecondCheck::start(parcel_cache, &peers, own),
-        offloader: Offloader::new(peers.clone(), workers.clone(), receipt_signer.clone()),
         chain: genesis_rules.chain,
         archive: Archive::new(batches.clone(), builders.clone(), ledger.clone(), tip.clone()),
         bad_parcels: Default::default(),

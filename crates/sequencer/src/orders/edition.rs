@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use foldhash::HashMap;
 use veil_api::orders::{AnswerPath, Followed, FromLog, Packed, SignedEntry};
 use veil_market::{
     Answer, AnswerTree, Entry, Event, ExchangeId, Moment, Reply, SignedMoment, Time,
 };
 use veil_orders::{Audience, Sender};
-use veil_protocol::{Promise, Receipt, Signature};
+use veil_protocol::Receipt;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
 
 use crate::core::{AppliedEntry, CallId, CallVerdict, Callers, DueListing};
@@ -49,21 +48,8 @@ pub struct Leaf {
 }
 
 impl Edition {
-    /// A follower may have made the `signatures`, for the entry's promises in order.
-    pub fn write(
-        applied: AppliedEntry,
-        readers: &Readers,
-        signer: &ReceiptSigner,
-        signatures: &[Signature],
-    ) -> Self {
+    pub fn write(applied: AppliedEntry, readers: &Readers, signer: &ReceiptSigner) -> Self {
         let AppliedEntry { entry, applied, callers } = applied;
-        let place_of = |promise: &Promise| (promise.batch, promise.index);
-        let made = HashMap::from_iter(applied.told.promises().map(place_of).zip(signatures));
-        let mut sign_here = signer.signing();
-        let mut sign_receipt = |promise| match made.get(&place_of(&promise)) {
-            Some(&&signature) => Ok(Receipt { promise, signature }),
-            None => sign_here(promise),
-        };
         let moment = applied.moment;
         let is_read = callers.is_some() || !readers.following.is_empty();
         let events = if is_read { applied.into_events() } else { Vec::new() };
@@ -73,7 +59,7 @@ impl Edition {
         };
         let followed = readers.following.iter().filter_map(entry_for);
         let pack = |(exchange, entry)| (exchange, Packed::new(&Followed::Entry(entry)));
-        let mut sign = |Callers { verdicts, listing }| {
+        let sign = |Callers { verdicts, listing }| {
             let (tree, stamp) =
                 signer.stamp(answers_in(&events).map(|(_, answer)| answer), moment)?;
             let list = |DueListing { calls, directory, rules }| {
@@ -89,8 +75,7 @@ impl Edition {
                 last_receipt: None,
             };
             for (exchange, entry) in readers.leading.iter().filter_map(entry_for) {
-                let entry =
-                    sign_part(exchange, entry, &events, (&signed.tree, stamp), &mut sign_receipt)?;
+                let entry = sign_part(exchange, entry, &events, (&signed.tree, stamp), signer)?;
                 signed.add_entry(exchange, entry);
             }
             Ok(signed)
@@ -124,13 +109,7 @@ pub fn sign_again(
     signer: &ReceiptSigner,
 ) -> Result<SignedEntry, LacksKey> {
     let (tree, stamp) = signer.stamp(answers_in(events).map(|(_, answer)| answer), *moment)?;
-    sign_part(
-        exchange,
-        part_for(exchange, *moment, events),
-        events,
-        (&tree, stamp),
-        signer.signing(),
-    )
+    sign_part(exchange, part_for(exchange, *moment, events), events, (&tree, stamp), signer)
 }
 
 fn part_for(exchange: ExchangeId, moment: Moment, events: &[(Audience, Event)]) -> Entry {
@@ -142,9 +121,9 @@ fn sign_part(
     entry: Entry,
     events: &[(Audience, Event)],
     (tree, stamp): (&AnswerTree, SignedMoment),
-    mut sign: impl FnMut(Promise) -> Result<Receipt, LacksKey>,
+    signer: &ReceiptSigner,
 ) -> Result<SignedEntry, LacksKey> {
-    let are_paths_short = format_level() >= THIRD_LEVEL;
+    let (mut sign, are_paths_short) = (signer.signing(), format_level() >= THIRD_LEVEL);
     let mut signed = SignedEntry { entry, stamp, paths: Vec::new(), receipts: Vec::new() };
     for (index, event) in heard_by(exchange, events) {
         match event {

@@ -11,7 +11,7 @@ use futures::stream::FuturesOrdered;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use veil_monitor::Stage;
-use veil_orders::BoundedParcel;
+use veil_orders::{BoundedParcel, VerifiedParcel};
 
 use crate::core::{Call, CallId, Input};
 use crate::node::Node;
@@ -20,8 +20,6 @@ use crate::rounds::ROUND_GAP;
 /// A round is split evenly into jobs of up to about this weight, which take a worker a millisecond or two
 /// each. Larger ones would leave cores idle while orders wait, and smaller ones would leave vector lanes empty.
 const JOB_WEIGHT: usize = 128;
-/// A job for a follower is larger, as each costs the leader a call, and its entry another.
-const OFFLOADED_JOB_WEIGHT: usize = 2 * JOB_WEIGHT;
 
 /// Each sender has a bound of its own on what it has here.
 pub type Intake = mpsc::UnboundedSender<Arrival>;
@@ -54,8 +52,7 @@ pub fn intake(node: Arc<Node>) -> (Intake, impl Future<Output = Infallible>) {
                 Some(inputs) = jobs.next() => node.core.send_together(inputs).await,
                 round = next_round(&mut arrivals, due) => {
                     due = Instant::now() + ROUND_GAP;
-                    let most = if node.offloader.is_offloading() { OFFLOADED_JOB_WEIGHT } else { JOB_WEIGHT };
-                    jobs.extend(split(round, most).into_iter().map(|job| check(&node, job)));
+                    jobs.extend(split(round).into_iter().map(|job| check(&node, job)));
                 }
             }
         }
@@ -72,9 +69,13 @@ async fn next_round(arrivals: &mut mpsc::UnboundedReceiver<Arrival>, due: Instan
     round
 }
 
-fn split(round: Vec<Arrival>, most: usize) -> Vec<Vec<Arrival>> {
+fn split(round: Vec<Arrival>) -> Vec<Vec<Arrival>> {
+    let weight_of = |arrival: &Arrival| match arrival.content {
+        Content::Unchecked { weight, .. } => weight,
+        Content::Checked(_) => 0,
+    };
     let total: usize = round.iter().map(weight_of).sum();
-    let share = total.div_ceil(total.div_ceil(most).max(1));
+    let share = total.div_ceil(total.div_ceil(JOB_WEIGHT).max(1));
     let (mut jobs, mut job, mut job_weight) = (Vec::new(), Vec::new(), 0);
     for arrival in round {
         let weight = weight_of(&arrival);
@@ -89,14 +90,7 @@ fn split(round: Vec<Arrival>, most: usize) -> Vec<Vec<Arrival>> {
     jobs
 }
 
-fn weight_of(arrival: &Arrival) -> usize {
-    match arrival.content {
-        Content::Unchecked { weight, .. } => weight,
-        Content::Checked(_) => 0,
-    }
-}
-
-/// Has the parcels of `job` checked.
+/// Checks the parcels of `job` on a worker.
 async fn check(node: &Node, job: Vec<Arrival>) -> Vec<Input> {
     // The core ignores all input while it has no state.
     let rules = node.core.summary.borrow().as_ref().map(|summary| summary.rules);
@@ -108,8 +102,9 @@ async fn check(node: &Node, job: Vec<Arrival>) -> Vec<Input> {
     let began = Instant::now();
     let mut verified = Vec::new().into_iter();
     if !parcels.is_empty() {
-        let weight = job.iter().map(weight_of).sum();
-        verified = node.offloader.verify_parcels(parcels, weight, rules).await.into_iter();
+        let move_key = node.receipt_signer.move_key();
+        let verify = move || VerifiedParcel::each(parcels, rules, &move_key);
+        verified = node.workers.run(verify).await.into_iter();
     }
     let input = |Arrival { call, epoch, content }| {
         let message = match content {

@@ -11,7 +11,6 @@ use tokio::sync::mpsc;
 use veil_api::orders::{FromLog, Packed};
 use veil_market::{Answer, Ask, ExchangeId, Reply, Request, SignedAnswer, Time};
 use veil_monitor::Stage;
-use veil_protocol::Signature;
 
 use super::edition::{Edition, Leaf, Readers, Signed};
 use crate::core::{AppliedEntry, Bulletin, CallId, CallVerdict};
@@ -114,24 +113,13 @@ impl Publisher {
         readers: Arc<Readers>,
     ) -> BoxFuture<'static, Edition> {
         let (node, since) = (self.node.clone(), Instant::now());
-        let is_signed_here = entry.callers.is_some() && !readers.leading.is_empty();
-        let signing = is_signed_here.then(|| node.offloader.sign_receipts(&entry.applied.told));
-        let write_with = move |signatures: Vec<Signature>| {
-            let workers = node.workers.clone();
-            workers.run_first(move || write(&node, entry, &readers, &signatures, since))
-        };
-        let Some(signing) = signing.flatten() else { return write_with(Vec::new()).boxed() };
-        // Only the first of the begun posts is polled, and the others must not wait for it.
-        let writing = tokio::spawn(async {
-            write_with(signing.await.ok().flatten().unwrap_or_default()).await
-        });
-        writing.map(|written| written.expect("writing does not panic")).boxed()
+        self.node.workers.run_first(move || write(&node, entry, &readers, since)).boxed()
     }
 
     fn take(&mut self, post: Post, readers: &Readers) {
         match post {
             Post::Bulletin(Bulletin::Applied(entry)) => {
-                self.deliver(write(&self.node, *entry, readers, &[], Instant::now()));
+                self.deliver(write(&self.node, *entry, readers, Instant::now()));
             }
             Post::Bulletin(Bulletin::Tell(call, news)) => {
                 self.send(call, Packed::new(&news), Time(0))
@@ -245,15 +233,9 @@ impl Publisher {
     }
 }
 
-fn write(
-    node: &Node,
-    entry: AppliedEntry,
-    readers: &Readers,
-    signatures: &[Signature],
-    since: Instant,
-) -> Edition {
+fn write(node: &Node, entry: AppliedEntry, readers: &Readers, since: Instant) -> Edition {
     let signed = entry.callers.as_ref().map_or(0, |_| entry.applied.event_count());
-    let edition = Edition::write(entry, readers, &node.receipt_signer, signatures);
+    let edition = Edition::write(entry, readers, &node.receipt_signer);
     Stage::Signing.record_since(since, signed);
     edition
 }

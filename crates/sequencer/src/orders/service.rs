@@ -27,9 +27,9 @@ use crate::subscription::{Interest, Subscription};
 const REQUESTS_WEIGHT_MAX: usize = 1 << 18;
 /// A call takes memory, however little it asks.
 const CALL_WEIGHT_MIN: usize = 16;
-/// The most requests of each kind that are being checked at once, and so ahead of a parcel. A turn
-/// lasts a round trip when a follower checks, so a few would be too few for wallets that start.
-const CHECKS_MAX: usize = 192;
+/// The most requests of each kind that are with the workers at once, and so ahead of a parcel. A turn
+/// lasts a millisecond or two on a busy machine, so a few would be too few for wallets that start.
+const CHECKS_MAX: usize = 64;
 const _: () = assert!(GATHERED_QUESTIONS_MAX <= CHECKS_MAX);
 const QUEUED_MESSAGES: usize = 4;
 
@@ -109,8 +109,9 @@ impl Service {
         };
         let room = take_room(room, asks().map(|ask| ask.weight().max(CALL_WEIGHT_MIN)).sum())?;
 
+        let chain = self.node.chain;
         let turns = checks.acquire_many(asked.len() as u32).await;
-        let verified = self.node.offloader.verify_requests(asked).await;
+        let verified = self.node.workers.run(move || VerifiedRequest::all(asked, &chain)).await;
         drop(turns);
         let requests = verified.map_err(|fault| Status::invalid_argument(fault.to_string()))?;
         let log = |request: VerifiedRequest| {

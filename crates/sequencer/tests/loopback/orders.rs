@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tonic::Code;
 use veil_api::gateway::Spend;
 use veil_api::orders::{
@@ -91,10 +90,7 @@ impl Leader {
 
 impl Market {
     async fn open() -> Self {
-        Self::open_on(Cluster::with_standing_orders()).await
-    }
-
-    async fn open_on(cluster: Cluster) -> Self {
+        let cluster = Cluster::with_standing_orders();
         let member = veil_market::Member { name: MEMBER.into(), address: String::new() };
         let exchanges = [(Dealers::EXCHANGE, vec![member])].into();
         let directory = Directory { revision: 1, exchanges, ..Directory::default() };
@@ -418,80 +414,4 @@ async fn questions_that_share_a_call_get_only_their_own_answers() {
     let count = |page: &Packed| page.parse::<Vec<SignedAnswer>>().unwrap().len();
     let counts = replies.iter().map(|pages| pages.iter().map(count).sum::<usize>());
     assert_eq!(Vec::from_iter(counts), [2; 30]);
-}
-
-/// How many jobs the followers of `replica` have done for it.
-async fn offloaded_jobs(cluster: &Cluster, replica: usize) -> u64 {
-    let address = cluster.sequencer_configs[replica].monitor.as_ref().unwrap().listen;
-    eventually("a count of jobs", async || {
-        let (mut monitor, mut page) =
-            (tokio::net::TcpStream::connect(address).await.ok()?, String::new());
-        monitor.write_all(b"GET /metrics HTTP/1.0\r\nHost: localhost\r\n\r\n").await.ok()?;
-        monitor.read_to_string(&mut page).await.ok()?;
-        page.lines().find_map(|line| line.strip_prefix("veil_offloaded_jobs_total ")?.parse().ok())
-    })
-    .await
-}
-
-/// Sends enough at once to count as heavy traffic, with an unsigned order in each parcel and fills in
-/// the last. Checks the answers, and returns the number of receipts. `None` if the term ended.
-async fn flood(market: &mut Market) -> Option<usize> {
-    let mut leader = Leader::claim(&market.exchange).await;
-    let parcels = 8 + 4 * veil_host::Workers::new().cores();
-    for number in 1..=parcels {
-        let held = Dealers::deposit(&mut market.dealers.seller).1;
-        let mut unsigned = Arc::unwrap_or_clone(market.dealers.sell(1, &held, leader.moment));
-        unsigned.signed.signature = market.buy.signed.signature;
-        let mut commands = vec![Command::Trigger(veil_market::RowId([0; 16])); 200];
-        commands.push(Command::Open(unsigned.into()));
-        commands.extend((number == parcels).then(|| Dealers::fill(&market.buy, &market.sell, 30)));
-        leader.send(commands);
-    }
-    let (chain, key) = (market.cluster.genesis.rules().chain, market.cluster.genesis.receipt_key);
-    let unsigned = veil_market::BadTicket::from(veil_protocol::Breach::Unsigned).into();
-    let (mut judged, mut declined, mut receipts) = (0, 0, 0);
-    while judged < leader.next {
-        let signed = leader.verdict().await.ok()?.unwrap();
-        assert!(Receipt::are_signed(&signed.receipts, &chain, &key));
-        receipts += signed.receipts.len();
-        for event in signed.entry.events {
-            match event {
-                Event::Answer(Answer::Declined { reason, .. }) if reason == unsigned => {
-                    declined += 1
-                }
-                Event::Judged { next, .. } => judged = next,
-                _ => {}
-            }
-        }
-    }
-    assert_eq!(declined, parcels);
-    Some(receipts)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn followers_check_and_sign_for_a_busy_leader_which_outlasts_the_loss_of_one() {
-    veil_rpc::release::raise_format_level(veil_rpc::release::THIRD_LEVEL);
-    let mut cluster = Cluster::with_standing_orders();
-    for config in &mut cluster.sequencer_configs {
-        config.monitor = Some(veil_monitor::Config::new(veil_testkit::free_address()));
-    }
-    let mut market = Market::open_on(cluster).await;
-    market.fill().await.unwrap();
-    let jobs =
-        async |cluster: &Cluster| offloaded_jobs(cluster, cluster.accepting_leader().await).await;
-    assert_eq!(jobs(&market.cluster).await, 0, "light traffic makes no call");
-
-    let mut receipts = 0;
-    for loses_follower in [false, true] {
-        if loses_follower {
-            let leader = market.cluster.accepting_leader().await;
-            market.cluster.sequencers[(leader + 1) % 3] = None;
-        }
-        let before = jobs(&market.cluster).await;
-        eventually("offloaded jobs", async || {
-            receipts += flood(&mut market).await?;
-            (receipts > 0 && jobs(&market.cluster).await >= before + 20).then_some(())
-        })
-        .await;
-    }
 }

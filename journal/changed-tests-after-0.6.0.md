@@ -69,6 +69,7 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 | The sequencers' tests, and the fixtures of 0.5.0 | They start under the sixth rules, and one now requires that nothing is admitted before those. The order and mandate of 0.5.0 must end as `upgraded`, so the token of that order has its volume back | None |
 | `an_immediate_order_that_never_traded_is_kept_apart_on_every_device` | A [sealed order](sealed-orders.md) needs no move. The test keeps the folder that ordered, and `exchange_finds_deposit.py` checks the other device against all that the exchange saw | None |
 | `a_split_leaves_its_sender_ready_...`, `a_line_is_left_before_its_last_step_...` and `each_fill_is_counted_and_timed_once_...` | Yes. They expect no move of a taker's deposit, and the first keeps its old count at level 2 | None |
+| `hard_cancel_takes_a_minute.py` | A hard cancel of all now also spends the notes that never traded. It still allows one move for each note, but counts all of the wallet's notes and not only the quotes' | None |
 | `test_doubts.py` | Two calls that expect `Unavailable` now use an id that the library makes, and a new test requires `OutcomeUnknown` for a caller's id | None |
 | `wallet_keeps_spacing.py` | Stricter. A caller's own id must be `unknown`, and one that is known to be new must be `failed` as before | None |
 | `silent_rerun_orders_twice.py` | Its second half is gone with the file that it tested. A rerun in an overload now stays `unknown`, as `busy_rerun_orders_twice.py` requires | None |

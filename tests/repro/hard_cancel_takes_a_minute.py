@@ -16,12 +16,15 @@ def scenario():
                 *(ask(2000 + n, "0.01", f"q{n}", expires="40m") for n in range(first, first + 64)),
             )
         c.accepting()
+        # Each move so far has paid one fee, and added at most one note to the two deposits.
+        paid = 500 - Decimal(maker.held(fee=True)["FEE"])
+        notes = 2 + int(paid / Decimal(c.operator("status")["fee"]))
         done = maker.attempt("cancel", "--all", "--hard")
         if check(not done.code, f"the cancel is {done.kind}: {done.message}"):
             ended, moves = len(done["ended_orders"]), len(done["moves"])
             check(ended == QUOTES, f"it ended {ended} of {QUOTES} quotes")
             # A move spends one or two notes.
-            check(QUOTES / 2 <= moves <= QUOTES, f"it made {moves} moves for {QUOTES} notes")
+            check(QUOTES / 2 <= moves <= notes, f"it made {moves} moves for {notes} notes")
         check(not best_ask(maker), "a quote stands")
         return "one call ended every quote, and spent its note"
 

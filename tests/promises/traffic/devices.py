@@ -7,7 +7,7 @@ import signal
 import subprocess
 import threading
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from time import time as now
 from typing import Any
 
@@ -61,6 +61,7 @@ class Device:
         self.child: subprocess.Popen[bytes] | None = None
         self.port: int | None = None
         self.feed: Socket | None = None
+        self.on_start: Callable[[], object] = lambda: None
         self.idle, self.sequence, self.retired, self.wanted = threading.Lock(), 0, False, True
         self.commands: set[subprocess.Popen[bytes]] = set()
         # Each request whose outcome is unknown, with the way in which it was sent.
@@ -119,7 +120,12 @@ class Device:
         return result.json
 
     def http(
-        self, method: str, path: str, body: Event | None, patience: float = 100
+        self,
+        method: str,
+        path: str,
+        body: Event | None,
+        patience: float = 100,
+        is_new: bool = False,
     ) -> tuple[int | None, Any]:
         link = http.client.HTTPConnection("127.0.0.1", self.port or 1, timeout=patience)
         try:
@@ -129,7 +135,8 @@ class Device:
                 method,
                 path,
                 json.dumps(body) if body else None,
-                {"Authorization": f"Bearer {self.token}"},
+                {"Authorization": f"Bearer {self.token}"}
+                | ({"Veil-First-Attempt": "true"} if is_new else {}),
             )
             answer = link.getresponse()
             return answer.status, json.loads(answer.read())
@@ -176,12 +183,13 @@ class Device:
         sent = now()
         if via == "command":
             words = words_of(op, self.w.files, self.name) + (
-                ["--request-id", op["rid"]] if "rid" in op else []
+                ["--request-id", op["rid"]] if "rid" in op and not op.get("unnamed") else []
             )
             result = self.run(words, kill_after=cut_short or 150, pause=pause)
             more |= {"stderr": result.err[-400:], "cut_short": cut_short, "pause": pause}
             return self.answered(op, via, sent, result.code, result.json, **more)
-        status, answer = self.http(*call_of(op, self.w.files), cut_short or 100)
+        is_new = more.get("is_new", False)
+        status, answer = self.http(*call_of(op, self.w.files), cut_short or 100, is_new)
         if status is None:
             return {"outcome": "not sent"}
         return self.answered(op, via, sent, status, answer, cut_short=cut_short, **more)
@@ -220,6 +228,7 @@ class Device:
             return False
         self.token, self.port = said["token"], int(said["url"].rsplit(":", 1)[1])
         self.note("daemon", what="started")
+        self.on_start()
         return True
 
     def end(self, how: signal.Signals) -> None:

@@ -76,7 +76,9 @@ def gather(w: World) -> None:
         for id in {it["answer"]["id"] for it in own if it["outcome"] == "done"}:
             d.attempt({"kind": "one order", "terms": {"id": id}}, "api", last=True)
         for rid in {
-            it["op"]["rid"] for it in own if it["outcome"] != "done" or random.random() < 0.1
+            it["op"]["rid"]
+            for it in own
+            if not it["op"].get("unnamed") and (it["outcome"] != "done" or random.random() < 0.1)
         }:
             d.attempt({"kind": "orders", "terms": {"request_id": rid}}, "api", last=True)
         fills: list[Event] = []

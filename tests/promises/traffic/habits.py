@@ -61,7 +61,8 @@ class Trader:
         """Sends a request as a careful program would, which is sometimes interrupted or fails over."""
         d, r = self.d, self.r
         via, twins = self.via(d, op), self.twins() if op["kind"] in PORTABLE else []
-        if twins and self.chance(0.1):
+        has_twin = bool(twins) and self.chance(0.1)
+        if has_twin:
             twin = r.choice(twins)
             self.w.thread(twin.attempt, op, self.via(twin, op))
         quick = r.uniform(0.1, 0.7) if via == "command" else r.uniform(0.002, 0.05)
@@ -71,7 +72,8 @@ class Trader:
             if via == "command" and not cut_short and self.chance(0.05)
             else None
         )
-        run = d.attempt(op, via, cut_short, pause)
+        is_new = via == "api" and not has_twin and self.chance(0.7)
+        run = d.attempt(op, via, cut_short, pause, is_new=is_new)
         for _ in range(6):
             if (
                 is_settled(run)
@@ -133,6 +135,8 @@ class Trader:
                 t |= dict.fromkeys(r.choice(("", "", "ioc", "fok")).split(), True)
         if "stop" in t or not (t.keys() & {"ioc", "fok", "slippage"}):
             t |= {"expires": f"{r.choice((2, 5, 12, 40))}s"} if self.chance(0.4) else {}
+        if style in ("rest", "post", "cross") and self.chance(0.3):
+            t["show"] = "0.01"
         t |= {"fills": r.randint(1, 3)} if self.chance(0.15) else {}
         t |= {"exchange": r.choice(self.w.exchanges)} if self.chance(0.15) else {}
         return self.op("order", **t)
@@ -158,6 +162,31 @@ class Trader:
 
     def order(self) -> None:
         self.send(self.new_order())
+
+    def unnamed_order(self) -> None:
+        """A command that makes its request id up signs before it has heard what other folders did."""
+        op = self.new_order() | {"unnamed": True}
+        for _ in range(3):
+            if self.d.attempt(op, "command")["outcome"] != "unknown":
+                break
+
+    def greet(self) -> None:
+        """Meets a daemon that has just started, and may not have ended its first round."""
+        for step in [self.order, self.order, *[self.quote] * self.d.quoting]:
+            if not self.w.stopping.is_set():
+                self.w.thread(step)
+
+    def trade_deposit(self) -> None:
+        """Each device takes with a deposit that nothing has moved, while one may withdraw from it."""
+        asset, amount = self.r.choice(("ETH", "BTC")), f"0.1{self.unique()[2:]}"
+        funds = [{"amount": amount, "asset": asset}, {"amount": f"0.1{amount[3:]}", "asset": "FEE"}]
+        self.send(self.op("deposit", funds=funds, wait=True))
+        for d in [self.d, *self.twins()]:
+            price = self.price("sell", -30, 10)
+            terms = {"market": f"{asset}/USDC", "side": "sell", "amount": "0.09", "price": price}
+            self.w.thread(Trader(d, 1).send, self.op("order", **terms, ioc=True))
+        if self.chance(0.3):
+            self.send(self.op("withdraw", amount=f"0.0{self.unique()[2:]}", asset=asset))
 
     def replace(self) -> None:
         if op := self.new_replace():
@@ -220,6 +249,7 @@ class Trader:
             it |= {"limit": "1990" if side == "sell" else "2010"} if self.chance(0.8) else {}
             it |= {"expires": "4s"} if self.chance(0.1) else {}
             it |= {"fills": 1} if self.chance(0.05) else {}
+            it |= {"show": "0.01"} if self.chance(0.85 if side == "sell" else 0.05) else {}
             change["set"].append(it)
         op = self.op("quote", **change)
         if self.d.attempt(op, "api")["outcome"] == "done" and self.chance(0.1):

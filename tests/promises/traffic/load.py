@@ -20,6 +20,8 @@ from traffic.world import PAID, TOKENS, Phrase, World
 
 TRADING = {"order": 40, "replace": 9, "cancel": 7, "race": 2, "batch": 3, "repeat": 8, "look": 25}
 MOVING = {
+    "unnamed_order": 4,
+    "trade_deposit": 2,
     "withdraw": 3,
     "deposit": 1.5,
     "faucet": 0.4,
@@ -77,6 +79,7 @@ def adopt(device: Device) -> None:
     if not device.served:
         w.thread(Trader(device, 1.5 / w.options.pace).run)
         return
+    device.on_start = Trader(device, 1).greet
     threading.Thread(target=device.keep_serving, daemon=True).start()
     for _ in range(2):
         w.thread(Trader(device, 0.7 / w.options.pace, TRADING | {"sweep": 1}).run)

@@ -43,6 +43,8 @@ def orders_keep_their_terms(r: Record) -> Verdicts:
         yield unless(
             filled <= Decimal(t.get("amount", order["amount"])), key, "has filled", filled, it
         )
+        shown = {view["show"] for view in r.views[key] if view["status"] in LIVE}
+        yield unless(shown <= {r.origin(it).terms.get("show")}, key, "shows", shown, it)
         yield unless(len(fills) <= t.get("fills", 2048), key, "has", len(fills), "fills:", it)
         yield unless(
             not order["fok"] or filled in (0, Decimal(order["amount"])),

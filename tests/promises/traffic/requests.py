@@ -33,6 +33,7 @@ def words_of(op: Event, files: Path, device: str) -> list[object]:
                 "expires",
                 "fills",
                 "exchange",
+                "show",
             ]
             return [t["side"], t["amount"], t["market"], *flags(*options)]
         case "replace":

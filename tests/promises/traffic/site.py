@@ -11,7 +11,7 @@ from typing import Any
 from traffic.harness import Rig
 
 CORES = sorted(os.sched_getaffinity(0))
-ALL_BUT_PROVERS = CORES[:-2]
+ALL_BUT_PROVERS = CORES[: -2 if len(CORES) > 4 else -1]
 
 
 class Site(Rig):  # type: ignore[misc]

@@ -170,6 +170,15 @@ class Trader:
             if self.d.attempt(op, "command")["outcome"] != "unknown":
                 break
 
+    def lone_order(self) -> None:
+        """A wallet's only order, if it is brief, rests on a note that has the other funds too."""
+        side = self.r.choice(("buy", "sell"))
+        terms = {"market": self.r.choice(MARKETS), "side": side, "amount": self.size(0.3)}
+        self.send(self.op("order", **terms, price=self.price(side, 0, 4), expires="2s"))
+        if self.chance(0.6):
+            self.r.choice((self.replace, self.withdraw, self.offer, self.accept, self.pay))()
+        time.sleep(2)
+
     def greet(self) -> None:
         """Meets a daemon that has just started, and may not have ended its first round."""
         for step in [self.order, self.order, *[self.quote] * self.d.quoting]:
@@ -179,7 +188,7 @@ class Trader:
     def trade_deposit(self) -> None:
         """Each device takes with a deposit that nothing has moved, while one may withdraw from it."""
         asset, amount = self.r.choice(("ETH", "BTC")), f"0.1{self.unique()[2:]}"
-        funds = [{"amount": amount, "asset": asset}, {"amount": f"0.1{amount[3:]}", "asset": "FEE"}]
+        funds = [{"amount": amount, "asset": asset}, {"amount": "1", "asset": "FEE"}]
         self.send(self.op("deposit", funds=funds, wait=True))
         for d in [self.d, *self.twins()]:
             price = self.price("sell", -30, 10)
@@ -247,8 +256,8 @@ class Trader:
                 "price": self.price(side, 0, 12),
             }
             it |= {"limit": "1990" if side == "sell" else "2010"} if self.chance(0.8) else {}
-            it |= {"expires": "4s"} if self.chance(0.1) else {}
-            it |= {"fills": 1} if self.chance(0.05) else {}
+            it |= {"expires": "4s"} if self.chance(0.2) else {}
+            it |= {"fills": 1} if self.chance(0.7 if "expires" in it else 0.05) else {}
             it |= {"show": "0.01"} if self.chance(0.85 if side == "sell" else 0.05) else {}
             change["set"].append(it)
         op = self.op("quote", **change)

@@ -44,6 +44,7 @@ PHRASES = {
     "typist": (EVERYTHING | {k: 4 * v for k, v in MOVING.items()}, RICH, ("", "")),
     "poor": (EVERYTHING, POOR, ("dq", "d")),
     "leaver": (TRADING | MOVING | {"exit": 0.5}, POOR, ("", "dg")),
+    "loner": ({"lone_order": 10, "look": 3}, POOR, ("", "")),
 }
 NODES = "kill kill kill pause pause cut cut wipe kill_all reorg reorg"
 DEVICES = "kill_daemon kill_daemon pause_daemon close_feed cut_device cut_device cut_device lose_device copy_device"

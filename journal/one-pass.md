@@ -36,3 +36,6 @@ its id up, a first attempt at the API, or the load tool. That takes such an orde
 
 The prototype had the host promise that its notes were all that the wallet has, which only the load tool could. Now nothing is assumed of the notes. A stale one costs a decline, and no order fails for lack of funds before the round has ended.
 The simulator marks every first use of an id as new, so all of its scenarios and seeds play this.
+
+**A quote that went ahead could not be moved.** Only a desk with no order let a setting go ahead, so the second one waited for the round while the first price traded. A model found that with the gateways down
+(`first_quote_cannot_move.py`). All settings now follow the first, and one that lacks funds ends its quote, as it does after the round.

@@ -39,10 +39,8 @@ impl Desk {
         // A cancel needs neither the clock nor the sequencers, unless it must stay behind another call.
         let only_cancels =
             changes.iter().all(|(_, quote)| quote.is_none()) && self.calls.undecided.is_empty();
-        // Only the folder knows a quote's name, so a first round can only correct the orders that it has.
-        let is_informed =
-            self.search.finished > 0 || (self.search.is_starting() && self.orders.len() == 0);
-        let moment = self.moment_to_decide().filter(|_| is_informed && !self.is_sweeping(None));
+        let moment =
+            self.moment_to_decide().filter(|_| self.can_quote() && !self.is_sweeping(None));
         if moment.is_none() && !only_cancels {
             self.cancel_ahead(call, changes);
             return false;
@@ -110,6 +108,15 @@ impl Desk {
         }
         pending.begun = begun;
         is_decided
+    }
+
+    /// Only the folder knows a quote's name, so a first round can only correct the orders that it began with.
+    /// Once a quote has gone ahead of that round, all may, or its first price would stand meanwhile.
+    fn can_quote(&self) -> bool {
+        let any_quote = || self.quotes.values().next().and_then(|id| self.orders.get(*id));
+        self.search.finished > 0
+            || (self.search.is_starting() && self.orders.len() == 0)
+            || any_quote().is_some_and(|order| order.work.is_own)
     }
 
     /// Ends the quotes that a call cancels, while its settings have to wait.
@@ -211,7 +218,8 @@ impl Desk {
 
     /// Whether the setting lacks funds that may have arrived unseen.
     fn awaits_payment(&mut self, call: &Call, name: &str, quote: &Quote) -> bool {
-        let is_ahead = self.search.finished == 0;
+        // No old price may stand for as long as a first round can take.
+        let is_ahead = self.search.finished == 0 && self.named_quote(name).is_none();
         let can_wait = self.payments.read.is_some() && self.now < call.arrived + PAYMENT_PATIENCE;
         (is_ahead || can_wait)
             && self.shortfall_of_quote(name, &self.terms_to_sign(quote)).is_some()

@@ -107,14 +107,15 @@ impl Wallet {
     }
 
     /// Takes out of open orders what they hold of `asset` and do not need. Their FEE stays, as taking
-    /// it out would cost much of it.
+    /// it out would cost much of it, unless no other FEE can leave. One order may rest on all of it.
     async fn free_proceeds(&mut self, view: &mut View, asset: Asset) -> Result<(), Error> {
         let notes = self.sort(view);
         let free = totals(notes.free.iter().chain(&notes.last_resort))
             .get(&asset)
             .map_or(0, |units| *units);
-        let amount = u64::try_from(view.available(asset)).unwrap_or(u64::MAX);
-        if asset == Asset::FEE || free >= amount.into() {
+        let most = if asset == Asset::FEE { self.rollup().fee() + 1 } else { u64::MAX };
+        let amount = view.available(asset).min(most.into()) as u64;
+        if free >= amount.into() {
             return Ok(());
         }
         match self.gather(view, Slot { asset, amount }.into()).await {

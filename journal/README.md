@@ -57,7 +57,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [moves-for-orders](moves-for-orders.md) | Why does a trade need moves? | Desks reuse and split notes ahead | Measured | |
 | [leader-intake](leader-intake.md) | How does the sequencers' leader spend less on each order? | It checks and logs in rounds of 2 ms, and shares read barriers | Measured | |
 | [leader-waits](leader-waits.md) | Why do orders wait for a leader that has idle cores? | Lists share entries, a round is checked on several cores, and the window is wider | Measured | |
-| [leader-offloading](leader-offloading.md) | How does the sequencers' leader use its followers' cores? | In heavy traffic it sends them checks and receipts, and takes back what is late | Measured | |
+| [leader-offloading](leader-offloading.md) | Should the sequencers' leader use its followers' cores? | No. It saved cores, but made waits longer and trusted one follower's word | Measured | |
 | [load-at-scale](load-at-scale.md) | How does the load reach 400,000 traders? | Cheaper desks, and runs in shares | Measured | |
 | [eras](eras.md) | What keeps a cancel or a refusal from being undone by a restore? | Each action names its era, and only an owner resumes an order | Reasoned | |
 | [dated-request-ids](dated-request-ids.md) | How is a forgotten request id told from a new one? | By its date, against the horizon of the log | Reasoned | |

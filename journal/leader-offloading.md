@@ -1,5 +1,9 @@
 # Followers check and sign for a busy leader
 
+**This was built, measured and taken out.** The code is [a patch](leader-offloading.patch), and ran until commit 15f1fbf0. At 30,000 trades a second [on separate machines](where-time-goes.md#with-sealed-orders-and-the-windows-slack-at-e97e7e6e),
+it saved the leader 1.2 of its 4.7 cores and cost the followers 2. The p50 was 43 to 58 ms with it, and 40 to 43 without. It did not rescue a leader that was already full, and it lets a stolen follower have an unsigned order accepted.
+It may be worth that for 50,000 a second, which was not tried. The rest of this entry describes it as it was built.
+
 ## The problem
 
 On separate machines the sequencers' leader [carried 26,000 trades a second with full cores](where-time-goes.md), while each follower used two. It spent 215 to 245 µs a trade, and may spend about 130 if 30,000 are to have a p99 of 100 ms.
@@ -38,7 +42,7 @@ Asking both followers would remove the single word. It would double their work a
 
 ## What it gains
 
-**It has not run on separate machines.** Here all nodes shared four virtual cores. Each sequencer was started on one core and then pinned to one of its own, so that 2,400 fills a second count as heavy traffic.
+In the first trials, all nodes shared four virtual cores. Each sequencer was started on one core and then pinned to one of its own, so that 2,400 fills a second count as heavy traffic.
 Each exchange sent a parcel every 30 ms. By the consensus threads' time, entries were still about a third as large as at 30,000.
 
 ```sh

@@ -133,6 +133,11 @@ This was `failover` for 75 s on a new chain, with one exchange of three members 
 
 The exchange resumed its term 0.1 s after the first run's kill. Its refusals came in two stretches, and those were the seconds in which its host took most. So the host is the likely cause, but that is not shown.
 
+### On one machine
+
+Three alternate runs of each build, before and after those first changes, played two loads on one idle machine. At 2,500 trades a second, `busy-taker` went from a p99 of 30 s to 96 to 131 ms, and from 1.25 moves a trade to 0.02.
+At 5,000, `one-exchange` had a p99 of 91, 108 and 871 ms before, and 162 to 397 after. That rise was not traced.
+
 ## The third question
 
 Every run so far lasted a minute, in which all traders are new. What limits the leader once they are not, and does any node's memory grow? That takes the same 26 machines for five minutes.
@@ -160,3 +165,55 @@ The window aims at one round trip and 30 ms. With the leaders in two sites a par
 
 In the long run each sequencer's memory rose to 3.8 GB in 150 s, and then stayed under 4.1. Moves fell to 0.24 a trade, of which 0.11 were deposits' renewals and 0.12 splits.
 Eleven snapshots took 138 of the leader's 300 s. Four closures of about 2 s refused 117,000 trades for a backlog of proofs or posts, although the slowest trade was final in about 30 s.
+
+## The fourth question
+
+Orders are now sealed, a new quote or desk takes fewer passes, and the window has slack. Followers can also check and sign for the leader. None of that had run on separate machines.
+Is 30,000 carried, does offloading pay, and are the refusals of the last runs gone? It takes the same layouts.
+
+## With sealed orders and the window's slack, at e97e7e6e
+
+**One run carried 30,000 trades a second with one refusal, at a p99 of about 200 ms. The next, whose leader had a slower machine, collapsed.**
+Of 30 machines, a short trial gave the quietest to the sequencers and then to the exchanges. The last runs had no such choice, so part of each gain is the machines'.
+The chains were new, proofs were the stand-in, and each run was made once. A switch that was not kept turned offloading on and off, and it was off except where this says so.
+
+| Seconds of 30,000 a second | Offloading | p50, p90 and p99, in ms | The leader's cores | Its followers' |
+|---|---|---|---|---|
+| 50 to 80 | Off | 40, 85 and 203 | 4.7 | 2.6 and 2.3 |
+| 80 to 110 | On | 58, 118 and 283 | 3.4 | 4.2 and 2.7 |
+| 110 to 140 | Off | 43, 100 and 230 | 4.7 | 2.6 and 2.2 |
+| 140 to 170 | On | 51, 104 and 250 | 3.5 | 3.6 and 3.1 |
+| 170 to 200 | Off | 40, 81 and 195 | 4.6 | 2.6 and 2.1 |
+| 200 to 230 | On | 43, 88 and 203 | 3.5 | 3.7 and 3.1 |
+
+So the leader takes 155 µs a trade, where it took 215. The one refusal was for lack of funds. Nine of the twelve loads finished their checks before the run was ended, and their 4.9 million receipts were final and their balances exact.
+They made 0.087 moves a trade. [Offloading was taken out](leader-offloading.md).
+
+A pass from an exchange to the leader and back took 31 ms, against a floor of 5. The taker's own p99 was four to five times its median in every run below, whatever a pass took. So over 1% of takers make about five passes, and that is untraced.
+If no trade made more than three, this run would by calculation be near the target.
+
+### The collapse
+
+The second run was to last 20 minutes, on the same machines. Another sequencer led, whose machine had needed a fifth more time than the third one's as a follower. It was full within seconds, at about 5.5 cores.
+After 20 s the loads began to give up trades whose takers had found no quote, and after three minutes the worst load was served only a third of its trades. Turning offloading on did not help, as half of the jobs came back late.
+
+The leader then judged 96,000 commands a second, against 73,000 in the good run, and a commit took 237 ms. The one exchange that was read made 1,300 fills a second and turned nothing away as an overload. Two of the same day's changes could each feed this, and neither was tried alone:
+
+- [The window's slack](window.md) lets a queue stand at a leader that is really full.
+- The load's makers now open a quote for a single trade whenever their standing quote is being signed again. So a slow log gets more orders and moves for each trade.
+
+Before those changes, a full leader went on carrying 26,000.
+
+### The other loads
+
+| Load | At 9486ce48 | Now |
+|---|---|---|
+| 5,000 a second on one exchange, for 75 s from a cold start | 60% refused on a busy host | None refused. The p50 was 23 ms and the p99 260. Ordinary stretches of five seconds had 92 to 172, the first had 740, and that of the busy second 710 |
+| Its moves a trade | | 0.26, of which 0.19 were splits |
+| Three sites | Up to 75% refused, or a p50 of 120 to 150 ms | None refused in two runs. Ordinary stretches had a p50 of 49 to 63 ms and a p99 of 250 to 380. One load of the eight was not fetched |
+| The leaders' site is paused | A pause of 1.9 s, and refusals | A pause of 1.1 s, and none refused. A tenth of the next five seconds' trades waited over 2.5 s, and the worst 29 s |
+| The sequencers' leader is paused | 0.24 s | 0.14 s, and none refused |
+| The exchange's leader is paused in a busy second | 0.8 s, and none refused | 0.5 s, and **12,800 refused** as overloaded |
+| 36,000 a second on one exchange | 7,500 carried, at a p99 of 2 to 7 s | 9,000 to 14,000 carried, at a p99 of 2.5 to 11 s. Refusals took as long, and waits were usual 3 s after the burst |
+| `busy-maker` at 5,000 a second | Not run | **About 450 a second were carried,** with every machine nearly idle |
+| `crowd` | Ended too early | A million orders stood after 260 s. The load's machine allowed only 20,000 open files, so it shows nothing about 40,000 clients |

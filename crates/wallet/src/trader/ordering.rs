@@ -357,6 +357,7 @@ fn rules_out_other_runs(failure: &Failure, began: Option<SystemTime>) -> bool {
     match failure {
         TooOld | ClockAhead => began.is_none_or(has_lapsed),
         OtherTerms | Flawed(_) | Contradictory | BadFills | OldRules | Forbidden(_) => true,
+        NoExchange | CannotShow => true,
         _ => false,
     }
 }

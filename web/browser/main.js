@@ -10,6 +10,21 @@ const ENDED = "wallet ended";
 /** @param {string} text */
 const tell = (text) => show("gate-news", [el("p.alert.warn", text)]);
 
+/** The open wallet is then only in memory, so this is the last chance to read its phrase. */
+async function warnOfErasure() {
+  const { onErased } = await import("../trading/durable.js");
+  const outcomes = await import("../trading/outcomes.js");
+  const { account } = await import("../trading/state.js");
+  // The tab remembers its notices, and this one was about the wallet before.
+  await account;
+  outcomes.dismiss("erased");
+  const title = "The browser has erased the wallet's storage";
+  const lines = [
+    "Only your recovery phrase brings the wallet back. If you lack it, press Wallet and Show phrase now. Then reload the page, and restore the wallet.",
+  ];
+  await onErased(() => outcomes.tell("erased", { tone: "bad", title, lines }));
+}
+
 async function start() {
   const { passGate } = await import("./gate.js");
   const { offerKeys } = await import("./keys.js");
@@ -36,6 +51,8 @@ async function start() {
   useCarrier(line);
   await import("../trading/page.js");
   byId("gate").hidden = true;
+  // Without that database, the page already refuses each order, and says why.
+  warnOfErasure().catch(() => {});
 }
 
 const ended = sessionStorage.getItem(ENDED);

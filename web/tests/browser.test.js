@@ -355,6 +355,22 @@ test("the program agrees with it, from the phrase that it shows and from its fol
   await page.locator("#secret li").first().waitFor({ state: "detached" });
 });
 
+test("an open wallet whose storage is erased still gives its phrase", inChromium, async () => {
+  const tools = await browser.context.newCDPSession(page);
+  const { origin } = new URL(site.url);
+  await tools.send("Storage.clearDataForOrigin", { origin, storageTypes: "all" });
+  await shows("#outcomes", "has erased the wallet's storage");
+  await button("Wallet").click();
+  await page.locator("#keys input").fill(PASSPHRASE);
+  await button("Show phrase").click();
+  await page.locator("#secret li").first().waitFor();
+  assert.equal((await page.locator("#secret li").allTextContents()).join(" "), phrase);
+  await page.reload();
+  await restore(page, phrase);
+  await shows("#freshness", "Live");
+  assert.doesNotMatch(await page.locator("#outcomes").innerText(), /has erased/);
+});
+
 /** @param {"erase" | "damage"} harm */
 async function harmStorage(harm) {
   await page.goto(`${site.url}nodes.txt`);

@@ -666,6 +666,28 @@ test("a call outlasts the loss of what the browser had yet to write out", async 
   await cancelAll();
 });
 
+test("a refused call that a killed browser brings back is not sent by itself", async () => {
+  await settle();
+  await fillInBid("913");
+  let unerased = "";
+  await page.route("**/orders", async (route) => {
+    if (route.request().method() !== "POST") return route.continue();
+    unerased = await page.evaluate(() => JSON.stringify(localStorage));
+    return route.continue({ postData: { ...route.request().postDataJSON(), market: "ETH/ETH" } });
+  });
+  await button("Buy ETH").click();
+  await shows("#outcomes .bad", /913Not done/);
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await dismissAll();
+  await page.evaluate((all) => void Object.assign(localStorage, JSON.parse(all)), unerased);
+  await page.reload();
+  // By then the page has had its chance to send it.
+  await shows("#freshness", "Live");
+  await page.waitForTimeout(2000);
+  assert.deepEqual(await openPrices(), []);
+  await button("Forget it").click();
+});
+
 test("a refusal says what to change", async () => {
   await settle();
   await fillInBid("912");
@@ -748,6 +770,20 @@ test("a wallet that only watches says so, and offers no way to spend", ofProgram
   assert.equal(await button("Withdraw").count(), 0);
   assert.ok(await page.locator("#place").isHidden());
   assert.ok(await page.locator("#skip").isHidden());
+});
+
+test("a wallet that only watches does not call an earlier call undone", ofProgram, async () => {
+  const { account } = await veil("wallet balance");
+  const call = { path: "/withdraw", body: { amount: "3", asset: "USDC" } };
+  const saved = { id: "arrived", source: "withdraw", title: "arrived", call, doubt: "it is old" };
+  await page.evaluate(({ key, saved }) => localStorage.setItem(key, JSON.stringify(saved)), {
+    key: `call ${account} arrived`,
+    saved: { ...saved, repeatUntil: 0 },
+  });
+  await page.reload();
+  await button("Repeat").click();
+  await shows("#outcomes", "only a view key");
+  assert.doesNotMatch(await page.locator("#outcomes").innerText(), /Not done: this folder/);
 });
 
 test("it has asked nobody else, and has had no error", () => {

@@ -123,11 +123,21 @@ async function withLock(id, work) {
   }
 }
 
+/**
+ * A killed browser can bring back a call that had ended, perhaps as refused. Its copy stays gone.
+ * @param {Saved} open
+ */
+async function isKept({ id, call }) {
+  const copies = await kept(prefix + id).catch(() => undefined);
+  // A cancel is sent even without a copy.
+  return copies?.length !== 0 || call.path === "/cancel";
+}
+
 /** @param {string} id */
 async function persist(id) {
   for (let open; (open = openCall(id)) && Date.now() < open.repeatUntil;) {
     // A tab that has the new token may be waiting.
-    if (state.link === "locked") return;
+    if (state.link === "locked" || !(await isKept(open))) return;
     await attempt(open, false);
     await sleep(REPEAT_EVERY_MS);
   }
@@ -157,7 +167,9 @@ async function attempt(open, isFirst) {
     // Most failures speak of this attempt alone, so they cannot lift an earlier doubt.
     const isCertain =
       error instanceof Problem &&
-      (isFirst ? error.status !== 504 : [400, 409].includes(error.status));
+      (isFirst
+        ? error.status !== 504
+        : [400, 409].includes(error.status) && error.code !== "watch_only");
     if (error instanceof DOMException && error.name === "TimeoutError" && waitingWithdrawal(id)) {
       // The wallet has the call, so there is no doubt, and a repeat only waits for its outcome.
       if (openCall(id))

@@ -15,6 +15,12 @@ const database = new Promise((resolve, reject) => {
 });
 
 /**
+ * A browser closes the database when it erases the site's storage.
+ * @param {() => void} act
+ */
+export const onErased = (act) => database.then((open) => open.addEventListener("close", act));
+
+/**
  * @template T
  * @param {(store: IDBObjectStore) => IDBRequest<T>} work
  * @returns {Promise<T>}

@@ -73,7 +73,8 @@ function openCall({ id, title, doubt }) {
   const waiting = waitingWithdrawal(id);
   if (waiting) {
     const text = `The wallet waits for privacy, until about ${clock(waiting.expected_at)}.`;
-    return el("div.alert.calm", el("b", title), el("p", text));
+    const advice = "Keep the wallet open until then.";
+    return el("div.alert.calm", el("b", title), el("p", `${text} ${advice}`));
   }
   if (running.has(id) && !doubt) return el("div.alert.calm", el("b", title), el("p", "Sending…"));
   const next = running.has(id)

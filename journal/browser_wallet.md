@@ -75,3 +75,23 @@ Two builds in different folders of one machine gave the same fingerprint. Two ma
 
 An earlier attempt, whose code was lost, took 3.5 s to unlock and 10.9 s to restore, so it is not known what made the difference.
 On the disk, a purchase misses its target in two rounds of three. That has not been profiled. The likely causes are that a flush holds up the worker's one thread, and that the open page reads its balance and history there meanwhile, which nobody asked of the program.
+
+## An independent trial
+
+A model that wrote none of this code used the wallet from the README and the manual, in headless Chromium. No funds were lost, and nothing took effect twice.
+
+| Trial | What was tried |
+|---|---|
+| As a newcomer, with real proofs and default settings | Creating, depositing, trading, paying, being paid, locking and unlocking, with screenshots at 375 and 1,280 pixels. Phrases had capitals, commas, line breaks and two numbered columns, and a view key was wrapped. The program agreed, from the phrase and from the saved folder |
+| Failures, with a stand-in for proofs | An order, a payment and a withdrawal each met a reload, a kill while no answers arrived, and a kill followed by a restore. The program's history then had each once. There were also a stopped first tab, two tabs that paid one invoice or unlocked at once, a silent network, the death of every leader, and erased storage |
+| As an operator | Host names, a root and an intermediate authority, RSA and P-384 keys, and renewals with a missing or wrong key. Chromium and Firefox each checked those certificates, and traded |
+
+It found these faults, all in the page.
+
+- A killed browser brings back calls that had ended, because it writes `localStorage` out late. The page would then send a refused one again by itself. It now does that only for a call that still has its copy in IndexedDB.
+- After a restore from a view key, an open call was reported as not done, which that wallet cannot know.
+- When the storage of an open wallet was erased, the page said nothing of the phrase, although it could still show it.
+- A withdrawal that waited for privacy did not say that it needs the wallet to stay open.
+- The page's own storage is not encrypted. That is a [known issue](../docs/known-issues.md#security-and-privacy).
+
+A withdrawal that meets the death of the leaders can be refused as "no quorum", and must then be entered again. The failures were tried only in Chromium, but for one reload in Firefox. Full storage, exits and the speed targets were not tried again.

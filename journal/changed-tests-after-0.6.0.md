@@ -74,6 +74,7 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 | `wallet_keeps_spacing.py` | Stricter. A caller's own id must be `unknown`, and one that is known to be new must be `failed` as before | None |
 | `silent_rerun_orders_twice.py` | Its second half is gone with the file that it tested. A rerun in an overload now stays `unknown`, as `busy_rerun_orders_twice.py` requires | None |
 | `test_late_fills.py` and `test_stream_starts.py` | Stricter. Their fakes have the real signatures, and check the arguments | None |
+| `every_daemon_has_every_fill_once` in `tests/promises` | It now knows a fill from the ledger by its missing batch, as the record had already given it a receipt. So such a fill may gain a batch, as the manual says | None |
 
 ## What their authors did not run
 

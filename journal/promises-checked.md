@@ -1,5 +1,41 @@
 # What checked each promise
 
+## After release 0.6.0
+
+A model checked the promises about orders and money, with the changes from 9486ce48 to 61fd1118 in view. It had written none of those but shown sizes, so that part is not independent.
+It used four cores and the stand-in for proofs, so **no audit was run**, and that check failed in each run. In all runs but the first, a patch that was not kept made the leader offload every job.
+
+`run_traffic.py` now also sends first attempts, commands with no request id, calls to starting daemons, immediate orders on fresh deposits, lone brief orders, brief quotes and shown sizes. It had four runs.
+
+| Run | Calls | Faults | What else failed of its 39 checks |
+|---|---|---|---|
+| Seed 1, at 4f2e8965 | 5,231 | 38 | Nothing |
+| Seed 2, at d3b60c02 | 6,248 | 61 | The checker missed that a fill from the ledger has no batch, and is mended. A daemon exited with status 1 while all sequencers were down, and said why. Five orders whose guarding feed had closed were `cancelled`, and not `disconnected`, after their daemon was killed |
+| Seed 3, with both fixes below | 807 | 37 | Other tests starved it, so trades were refused for most of it and a key was not replaced in time |
+| The same, shorter | 3,964 | 53 | Other programs starved its end, so gateways were out of reach and a restored folder got no receipts. The judge crashed on that, and another folder's rows were used. Seven balances during an exit failed only as the checker leaves out `withdrawing`. It also found the two wrong reports below |
+
+Directed scripts, which are not in the repository, checked the rest.
+
+| About | How | Result |
+|---|---|---|
+| Starting wallets | About 30 orders from stale folders, after another's trades and holds, six new receipt keys, a new home and a halt. Eight more ran with no gateway | The orders held. Quotes had find 1 |
+| Sealed orders | Four phrases were restored with open and partly filled orders, then cancelled hard or not, and left by `exit`. One left by force after a fill on its deposit | Held |
+| A `Set` that follows its `Open` | 16 cases in which a relay held or dropped messages, while the quote was taken, moved or cancelled, or its daemon died | Held |
+| `Extend` | Seven kinds of setting traded 12 s after their daemons were killed or paused | Held |
+| Whole notes | 12 commands beside each of five kinds of lone order | Find 2 |
+| Offloading, and the table in pieces | 59,232 orders through ten kills, pauses and wipes of sequencers and two new receipt keys. All 59,261 receipts had a good signature. Of 150 that were looked up, 149 were final, and one still receipted. 3,000 resting orders outlasted snapshots of 20 MB | Held |
+| An exchange's quicker failover | 1,438 settings and 5,058 takers through 48 pauses and kills. The second run's 149 cancels were checked against their fills | No old price traded, and no cancel was lost |
+| Overload and a busy taker | Three daemons sent 117,492 orders, of which 34,493 met `busy`. A small trader's 113 orders, replacements and cancels were all done | No failed or refused order traded, and every balance was exact |
+| Shown sizes | 150 settings that changed `show` under 618 takers, and a mandate through a failover | Held |
+
+| Find | What happened |
+|---|---|
+| 1 | A quote that went ahead of the first round could not be moved, and its old price traded. It is fixed (`first_quote_cannot_move.py`) |
+| 2 | `withdraw all FEE` failed beside an order on a whole note. It is fixed (`whole_note_keeps_all_fee.py`) |
+| 3 and 4 | Two folders that raced under one request id gave different outcomes, once for an order and once for a payment. Neither moved money twice. They are [known issues](../docs/known-issues.md#wrong-reports), and were not reproduced |
+
+It did not try the Python client, `run.py`, quotas, real proofs, a change of fee, or offloading at its own threshold.
+
 ## Release 0.5.0
 
 A model that had not written the code listed the promises of the brief, the design and the manual at 4a406da0. It used only the program, the Python client and a browser.

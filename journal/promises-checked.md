@@ -3,7 +3,7 @@
 ## After release 0.6.0
 
 A model checked the promises about orders and money, with the changes from 9486ce48 to 61fd1118 in view. It had written none of those but shown sizes, so that part is not independent.
-It used four cores and the stand-in for proofs, so **no audit was run**, and that check failed in each run. In all runs but the first, a patch that was not kept made the leader offload every job.
+It used four cores and the stand-in for proofs, so **no audit was run**, and that check failed in each run. A patch that was not kept made the leader offload every job, in the last three runs below and in the scripts for offloading and failover.
 
 `run_traffic.py` now also sends first attempts, commands with no request id, calls to starting daemons, immediate orders on fresh deposits, lone brief orders, brief quotes and shown sizes. It had four runs.
 
@@ -11,8 +11,8 @@ It used four cores and the stand-in for proofs, so **no audit was run**, and tha
 |---|---|---|---|
 | Seed 1, at 4f2e8965 | 5,231 | 38 | Nothing |
 | Seed 2, at d3b60c02 | 6,248 | 61 | The checker missed that a fill from the ledger has no batch, and is mended. A daemon exited with status 1 while all sequencers were down, and said why. Five orders whose guarding feed had closed were `cancelled`, and not `disconnected`, after their daemon was killed |
-| Seed 3, with both fixes below | 807 | 37 | Other tests starved it, so trades were refused for most of it and a key was not replaced in time |
-| The same, shorter | 3,964 | 53 | Other programs starved its end, so gateways were out of reach and a restored folder got no receipts. The judge crashed on that, and another folder's rows were used. Seven balances during an exit failed only as the checker leaves out `withdrawing`. It also found the two wrong reports below |
+| Seed 3, with both fixes below | 807 | 36 | Other tests starved it, so trades were refused for most of it and a key was not replaced in time |
+| The same, shorter | 3,964 | 53 | Gateways and sequencers were out of reach at its end, probably because other programs had its cores, and a restored folder got no receipts. The judge crashed on that, and another folder's rows were used. Seven balances during an exit failed only as the checker leaves out `withdrawing`. It also found the two wrong reports below |
 
 Directed scripts, which are not in the repository, checked the rest.
 
@@ -24,7 +24,7 @@ Directed scripts, which are not in the repository, checked the rest.
 | `Extend` | Seven kinds of setting traded 12 s after their daemons were killed or paused | Held |
 | Whole notes | 12 commands beside each of five kinds of lone order | Find 2 |
 | Offloading, and the table in pieces | 59,232 orders through ten kills, pauses and wipes of sequencers and two new receipt keys. All 59,261 receipts had a good signature. Of 150 that were looked up, 149 were final, and one still receipted. 3,000 resting orders outlasted snapshots of 20 MB | Held |
-| An exchange's quicker failover | 1,438 settings and 5,058 takers through 48 pauses and kills. The second run's 149 cancels were checked against their fills | No old price traded, and no cancel was lost |
+| An exchange's quicker failover | 203 settings, 581 takers and 149 cancels through 21 pauses and kills. A larger run was not judged, as its script crashed | No old price traded, and no cancel was lost |
 | Overload and a busy taker | Three daemons sent 117,492 orders, of which 34,493 met `busy`. A small trader's 113 orders, replacements and cancels were all done | No failed or refused order traded, and every balance was exact |
 | Shown sizes | 150 settings that changed `show` under 618 takers, and a mandate through a failover | Held |
 

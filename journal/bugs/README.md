@@ -482,6 +482,7 @@ These are in the order of their files' names.
 - [A watching wallet's page offered every way to spend](page_watch_only_spends.md)
 - [With no builder, the web page said that no receipt was overdue](page_with_no_builder.md)
 - [A payment that another folder made anew is called refused](paid_anew_called_refused.md)
+- [Answers that named a new era earned credit, and a slow log then filled](new_era_fills_log.md)
 - [Resends that fell due together held up receipts in a slow log](parked_resends_fill_log.md)
 - [Two folders that ran one request at once made two orders, or refused one that stood](paused_folder_orders_twice.md)
 - [A paused gateway got a refused action a receipt after a rebuild](paused_gateway_revives_refused.md)

@@ -203,8 +203,12 @@ impl Forwarder {
         let now = Instant::now();
         let is_overloaded = self.waiting_line.is_overloaded(now);
         let named = answers.into_iter().map(|it| if is_overloaded { as_overload(it) } else { it });
-        for took in named.filter_map(|it| self.outstanding.deliver(it, now)) {
-            self.credit.answered(took, now);
+        for answer in named {
+            // These come at once however slow the log is, and their actions all return in the new era.
+            let earns = !matches!(answer.outcome, Some(action_answer::Outcome::OtherEra(_)));
+            if let Some(took) = self.outstanding.deliver(answer, now).filter(|_| earns) {
+                self.credit.answered(took, now);
+            }
         }
     }
 

@@ -114,6 +114,11 @@ fn a_burst_on_a_slow_link_is_served_at_its_pace_whatever_else_fails() {
 }
 
 #[test]
+fn the_trades_that_waited_for_a_new_era_do_not_fill_a_slow_log() {
+    (1..4).for_each(|luck| _ = passes(&format!("run --seeds 87,124 -- --luck {luck}")));
+}
+
+#[test]
 fn no_trade_is_refused_while_a_group_grows_and_shrinks() {
     for (seed, sequencers) in (0..12).zip([1, 3, 5].into_iter().cycle()) {
         let verdict = passes(&format!("play {seed} --faults resize --sequencers {sequencers}"));

@@ -1,6 +1,6 @@
 # Tests that changed after ed252d6f
 
-The models that made the fixes to release 0.6.0 listed the tests that they changed. The verdict is the author's own, unless the last column says that a second model read the change.
+The models that made the fixes to release 0.6.0 listed the tests that they changed. The verdict is the author's own, unless the last column says that a second model read the change. [A later review](#a-models-review-at-b1623117) read most of them again.
 
 ## Looser or narrower
 
@@ -85,3 +85,34 @@ A model that wrote none of these read the scripts. It did not read the ledger's 
 - At level 3, the simulator passed 72 seeds of the campaign, the three seeds of resizes, and its tests of slow, killed and silenced leaders, slow disks and planted defects. The rest of `crates/sim/tests/quick.rs` was not run with that change.
 - No rollback to 0.6.0 was played with the log's changes.
 - The order simulator's five tests of seeds passed once at levels 2 and 3, through an edit that was not kept. A second model has since added 40 seeds at level 3. It also played 340 there and 100 at levels 1 and 2, and none failed, but that was before its own fixes to quotes.
+
+## A model's review, at b1623117
+
+A model that wrote none of the tests read every hunk between ed252d6f and b1623117 that removes or changes a line in `tests/repro`, `tests/promises`, `web/tests`, the Python client's tests and the larger Rust suites.
+It also looked for every Rust test whose name is gone. It did not read the fault harness, `crates/sim/src`, the settlement model, or unit tests inside source files. It ran only the control of `hard_cancel_takes_a_minute.py`, so all else is by reading.
+
+Where the tables below say nothing, it agrees with the verdicts above.
+
+### What should be restored
+
+| Test | Verdict | The change that restores it |
+|---|---|---|
+| `Daemon.post` in `tests/repro/lib.py` (not listed above) | **Narrower.** It sends `Veil-First-Attempt` with its own ids, which no program for 0.6.0 does. With that header an order skips a starting desk's first search, and a failure is `failed` and not `unknown`. Over 200 scripts use `Daemon`, and only calls that name their own id take the plain path. The traffic checker still sends 30% of its first attempts plain | Send no header from `post`. Give it through `call` where a script needs `failed`, as for the new order in `wallet_keeps_spacing.py` |
+| `an_old_chain_says_that_it_lacks_the_sixth_rules_...` (not listed above) | **Looser.** It lost its check that the ledger refuses a decree which older replicas could not read. The ledger has that guard for the seventh rules, and no test reaches it | Put the block back with `Decree::SeventhRules`, and expect "format level 3" |
+| `hard_cancel_takes_a_minute.py` | **Looser.** The old bound of one move for each quote was wrong for the new rule. But the new bound comes from the fees that the wallet has paid, so a wallet that wastes moves raises its own bound. With 512 quotes it was 527, and the cancel made 524 moves | Also require `notes <= QUOTES * 1.1` |
+| `one_client_fills_provers.py` (not listed above) | **Its workload was eased twice after it failed.** It is new since 0.6.0. Both failures had one cause: a prover ran slower than it claimed, and one client's flood then closed admission for all. That is a real limit of the quotas, and no test or known issue has it. The script also never checks that the flood gets most of the provers' time | List that limit in the known issues. Require over 3,200 receipts, which is half of what the provers carry |
+| `every_daemon_has_every_fill_once` | **Slightly looser than the manual needs.** A fill that had no batch may change its receipt too, even if the daemon gave one. The record hides which fills had none, as it fills their receipts in | Mark those fills in `name_bare_fills`, and exempt only a marked fill that has no batch |
+| The overload model's even burst | **Almost as strict.** `an_even_overload_keeps_every_queue_short_...` has the old load and the old bound of 95 ms. It dropped two checks: that 95% is carried, and that nothing is refused before the burst. The bound of 245 ms is for a new, uneven load, which has both checks | Add both to the even test |
+
+### Narrower, with nothing to restore
+
+| Test | Verdict |
+|---|---|
+| `silent_rerun_orders_twice.py` | It is new since 0.6.0. Its second half required that a rerun in an overload ends as `failed` at last, and that promise was given up on purpose. `busy_rerun_orders_twice.py` still requires one order, and no false `failed` |
+| The two tests of `patience.rs` (not listed above) | They went with that mechanism, and so did its cut-off of 60 ms. The model now allows a refusal 100 ms at the p99. Real overloads miss both bounds by far |
+| `old_withdrawal_arrives_late.py` | It now upgrades the cluster before the old withdrawal arrives. Level 3 refuses any action with no era, so the script no longer needs the fix that it was written for. Its promise is still checked |
+| `trades_go_on_while_the_third_rules_begin` (not listed above) | Its load now starts after the upgrade, as old rules take no trades. Only `rolling_upgrade_trades.py` starts new rules under a load, and only `.ci/long` plays that |
+| `second_directory_halts_again.py`, and `one_mark_holds_back_the_whole_group` (not listed above) | They no longer play format level 1 and level 2 by name |
+| The order simulator's market order that waits (not listed above) | It now needs two merges in place of one to be held up, and checks the same |
+
+`idle_mandate_kills_open_order.py`, the two scripts named `*_oversells_after_failover.py` and `watched_ledger.rs` also changed without being listed. Each keeps its checks, and the changes let it reach its fault under the new design.

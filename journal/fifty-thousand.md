@@ -1,6 +1,6 @@
 # Reaching 30,000 and 50,000 trades a second
 
-Each figure is one run, on the machines that [the manual](../docs/performance.md) describes. The manual has the current results. This entry has how they were reached.
+Each figure is one run, on the machines that [the figures](figures-before-0.7.0.md#direct-swaps) describe. Those are the results. This entry has how they were reached.
 
 ## The problem
 
@@ -103,7 +103,7 @@ These failures came at 50,000 a second. The first row is from the run of 270 s, 
 
 ## The release's run: 50,000 a second for 840 s
 
-It followed [cheaper receipts](cheaper-receipts.md) and [builders at peak](builders-at-peak.md). [The manual](../docs/performance.md) has its layout and totals. Of 47 machines, a test of random
+It followed [cheaper receipts](cheaper-receipts.md) and [builders at peak](builders-at-peak.md). [Another entry](figures-before-0.7.0.md#direct-swaps) has its layout and totals. Of 47 machines, a test of random
 reads took from 5.1 to 9.8 s, and the sequencers and gateways were given the quickest. Nothing was refused in 43.4 million trades, through the failures too. Two aims were missed.
 
 **Receipt p99 was 122 ms, where the aim is 100.** The busy seconds are 5% of all trades, so they alone set it. Each had a p99 of 76 to 240 ms, and the other seconds had 49. No trade waited over 290 ms.

@@ -12,7 +12,7 @@ One machine cannot carry more than about 7,000 trades a second through exchanges
 
 ## The runs
 
-A model made each once, on machines of 8 cores. The quickest machines in a short trial got the sequencers and exchanges, except in runs 3 and 7. All but run 6 had a new chain and no top-up of proofs. [Performance](../docs/performance.md#trading-through-exchanges) has more on the later ones.
+A model made each once, on machines of 8 cores. The quickest machines in a short trial got the sequencers and exchanges, except in runs 3 and 7. All but run 6 had a new chain and no top-up of proofs. [Another entry](figures-before-0.7.0.md#trading-through-exchanges) has more on the later ones.
 
 | Run | Commit | Load | Result |
 |---|---|---|---|

@@ -2,7 +2,7 @@
 
 [Spacing](../spacing.md) has since replaced the shedding that this entry describes.
 
-**Fills no longer stop, but the aim of 90% of capacity is not shown on real processes.** It was seen in one run of commit 0ae49db6 on [separate machines](../../docs/performance.md#the-whole-order-path). Each of six loads ran:
+**Fills no longer stop, but the aim of 90% of capacity is not shown on real processes.** It was seen in one run of commit 0ae49db6 on [separate machines](../figures-before-0.7.0.md#the-whole-order-path). Each of six loads ran:
 
 ```sh
 veil load --cluster cluster --out run --through exchange --rate 5000 --traders 400000 --seconds 130 --burst 30000 --burst-at 100 --burst-seconds 15 --seed 1 --share N/6 --start-at TIME

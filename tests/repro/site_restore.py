@@ -20,8 +20,10 @@ def scenario():
             alice("withdraw", 10, "USDC")
             c.quiet(alice)
         c.ready("builder-0")
+        # A node that ran on could see a final block which the export lacks, and would rightly object.
+        c.kill(*(name for name in c.running if name not in ledgers))
         before = export(c, "before")
-        c.kill(*c.running)
+        c.kill(*ledgers)
 
         # With no sequencer left, only the builder knows what was final.
         c.wipe(*ledgers[1:], *sequencers)

@@ -10,7 +10,7 @@ In each case the row is gone, so no rule about single orders can know of it.
 
 ## What is built
 
-The rule belongs to the market. No stop is triggered while makers are kept out, or for four seconds afterwards. [The manual](../docs/exchange.md#stops-in-a-book-that-is-refilling) lists the occasions.
+The rule belongs to the market. No stop is triggered while makers are kept out, or for four seconds afterwards. [The manual](../docs/spec/matching.md#stops-in-a-book-that-is-refilling) lists the occasions.
 
 | Question | Built | Weighed and dropped |
 |---|---|---|

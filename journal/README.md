@@ -191,6 +191,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [crate-boundaries](crate-boundaries.md) | What does each program compile? | Clients leave out the prover | Reasoned | |
 | [one-home](one-home.md) | What was solved twice, and which files imported each other? | One ledger follower and one shutdown order, and no circles | Reasoned | |
 | [module-groups](module-groups.md) | How are the wallet's and replication's modules grouped, and what were they called? | By job, with a type that owns each group's saved state | Reasoned | |
+| [manual-by-task](manual-by-task.md) | How is the manual kept short without losing a fact? | One task to a page, with its exceptions in the specifications | Reasoned | |
 | [fault-testing](fault-testing.md) | How are the promises checked under faults? | Real processes, and a record that is judged afterwards | Partly | |
 | [test-queue](test-queue.md) | How do all tests share a machine? | One queue, in which each declares its cores | Measured | |
 | [fault-sweep](fault-sweep.md) | Does any one cut link or hung disk stop trading? | Each is played in turn | Measured | |

@@ -23,6 +23,11 @@ impl RoundTrip {
         self.mean.unwrap_or(ROUND_TRIP_MAX)
     }
 
+    /// Whether any note has come back after `time`.
+    pub fn has_return_since(&self, time: Duration) -> bool {
+        self.last_return > time
+    }
+
     /// Whether a note has come back a round trip or more after `time`. The clock alone would also
     /// say so in a stall, when moves can only add to the backlog.
     pub fn has_passed_since(&self, time: Duration) -> bool {

@@ -21,6 +21,7 @@ fn main() {
         ("taker, 100 markets", Shape { markets: 100, stock: 30, shared_stock: 300, ..hot }),
         ("taker, 100 thin markets", Shape { markets: 100, stock: 2, rate: 2000.0, ..hot }),
         ("taker, hot", hot),
+        ("taker, middling", Shape { rate: 60.0, trades: hot.trades / 8, ..hot }),
         ("taker, tight", stocked(20)),
         ("taker, tight and slower", Shape { rate: 1000.0, ..stocked(5) }),
         ("taker, uniform", Shape { sizes: Sizes::Uniform, ..stocked(100) }),

@@ -27,8 +27,11 @@ use crate::round_trip::ROUND_TRIP_MAX;
 const SHARE: u128 = 8;
 /// A whole note may have to wait for its row's end, as when its exchange is away (journal/whole-notes.md).
 const WHOLE_NOTE_LIFETIME_MAX: Duration = Duration::from_mins(1);
-/// Once this many immediate orders wait, their notes are halved until there are two for each.
+/// Once this many short-lived orders have waited, together or in turn, their notes are halved until
+/// there are two for each that waits.
 const CROWD: usize = 4;
+/// A note that holds several assets also serves the other assets' queues, so a few more are wanted.
+const SPARE_NOTES: usize = 4;
 /// A note serves one order at a time, and this many carry 5,000 a second at round trips of 100 ms.
 const SPREAD_MAX: usize = 512;
 /// Each halving costs a fee, so resting orders get another note to split from only for every so many.
@@ -90,7 +93,11 @@ impl Desk {
             matches!(draft, Err(Obstacle::Moves(_) | Obstacle::Crowd(_) | Obstacle::Short(_)));
         match is_costly.then(|| self.misfit_of(order)).flatten() {
             Some(misfit) => self.fail_signing(id, Decline::Misfit(misfit).into()),
-            None => self.sign(id, draft?),
+            None => {
+                let draft = draft?;
+                self.waits = self.waits.saturating_add(self.has_waited(order).into());
+                self.sign(id, draft);
+            }
         }
         Ok(())
     }
@@ -136,9 +143,29 @@ impl Desk {
         queue.range(..queue.partition_point(|place| place.since <= end))
     }
 
+    /// Whether this order, whose turn it is, is short-lived and has waited for another to end.
+    fn has_waited(&self, order: &Order) -> bool {
+        let queue = self.queues.get(&order.wanted.order.assets().0);
+        let place = queue.and_then(|queue| queue.front()).filter(|place| place.chore.is_none());
+        order.is_short_lived()
+            && place.is_some_and(|place| self.round_trip.has_return_since(place.since))
+    }
+
     /// The split that a short-lived order takes along, if too few notes can serve orders like it.
     fn halving(&self, order: &Order, key: &Key, need: &Need) -> Option<Move> {
+        let wanted = self.notes_wanted(order, key, need)?.min(SPREAD_MAX);
+        let spread = |wanted| self.planner().spread(key, need, wanted);
+        spread(wanted)?;
+        spread(wanted.saturating_sub(self.moves_under_way(need.funds)))
+    }
+
+    /// How many notes should be able to serve a short-lived order, if there is a sign of too few.
+    fn notes_wanted(&self, order: &Order, key: &Key, need: &Need) -> Option<usize> {
         let crowd = self.crowd_behind(order, self.round_trip.mean() * 3 / 2);
+        // Orders that come one at a time never look like a crowd, however long their queue grows.
+        if self.waits + 1 >= CROWD && self.has_waited(order) && self.has_plenty_of_fees(0) {
+            return Some(2 * crowd.len() + SPARE_NOTES);
+        }
         let holds =
             self.notes.pool.get(key).filter(|_| crowd.len() >= CROWD)?.held(need.funds.asset);
         // Smaller orders have other notes, and larger ones could not use a half.
@@ -148,9 +175,7 @@ impl Desk {
             self.orders.get(id).is_some_and(|other| sizes.contains(&other.gives().amount))
         };
         let alike = crowd.take(SPREAD_MAX / 2).filter(is_alike).count();
-        let spread = |wanted| self.planner().spread(key, need, wanted);
-        spread(2 * alike).filter(|_| alike >= CROWD)?;
-        spread((2 * alike).saturating_sub(self.moves_under_way(need.funds)))
+        (alike >= CROWD).then_some(2 * alike)
     }
 
     /// How many of the busy notes that hold these `funds` are in an order's move, which mostly halves them.

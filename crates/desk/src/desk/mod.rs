@@ -94,6 +94,7 @@ impl Desk {
             calls: Calls::default(),
             queues: BTreeMap::new(),
             round_trip: RoundTrip::default(),
+            waits: 0,
             chores: BTreeMap::new(),
             errands: BTreeMap::new(),
             asks: BTreeMap::new(),

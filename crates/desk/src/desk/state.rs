@@ -60,6 +60,8 @@ pub struct Desk {
     /// Who waits for a note, by the asset that it gives.
     pub(super) queues: BTreeMap<Asset, VecDeque<Place>>,
     pub(super) round_trip: RoundTrip,
+    /// How many short-lived orders have had to wait for a note since the start.
+    pub(super) waits: usize,
     pub(super) chores: BTreeMap<u64, Chore>,
     pub(super) errands: BTreeMap<u64, Errand>,
     /// The ids to cancel, bar or read at the end of this poll.

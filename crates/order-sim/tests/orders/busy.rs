@@ -18,6 +18,18 @@ fn a_taker_keeps_up_in_one_hot_market() {
     keeps_up(SHORT, 0.05);
 }
 
+/// One note cannot carry their orders, though few of those come in any one round trip.
+#[test]
+fn traders_with_about_one_order_in_flight_seldom_wait_for_a_note() {
+    let middling = Shape { trades: 400, rate: 60.0, ..Shape::HOT };
+    let dealer = Shape { role: Role::Dealer, rate: 30.0, ..middling };
+    for shape in [middling, Shape { markets: 3, ..middling }, dealer] {
+        let figures = shape.play();
+        assert!(figures.failed == 0 && figures.p99_wait < 2.5, "{figures}");
+        assert!(figures.moves < 0.1 && figures.late_moves < 0.05, "{figures}");
+    }
+}
+
 #[test]
 fn a_rare_large_order_does_not_hold_up_the_small_ones() {
     keeps_up(Shape { sizes: Sizes::RareGiants, stock: 6, shared_stock: 6, ..SHORT }, 0.15);

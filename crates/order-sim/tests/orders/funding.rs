@@ -1,5 +1,6 @@
 //! Each move costs as much as a trade, so the desk makes few.
 
+use veil_desk::Wish;
 use veil_market::Side::{Buy, Sell};
 use veil_order_sim::World;
 use veil_order_sim::wishes::*;
@@ -18,6 +19,18 @@ fn a_split_leaves_its_sender_ready_for_the_next_order() {
         assert_eq!(world.moves(), moves);
         world.settle();
     }
+}
+
+#[test]
+fn a_few_orders_that_wait_for_one_note_pay_for_no_more() {
+    let mut world = World::at_level(1, 1, 3);
+    let (alice, bob) = (world.trader(&FUNDS), world.trader(&FUNDS));
+    place(&mut world, bob, "ask", limit(Sell, 9, 2000));
+    let buy = Wish::Place(immediate(Buy, 1, 2000));
+    for call in ["a", "b", "c"].map(|id| world.call(alice, id, buy.clone())) {
+        assert_eq!(done(&world.wait(call).outcome).status, FILLED);
+    }
+    assert_eq!(world.moves_of(alice), 0);
 }
 
 #[test]

@@ -4,6 +4,30 @@ use std::time::Duration;
 
 const GAP_MAX: Duration = Duration::from_secs(1);
 
+/// No exchange can make a desk wait longer before it sends a cancel another way.
+const LATENESS_MAX: Duration = Duration::from_millis(500);
+/// How long an exchange's last answer says anything about its next.
+const LATENESS_LASTS: Duration = Duration::from_secs(2);
+
+/// How long an exchange took over its latest order. To ask again sooner would add the more to its
+/// load, the slower it is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Lateness {
+    took: Duration,
+    answered: Duration,
+}
+
+impl Lateness {
+    pub fn new(sent: Duration, answered: Duration) -> Self {
+        Self { took: answered.saturating_sub(sent), answered }
+    }
+
+    pub fn least_gap(self, now: Duration) -> Duration {
+        let is_recent = now < self.answered + LATENESS_LASTS;
+        if is_recent { (2 * self.took).min(LATENESS_MAX) } else { Duration::ZERO }
+    }
+}
+
 /// Spaces the tries of one question, at gaps that double up to a second.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Pace {
@@ -41,6 +65,16 @@ pub(crate) struct Chases {
 impl Chases {
     /// The number of the try that is due, from 0, if one is.
     pub fn take(&mut self, chase: Chase, now: Duration) -> Option<u32> {
+        self.take_allowing(Lateness::default(), chase, now)
+    }
+
+    /// The same for what an exchange answers, which has shown this `lateness`.
+    pub fn take_allowing(
+        &mut self,
+        lateness: Lateness,
+        chase: Chase,
+        now: Duration,
+    ) -> Option<u32> {
         let first_gap = Duration::from_millis(match chase {
             Chase::Fills => 50,
             Chase::Cancel => 100,
@@ -50,7 +84,7 @@ impl Chases {
             Chase::Open | Chase::Read => 1000,
         });
         self.is_in_pass[chase as usize] = true;
-        self.paces[chase as usize].take(now, first_gap)
+        self.paces[chase as usize].take(now, first_gap.max(lateness.least_gap(now)))
     }
 
     /// Has the second try come by `due`. Later ones keep their pace.

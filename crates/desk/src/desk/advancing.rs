@@ -15,11 +15,12 @@ enum Life {
 }
 
 /// When the desk first reads an order from the log.
-#[derive(PartialEq)]
 enum Read {
     Now,
     /// Its exchange should push the answer, so a read is only for when that does not come.
     IfSilent,
+    /// The log cannot know it yet. Orders wait for notes when the log is full, and reads would fill it more.
+    Never,
 }
 
 impl Desk {
@@ -137,7 +138,9 @@ impl Desk {
         self.queue_if_wanting(order);
         if order.work.failure.is_none() && !is_late {
             // If it has to wait, another folder may have placed it meanwhile.
-            self.chase_read(order, order.log_id(), Read::IfSilent);
+            let is_unknown = order.work.is_first_call && order.work.signings == 0;
+            let read = if is_unknown && !order.has_opened { Read::Never } else { Read::IfSilent };
+            self.chase_read(order, order.log_id(), read);
             return Life::GoesOn;
         }
         order.work.failure.get_or_insert(Failure::Deadline);
@@ -212,7 +215,12 @@ impl Desk {
 
     fn chase_read(&mut self, order: &mut Order, id: OrderId, first: Read) {
         let due = order.work.chases.take(Chase::Read, self.now);
-        if let Some(tries) = due.filter(|tries| *tries > 0 || first == Read::Now) {
+        let is_wanted = |tries: &u32| match first {
+            Read::Now => true,
+            Read::IfSilent => *tries > 0,
+            Read::Never => false,
+        };
+        if let Some(tries) = due.filter(is_wanted) {
             self.read(order, id, tries);
         }
     }
@@ -225,7 +233,9 @@ impl Desk {
     }
 
     fn chase_cancel(&mut self, order: &mut Order) {
-        let Some(tries) = order.work.chases.take(Chase::Cancel, self.now) else { return };
+        let lateness = self.lateness_of(order.wanted.exchange);
+        let due = order.work.chases.take_allowing(lateness, Chase::Cancel, self.now);
+        let Some(tries) = due else { return };
         let exchange = order.is_described.then_some(order.wanted.exchange);
         let route = match (tries, exchange) {
             (0, Some(_)) => Route::Leader(exchange),

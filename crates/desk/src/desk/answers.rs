@@ -12,7 +12,7 @@ use crate::call::Status;
 use crate::names::Tag;
 use crate::notes::Holder;
 use crate::order::{Order, Position, Remedy, generation_of, root_of};
-use crate::pace::Chase;
+use crate::pace::{Chase, Lateness};
 
 /// The log's clock may run 1% slow, and the log takes no ticket from its future. It catches up in this time.
 const CLOCK_LEAD: Duration = Duration::from_millis(10);
@@ -170,6 +170,11 @@ impl Desk {
             return self.orders.stir(id);
         }
         let order = self.orders.stir(id)?;
+        if order.work.attempt.as_ref().is_some_and(|it| it.open.ticket_hash() == row.ticket_hash)
+            && let Some(link) = self.links.get_mut(&row.ticket.exchange)
+        {
+            link.lateness = Lateness::new(order.work.last_signed.max(link.since), self.now);
+        }
         if generation_of(&row.ticket) >= order.generation {
             self.journal.turn_to_run(Tag::of(id), &mut order.run, row.salt);
         }

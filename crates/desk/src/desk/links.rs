@@ -12,7 +12,7 @@ use super::following::News;
 use super::state::{Desk, Stopped};
 use crate::io::Stream;
 use crate::order::Order;
-use crate::pace::{Chase, Pace};
+use crate::pace::{Chase, Lateness, Pace};
 
 /// A guard outlasts three lost renewals.
 const GUARD_RENEWAL: Duration = Duration::from_secs(1);
@@ -70,6 +70,10 @@ impl Desk {
         link.leader = None;
         link.prices.lose_leader();
         self.speak_again(exchange);
+    }
+
+    pub(super) fn lateness_of(&self, exchange: ExchangeId) -> Lateness {
+        self.links.get(&exchange).map(|link| link.lateness).unwrap_or_default()
     }
 
     pub(super) fn set_guard(&mut self, is_on: bool) {
@@ -169,6 +173,7 @@ impl Desk {
         }
         link.leader = Some(stream.member);
         link.since = self.now;
+        link.lateness = Lateness::default();
         link.prices.find_leader(self.now);
         self.guard = self.guard.map(|(guard, _)| (guard, self.now));
         self.errands.values_mut().for_each(|errand| errand.pace = Pace::default());

@@ -189,6 +189,7 @@ impl Desk {
         let work = &mut order.work;
         work.is_visit = matches!(call.origin, Origin::Elsewhere { .. });
         work.is_own = true;
+        work.is_first_call = call.is_new || matches!(call.wish, Wish::Quotes(_));
         work.crowd = self.calls.pending.len();
         work.arrived = call.arrived;
         work.gives_up = gives_up;

@@ -18,7 +18,7 @@ use crate::clock::Clock;
 use crate::io::{Chain, Output, Stream};
 use crate::notes::Notes;
 use crate::orders::Orders;
-use crate::pace::Pace;
+use crate::pace::{Lateness, Pace};
 use crate::permit::Permit;
 use crate::planner::{Need, Planner};
 use crate::pool::{Key, Use};
@@ -102,6 +102,7 @@ pub(super) struct Link {
     pub rationed_until: Duration,
     /// The markets whose prices it has been asked for in this term.
     pub inquiries: BTreeMap<Pair, Inquiry>,
+    pub lateness: Lateness,
 }
 
 /// Only the rest of the wallet can find out about a paid invoice, a taken offer or a deposit.

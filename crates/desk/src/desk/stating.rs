@@ -61,8 +61,9 @@ impl Desk {
         quote.is_settled |= quote.is_acknowledged && keeps_row && !must_wait;
         let revision = quote.revision;
         let is_acknowledged = quote.is_acknowledged;
+        let lateness = self.lateness_of(order.wanted.exchange);
         let is_due = (!is_acknowledged || must_wait)
-            && order.work.chases.take(Chase::Set, self.now).is_some();
+            && order.work.chases.take_allowing(lateness, Chase::Set, self.now).is_some();
         if is_due && !is_acknowledged {
             let deadline = self.clock.at(quote.deadline);
             let is_short = !quote.is_settled && total > 0 && deadline < until;

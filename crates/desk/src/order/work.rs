@@ -16,6 +16,8 @@ use crate::pool::Use;
 pub(crate) struct Work {
     /// This start has the call that places it, and so may sign its first row.
     pub is_own: bool,
+    /// No other folder can have had its id when its call came.
+    pub is_first_call: bool,
     /// Its call came from another program.
     pub is_visit: bool,
     /// The desk cancels it because its guard has lapsed.

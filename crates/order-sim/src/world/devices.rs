@@ -134,6 +134,10 @@ impl World {
         self.devices[device.0].messages
     }
 
+    pub fn gateway_requests(&self, device: Device) -> usize {
+        self.devices[device.0].gateway_requests
+    }
+
     pub fn order_id(&self, device: Device, request_id: &str) -> OrderId {
         order_id(&self.trader_of(device).seed, &self.log.memory.chain(), request_id)
     }
@@ -305,6 +309,7 @@ impl World {
             distance: HOP,
             busy: Duration::ZERO,
             messages: 0,
+            gateway_requests: 0,
         });
         let device = Device(self.devices.len() - 1);
         self.start(device);
@@ -341,7 +346,10 @@ impl World {
                     );
                 }
             }
-            Output::ToGateway(signed) => self.send(device, Happening::Request(signed)),
+            Output::ToGateway(signed) => {
+                host.gateway_requests += 1;
+                self.send(device, Happening::Request(signed));
+            }
             Output::Submit { action, .. } => {
                 self.note_action(device, &action);
                 self.send(device, Happening::Submit(device, action));

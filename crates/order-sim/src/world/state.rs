@@ -128,6 +128,7 @@ pub(super) struct Host {
     /// The processor time that its desk has taken.
     pub busy: Duration,
     pub messages: usize,
+    pub gateway_requests: usize,
 }
 
 pub(super) struct Made {

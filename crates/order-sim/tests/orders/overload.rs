@@ -84,6 +84,54 @@ fn no_spacing_holds_up_a_cancel_a_repeat_or_a_quote_that_is_signed_anew() {
     world.settle();
 }
 
+/// A desk whose every answer takes 160 ms, as behind a queue.
+fn slowed_scene() -> (World, Device) {
+    let (mut world, alice, _) = scene();
+    world.run(ms(500));
+    world.set_distance(alice, ms(80));
+    (world, alice)
+}
+
+#[test]
+fn a_cancel_is_not_repeated_while_its_exchange_is_only_as_slow_as_it_has_just_been() {
+    let (mut world, alice) = slowed_scene();
+    let order = place(&mut world, alice, "order", limit(Sell, 1, 3000));
+    let before = world.gateway_requests(alice);
+    assert_eq!(done(&world.ask(alice, "cancel", cancel(order.id)).outcome).status, CANCELLED);
+    assert_eq!(world.gateway_requests(alice), before);
+    world.settle();
+}
+
+#[test]
+fn an_exchange_that_has_been_slow_holds_a_cancel_up_for_half_a_second_at_most() {
+    let (mut world, alice) = slowed_scene();
+    world.set_distance(alice, ms(400));
+    let order = place(&mut world, alice, "order", limit(Sell, 1, 3000));
+    let before = world.gateway_requests(alice);
+    world.call(alice, "cancel", cancel(order.id));
+    world.run(ms(510));
+    assert_eq!(world.gateway_requests(alice), before + 1);
+    world.settle();
+}
+
+#[test]
+fn quotes_that_wait_for_a_note_ask_the_log_nothing() {
+    let (mut world, alice) = slowed_scene();
+    world.set_distance(alice, ms(300));
+    let before = world.gateway_requests(alice);
+    let calls = ["a", "b", "c", "d"]
+        .map(|name| world.call(alice, name, set([(name, Some(quote(Sell, 1, 3000)))])));
+    let waits = calls.map(|call| {
+        let answered = world.wait(call);
+        let wait = answered.after;
+        done(&parts(answered)[0]);
+        wait
+    });
+    assert!(waits[3] > ms(1700), "none has waited a second for its note: {waits:?}");
+    assert_eq!(world.gateway_requests(alice), before);
+    world.settle();
+}
+
 #[test]
 fn a_spacing_ends_with_the_leader_that_asked_for_it() {
     let (mut world, alice, _) = scene();

@@ -10,6 +10,7 @@ use veil_market::{Command, PARCEL_WEIGHT_MAX, Parcel};
 use veil_monitor::Stage;
 
 use super::window::Window;
+use crate::overload::Overload;
 
 /// Declines and requests need no credit, so this bounds their weight.
 const FREE_WEIGHT_MAX: usize = 2 * PARCEL_WEIGHT_MAX;
@@ -79,13 +80,14 @@ impl Flight {
     }
 
     /// The commands below the number `next` have been judged.
-    pub fn land(&mut self, next: u64, now: Instant) {
+    pub fn land(&mut self, next: u64, overload: &mut Overload, now: Instant) {
         while let Some(sent) = self.parcels.pop_front_if(|sent| sent.end <= next) {
             self.free_weight -= sent.free_weight;
             self.commands -= sent.commands;
             self.orders -= sent.orders;
             self.window.note_judged(sent.orders, now - sent.at, now);
             Stage::Leader.record_since(sent.at, sent.commands);
+            overload.note_judged(sent.orders, now - sent.at, now);
         }
     }
 }

@@ -132,7 +132,7 @@ impl Matcher {
                     counts.reject(reason);
                 }
                 Event::Judged { term, next } if *term == own_term => {
-                    self.flight.land(*next, Instant::now())
+                    self.flight.land(*next, &mut self.shared.overload.lock(), Instant::now())
                 }
                 _ => {}
             }

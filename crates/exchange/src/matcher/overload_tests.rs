@@ -25,6 +25,8 @@ struct Plan {
     round_trip: u32,
     /// Even with no queue, an order takes this many steps more than the round trip.
     work: u32,
+    /// From the start of the burst on, it takes so many more again.
+    slowed: u32,
     /// Those of each exchange.
     streams: usize,
     /// Each stream has a message at least this often.
@@ -37,6 +39,8 @@ struct Plan {
     speed: fn(u32) -> f64,
     /// The steps from when a wallet lets an order pass until it arrives.
     lag: u32,
+    /// Wallets have notes for only so many unanswered orders, and hold the others back.
+    notes: usize,
     /// The step at which the terms are resumed at another leader of the sequencers.
     failover: Option<u32>,
     /// Orders come evenly, and the log keeps its speed.
@@ -47,6 +51,7 @@ const USUAL: Plan = Plan {
     exchanges: 1,
     round_trip: 5,
     work: 0,
+    slowed: 0,
     streams: 8,
     news_gap: 10,
     sender: |_, any| any,
@@ -54,6 +59,7 @@ const USUAL: Plan = Plan {
     offered: |step| if BURST.contains(&step) { 4.0 } else { 0.5 },
     speed: |_| 1.0,
     lag: 0,
+    notes: usize::MAX,
     failover: None,
     is_even: false,
 };
@@ -63,6 +69,8 @@ struct Order {
     came: u32,
     stream: usize,
     fate: Fate,
+    /// When it went on to the log.
+    sent: u32,
     answered: u32,
 }
 
@@ -145,13 +153,15 @@ fn run(plan: Plan) -> Run {
     let mut queued: VecDeque<(usize, Order)> = VecDeque::new();
     let mut committing: VecDeque<(usize, Order)> = VecDeque::new();
     let mut signing: VecDeque<(usize, Order)> = VecDeque::new();
+    let (mut held, mut unanswered) = (VecDeque::new(), 0);
     let (mut done, mut budget, mut luck) = (Vec::new(), 0.0, 1.0);
     for step in 0..END {
         let now = start + step * MS;
         while let Some((exchange, order)) = committing.pop_front_if(|(_, it)| it.answered <= step) {
             let leader = &mut leaders[exchange];
             leader.judged += u64::from(order.fate == Fate::Served);
-            leader.flight.land(leader.judged, now);
+            leader.flight.land(leader.judged, &mut leader.overload, now);
+            unanswered -= 1;
             let stream = &mut leader.streams[order.stream];
             stream.spacer.spacing = leader.overload.tell(&mut stream.sender, now);
             done.push(order);
@@ -161,11 +171,18 @@ fn run(plan: Plan) -> Run {
         for number in 0..(offered + rng.random::<f64>()) as usize {
             let exchange = (step as usize + number) % plan.exchanges;
             let stream = (plan.sender)(step, rng.random_range(0..plan.streams));
-            let order = Order { came: step, stream, fate: Fate::Served, answered: step };
+            let order = Order { came: step, stream, fate: Fate::Served, sent: 0, answered: step };
+            held.push_back((exchange, order));
+        }
+        while let Some((exchange, order)) = held.pop_front_if(|_| unanswered < plan.notes) {
+            let stream = order.stream;
             let spacer = &mut leaders[exchange].streams[stream].spacer;
             match !(plan.obeys)(stream) || spacer.take(step * MS, || rng.random()) {
-                true => signing.push_back((exchange, order)),
-                false => done.push(Order { fate: Fate::Unsigned, ..order }),
+                true => {
+                    signing.push_back((exchange, order));
+                    unanswered += 1;
+                }
+                false => done.push(Order { fate: Fate::Unsigned, answered: step, ..order }),
             }
         }
         while let Some((exchange, order)) =
@@ -190,8 +207,11 @@ fn run(plan: Plan) -> Run {
                     leader.sent += 1;
                 }
                 match order.fate {
-                    Fate::Dropped => done.push(Order { answered: step, ..order }),
-                    _ => queued.push_back((exchange, order)),
+                    Fate::Dropped => {
+                        done.push(Order { answered: step, ..order });
+                        unanswered -= 1;
+                    }
+                    _ => queued.push_back((exchange, Order { sent: step, ..order })),
                 }
             }
         }
@@ -201,7 +221,8 @@ fn run(plan: Plan) -> Run {
         budget = f64::min(budget, 0.0) + CAPACITY * luck * (plan.speed)(step);
         while let Some((exchange, order)) = queued.pop_front_if(|_| budget > 0.0) {
             budget -= if order.fate == Fate::Served { 1.0 } else { DECLINE_COST };
-            let answered = step + plan.round_trip + plan.work;
+            let slowed = if step < BURST.start { 0 } else { plan.slowed };
+            let answered = step + plan.round_trip + plan.work + slowed;
             committing.push_back((exchange, Order { answered, ..order }));
         }
     }
@@ -266,10 +287,13 @@ fn an_even_overload_keeps_every_queue_short_after_its_first_second_and_is_over_i
     for (exchanges, round_trip) in [(1, 5), (4, 5), (1, 80), (4, 80)] {
         let plan = Plan { exchanges, round_trip, is_even: true, ..USUAL };
         let run = run(Plan { speed: |_| 2.0, offered: |step| 2.0 * (USUAL.offered)(step), ..plan });
+        assert!(run.carried() >= 0.95 * 2.0, "{} was carried", run.carried());
         for Order { came, answered, fate, .. } in run.0 {
             let queued = (answered - came).saturating_sub(round_trip);
             if (BURST.start + 1_000..BURST.end).contains(&came) {
                 assert!(queued <= 95, "an order at {came} ms queued for {queued} ms");
+            } else if came < BURST.start {
+                assert!(fate == Fate::Served, "an order at {came} ms was refused");
             } else if came >= BURST.end + 1_000 {
                 assert!(queued == 0 && fate == Fate::Served, "the burst still shows at {came} ms");
             }
@@ -283,6 +307,40 @@ fn a_surge_that_hardly_exceeds_what_a_slowed_log_has_taken_is_seen_within_a_seco
     let speed = |step| if (BURST.start + 200..BURST.end).contains(&step) { 0.4 } else { 1.0 };
     let first = run(Plan { offered, speed, ..USUAL }).refused().map(|order| order.answered).min();
     assert!(first.is_some_and(|first| first < BURST.start + 1_000), "{first:?}");
+}
+
+const A_FIFTH_TOO_MUCH: Plan =
+    Plan { offered: |step| if BURST.contains(&step) { 1.2 } else { 0.5 }, ..USUAL };
+
+#[test]
+fn no_queue_stands_at_a_full_log_although_wallets_hold_the_excess_back() {
+    for exchanges in [1, 2, 6] {
+        let run = run(Plan { exchanges, notes: 150 * CAPACITY as usize, ..A_FIFTH_TOO_MUCH });
+        assert!(run.carried() >= 0.95, "{} was carried", run.carried());
+        let later = run.served().filter(|order| order.sent >= BURST.start + 3_000);
+        let longest = later.map(|order| order.answered - order.sent).max();
+        assert!(longest < Some(110), "the log took {longest:?} ms, at {exchanges} exchanges");
+    }
+}
+
+#[test]
+fn a_queue_that_neither_grows_nor_drains_is_an_overload() {
+    for exchanges in [1, 2, 6] {
+        let run = run(Plan { exchanges, notes: 400 * CAPACITY as usize, ..A_FIFTH_TOO_MUCH });
+        assert!(run.carried() >= 0.95, "{} was carried", run.carried());
+        let later = Run(Vec::from_iter(run.0.into_iter().filter(|it| it.came >= 10_000)));
+        let waits = [p99(later.served()), p99(later.refused())];
+        let refused = later.refused().count();
+        assert!(refused > 0 && waits[0] <= 250 && waits[1] <= 100, "{refused}: {waits:?}");
+    }
+}
+
+#[test]
+fn a_log_that_has_become_slow_for_good_is_not_taken_for_a_full_one() {
+    let run = run(Plan { slowed: 100, offered: |_| 0.7, speed: |_| 1.5, ..USUAL });
+    let later = run.0.iter().filter(|order| order.came >= BURST.start + 5_000);
+    assert_eq!(run.refused().count(), 0);
+    assert!(later.map(|order| order.answered - order.came).max() < Some(150));
 }
 
 #[test]

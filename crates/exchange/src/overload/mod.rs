@@ -6,6 +6,7 @@
 //! the log nothing. The leader *sheds* those of a stream that does not. See `journal/spacing.md`.
 
 mod control;
+mod fullness;
 mod onset;
 mod slack;
 
@@ -14,8 +15,9 @@ use std::time::{Duration, Instant};
 use veil_market::{IDLE_MAX, Spacer};
 
 use self::control::Control;
+use self::fullness::Fullness;
 use self::onset::{Onset, Period, WAIT_LIMIT, WAIT_MAX};
-use self::slack::Slack;
+use self::slack::{HELD_BACK, Slack};
 
 const PERIOD: Duration = Duration::from_millis(25);
 /// In an overload a longer queue would serve nobody more.
@@ -43,6 +45,7 @@ pub struct Overload {
     period: Period,
     period_began: Instant,
     onset: Onset,
+    fullness: Fullness,
     slack: Slack,
     /// `None` unless there is an overload.
     control: Option<Control>,
@@ -79,6 +82,7 @@ impl Overload {
             period: Period::default(),
             period_began: now,
             onset: Onset::new(now),
+            fullness: Fullness::default(),
             slack: Slack::default(),
             control: None,
             declines: 0.0,
@@ -95,9 +99,16 @@ impl Overload {
         self.slack.time
     }
 
+    /// A parcel of so many `orders` has been judged, this long after it was sent.
+    pub fn note_judged(&mut self, orders: usize, pass: Duration, now: Instant) {
+        self.period.judged += orders;
+        self.fullness.note_pass(pass, now);
+    }
+
     /// The term goes on at another leader of the sequencers.
     pub fn note_failover(&mut self, now: Instant) {
         self.onset.excuse_failover(now);
+        self.fullness = Fullness::default();
     }
 
     /// It is true once a second during an overload.
@@ -192,10 +203,15 @@ impl Overload {
             self.control = Some(Control::new(self.lines, &period, capacity, now));
             self.declines = DECLINES_S * capacity;
         }
-        let share = self.control.as_ref().map(|control| match now < control.began + DECLINING {
-            true => 1.0,
-            false => self.onset.rate() / capacity,
-        });
-        self.slack.adjust(length, period.wait, share, now);
+        let is_full = self.fullness.judge(period.wait >= HELD_BACK, now);
+        let share = match &self.control {
+            // Fewer orders go on while the window shrinks, although the log judges as many.
+            None => is_full.then(|| self.onset.share(|period| period.judged)),
+            Some(control) if now < control.began + DECLINING => Some(1.0),
+            Some(_) => Some(self.onset.share(|period| period.served)),
+        };
+        if self.slack.adjust(length, period.wait, share, now) {
+            self.fullness = Fullness::default();
+        }
     }
 }

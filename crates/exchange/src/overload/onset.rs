@@ -16,6 +16,10 @@ pub const WAIT_LIMIT: Duration = Duration::from_secs(1);
 /// Wallets whose notes are all in use hold their orders back, which hides most of a surge. So half of
 /// that wait is enough while the queue grows, and orders come this many times as fast as before.
 const SURGE: f64 = 1.5;
+/// They also keep the queue from growing, while their own grows unseen. So a queue that has been this
+/// long for so long is an overload too.
+const STANDING_QUEUE: Duration = Duration::from_millis(200);
+const STANDING_FOR: Duration = Duration::from_secs(3);
 /// If no order has gone on for this long, the log has stalled, or the member was idle or a standby.
 const PAUSE_MIN: Duration = Duration::from_millis(100);
 /// Both limits rise by the length of such a pause, up to this.
@@ -38,9 +42,10 @@ const BACKLOG_MIN: usize = 128;
 #[derive(Clone, Copy, Default)]
 pub struct Period {
     pub length: Duration,
-    /// The orders that have joined the lines, that have gone on to the log, and that wait at its end.
+    /// The orders that have joined the lines, gone on to the log, and been judged, and that wait at its end.
     pub arrived: usize,
     pub served: usize,
+    pub judged: usize,
     pub backlog: usize,
     /// The longest of any order in the lines.
     pub wait: Duration,
@@ -62,6 +67,8 @@ pub struct Onset {
     resumed: Instant,
     /// How far pauses have raised the limits.
     excused: Duration,
+    /// When the queue was last too short to count as standing.
+    short_at: Instant,
 }
 
 impl Onset {
@@ -74,6 +81,7 @@ impl Onset {
             was_busy: false,
             resumed: now,
             excused: Duration::ZERO,
+            short_at: now,
         }
     }
 
@@ -82,9 +90,9 @@ impl Onset {
         self.capacity
     }
 
-    /// The orders a second that it takes now.
-    pub fn rate(&self) -> f64 {
-        rate(self.periods.iter(), |period| period.served)
+    /// The present rate of these `orders`, as a share of the capacity.
+    pub fn share(&self, orders: fn(&Period) -> usize) -> f64 {
+        rate(self.periods.iter(), orders) / self.capacity
     }
 
     /// An order has gone on, and left this `backlog`.
@@ -116,16 +124,22 @@ impl Onset {
         let more = (period.arrived as f64).min(most) - least;
         self.excess = (self.excess + more).clamp(0.0, period.backlog as f64);
         if self.pause(now).is_some() {
+            self.short_at = now;
             return false;
         }
         if now >= self.resumed + PILE_TIME {
             let queue = self.time_for(period.backlog as f64).max(period.wait);
             self.excused = self.excused.saturating_sub(period.length.mul_f64(DRAIN_MIN)).min(queue);
         }
+        let waits = self.periods.iter().take(RATE_PERIODS).map(|period| period.wait);
+        if waits.max() < Some(STANDING_QUEUE + 2 * self.excused) {
+            self.short_at = now;
+        }
         let wait_limit = if self.is_surging() { WAIT_LIMIT / 2 } else { WAIT_LIMIT };
         period.backlog >= BACKLOG_MIN
             && (self.time_for(self.excess) > EXCESS_LIMIT + self.excused
-                || period.wait > wait_limit + self.excused)
+                || period.wait > wait_limit + self.excused
+                || now > self.short_at + STANDING_FOR)
     }
 
     fn is_surging(&self) -> bool {

@@ -203,6 +203,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [scale](scale.md) | What limited the first large runs? | The load tool, and then snapshots | Measured | [fifty-thousand](fifty-thousand.md) |
 | [earlier-figures](earlier-figures.md) | What did releases 0.2.0 and 0.3.0 measure? | | Measured | [fifty-thousand](fifty-thousand.md) |
 | [figures-before-0.7.0](figures-before-0.7.0.md) | What did releases 0.4.0 to 0.6.0 measure? | | Measured | [where-time-goes](where-time-goes.md) |
+| [release-comparisons](release-comparisons.md) | How does 0.7.0 compare with 0.6.0, and with the first version? | | Measured | |
 | [fifty-thousand](fifty-thousand.md) | What limits 30,000 and 50,000 trades a second? | The builders' cores, and the sequencers' in a busy second | Measured | |
 | [replicated-exchange-speed](replicated-exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | [exchange-path](exchange-path.md), [immediate-orders](immediate-orders.md) |
 | [window](window.md) | How does an exchange tell a slow log from a full one? | Its window gives way, and tightens in an overload only while the rate holds | In a model | |

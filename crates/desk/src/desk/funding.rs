@@ -37,6 +37,8 @@ const SPREAD_MAX: usize = 512;
 /// Each halving costs a fee, so resting orders get another note to split from only for every so many.
 const SPLITS_A_NOTE: usize = 8;
 const SOURCES_MAX: usize = 128;
+/// Once this many that came at different times wait together, each of the first few gets such a note.
+const STREAM: usize = 3;
 
 impl Desk {
     /// Whether the order is ready to be signed, and lacks only its note.
@@ -294,13 +296,23 @@ impl Desk {
         }
         let with_split = Need { room: None, ..need.and_fees(planner.fee) };
         let from = self.find_note(&with_split, self.patience(order, waiting))?;
-        let sources = self.crowd_behind(order, ROUND_TRIP_MAX).len() / SPLITS_A_NOTE;
-        if let Some(split) = planner.spread(&from, &with_split, sources.min(SOURCES_MAX)) {
+        if let Some(split) = planner.spread(&from, &with_split, self.sources_wanted(order)) {
             return Err(Obstacle::Crowd(split));
         }
         let terms = self.with_room(order, terms, &from, &with_split);
         let (funds, _) = give_and_get(&terms, terms.size);
         Ok(Draft::receiving(Move::giving(from, None, funds, need.fees, planner.fee), terms, fills))
+    }
+
+    /// How many notes there should be for resting orders to be split from. Each serves one in a round trip.
+    fn sources_wanted(&self, order: &Order) -> usize {
+        let crowd = || self.crowd_behind(order, ROUND_TRIP_MAX);
+        let mut arrivals = Vec::from_iter(crowd().take(SPLITS_A_NOTE).map(|place| place.since));
+        arrivals.dedup();
+        // A batch ends, but orders that keep coming would always find a queue.
+        let is_stream = arrivals.len() >= STREAM && self.has_plenty_of_fees(0);
+        let least = if is_stream { arrivals.len() } else { 0 };
+        (crowd().len() / SPLITS_A_NOTE).clamp(least, SOURCES_MAX)
     }
 
     /// Whether nothing else is likely to want its note's other funds before it ends. A program with

@@ -34,6 +34,25 @@ fn a_few_orders_that_wait_for_one_note_pay_for_no_more() {
 }
 
 #[test]
+fn a_stream_of_new_quotes_does_not_queue_for_one_note_to_split() {
+    let (mut world, alice, _) = scene();
+    world.set_distance(alice, ms(50));
+    let mut calls = Vec::new();
+    for name in (0..40).map(|number| number.to_string()) {
+        calls.push(world.call(alice, &name, set([(name.as_str(), Some(quote(Sell, 1, 2000)))])));
+        world.run(ms(70));
+    }
+    let mut waits = Vec::new();
+    for answered in calls.into_iter().map(|call| world.wait(call)) {
+        waits.push(answered.after);
+        done(&parts(answered)[0]);
+    }
+    assert!(waits[20..].iter().all(|wait| *wait < ms(150)), "{waits:?}");
+    assert!(world.moves_of(alice) <= 44, "{} moves", world.moves_of(alice));
+    world.settle();
+}
+
+#[test]
 fn an_order_rests_on_a_small_note_as_it_is_and_the_rest_stays_available() {
     let (mut world, alice, bob) = scene();
     let first = place(&mut world, alice, "first", limit(Sell, 10, 2000));

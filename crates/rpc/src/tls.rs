@@ -40,8 +40,9 @@ fn plausible(since_1970: Duration) -> UnixTime {
 #[expect(deprecated, reason = "it has no post-quantum key exchange, and nor have the notes")]
 fn provider() -> Arc<CryptoProvider> {
     use rustls::crypto::ring::{default_provider, kx_group};
-    // A client sends a key share for the first group. P-384 would cost each end over a millisecond.
-    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1, kx_group::SECP384R1];
+    // A server would choose P-384 wherever that stood here. It costs each end over a millisecond, and
+    // a round trip, as a client sends a key share only for its first group.
+    let kx_groups = vec![kx_group::X25519, kx_group::SECP256R1];
     CryptoProvider { kx_groups, ..default_provider() }.into()
 }
 
@@ -152,6 +153,28 @@ mod tests {
             let (chain, key) = other.load().unwrap();
             check_renewal(own, &chain, key).unwrap();
         }
+    }
+
+    /// Release 0.6.0 and most libraries also offer P-384.
+    #[tokio::test]
+    async fn a_handshake_takes_the_first_key_share_of_a_client_that_offers_slower_groups() {
+        use rustls::crypto::ring::kx_group::{SECP256R1, SECP384R1, X25519};
+        let (authority, dir) =
+            (Authority::from_seed(&[1; 32]).unwrap(), tempfile::tempdir().unwrap());
+        let node = authority.issue(Role::Ledger, "ledger", dir.path()).unwrap();
+        let server = acceptor(node.load().unwrap(), node.authority_certificates().unwrap());
+        let kx_groups = vec![X25519, SECP256R1, SECP384R1];
+        let offers = CryptoProvider { kx_groups, ..(*provider()).clone() };
+        let client = ClientConfig::builder_with_provider(offers.into())
+            .with_safe_default_protocol_versions()
+            .unwrap()
+            .with_root_certificates(RootCertStore { roots: vec![authority.key().trust_anchor()] })
+            .with_no_client_auth();
+        let (near, far) = tokio::io::duplex(1 << 16);
+        let name = Role::Ledger.certificate_name().try_into().unwrap();
+        let connecting = TlsConnector::from(Arc::new(client)).connect(name, near);
+        let (stream, _) = tokio::try_join!(connecting, server.unwrap().accept(far)).unwrap();
+        assert_eq!(stream.get_ref().1.handshake_kind(), Some(rustls::HandshakeKind::Full));
     }
 
     #[test]

@@ -20,7 +20,7 @@ from pathlib import Path
 
 import links
 from layout import init, local_hosts
-from loads import LOADS, Plan
+from loads import CLIENTS, LOADS, RESTING, Plan
 from playing import play
 from report import report
 
@@ -39,6 +39,8 @@ def arguments() -> argparse.Namespace:
         add("--rate", type=int, help="trades a second; for `overload`, the capacity")
         add("--traders", type=int, default=400_000)
         add("--seconds", type=int)
+        add("--clients", type=int, default=CLIENTS, help="for `crowd`")
+        add("--resting", type=int, default=RESTING, help="orders, for `crowd`")
         add("--seed", type=int, default=1)
         add("--aged", type=int, default=0, help="nullifiers at genesis")
         add("--proofs", action="store_true", help="use real proofs and the default ledger")
@@ -82,6 +84,8 @@ def plan_of(options: argparse.Namespace) -> Plan:
         has_proofs=options.proofs,
         kills=kills,
         pauses=options.pause,
+        clients=options.clients if options.load == "crowd" else 0,
+        resting=options.resting,
     )
 
 

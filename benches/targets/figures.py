@@ -73,4 +73,8 @@ def figures(plan: Plan, shares: list[Path], merged: Path) -> dict[str, float | N
         found["changes a second"] = (book["requotes"] + book["cancels"]) / plan.seconds
         found["change p99 ms"] = max(book[it]["p99"] or 0 for it in ("requote_ms", "cancel_ms"))
         found["reconnected"] = book["reconnected"]
+        found["reconnect p99 ms"] = book["reconnect_ms"]["p99"]
+    if len(shares) > 1:
+        starts = [int((share / "started").read_text()) for share in shares]
+        found["starts apart ms"] = max(starts) - origin_ms
     return found

@@ -50,6 +50,7 @@ def init(veil: str, plan: Plan, hosts: str, cluster: Path) -> list[str]:
     if not load.can_be_shared:
         del plan.senders[1:]
     nodes = [words for words in lines if words[0] != "load"]
+    plan.exchanges = sum(words[0] == "exchange" for words in nodes)
     flags = [] if plan.has_proofs else ["--block-time", "4s", "--proof-cost", "0s"]
     flags += ["--aged", str(plan.aged)]
     subprocess.run(

@@ -1,8 +1,9 @@
 """The loads that have targets, and the plan of one run."""
 
 import json
+import math
 from collections.abc import Callable
-from dataclasses import asdict, dataclass, field
+from dataclasses import asdict, dataclass, field, replace
 from pathlib import Path
 from typing import Self
 
@@ -11,6 +12,8 @@ PLAN = "plan.json"
 TRACE = "trace"
 WARM_UP_SECONDS = 20
 OVERLOAD_SECONDS = 15
+CLIENTS, RESTING = 40_000, 1_000_000
+TOKENS = 100
 
 
 @dataclass
@@ -26,6 +29,10 @@ class Plan:
     kills: list[tuple[str, int]]
     # Whether those nodes are only paused.
     pauses: bool = False
+    # The idle clients and the resting orders of a crowd.
+    clients: int = 0
+    resting: int = 0
+    exchanges: int = 1
     # The host of each share of the load.
     senders: list[str] = field(default_factory=list)
 
@@ -53,6 +60,8 @@ class Load:
     exchanges: int = 1
     has_sites: bool = False
     can_be_shared: bool = True
+    # The flags that pick a share, given its number from 1 and how many there are.
+    share: Callable[[int, int], str] = lambda number, count: f"--share {number}/{count}"
 
 
 def traffic(plan: Plan, through: str, rate: int | None = None, burst: str = "") -> str:
@@ -97,8 +106,20 @@ def busy(role: str) -> Load:
 
 
 def crowd(plan: Plan) -> str:
-    clients = f"--connections 40000 --reconnect-at {plan.seconds // 2}"
-    return traffic(plan, f"book --changes 13 --resting 1000000 {clients}")
+    """Each sender has an equal part of everything."""
+
+    def part(total: int) -> int:
+        return math.ceil(total / len(plan.senders))
+
+    book = f"book --changes 13 --markets {TOKENS // len(plan.senders)}"
+    clients = f"--connections {part(plan.clients)} --reconnect-at {plan.seconds // 2}"
+    its_own = replace(plan, rate=part(plan.rate), traders=part(plan.traders))
+    return traffic(its_own, f"{book} --resting {part(plan.resting)} {clients}")
+
+
+def own_tokens(number: int, count: int) -> str:
+    """The busiest markets of a book have no more tokens than there are of them."""
+    return f"--first-token {(number - 1) * (TOKENS // count)}"
 
 
 SETTLING = {"bytes a trade": 195, "final p99 s": 70}
@@ -155,7 +176,13 @@ LOADS = {
         {"changes a second": 200_000, "change p99 ms": 20},
         can_be_shared=False,
     ),
-    "crowd": Load(100, 60, crowd, {"refused": 0, "reconnected": 40_000}, can_be_shared=False),
+    "crowd": Load(
+        100,
+        60,
+        crowd,
+        {"refused": 0, "reconnected": CLIENTS, "new leaders": 0, "starts apart ms": 1000},
+        share=own_tokens,
+    ),
     "swaps": Load(
         50_000,
         600 + WARM_UP_SECONDS,

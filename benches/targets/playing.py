@@ -17,6 +17,7 @@ from pathlib import Path
 
 from links import site_of
 from loads import LOADS, Plan
+from room import check_room
 
 SAMPLES = "samples.jsonl"
 DOWN_SECONDS = 10
@@ -89,7 +90,7 @@ class Run:
         count = len(self.plan.senders)
         for number, host in enumerate(self.plan.senders, 1):
             if host in self.entries:
-                share = ["--share", f"{number}/{count}"] if count > 1 else []
+                share = LOADS[self.plan.name].share(number, count).split() if count > 1 else []
                 words = ["load", "--cluster", ".", "--out", str(self.out / f"load-{number}")]
                 self.loads.append(self.program(f"load-{number}", host, *words, *flags, *share))
 
@@ -164,6 +165,8 @@ def play(
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
     run = Run(veil, cluster.resolve(), entries, out.resolve())
     plan = run.plan
+    if plan.clients:
+        check_room(plan, run.cluster, list(entries), most_files)
     plan.write(out)
     run.add_loads(start_at)
     with ExitStack() as cleanup:

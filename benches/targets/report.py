@@ -1,9 +1,11 @@
 """Prints a run's figures beside their targets, and what each process used."""
 
 import json
+import re
 import subprocess
 import sys
 from collections import Counter
+from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
 
@@ -14,6 +16,7 @@ from playing import SAMPLES
 STAGES = Path(__file__).resolve().parents[1] / "stages.py"
 # The columns of the first line of /proc/stat.
 IDLE, IO_WAIT, STEAL = 3, 4, 7
+LEADS = re.compile(r'"message":"leading"|"leading":true')
 
 
 def report(veil: str, outs: list[Path], has_stages: bool) -> bool:
@@ -32,6 +35,7 @@ def report(veil: str, outs: list[Path], has_stages: bool) -> bool:
     )
     window = LOADS[plan.name].window(plan)
     origin = int((merged / "started").read_text()) / 1000
+    found["new leaders"] = new_leaders(outs, origin + window.start, origin + window.stop)
     if has_stages:
         print_stages(outs)
     print_usage(outs, origin + window.start, origin + window.stop, found["receipts a second"] or 1)
@@ -48,6 +52,15 @@ def report(veil: str, outs: list[Path], has_stages: bool) -> bool:
             print(f"{title}: {count} {cause}")
     print(f"{summary['recovered_exactly']} of {summary['traders']} traders' balances were exact.")
     return merging.returncode == 0
+
+
+def new_leaders(outs: list[Path], start: float, end: float) -> int:
+    """How often a sequencer or an exchange's member took the lead."""
+    roles = ("sequencer", "exchange")
+    logs = [log for out in outs for role in roles for log in out.glob(f"{role}-*.log")]
+    lines = [it for log in logs for it in log.read_text().splitlines() if LEADS.search(it)]
+    times = [datetime.fromisoformat(json.loads(it)["timestamp"]).timestamp() for it in lines]
+    return sum(start <= time <= end for time in times)
 
 
 def print_figures(plan: Plan, found: dict[str, float | None]) -> None:

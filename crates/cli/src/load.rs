@@ -16,6 +16,8 @@ use veil_wallet::Rollup;
 use crate::{Output, Target};
 
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+/// The most files and connections that a run has open beside those of its idle clients.
+const OTHER_FILES: u64 = 256;
 
 #[derive(clap::Args)]
 pub struct Command {
@@ -131,9 +133,7 @@ impl Command {
 
     async fn send(&self) -> Result<Summary> {
         crate::allocator::keep_freed_memory(Duration::from_hours(1));
-        // Each idle client takes a descriptor.
-        let maximum = getrlimit(Resource::Nofile).maximum;
-        let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+        allow_connections(self.book.connections.unwrap_or(0))?;
         let is_book = self.through == Through::Book;
         ensure!(is_book || self.book == Book::default(), "those options need --through book");
         let is_whole = self.trace.is_none() && self.traffic.share == Share::WHOLE;
@@ -198,6 +198,20 @@ impl Traffic {
             burst,
         }
     }
+}
+
+/// Each idle client takes a descriptor, and one that gets none would dial for ever.
+fn allow_connections(count: u16) -> Result<()> {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    let needed = u64::from(count) + OTHER_FILES;
+    ensure!(
+        count == 0 || needed <= limit,
+        "{count} connections need {needed} open files, and the limit is {limit}. \
+         Raise `ulimit -Hn`, or divide them among several runs"
+    );
+    Ok(())
 }
 
 /// The exchange that `target` names, or else each market's home.

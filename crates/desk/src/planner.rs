@@ -41,7 +41,7 @@ pub(crate) enum Obstacle {
     Crowd(Move),
     /// A busy note will do, or will help.
     Busy,
-    /// It waits for an exchange that is out of reach, or for news of the notes.
+    /// It waits for an exchange that is out of reach, for news of the notes, or for those with more time.
     Away,
     /// The free and busy notes have too little of this.
     Short(Asset),

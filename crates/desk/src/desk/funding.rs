@@ -69,6 +69,9 @@ impl Desk {
         let Some(order) = self.orders.get(id).filter(|order| self.wants_note(order)) else {
             return Ok(());
         };
+        if waiting > 1 && self.has_waited_too_long(order) {
+            return Err(Obstacle::Away);
+        }
         let draft = match (order.open_row(), order.work.replacing) {
             (Some(_), _) => self.draft_renewal(order),
             (None, None) => self.draft_first(order, waiting),
@@ -102,6 +105,15 @@ impl Desk {
             }
         }
         Ok(())
+    }
+
+    /// Whether it may well reach the log too late, and keep a note from later orders in vain. The
+    /// oldest of a long queue is always such an order, so none would get through if it went first.
+    fn has_waited_too_long(&self, order: &Order) -> bool {
+        order.is_short_lived()
+            && order.row.is_none()
+            && self.round_trip.has_passed_since(order.work.arrived)
+            && self.now + 2 * self.round_trip.mean() > order.work.gives_up
     }
 
     /// The fills whose fees its note must hold.

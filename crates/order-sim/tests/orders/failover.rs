@@ -72,3 +72,47 @@ fn takers_wait_for_a_maker_that_is_only_far_away() {
     assert_eq!(purchase.traded.gave.amount, 2000 * UNIT);
     world.settle();
 }
+
+/// It has no FEE to halve its note with, so that carries about 16 of its 100 orders a second.
+#[test]
+fn a_backlog_leaves_its_note_to_the_orders_that_can_still_arrive_in_time() {
+    let mut world = World::at_level(1, 1, 3);
+    let taker = world.trader(&[(USDC, 500_000 * UNIT)]);
+    world.set_distance(taker, ms(28));
+    world.run(ms(500));
+    let purchase = Wish::Place(Placement { market: FEE_USDC, ..immediate(Buy, 1, 1) });
+    let calls = Vec::from_iter((0..800).map(|number| {
+        world.run(ms(10));
+        world.call(taker, &number.to_string(), purchase.clone())
+    }));
+    let is_done = |call: &&_| matches!(world.wait(**call).outcome, Outcome::Done(_));
+    let done = calls[200..700].iter().filter(is_done).count();
+    assert!((70..100).contains(&done), "{done} were done in five seconds");
+    world.settle();
+}
+
+#[test]
+fn a_taker_with_one_note_for_several_markets_catches_up_after_a_silent_second() {
+    let mut world = World::at_level(1, 1, 3);
+    let funds = [(FEE, 1000 * UNIT), (ETH, 1000 * UNIT), (BTC, 1000 * UNIT), (USDC, 1000 * UNIT)];
+    let taker = world.trader(&funds);
+    let orders = [(ETH_USDC, Sell), (BTC_USDC, Sell), (ETH_USDC, Buy)];
+    let calls = Vec::from_iter((0..250).map(|number| {
+        match number {
+            25 => world.set_distance(taker, ms(500)),
+            // The next leader is further away than the first.
+            40 => world.set_distance(taker, ms(28)),
+            _ => {}
+        }
+        world.run(ms(40));
+        let (market, side) = orders[number % orders.len()];
+        let order = Placement { market, ..immediate(side, 1, 1) };
+        world.call(taker, &number.to_string(), Wish::Place(order))
+    }));
+    for (number, call) in calls.into_iter().enumerate().skip(50) {
+        let answered = world.wait(call);
+        done(&answered.outcome);
+        assert!(number < 100 || answered.after < ms(200), "{number} took {:?}", answered.after);
+    }
+    world.settle();
+}

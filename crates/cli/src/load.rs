@@ -15,7 +15,7 @@ use veil_wallet::Rollup;
 
 use crate::{Output, Target};
 
-const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
+pub const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 /// The most files and connections that a run has open beside those of its idle clients.
 const OTHER_FILES: u64 = 256;
 
@@ -169,7 +169,7 @@ impl Command {
             patience: self.patience.into(),
             start_at: self.start_at.map(Into::into),
         };
-        run_showing_progress(&options, workload, &watch::Sender::default()).await
+        run_showing_progress(&options, workload, &watch::Sender::default(), PROGRESS_INTERVAL).await
     }
 }
 
@@ -222,11 +222,12 @@ pub fn venues(target: &Target) -> Result<Venues> {
     Ok(target.named_exchange()?.map_or(Venues::Homes, Venues::Named))
 }
 
-/// [`veil_load::run`], with a line on standard error for each phase and every few seconds.
+/// [`veil_load::run`], with a line on standard error for each phase and each `interval`.
 pub async fn run_showing_progress(
     options: &Options,
     workload: Workload,
     progress: &watch::Sender<Progress>,
+    interval: Duration,
 ) -> Result<Summary> {
     let (began, mut changes) = (Instant::now(), progress.subscribe());
     let mut running = std::pin::pin!(veil_load::run(options, workload, progress));
@@ -236,7 +237,7 @@ pub async fn run_showing_progress(
         let next_phase = async { drop(changes.wait_for(|now| now.phase != shown.phase).await) };
         tokio::select! {
             summary = &mut running => return Ok(summary?),
-            _ = tokio::time::timeout(PROGRESS_INTERVAL, next_phase) => {}
+            _ = tokio::time::timeout(interval, next_phase) => {}
         }
     }
 }

@@ -6,7 +6,7 @@ use tokio::sync::watch;
 use veil_load::workload::one_market;
 use veil_load::{DEFAULT_PATIENCE, Options};
 
-use crate::load::{run_showing_progress, venues};
+use crate::load::{PROGRESS_INTERVAL, run_showing_progress, venues};
 use crate::{Output, Target};
 
 #[derive(clap::Args)]
@@ -37,7 +37,9 @@ impl Command {
             start_at: None,
         };
         let workload = one_market(fills, rate, seconds);
-        let summary = run_showing_progress(&options, workload, &watch::Sender::default()).await?;
+        let summary =
+            run_showing_progress(&options, workload, &watch::Sender::default(), PROGRESS_INTERVAL)
+                .await?;
         let (quoting, seconds) = (summary.quoting.clone().unwrap_or_default(), f64::from(seconds));
         let failed = summary.offered - summary.receipted + summary.broken.values().sum::<u64>();
         let first_failure = summary.broken.keys().chain(summary.refusal_reasons.keys()).next();

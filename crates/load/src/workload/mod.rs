@@ -24,6 +24,11 @@ pub use trade::{Funding, Side, Token, Trade, Trader};
 /// It pays for 125,000 actions at the default fee.
 pub const FEE_TOKENS: u64 = 1_000_000_000;
 
+/// Enough for a trader who is in all of so many `trades`.
+fn fee_tokens_for(trades: f64) -> u64 {
+    FEE_TOKENS * (trades / 1e5).ceil().clamp(1.0, 1e6) as u64
+}
+
 /// What the makers do on an exchange.
 #[derive(Clone)]
 pub enum Making {

@@ -13,7 +13,7 @@ use rand::{Rng, RngExt, SeedableRng};
 
 use super::arrivals::{Arrivals, Burst};
 use super::market::{Market, TOKENS, zipf};
-use super::{FEE_TOKENS, Funding, Making, Share, Side, Token, Trade, Trader, Workload};
+use super::{Funding, Making, Share, Side, Token, Trade, Trader, Workload, fee_tokens_for};
 
 const MAKER_SHARE: f64 = 0.8;
 
@@ -102,7 +102,7 @@ impl Reference {
     /// Enough for one taker to pay for every trade, as the busiest has millions in a long run.
     pub(super) fn fee_tokens(&self) -> u64 {
         let rate = self.burst.map_or(self.rate, |burst| burst.rate.max(self.rate));
-        FEE_TOKENS * (rate * self.length.as_secs_f64() / 1e5).ceil().clamp(1.0, 1e6) as u64
+        fee_tokens_for(rate * self.length.as_secs_f64())
     }
 
     pub(super) fn arrivals(

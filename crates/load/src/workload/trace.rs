@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::path::Path;
 
 use super::table::{Cell, TraceError, read_rows};
-use super::{FEE_TOKENS, Funding, Making, Side, Token, Trade, Trader, Workload};
+use super::{Funding, Making, Side, Token, Trade, Trader, Workload, fee_tokens_for};
 
 const LAST_TOKEN: u64 = 999;
 const FUNDING_COLUMNS: [&str; 3] = ["trader", "asset", "amount"];
@@ -42,7 +42,7 @@ pub fn read_trace(folder: &Path) -> Result<Workload, TraceError> {
         traders: names.numbers,
         tokens: names.tokens,
         funding,
-        fee_tokens: FEE_TOKENS,
+        fee_tokens: fee_tokens_for(trades.len() as f64),
         making: Making::Requoting,
         trades: Box::new(trades.into_iter()),
     })

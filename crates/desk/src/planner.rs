@@ -2,6 +2,8 @@
 //!
 //! The planner sees only the pool, looks at a bounded number of notes, and remembers nothing.
 
+use std::ops::RangeInclusive;
+
 use veil_protocol::{Asset, Balances, Fee, Slot};
 
 use crate::pool::{Entry, Fitness, Key, Pool, Use, changed, held, slot_for};
@@ -10,6 +12,9 @@ use crate::pool::{Entry, Fitness, Key, Pool, Use, changed, held, slot_for};
 const PROBES: usize = 16;
 /// The most merges that are sent without waiting for a receipt.
 const MERGES_MAX: usize = 64;
+/// A note is cut into so many parts at once. Halving is as quick for fewer, and a note remembers
+/// only its latest sixteen moves.
+const PARTS: RangeInclusive<u64> = 4..=16;
 
 /// What one note must hold.
 #[derive(Clone, Copy)]
@@ -206,11 +211,7 @@ impl Planner<'_> {
     /// Halves the note `key` if fewer than `wanted` notes could meet `need`, and both halves would.
     pub fn spread(&self, key: &Key, need: &Need, wanted: usize) -> Option<Move> {
         let asset = need.funds.asset;
-        let large = |usage| {
-            let fullest = self.pool.fullest(usage, asset).take(wanted);
-            fullest.take_while(|note| note.held(asset) >= need.of(asset)).count()
-        };
-        if large(Use::Free) + large(Use::Busy) >= wanted {
+        if self.large_enough(need, wanted) >= wanted {
             return None;
         }
         let note = self.pool.get(key)?;
@@ -224,6 +225,32 @@ impl Planner<'_> {
         let half = Slot { asset, amount: half - half % need.funds.amount.max(1) };
         (half.amount >= need.of(asset) && fees >= need.fees)
             .then(|| Move::giving(*key, None, half, fees, self.fee))
+    }
+
+    /// Cuts the note `key` into equal parts that all meet `need`, if several times as many are `wanted`.
+    pub fn cut_up(&self, key: &Key, need: &Need, wanted: usize) -> Option<Vec<Move>> {
+        let Slot { asset, amount } = need.funds;
+        let note = self.pool.get(key).filter(|_| asset != Asset::FEE)?;
+        let has = self.large_enough(need, wanted / *PARTS.start() as usize + 1);
+        let parts = (wanted.checked_div(has)? as u64)
+            .min(note.held(asset).checked_div(amount)?)
+            .min(note.held(Asset::FEE).checked_div(need.fees + 2 * self.fee)?)
+            .min(*PARTS.end());
+        PARTS.contains(&parts).then(|| {
+            let part = Slot { asset, amount: note.held(asset) / parts / amount * amount };
+            let fees = note.held(Asset::FEE) / parts - self.fee;
+            vec![Move::giving(*key, None, part, fees, self.fee); parts as usize - 1]
+        })
+    }
+
+    /// How many free and busy notes hold enough of what `need` gives, counting the `most` of each.
+    fn large_enough(&self, need: &Need, most: usize) -> usize {
+        let asset = need.funds.asset;
+        let large = |usage| {
+            let fullest = self.pool.fullest(usage, asset).take(most);
+            fullest.take_while(|note| note.held(asset) >= need.of(asset)).count()
+        };
+        large(Use::Free) + large(Use::Busy)
     }
 
     /// Whether to replace an open order for this `amount` that it can spare.

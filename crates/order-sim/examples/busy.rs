@@ -17,7 +17,12 @@ fn main() {
     let stocked = |stock| Shape { stock, shared_stock: stock, ..hot };
     let maker = Shape { role: Role::Maker(3), rate: 200.0, trades: hot.trades / 2, ..stocked(30) };
     let dealer = Shape { role: Role::Dealer, rate: 2500.0, ..hot };
+    let planned = Shape { is_planned: true, ..stocked(30) };
     let shapes = [
+        ("planned taker, hot", planned),
+        ("planned taker, 20 markets", Shape { markets: 20, ..planned }),
+        ("planned dealer, hot", Shape { role: Role::Dealer, ..planned }),
+        ("planned dealer, 20 markets", Shape { role: Role::Dealer, markets: 20, ..planned }),
         ("taker, 100 markets", Shape { markets: 100, stock: 30, shared_stock: 300, ..hot }),
         ("taker, 100 thin markets", Shape { markets: 100, stock: 2, rate: 2000.0, ..hot }),
         ("taker, hot", hot),

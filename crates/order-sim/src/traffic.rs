@@ -1,9 +1,9 @@
 //! Generated traffic in which one trader, whose funds are limited, is in every trade.
 //!
 //! The trader sees only what its desk shows. A trade that its available funds do not cover is turned
-//! around, or else left out.
+//! around, or else left out, unless the shape says that it is planned.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt;
 use std::time::Duration;
 
@@ -44,6 +44,9 @@ pub struct Shape {
     pub shared_stock: u64,
     pub sizes: Sizes,
     pub sides: Sides,
+    /// Trades are chosen as if all earlier ones had been made, as in a trace of `veil load`. Each waits
+    /// until the desk shows its funds, so a slow desk is offered as much as a quick one.
+    pub is_planned: bool,
     pub seed: u64,
 }
 
@@ -101,8 +104,11 @@ struct Run {
     world: World,
     trader: Device,
     other: Device,
-    /// The busy trader's calls, and when each came.
-    calls: Vec<(Duration, CallId)>,
+    /// The busy trader's calls, each with when it was due and how much later it came.
+    calls: Vec<(Duration, Duration, CallId)>,
+    /// What it will hold once all planned trades are made, and those that wait for each asset.
+    planned: BTreeMap<Asset, u64>,
+    held: BTreeMap<Asset, VecDeque<Trade>>,
     takes: Vec<CallId>,
     /// A maker's latest call for each side that has traded since.
     settings: BTreeMap<(Market, bool), CallId>,
@@ -111,6 +117,16 @@ struct Run {
     fills_read: usize,
     /// A dealer's quotes that are opening, each with the order that is to take it.
     opening: Vec<(CallId, Placement)>,
+}
+
+/// The busy trader is on this `side`.
+#[derive(Clone, Copy)]
+struct Trade {
+    number: usize,
+    due: Duration,
+    market: Market,
+    side: Side,
+    size: u64,
 }
 
 impl Shape {
@@ -125,6 +141,7 @@ impl Shape {
         shared_stock: 60,
         sizes: Sizes::LogUniform,
         sides: Sides::Random,
+        is_planned: false,
         seed: 1,
     };
 
@@ -143,9 +160,11 @@ impl Shape {
                 moves.push(run.moves());
             }
             run.trade(number);
+            run.release();
         }
-        while !run.opening.is_empty() {
+        while !(run.opening.is_empty() && run.held.is_empty()) {
             run.world.step();
+            run.release();
             run.take_open_quotes();
         }
         run.figures(began, busy, &moves)
@@ -171,6 +190,8 @@ impl Run {
             trader,
             other,
             calls: Vec::new(),
+            planned: BTreeMap::from_iter(funds(shape.markets, shape.stock, shape.shared_stock)),
+            held: BTreeMap::new(),
             takes: Vec::new(),
             settings: BTreeMap::new(),
             stale: Vec::new(),
@@ -218,40 +239,76 @@ impl Run {
             Sides::Runs(length) if (number / length).is_multiple_of(2) => Side::Buy,
             _ => Side::Sell,
         };
-        let can_give = |side: &Side| {
-            let (asset, worth) = if *side == Side::Buy { (HUB, ASK) } else { (market.base, 1) };
-            // A maker's fills are under way for a while before its desk shows them.
-            let spare = match self.shape.role {
-                Role::Taker | Role::Dealer => 0,
-                Role::Maker(amount) => 2 * amount * LARGEST,
-            };
-            let available = self.world.desk(self.trader).balance(asset).available;
-            available >= u128::from((size + spare) * worth * UNIT)
+        let trade = |side| Trade { number, due: self.world.now(), market, side, size };
+        let Some(trade) =
+            [side, side.opposite()].map(trade).into_iter().find(|it| self.affords(it))
+        else {
+            return;
         };
-        let Some(side) = [side, side.opposite()].into_iter().find(can_give) else { return };
+        if !self.shape.is_planned {
+            return self.send(trade);
+        }
+        let [(gives, given), (gets, got)] = trade.funds();
+        *self.planned.entry(gives).or_default() -= given;
+        *self.planned.entry(gets).or_default() += got;
+        self.held.entry(gives).or_default().push_back(trade);
+    }
+
+    fn affords(&self, trade: &Trade) -> bool {
+        // A maker's fills are under way for a while before its desk shows them.
+        let spare = match self.shape.role {
+            Role::Taker | Role::Dealer => 0,
+            Role::Maker(amount) => 2 * amount * LARGEST,
+        };
+        let [(asset, amount), _] = Trade { size: trade.size + spare, ..*trade }.funds();
+        match self.shape.is_planned {
+            true => self.planned[&asset] >= amount,
+            false => self.shows((asset, amount)),
+        }
+    }
+
+    fn shows(&self, (asset, amount): (Asset, u64)) -> bool {
+        self.world.desk(self.trader).balance(asset).available >= amount.into()
+    }
+
+    fn release(&mut self) {
+        for (asset, mut trades) in std::mem::take(&mut self.held) {
+            while let Some(trade) = trades.pop_front_if(|trade| self.shows(trade.funds()[0])) {
+                self.send(trade);
+            }
+            self.held.extend((!trades.is_empty()).then_some((asset, trades)));
+        }
+    }
+
+    fn send(&mut self, trade: Trade) {
+        let Trade { number, due, market, side, size } = trade;
         let (taker, side) = match self.shape.role {
             Role::Taker => (self.trader, side),
             Role::Maker(_) => (self.other, side.opposite()),
-            Role::Dealer => return self.open_brief_quote(number, market, side, size),
+            Role::Dealer => return self.open_brief_quote(trade),
         };
         let price = if side == Side::Buy { ASK } else { BID };
         let order = Placement { market, ..immediate(side, size, price) };
         let call = self.world.call(taker, &number.to_string(), Wish::Place(order));
         self.takes.push(call);
         if taker == self.trader {
-            self.calls.push((self.world.now(), call));
+            self.note_call(due, call);
         }
     }
 
+    fn note_call(&mut self, due: Duration, call: CallId) {
+        self.calls.push((due, self.world.now() - due, call));
+    }
+
     /// Its taker takes one whole quote, which may be another of that side.
-    fn open_brief_quote(&mut self, number: usize, market: Market, side: Side, size: u64) {
+    fn open_brief_quote(&mut self, Trade { number, due, market, side, size }: Trade) {
         let price = if side == Side::Buy { BID } else { ASK };
         let usual = quote(side, size, price);
         let terms =
             Quote { market, limit: usual.price, fills: Some(1), lifetime_ms: 10_000, ..usual };
         let name = number.to_string();
         let call = self.world.call(self.trader, &name, set([(name.as_str(), Some(terms))]));
-        self.calls.push((self.world.now(), call));
+        self.note_call(due, call);
         let order =
             Placement { market, fills: Some(1), ..immediate(side.opposite(), LARGEST, price) };
         self.opening.push((call, order));
@@ -284,15 +341,16 @@ impl Run {
             let request_id = format!("setting {}", self.calls.len());
             let call = self.world.call(self.trader, &request_id, setting(market, side, amount));
             self.settings.insert(place, call);
-            self.calls.push((self.world.now(), call));
+            self.note_call(self.world.now(), call);
         }
     }
 
     fn figures(mut self, began: Duration, busy: Duration, moves: &[usize]) -> Figures {
-        let answers = self.calls.iter().map(|(came, call)| (*came, self.world.wait(*call)));
+        let answers =
+            self.calls.iter().map(|(due, held, call)| (*due, *held, self.world.wait(*call)));
         let answers = Vec::from_iter(answers);
-        let warm = answers.iter().filter(|(came, _)| *came >= began + WARMING);
-        let mut waits = Vec::from_iter(warm.map(|(_, answered)| answered.after));
+        let warm = answers.iter().filter(|(due, ..)| *due >= began + WARMING);
+        let mut waits = Vec::from_iter(warm.map(|(_, held, answered)| *held + answered.after));
         waits.sort();
         let wait = |part: usize| waits[(waits.len() - 1) * part / 100].div_duration_f64(ROUND_TRIP);
         let is_filled = |answered: Answered| {
@@ -306,7 +364,7 @@ impl Run {
         Figures {
             trades,
             unfilled,
-            failed: answers.iter().filter(|(_, answered)| !is_done(answered)).count(),
+            failed: answers.iter().filter(|(.., answered)| !is_done(answered)).count(),
             moves: (self.moves() - moves[0]) as f64 / trades as f64,
             late_moves: (self.moves() - moves[1]) as f64 / (trades / 2) as f64,
             median_wait: wait(50),
@@ -314,6 +372,17 @@ impl Run {
             longest_wait: wait(100),
             notes: self.world.desk(self.trader).notes().count(),
             busy: (self.world.busy(self.trader) - busy) / trades as u32,
+        }
+    }
+}
+
+impl Trade {
+    /// The most that the busy trader gives, and the least that it gets.
+    fn funds(&self) -> [(Asset, u64); 2] {
+        let base = (self.market.base, self.size * UNIT);
+        match self.side {
+            Side::Buy => [(HUB, self.size * ASK * UNIT), base],
+            Side::Sell => [base, (HUB, self.size * BID * UNIT)],
         }
     }
 }
@@ -333,11 +402,14 @@ impl fmt::Display for Figures {
     }
 }
 
+fn funds(markets: u32, stock: u64, shared_stock: u64) -> Vec<(Asset, u64)> {
+    let bases = (1..=markets).map(|number| (Shape::market(number).base, stock * LARGEST * UNIT));
+    [(HUB, shared_stock * LARGEST * BID * UNIT)].into_iter().chain(bases).collect()
+}
+
 /// A trader whose deposits are as few as its tokens allow.
 fn fund(world: &mut World, markets: u32, stock: u64, shared_stock: u64) -> Device {
-    let bases = (1..=markets).map(|number| (Shape::market(number).base, stock * LARGEST * UNIT));
-    let tokens =
-        Vec::from_iter([(HUB, shared_stock * LARGEST * BID * UNIT)].into_iter().chain(bases));
+    let tokens = funds(markets, stock, shared_stock);
     let mut notes = tokens.chunks(SLOTS - 1);
     let first = notes.next().expect("there is a market");
     let trader = world.trader(&[first, &[(FEE, 1000 * UNIT)]].concat());

@@ -21,6 +21,8 @@ const RESEND_GAP: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(4);
 /// The notes of a refused move stay reserved this long, while they are looked up.
 const COOLING: Duration = Duration::from_millis(200);
+/// After a chore has failed, notes are only split along with orders for this long.
+const DOUBT: Duration = Duration::from_mins(1);
 /// How long a move stays valid, which bounds how long it could delay an exit.
 const MOVE_LIFETIME: Duration = Duration::from_mins(2);
 
@@ -94,6 +96,7 @@ impl Desk {
         };
         chore.moves.clear();
         chore.ends = self.now + COOLING;
+        self.doubts_gateways_until = self.now + DOUBT;
         // Its note is spent, or another device's order holds it.
         self.search.is_wanted = true;
         self.check_notes_of(Holder::Chore(number));
@@ -103,6 +106,7 @@ impl Desk {
         let ended = Vec::from_iter(self.chores.extract_if(.., |_, chore| chore.ends <= self.now));
         for (number, chore) in ended {
             if !chore.moves.is_empty() {
+                self.doubts_gateways_until = self.now + DOUBT;
                 self.check_notes_of(Holder::Chore(number));
             }
             self.notes.release(Holder::Chore(number));

@@ -21,6 +21,7 @@ use crate::notes::Holder;
 use crate::order::{Order, QUOTE_ROOM, Replacing, give_and_get};
 use crate::planner::{Move, Need, Obstacle, Patience, fee_max};
 use crate::pool::{Entry, Fitness, Key, Use};
+use crate::rehearsal::FEES_A_NOTE;
 use crate::round_trip::ROUND_TRIP_MAX;
 
 /// An order takes at most this part of the idle funds as its room, or of the FEE as its fees.
@@ -39,6 +40,8 @@ const SPLITS_A_NOTE: usize = 8;
 const SOURCES_MAX: usize = 128;
 /// Once this many that came at different times wait together, each of the first few gets such a note.
 const STREAM: usize = 3;
+/// More short-lived orders than this, waiting for one asset, are a backlog.
+pub(super) const BACKLOG_MIN: usize = 8;
 
 impl Desk {
     /// Whether the order is ready to be signed, and lacks only its note.
@@ -140,21 +143,22 @@ impl Desk {
         Need { funds, fees, room: Some(room) }
     }
 
-    /// An order waits a round trip for a busy note that fits, and then pays for moves. If no notes come
+    /// An order waits two round trips for a busy note that fits, and then pays for moves. If no notes come
     /// back, the one that it waits for may be stuck, but in a crowd all answers are more likely slow.
     fn patience(&self, order: &Order, waiting: usize) -> Patience {
         let arrived = order.work.arrived;
-        let is_overdue = order.is_short_lived() && self.round_trip.has_passed_since(arrived);
+        let is_overdue = order.is_short_lived()
+            && self.round_trip.has_passed_since(arrived + self.round_trip.mean());
         let is_stuck = waiting == 1 && self.now >= arrived + ROUND_TRIP_MAX;
         if is_overdue || is_stuck { Patience::Gathers } else { Patience::Waits }
     }
 
     /// The places of those who came with this order, or up to `span` after it. The rest have piled up
     /// because answers are slow, and more notes would only add moves to the exchange's backlog.
-    fn crowd_behind(&self, first: &Order, span: Duration) -> impl ExactSizeIterator<Item = &Place> {
+    fn crowd_behind(&self, first: &Order, span: Duration) -> impl Iterator<Item = &Place> + Clone {
         let queue = &self.queues[&first.wanted.order.assets().0];
         let end = queue.front().map_or(self.now, |place| place.since) + span;
-        queue.range(..queue.partition_point(|place| place.since <= end))
+        queue.iter().take(SOURCES_MAX * SPLITS_A_NOTE).filter(move |place| place.since <= end)
     }
 
     /// Whether this order, whose turn it is, is short-lived and has waited for another to end.
@@ -173,15 +177,27 @@ impl Desk {
         spread(wanted.saturating_sub(self.moves_under_way(need.funds)))
     }
 
+    /// The splits for a backlog that has far too few notes, as halving takes a round trip for each
+    /// doubling. They go through a gateway, so that must have answered, and no exchange be overloaded.
+    fn cutting(&self, key: &Key, need: &Need, waiting: usize) -> Option<Vec<Move>> {
+        let wanted = waiting.min(SPREAD_MAX / 2);
+        let is_due = waiting > BACKLOG_MIN
+            && self.search.finished > 0
+            && self.now >= self.doubts_gateways_until
+            && self.spacers.is_empty()
+            && self.has_plenty_of_fees(wanted as u64 * FEES_A_NOTE * self.fee());
+        is_due.then(|| self.planner().cut_up(key, need, wanted))?
+    }
+
     /// How many notes should be able to serve a short-lived order, if there is a sign of too few.
     fn notes_wanted(&self, order: &Order, key: &Key, need: &Need) -> Option<usize> {
         let crowd = self.crowd_behind(order, self.round_trip.mean() * 3 / 2);
+        let size = crowd.clone().count();
         // Orders that come one at a time never look like a crowd, however long their queue grows.
         if self.waits + 1 >= CROWD && self.has_waited(order) && self.has_plenty_of_fees(0) {
-            return Some(2 * crowd.len() + SPARE_NOTES);
+            return Some(2 * size + SPARE_NOTES);
         }
-        let holds =
-            self.notes.pool.get(key).filter(|_| crowd.len() >= CROWD)?.held(need.funds.asset);
+        let holds = self.notes.pool.get(key).filter(|_| size >= CROWD)?.held(need.funds.asset);
         // Smaller orders have other notes, and larger ones could not use a half.
         let sizes = need.funds.amount / 2..=holds / 2;
         let is_alike = |place: &&Place| {
@@ -259,6 +275,9 @@ impl Desk {
             }
             found => found?,
         };
+        if let Some(splits) = self.cutting(&key, &need, waiting) {
+            return Err(Obstacle::Moves(splits));
+        }
         let renewal = (!is_ready(&key)).then(|| Move::renewing(key, planner.fee));
         let draft = Draft::on(key, terms, fills);
         Ok(match self.halving(order, &key, &need).or(renewal) {
@@ -324,7 +343,7 @@ impl Desk {
         // A batch ends, but orders that keep coming would always find a queue.
         let is_stream = arrivals.len() >= STREAM && self.has_plenty_of_fees(0);
         let least = if is_stream { arrivals.len() } else { 0 };
-        (crowd().len() / SPLITS_A_NOTE).clamp(least, SOURCES_MAX)
+        (crowd().count() / SPLITS_A_NOTE).clamp(least, SOURCES_MAX)
     }
 
     /// Whether nothing else is likely to want its note's other funds before it ends. A program with

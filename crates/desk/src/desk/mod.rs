@@ -52,7 +52,7 @@ use rand::{RngExt, SeedableRng};
 
 use self::following::News;
 pub use self::state::Desk;
-use self::state::{Calls, Payments, Search};
+use self::state::{Calls, Payments, Respite, Search};
 use crate::clock::Clock;
 use crate::io::{Input, Output, Setup};
 use crate::names::trader_key;
@@ -93,9 +93,11 @@ impl Desk {
             spacers: BTreeMap::new(),
             calls: Calls::default(),
             queues: BTreeMap::new(),
+            respite: Respite::default(),
             round_trip: RoundTrip::default(),
             waits: 0,
             chores: BTreeMap::new(),
+            doubts_gateways_until: Duration::ZERO,
             errands: BTreeMap::new(),
             asks: BTreeMap::new(),
             search: Search { is_wanted: true, ..Search::default() },
@@ -164,9 +166,7 @@ impl Desk {
         self.end_chores();
         self.orders.stir_due(self.now);
         self.advance_stirred();
-        while self.serve_queues() {
-            self.advance_stirred();
-        }
+        self.serve_waiters();
         self.send_settings();
         self.send_chores();
         self.pursue_search();
@@ -186,6 +186,7 @@ impl Desk {
             && self.search.finished == self.search.started);
         let times = [
             is_waiting.then_some(self.now + TICK),
+            self.respite.has_put_off.then_some(self.respite.until),
             self.orders.next_wake(),
             self.calls.deadlines.first().map(|(deadline, _)| *deadline),
             self.guard.map(|(_, due)| due).filter(|due| *due > self.now),

@@ -59,10 +59,13 @@ pub struct Desk {
     pub(super) calls: Calls,
     /// Who waits for a note, by the asset that it gives.
     pub(super) queues: BTreeMap<Asset, VecDeque<Place>>,
+    pub(super) respite: Respite,
     pub(super) round_trip: RoundTrip,
     /// How many short-lived orders have had to wait for a note since the start.
     pub(super) waits: usize,
     pub(super) chores: BTreeMap<u64, Chore>,
+    /// A chore has failed, so until then the desk starts none that it can do without.
+    pub(super) doubts_gateways_until: Duration,
     pub(super) errands: BTreeMap<u64, Errand>,
     /// The ids to cancel, bar or read at the end of this poll.
     pub(super) asks: BTreeMap<(Question, Route), Vec<OrderId>>,
@@ -219,8 +222,18 @@ pub(super) enum Shape {
 pub(super) struct Place {
     pub waiter: Waiter,
     pub since: Duration,
+    /// When it became the oldest of a backlog.
+    pub oldest_since: Option<Duration>,
     /// The latest that has been started to make its note.
     pub chore: Option<u64>,
+}
+
+/// A pause in serving the queues, after a poll that has tried many waiters in vain.
+#[derive(Default)]
+pub(super) struct Respite {
+    pub until: Duration,
+    /// A poll has come meanwhile, and may have brought notes or waiters.
+    pub has_put_off: bool,
 }
 
 #[derive(Clone, Copy)]

@@ -1,12 +1,17 @@
 //! The queues for notes. The oldest waiter has the first choice, so small orders cannot starve a
 //! large one. Short-lived orders pass each other, but never take a note that an earlier one will need.
 //! Anyone passes those who wait for an exchange that is out of reach, or for news of payments.
+//!
+//! In a *backlog* of short-lived orders, each note goes to the largest order that it fits, and only the
+//! oldest order merges. Otherwise small orders would halve the notes that large ones have just merged.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use veil_market::OrderId;
 use veil_protocol::{Asset, Slot};
 
+use super::funding::BACKLOG_MIN;
 use super::state::{Desk, Place, Waiter};
 use crate::call::{CallId, Effect, Failure, LoanId, Outcome};
 use crate::moves::Shown;
@@ -20,8 +25,11 @@ const SPENDS_MAX: usize = 64;
 /// An order that could not be signed is left alone this long.
 const RENEWAL_GAP: Duration = Duration::from_millis(250);
 
-/// Each poll tries them all again, so no more waiters than this are overtaken in one queue.
-const OVERTAKEN_MAX: usize = 32;
+/// They are all tried again and again, so no more waiters than this are overtaken in one queue.
+const OVERTAKEN_MAX: usize = 128;
+/// Some times what it takes to try a waiter. Without a pause that long for each, a desk that is polled
+/// for every message would do nothing else, and its backlog would never end.
+const RESPITE_A_WAITER: Duration = Duration::from_micros(20);
 
 /// Those who keep their places in a queue, while the ones behind them are served.
 #[derive(Default)]
@@ -29,39 +37,97 @@ struct Passed {
     places: Vec<Place>,
     /// How many of them wait only for notes that are busy.
     overtaken: usize,
+    is_backlog: bool,
 }
 
 impl Desk {
     pub(super) fn enqueue(&mut self, asset: Asset, waiter: Waiter) {
-        let place = Place { waiter, since: self.now, chore: None };
+        let place = Place { waiter, since: self.now, oldest_since: None, chore: None };
         self.queues.entry(asset).or_default().push_back(place);
     }
 
-    /// Returns whether anyone has been served.
-    pub(super) fn serve_queues(&mut self) -> bool {
+    /// Serves all who can be served, unless it is too soon after the last time.
+    pub(super) fn serve_waiters(&mut self) {
+        self.respite.has_put_off = self.now < self.respite.until;
+        if self.respite.has_put_off {
+            return;
+        }
+        let mut overtaken = 0;
+        while self.serve_queues(&mut overtaken) {
+            self.advance_stirred();
+        }
+        if overtaken > 2 * BACKLOG_MIN {
+            self.respite.until = self.now + RESPITE_A_WAITER * overtaken as u32;
+        }
+    }
+
+    /// Returns whether anyone has been served, and counts those who were `overtaken`.
+    fn serve_queues(&mut self, overtaken: &mut usize) -> bool {
         let mut has_served = false;
         let mut assets = Vec::from_iter(self.queues.keys().copied());
         assets.sort_by_key(|asset| self.queues[asset].front().map(|place| place.since));
         for asset in assets {
-            let mut passed = Passed::default();
+            let mut passed = Passed { is_backlog: self.rank_backlog(asset), ..Passed::default() };
             let mut steps = 0;
             while self.serve_first(asset, &mut passed) {
                 steps += 1;
             }
             let queue = self.queues.entry(asset).or_default();
             has_served |= steps > passed.places.len();
+            *overtaken += passed.overtaken;
             passed.places.into_iter().rev().for_each(|place| queue.push_front(place));
+            if passed.is_backlog {
+                queue.make_contiguous().sort_by_key(|place| place.since);
+            }
         }
         self.notes.release(Holder::Queue);
         self.queues.retain(|_, queue| !queue.is_empty());
         has_served
     }
 
+    /// Puts the largest orders of a backlog first, but for an overdue one. Returns whether there is one.
+    fn rank_backlog(&mut self, asset: Asset) -> bool {
+        let places = self.queues[&asset].iter().take(OVERTAKEN_MAX);
+        let rank = |place: &Place| {
+            let size = self.short_lived_order(place.waiter)?.gives().amount;
+            Some((Reverse((self.is_overdue(place), size)), *place))
+        };
+        let mut ranked = Vec::from_iter(places.map_while(rank));
+        // Orders that have just come keep their order if there are notes for all, and nobody passes
+        // while FEE is scarce.
+        if ranked.len() <= BACKLOG_MIN
+            || ranked[0].1.since == self.now
+            || !self.has_plenty_of_fees(0)
+        {
+            return false;
+        }
+        ranked[0].1.oldest_since.get_or_insert(self.now);
+        ranked.sort_by_key(|(rank, _)| *rank);
+        let places = self.queues.entry(asset).or_default().iter_mut();
+        places.zip(ranked).for_each(|(place, (_, ranked))| *place = ranked);
+        true
+    }
+
+    /// Whether the notes that have come back for a round trip have all gone to others in a backlog.
+    fn is_overdue(&self, place: &Place) -> bool {
+        place.oldest_since.is_some_and(|since| self.round_trip.has_passed_since(since))
+    }
+
+    /// Whether only notes that are busy can serve this order of a backlog without moves.
+    fn awaits_note(&self, place: &Place) -> bool {
+        let Some(funds) = self.short_lived_order(place.waiter).map(Order::gives) else {
+            return false;
+        };
+        !self.is_overdue(place)
+            && self.notes.pool.sum(Use::Busy, funds.asset) > 0
+            && self.notes.pool.holding(funds).next().is_none()
+    }
+
     /// Returns whether to go on with this queue.
     fn serve_first(&mut self, asset: Asset, passed: &mut Passed) -> bool {
         let queue = &self.queues[&asset];
         let waiting = queue.len() + passed.overtaken;
-        let Some(&Place { waiter, chore, .. }) = queue.front() else { return false };
+        let Some(place @ &Place { waiter, chore, .. }) = queue.front() else { return false };
         let may_pass = || {
             passed.overtaken < OVERTAKEN_MAX
                 && self.notes.pool.sum(Use::Free, asset) > 0
@@ -69,6 +135,8 @@ impl Desk {
         };
         if passed.overtaken > 0 && !may_pass() {
             return false;
+        } else if passed.is_backlog && self.awaits_note(place) {
+            return self.pass(asset, passed);
         } else if chore.is_some_and(|chore| self.chores.contains_key(&chore)) {
             return self.overtake(asset, passed);
         }
@@ -158,6 +226,10 @@ impl Desk {
         for key in self.planner().to_gather(funds) {
             self.notes.set_holder(&key, Some(Holder::Queue));
         }
+        self.pass(asset, passed)
+    }
+
+    fn pass(&mut self, asset: Asset, passed: &mut Passed) -> bool {
         passed.places.extend(self.dequeue(asset));
         passed.overtaken += 1;
         true

@@ -116,3 +116,8 @@ Where the tables below say nothing, it agrees with the verdicts above.
 | The order simulator's market order that waits (not listed above) | It now needs two merges in place of one to be held up, and checks the same |
 
 `idle_mandate_kills_open_order.py`, the two scripts named `*_oversells_after_failover.py` and `watched_ledger.rs` also changed without being listed. Each keeps its checks, and the changes let it reach its fault under the new design.
+
+### What was restored
+
+The first, second, third and fifth changes were made as the review gives them. `one_client_fills_provers.py` got no floor under its receipts, as that would test the machine's speed. Its limit is in the known issues.
+`exit_rerun.py` now waits until its command has sent the demand before it counts two blocks. On starved cores it used to interrupt a command that had sent nothing, and failed in its setup.

@@ -13,6 +13,7 @@ def scenario():
             stopped("exit", "--force")
         else:
             child = stopped.spawn("exit", "--force", "--wait")
+            until(lambda: b"a ledger block" in child.stderr.readline(), "demand on its way")
             c.blocks(2)
             child.send_signal(signal.SIGINT), child.wait()
         c.blocks(35)

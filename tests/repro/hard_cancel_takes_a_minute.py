@@ -19,6 +19,7 @@ def scenario():
         # Each move so far has paid one fee, and added at most one note to the two deposits.
         paid = 500 - Decimal(maker.held(fee=True)["FEE"])
         notes = 2 + int(paid / Decimal(c.operator("status")["fee"]))
+        check(notes <= QUOTES * 1.1, f"{QUOTES} quotes took {notes} notes")
         done = maker.attempt("cancel", "--all", "--hard")
         if check(not done.code, f"the cancel is {done.kind}: {done.message}"):
             ended, moves = len(done["ended_orders"]), len(done["moves"])

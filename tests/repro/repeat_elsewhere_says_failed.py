@@ -27,7 +27,7 @@ def scenario():
             for who, told in repeats.items():
                 said = told["outcome"], told["error"]["code"]
                 check(said == ("unknown", "busy"), f"{who} answered the repeat with {said}")
-            told = daemon.post("/orders", False, **terms)
+            told = daemon.post("/orders", False, {"Veil-First-Attempt": "true"}, **terms)
             said = told["outcome"], told["error"]["code"], told["error"]["moves"]
             check(said == ("failed", "busy", []), f"a new id was answered with {said}")
         link.deliver()

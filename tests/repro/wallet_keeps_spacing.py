@@ -32,7 +32,9 @@ def scenario():
         sell = lambda: place(daemon, "sell", 1, 2001, must=False, request_id="again")
         command = other.attempt("sell", 1, "ETH/USDC", "--price", 2002, *exchange.flags)
         # Only the caller knows whether its own id is new.
-        new = lambda: place(daemon, "sell", 1, 2003, must=False)
+        new = lambda: place(
+            daemon, "sell", 1, 2003, must=False, headers={"Veil-First-Attempt": "true"}
+        )
         expected = () if CONTROL else ((sell(), "unknown"), (new(), "failed"), (command, "failed"))
         for result, outcome in expected:
             error = result.json.get("error", {})

@@ -221,8 +221,8 @@ def every_daemon_has_every_fill_once(r: Record) -> Verdicts:
             kept = it["fills"][fill["sequence"] - 1] if fill["sequence"] <= len(it["fills"]) else {}
             # A fill that was found on the ledger has no receipt or batch until `/fills` asks for them.
             # The record has given it the history's receipt since.
-            is_bare = fill.get("batch") is None
-            free = {"type", "receipt", "batch"} if is_bare else {"type"}
+            is_bare = fill.get("was_bare") and fill.get("batch") is None
+            free = {"type", "was_bare", *(("receipt", "batch") if is_bare else ())}
             differences = {
                 k: (v, kept.get(k)) for k, v in fill.items() if k not in free and v != kept.get(k)
             }

@@ -183,6 +183,7 @@ class Record:
                     same = alike[
                         event["phrase"], frozenset((funds(fill["base"]), funds(fill["quote"])))
                     ]
+                    fill["was_bare"] = True
                     fill["receipt"] = same[0]["receipt"] if same else "ff" * 200
 
     def reads(self, kind: str) -> list[Event]:

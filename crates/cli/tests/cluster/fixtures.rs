@@ -222,6 +222,8 @@ fn the_fifth_releases_cluster_and_wallets_carry_on_where_they_stopped() {
 
 #[test]
 fn an_old_chain_says_that_it_lacks_the_sixth_rules_and_the_newest_formats() {
+    use veil_chain::{Call, Decree, Transaction};
+
     let cluster = unpack("0.4.0");
     cluster.json("cluster up --dir cluster --detach");
     let warns = || cluster.json("cluster status").to_string().contains("lacks the sixth rules");
@@ -230,6 +232,13 @@ fn an_old_chain_says_that_it_lacks_the_sixth_rules_and_the_newest_formats() {
     eventually("the page's warning", || {
         ask(&gateway, "/api/state").filter(|(_, page)| page.contains("veil cluster raise-formats"))
     });
+    let refusal = block_on(async {
+        let (ledger, key) = (cluster.ledger(), veil_protocol::SigningKey::from_bytes(&[1; 32]));
+        let charter = ledger.status().await.unwrap().charter;
+        let call = Call::Decree(Decree::SeventhRules.sign(&charter, [&key; 2]).into());
+        ledger.submit(&[Transaction::sign(&key, charter.chain(), 0, call)]).await.unwrap_err()
+    });
+    assert!(refusal.to_string().contains("format level 3"), "{refusal}");
 
     cluster.json("operator upgrade");
     assert!(!warns());

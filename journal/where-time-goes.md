@@ -217,3 +217,18 @@ Before those changes, a full leader went on carrying 26,000.
 | 36,000 a second on one exchange | 7,500 carried, at a p99 of 2 to 7 s | 9,000 to 14,000 carried, at a p99 of 2.5 to 11 s. Refusals took as long, and waits were usual 3 s after the burst |
 | `busy-maker` at 5,000 a second | Not run | **About 450 a second were carried,** with every machine nearly idle |
 | `crowd` | Ended too early | A million orders stood after 260 s. The load's machine allowed only 20,000 open files, so it shows nothing about 40,000 clients |
+
+### The runs that followed
+
+These used the same build and machines, without offloading.
+
+| Run | Result |
+|---|---|
+| 24,000 a second, with the slower leader | None was refused for about ten minutes, at 4.9 cores. It then fell to about 8,600 fills a second for good. A pass took 120 ms, the exchanges' lines were empty, and most takers found no quote. The sequencers' memory rose to 5.8 GB |
+| 36,000 a second, with the quick leader and 20 ms of slack, twice | None was refused in about a minute, mostly at a p99 of 340 to 520 ms. No balance was checked. In one run the lead moved with no fault |
+| The same with the usual slack | About 24,000 were carried. But the slower machine led, so this does not show what the slack does |
+
+## The fifth question
+
+[The collapse](collapse.md) and [the slowest trades](slowest-trades.md) have since been traced on a few cores, at a tenth of the rate or less. Does a full leader now keep its rate, and does 30,000 hold for 20 minutes?
+Do the new signs of an overload take a noisy host for one? Only the same 26 machines can show that. Real proofs need about 450 more cores, so they come last, and only if the stand-in's run holds.

@@ -77,6 +77,9 @@ impl Matcher {
         match message {
             FromLog::Entry(signed) => {
                 let moment = signed.entry.moment;
+                if self.book.term().is_none() {
+                    self.shared.overload.lock().note_failover(Instant::now());
+                }
                 self.apply(&signed.entry);
                 let is_passed = |followed: &mut Followed| {
                     followed.moment().era == moment.era && followed.moment().time <= moment.time

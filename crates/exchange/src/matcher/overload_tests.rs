@@ -437,6 +437,51 @@ fn a_busy_second_that_meets_a_new_leader_of_the_sequencers_is_served_although_th
     assert_eq!(refused(Some(4_120)), 0);
 }
 
+/// A standby takes over at step 4,000, after half a second with no leader. The log is then slow, as
+/// every wallet searches it for what it has missed.
+fn takeover<const BUSY_FROM: u32>() -> Plan {
+    fn due(step: u32, busy_from: u32) -> f64 {
+        if (busy_from..busy_from + 1_000).contains(&step) { 1.2 } else { 0.4 }
+    }
+    Plan {
+        offered: |step| match step {
+            ..4_000 => 0.0,
+            4_000..4_500 => due(step, BUSY_FROM) + due(step - 500, BUSY_FROM),
+            _ => due(step, BUSY_FROM),
+        },
+        speed: |step| match step {
+            4_000..5_000 => 0.3,
+            5_000..6_500 => 0.7,
+            _ => 1.0,
+        },
+        failover: Some(4_000),
+        ..USUAL
+    }
+}
+
+#[test]
+fn an_overload_that_begins_with_a_term_is_seen_soon_after_its_first_three_seconds() {
+    let run = run(Plan { failover: Some(BURST.start), ..USUAL });
+    let first = run.refused().map(|order| order.answered - BURST.start).min();
+    assert!(first.is_some_and(|first| (3_000..4_000).contains(&first)), "{first:?}");
+    run.assert_no_trace(USUAL.round_trip);
+}
+
+#[test]
+fn a_busy_second_is_served_however_it_falls_around_a_takeover() {
+    let plans = [
+        takeover::<3_000>,
+        takeover::<3_500>,
+        takeover::<4_000>,
+        takeover::<4_500>,
+        takeover::<5_000>,
+    ];
+    for notes in [usize::MAX, 4_000] {
+        let refused = plans.map(|plan| run(Plan { notes, ..plan() }).refused().count());
+        assert_eq!(refused, [0; 5], "with notes for {notes} orders");
+    }
+}
+
 /// A machine whose host takes its cores for `stalled` steps of every 130, and that can still carry 1.5.
 fn stalling(step: u32, stalled: u32) -> f64 {
     if step % 130 < stalled { 0.0 } else { 1.5 * 130.0 / f64::from(130 - stalled) }

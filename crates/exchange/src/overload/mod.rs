@@ -105,7 +105,7 @@ impl Overload {
         self.fullness.note_pass(pass, now);
     }
 
-    /// The term goes on at another leader of the sequencers.
+    /// A term has begun, or goes on at another leader of the sequencers.
     pub fn note_failover(&mut self, now: Instant) {
         self.onset.excuse_failover(now);
         self.fullness = Fullness::default();

@@ -32,6 +32,9 @@ const BUSY_PAUSE_MIN: Duration = Duration::from_millis(500);
 const PILE_TIME: Duration = Duration::from_secs(1);
 /// From then on the limits fall with the queue, and at least as they do at 95% of the capacity.
 const DRAIN_MIN: f64 = 0.05;
+/// For this long after a failover the log also serves wallets' searches, and a new leader states every
+/// quote. Its rate then says too little of how soon a queue will drain.
+const FAILOVER_TIME: Duration = Duration::from_secs(3);
 /// The capacity is the best rate of so many periods in a row. Over fewer, the orders that fill the
 /// window would pass for speed.
 const RATE_PERIODS: usize = 12;
@@ -69,6 +72,7 @@ pub struct Onset {
     excused: Duration,
     /// When the queue was last too short to count as standing.
     short_at: Instant,
+    failover: Option<Instant>,
 }
 
 impl Onset {
@@ -82,6 +86,7 @@ impl Onset {
             resumed: now,
             excused: Duration::ZERO,
             short_at: now,
+            failover: None,
         }
     }
 
@@ -104,9 +109,10 @@ impl Onset {
         self.was_busy = self.time_for(backlog as f64) > BUSY_QUEUE;
     }
 
-    /// A new leader of the sequencers is slow for longer than the pause before it lasted.
+    /// A new leader is slow for longer than the pause before it lasted.
     pub fn excuse_failover(&mut self, now: Instant) {
         (self.resumed, self.excused) = (now, PAUSE_MAX);
+        self.failover = Some(now);
     }
 
     /// Takes the `period` that has just ended, and returns whether it shows an overload.
@@ -137,6 +143,7 @@ impl Onset {
         }
         let wait_limit = if self.is_surging() { WAIT_LIMIT / 2 } else { WAIT_LIMIT };
         period.backlog >= BACKLOG_MIN
+            && self.failover.is_none_or(|at| now > at + FAILOVER_TIME)
             && (self.time_for(self.excess) > EXCESS_LIMIT + self.excused
                 || period.wait > wait_limit + self.excused
                 || now > self.short_at + STANDING_FOR)

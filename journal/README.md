@@ -207,6 +207,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [fifty-thousand](fifty-thousand.md) | What limits 30,000 and 50,000 trades a second? | The builders' cores, and the sequencers' in a busy second | Measured | |
 | [replicated-exchange-speed](replicated-exchange-speed.md) | How fast is an exchange, and what slows an immediate order? | Fewer links, and signatures checked together | Measured | [exchange-path](exchange-path.md), [immediate-orders](immediate-orders.md) |
 | [window](window.md) | How does an exchange tell a slow log from a full one? | Its window gives way, and tightens in an overload only while the rate holds | In a model | |
+| [collapse](collapse.md) | Why did a full leader carry a third of its capacity? | Desks ask a slow exchange no more often, and exchanges notice a standing queue | On one machine | |
 | [quotas](quotas.md) | How is one client kept from taking all of what is shared? | Limits by address that bite only when little is left | Partly | |
 | [spacing](spacing.md) | How does an overloaded exchange refuse orders cheaply? | Wallets keep to one rate for all streams, and fail the rest unsigned | Partly | |
 | [exchange-path](exchange-path.md) | How is an exchange's path to a receipt shortened? | Early fills, small entries and fewer checks of signatures | Measured | |

@@ -102,7 +102,7 @@ Where the tables below say nothing, it agrees with the verdicts above.
 | `hard_cancel_takes_a_minute.py` | **Looser.** The old bound of one move for each quote was wrong for the new rule. But the new bound comes from the fees that the wallet has paid, so a wallet that wastes moves raises its own bound. With 512 quotes it was 527, and the cancel made 524 moves | Also require `notes <= QUOTES * 1.1` |
 | `one_client_fills_provers.py` (not listed above) | **Its workload was eased twice after it failed.** It is new since 0.6.0. Both failures had one cause: a prover ran slower than it claimed, and one client's flood then closed admission for all. That is a real limit of the quotas, and no test or known issue has it. The script also never checks that the flood gets most of the provers' time | List that limit in the known issues. Require over 3,200 receipts, which is half of what the provers carry |
 | `every_daemon_has_every_fill_once` | **Slightly looser than the manual needs.** A fill that had no batch may change its receipt too, even if the daemon gave one. The record hides which fills had none, as it fills their receipts in | Mark those fills in `name_bare_fills`, and exempt only a marked fill that has no batch |
-| The overload model's even burst | **Almost as strict.** `an_even_overload_keeps_every_queue_short_...` has the old load and the old bound of 95 ms. It dropped two checks: that 95% is carried, and that nothing is refused before the burst. The bound of 245 ms is for a new, uneven load, which has both checks | Add both to the even test |
+| The overload model's even burst | **Almost as strict.** `an_even_overload_keeps_every_queue_short_...` has the old load and the old bound of 95 ms. It dropped two checks: that 95% is carried, and that nothing is refused before the burst. The bound of 245 ms is for a new, uneven load, which has both checks | Both are back in the even test |
 
 ### Narrower, with nothing to restore
 

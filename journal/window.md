@@ -1,6 +1,6 @@
 # Telling a slow log from a full one
 
-A model designed this against the model of the log in `crates/exchange/src/matcher/overload_tests.rs`. [On separate machines](where-time-goes.md#the-other-loads) it ended the refusals of three sites. **It may also have let a full leader [collapse](where-time-goes.md#the-collapse).**
+A model designed this against the model of the log in `crates/exchange/src/matcher/overload_tests.rs`. [On separate machines](where-time-goes.md#the-other-loads) it ended the refusals of three sites. It also hid a full leader, and [was changed for that](collapse.md).
 
 ## Problem
 

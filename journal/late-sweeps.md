@@ -42,11 +42,16 @@ A command in an outage dates its sweep by its machine's clock. If that is ahead,
 
 | Option | Result |
 |---|---|
-| The exchange says when it read the sweep, and the log goes by the earlier date | It would work, and an early date only makes the log refuse, which an exchange can bring about anyway. It needs a new command in parcels and entries, and was not built |
+| **The exchange says when it read the sweep, and the log goes by the earlier date** | Built, as the command `HeldSweep` of format level 3. It is sent only for a sweep that is dated ahead, so all other entries are as they were |
+| The exchange keeps such a sweep from the log, and ends its own earlier orders | It needs no new command. But only the log knows whether the sweep is a repeat, which must end nothing |
 | An exchange drops a sweep that is dated ahead | The orders that its owner wanted to end would trade after the outage, which is worse |
 | The folder remembers how far its clock was ahead | It fails a new folder and a clock that has stepped since |
 
-`fast_clock_cancels_later_order.py` shows the bug.
+A standby's book stands still between entries, so the held sweeps have a clock of their own. A member that started in the outage has no time of the log at all. It counts each sweep's age, and dates it when its first image comes.
+
+We first thought that an early date gives a dishonest exchange no new power. But it can now have a sweep refused at once, and a desk sent each new signature to that same exchange first. A desk therefore sends a sweep that was refused through a gateway too. No test plays that liar.
+
+`fast_clock_cancels_later_order.py` and `a_sweep_from_a_fast_clock_spares_the_orders_that_came_after_an_exchange_had_read_it` showed the bug.
 
 **Tests.** `a_sweep_that_an_exchange_has_kept_through_an_outage_ends_all_earlier_orders_and_only_once`, `the_repeat_of_a_sweep_ends_no_later_order_at_the_second_level_either`,
 `a_sweep_that_comes_after_its_call_has_ended_spares_later_orders`, `a_sweep_from_a_wrong_clock_ends_all_orders_and_bars_no_later_one`,

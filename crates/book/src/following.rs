@@ -100,6 +100,7 @@ impl Book {
     }
 
     fn load(&mut self, image: &Image) {
+        self.unjudged.set_clock(image.moment.time);
         image.timers.iter().for_each(|timer| self.set_timer(timer));
         self.orders.reserve(image.rows.len());
         let mut rows = Vec::from_iter(&image.rows);

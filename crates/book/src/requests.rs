@@ -236,14 +236,16 @@ impl Book {
     /// Every member heeds a cancel at once. The leader also passes each request on.
     pub(crate) fn hear(&mut self, signed: Arc<SignedRequest>) {
         let request = &signed.request;
-        let trader = request.trader;
+        let (trader, mut held) = (request.trader, None);
         let pending = match &request.ask {
             Ask::Cancel(ids) if ids.len() <= REQUEST_IDS_MAX => {
                 let ids = ids.iter().map(|id| RowId::of(&trader, *id));
                 Pending::Closing(ids.filter(|id| self.hear_cancel(*id)).collect())
             }
             Ask::Sweep(scope) => {
-                if request.sweep_id().is_some() && self.unjudged.add(&signed, *scope) {
+                let added = request.sweep_id().and_then(|_| self.unjudged.add(&signed, *scope));
+                held = added.map(|held| held.command(self.now));
+                if held.is_some() {
                     self.mark_trader(&trader, *scope);
                 } else {
                     self.cancel_swept(trader, *scope, request.as_of_beside(self.now));
@@ -268,7 +270,7 @@ impl Book {
             }
             _ => {}
         }
-        self.send(Command::Request(signed), pending);
+        self.send(held.unwrap_or(Command::Request(signed)), pending);
     }
 
     pub(crate) fn cancel_swept(&mut self, trader: PublicKey, scope: Option<Pair>, as_of: Time) {

@@ -19,6 +19,7 @@ impl Book {
     pub(crate) fn set_time(&mut self, now: Time) {
         self.run_watch(now);
         self.now = self.now.max(now);
+        self.note_time(now);
         self.age_absences();
         while let Some(&(time, alarm)) = self.alarms.first()
             && time <= self.now

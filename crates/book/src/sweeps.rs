@@ -5,16 +5,22 @@
 
 use std::time::Duration;
 
-use veil_market::Reply;
+use veil_market::{Reply, Time};
 use veil_protocol::PublicKey;
 
 use crate::book::Book;
 
 impl Book {
+    /// Takes the caller's estimate of the log's clock and does nothing else, so that a standby too knows
+    /// when it read a sweep.
+    pub fn note_time(&mut self, now: Time) {
+        self.unjudged.note_time(now);
+    }
+
     /// Any verdict but that it is a repeat lets the sweep end the orders that were asked for before it.
     /// The log may refuse it as stale after an outage, which its desk may not have lived through.
     pub(crate) fn judge_sweep(&mut self, trader: PublicKey, nonce: u64, reply: &Reply) {
-        let Some((signed, scope)) = self.unjudged.take(trader, nonce) else { return };
+        let Some((held, scope)) = self.unjudged.take(trader, nonce) else { return };
         // Its date may be from a clock that is ahead, and must not cover what follows the verdict.
         let latest = match *reply {
             Reply::SweptBefore { .. } => None,
@@ -22,7 +28,7 @@ impl Book {
             _ => Some(self.now),
         };
         if let Some(latest) = latest {
-            self.cancel_swept(trader, scope, latest.min(signed.request.as_of_beside(latest)));
+            self.cancel_swept(trader, scope, latest.min(held.date_beside(latest)));
         }
         self.mark_trader(&trader, scope);
     }

@@ -4,7 +4,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use veil_market::{Pair, Request, SignedRequest, TICKET_LIFETIME, Ticket, Time};
+use veil_market::{
+    Command, DATE_LEAD_MAX, Pair, Request, SignedRequest, TICKET_LIFETIME, Ticket, Time,
+};
 use veil_protocol::PublicKey;
 
 /// About 100 MB, which anyone can fill. A sweep that finds no room is taken for a first one.
@@ -17,26 +19,68 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// A trader, one market or all, and the nonce of a request.
 type Name = (PublicKey, Option<Pair>, u64);
 
+pub struct Held {
+    signed: Arc<SignedRequest>,
+    /// Just after this member first read it. A later date is from a clock that is ahead.
+    asked_by: Time,
+    /// Whether it was here at the last tidying.
+    is_old: bool,
+}
+
+impl Held {
+    /// When its owner asked, for comparing with `other`.
+    pub fn date_beside(&self, other: Time) -> Time {
+        self.signed.request.as_of_beside(other).min(self.asked_by)
+    }
+
+    /// What asks the log for its verdict.
+    pub fn command(&self, now: Time) -> Command {
+        let (signed, asked_by) = (self.signed.clone(), self.asked_by);
+        match asked_by < signed.request.as_of_beside(now) {
+            true => Command::HeldSweep { signed, asked_by },
+            false => Command::Request(signed),
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Unjudged {
-    /// Each says whether it was here at the last tidying.
-    sweeps: BTreeMap<Name, (Arc<SignedRequest>, bool)>,
-    /// How long the log has run since then.
+    sweeps: BTreeMap<Name, Held>,
+    /// The greatest estimate of the log's clock since the last image. Unlike a standby's book, it runs
+    /// on through an outage.
+    clock: Time,
+    /// How long the log has run since the last tidying.
     untidied: Duration,
     last_entry: Time,
 }
 
 impl Unjudged {
-    /// Returns whether there was room.
-    pub fn add(&mut self, signed: &Arc<SignedRequest>, scope: Option<Pair>) -> bool {
+    pub fn note_time(&mut self, now: Time) {
+        self.clock = self.clock.max(now);
+    }
+
+    /// Sets the clock by an image. The old one may have been unknown or far off, so each sweep keeps its age.
+    pub fn set_clock(&mut self, now: Time) {
+        let before = std::mem::replace(&mut self.clock, now);
+        for Held { asked_by, .. } in self.sweeps.values_mut() {
+            asked_by.0 = now.0.saturating_add(asked_by.0).saturating_sub(before.0);
+        }
+    }
+
+    /// `None` if there is no room.
+    pub fn add(&mut self, signed: &Arc<SignedRequest>, scope: Option<Pair>) -> Option<&Held> {
         let Request { trader, nonce, .. } = signed.request;
         let has_room = self.sweeps.contains_key(&(trader, scope, nonce))
             || (self.sweeps.len() < SWEEPS_MAX
                 && self.of_trader(trader).nth(SWEEPS_A_TRADER_MAX).is_none());
-        if has_room {
-            self.sweeps.insert((trader, scope, nonce), (signed.clone(), false));
+        let name = has_room.then_some((trader, scope, nonce))?;
+        // The log's clock is a little ahead of any estimate.
+        let mut asked_by = self.clock + DATE_LEAD_MAX;
+        if let Some(copy) = self.sweeps.get(&name).filter(|held| held.signed == *signed) {
+            asked_by = copy.asked_by;
         }
-        has_room
+        self.sweeps.insert(name, Held { signed: signed.clone(), asked_by, is_old: false });
+        self.sweeps.get(&name)
     }
 
     pub fn cover(&self, ticket: &Ticket) -> bool {
@@ -44,22 +88,17 @@ impl Unjudged {
             |scope| self.sweeps.range((ticket.trader, scope, 0)..=(ticket.trader, scope, u64::MAX));
         let mut sweeps = [None, Some(ticket.order.market.pair())].into_iter().flat_map(of_scope);
         !self.sweeps.is_empty()
-            && sweeps
-                .any(|(_, (sweep, _))| ticket.as_of <= sweep.request.as_of_beside(ticket.as_of))
+            && sweeps.any(|(_, held)| ticket.as_of <= held.date_beside(ticket.as_of))
     }
 
     /// Takes out the sweep that has this `nonce`, with its scope.
-    pub fn take(
-        &mut self,
-        trader: PublicKey,
-        nonce: u64,
-    ) -> Option<(Arc<SignedRequest>, Option<Pair>)> {
+    pub fn take(&mut self, trader: PublicKey, nonce: u64) -> Option<(Held, Option<Pair>)> {
         let name @ (_, scope, _) = self.of_trader(trader).find(|(.., its)| *its == nonce)?;
-        self.sweeps.remove(&name).map(|(signed, _)| (signed, scope))
+        self.sweeps.remove(&name).map(|held| (held, scope))
     }
 
     pub fn all(&self) -> Vec<Arc<SignedRequest>> {
-        self.sweeps.values().map(|(signed, _)| signed.clone()).collect()
+        self.sweeps.values().map(|held| held.signed.clone()).collect()
     }
 
     /// Drops each sweep that the log has done without for a minute or two, and says whose they were.
@@ -71,12 +110,38 @@ impl Unjudged {
             return Vec::new();
         }
         self.untidied = Duration::ZERO;
-        let old = self.sweeps.extract_if(.., |_, (_, is_old)| std::mem::replace(is_old, true));
+        let old = self.sweeps.extract_if(.., |_, held| std::mem::replace(&mut held.is_old, true));
         old.map(|(name, _)| name).collect()
     }
 
     fn of_trader(&self, trader: PublicKey) -> impl Iterator<Item = Name> {
         let later = self.sweeps.range((trader, None, 0)..).map(|(name, _)| *name);
         later.take_while(move |(owner, ..)| *owner == trader)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use veil_market::{Ask, Era};
+    use veil_protocol::{ChainId, SigningKey};
+
+    use super::*;
+
+    #[test]
+    fn a_sweep_keeps_its_age_through_a_repeat_and_a_first_image() {
+        let (key, second) = (SigningKey::from_bytes(&[1; 32]), Duration::from_secs(1));
+        let (trader, logged) = (key.public(), Time(0) + 1000 * second);
+        let as_of = logged + 3600 * second;
+        let request = Request { trader, era: Era(0), as_of, nonce: 7, ask: Ask::Sweep(None) };
+        let signed = Arc::new(request.sign(&ChainId([2; 32]), &key));
+        let mut unjudged = Unjudged::default();
+        for seconds in [5, 10] {
+            unjudged.note_time(Time(0) + seconds * second);
+            unjudged.add(&signed, None);
+        }
+        unjudged.note_time(Time(0) + 25 * second);
+        unjudged.set_clock(logged);
+        let (held, _) = unjudged.take(trader, 7).unwrap();
+        assert_eq!(held.date_beside(logged), logged - 20 * second + DATE_LEAD_MAX);
     }
 }

@@ -7,7 +7,7 @@ use veil_protocol::Refusal;
 
 use crate::{
     Cause, Decline, Directory, Era, ExchangeId, MemberId, REQUEST_IDS_MAX, RowId, Rules, SentOpen,
-    SignedRequest, Term, Ticket,
+    SignedRequest, Term, Ticket, Time,
 };
 
 pub const PARCEL_COMMANDS_MAX: usize = 1024;
@@ -55,6 +55,12 @@ pub enum Command {
     },
     /// Records that a row's stop has been reached, so that a failover keeps that.
     Trigger(RowId),
+    /// A named sweep that is dated after its exchange read it. Its owner had `asked_by` then, which
+    /// counts in place of that date (rule M23). Only format level 3 has this.
+    HeldSweep {
+        signed: Arc<SignedRequest>,
+        asked_by: Time,
+    },
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -128,6 +134,15 @@ impl Parcel {
         }
         parcels
     }
+
+    /// For a log below format level 3, which goes by a sweep's own date alone.
+    pub fn undate_sweeps(&mut self) {
+        for command in &mut self.commands {
+            if let Command::HeldSweep { signed, .. } = command {
+                *command = Command::Request(signed.clone());
+            }
+        }
+    }
 }
 
 impl Command {
@@ -135,8 +150,28 @@ impl Command {
     pub fn weight(&self) -> usize {
         match self {
             Self::Match { fills, .. } => fills.len().max(1),
-            Self::Request(signed) => signed.request.ask.weight(),
+            Self::Request(signed) | Self::HeldSweep { signed, .. } => signed.request.ask.weight(),
             Self::Open(_) | Self::Close { .. } | Self::Decline { .. } | Self::Trigger(_) => 1,
+        }
+    }
+
+    /// The trader's request that it carries.
+    pub fn request(&self) -> Option<&SignedRequest> {
+        match self {
+            Self::Request(signed) | Self::HeldSweep { signed, .. } => Some(signed),
+            Self::Open(_)
+            | Self::Match { .. }
+            | Self::Close { .. }
+            | Self::Decline { .. }
+            | Self::Trigger(_) => None,
+        }
+    }
+
+    /// Whether release 0.6.0 could not read it.
+    pub fn needs_third_level(&self) -> bool {
+        match self {
+            Self::Open(open) => open.needs_third_level(),
+            other => matches!(other, Self::HeldSweep { .. }),
         }
     }
 }

@@ -86,10 +86,7 @@ impl VerifiedParcel {
             _ => None,
         });
         let mut verdicts = Open::check_each(&Vec::from_iter(opens), &rules).into_iter();
-        let requests = commands.filter_map(|command| match command {
-            Command::Request(request) => Some(&**request),
-            _ => None,
-        });
+        let requests = commands.filter_map(Command::request);
         let mut signed =
             SignedRequest::each_is_signed(&Vec::from_iter(requests), &rules.chain).into_iter();
         let mut verify = |command: Command| match &command {
@@ -97,7 +94,7 @@ impl VerifiedParcel {
                 Ok(()) => command,
                 Err(reason) => Command::Decline { ticket: Box::new(*open.ticket()), reason },
             }),
-            Command::Request(request) => {
+            Command::Request(request) | Command::HeldSweep { signed: request, .. } => {
                 let is_for_gateways = matches!(request.request.ask, Ask::Resume(_));
                 (signed.next() == Some(true) && !is_for_gateways).then_some(command)
             }
@@ -122,10 +119,7 @@ impl VerifiedParcel {
 
     /// The traders' requests that it carries.
     pub fn requests(&self) -> impl Iterator<Item = &SignedRequest> {
-        self.commands.iter().filter_map(|command| match command {
-            Some(Command::Request(request)) => Some(&**request),
-            _ => None,
-        })
+        self.commands.iter().flatten().filter_map(Command::request)
     }
 
     /// Has its orders and fills refused, because no trade can be promised just now. Cancels still work.

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use veil_market::{
     Cause, Claim, Command, Decline, Era, ExchangeId, Funding, MakerFill, Open, OperatorCommand,
-    REQUEST_IDS_MAX, RowId, SentOpen, SignedRequest, Term, Ticket,
+    REQUEST_IDS_MAX, RowId, SentOpen, SignedRequest, Term, Ticket, Time,
 };
 use veil_protocol::{
     Balances, Breach, CheckedAction, Commitment, Nullifier, Refusal, Rules, SignedStandingOrder,
@@ -84,6 +84,8 @@ pub(crate) struct PreparedRequest {
     pub hash: RequestHash,
     /// One for each id that it names, or none if it names too many.
     pub rows: Vec<RowId>,
+    /// See [`Command::HeldSweep`].
+    pub asked_by: Time,
 }
 
 /// One for each `Open`, in order.
@@ -173,7 +175,12 @@ impl From<Arc<SignedRequest>> for PreparedRequest {
         let request = &signed.request;
         let ids = Some(request.ask.ids()).filter(|ids| ids.len() <= REQUEST_IDS_MAX);
         let rows = ids.into_iter().flatten().map(|id| RowId::of(&request.trader, *id)).collect();
-        Self { hash: hash_of("veil/order-request-hash", request), rows, signed }
+        Self {
+            hash: hash_of("veil/order-request-hash", request),
+            rows,
+            signed,
+            asked_by: Time::NEVER,
+        }
     }
 }
 
@@ -196,6 +203,9 @@ fn prepare(command: Option<Command>, rules: &Rules, verdicts: &mut Verdicts) -> 
         }
         Some(Command::Decline { ticket, reason }) => decline(*ticket, reason),
         Some(Command::Request(request)) => PreparedCommand::Request(request.into()),
+        Some(Command::HeldSweep { signed, asked_by }) => {
+            PreparedCommand::Request(PreparedRequest { asked_by, ..signed.into() })
+        }
         Some(Command::Match { taker, fills }) => PreparedCommand::Match { taker, fills },
         Some(Command::Close { row, cause }) => PreparedCommand::Close { row, cause },
         Some(Command::Trigger(row)) => PreparedCommand::Trigger(row),

@@ -101,7 +101,9 @@ impl Log {
         match command {
             Command::Open(open) => self.open(open.plain().expect("these tests seal nothing")),
             Command::Request(signed) if self.replays.contains(&signed.request) => {}
-            Command::Request(signed) => self.request(&signed.request),
+            Command::Request(signed) | Command::HeldSweep { signed, .. } => {
+                self.request(&signed.request)
+            }
             Command::Match { taker, fills } => fills.iter().for_each(|fill| self.fill(taker, fill)),
             Command::Close { row, cause } => self.end(*row, *cause),
             Command::Decline { ticket, reason } => {

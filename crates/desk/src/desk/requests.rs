@@ -88,13 +88,13 @@ impl Desk {
                 return self.give_up_sweep(call);
             }
             Reply::Rejected(RequestFault::Stale) => {
-                let request = &errand.signed.request;
-                self.run_errand_as(
-                    request.sweep_id(),
-                    Time(0),
-                    request.ask.clone(),
-                    errand.callers,
-                );
+                let (id, ask) =
+                    (errand.signed.request.sweep_id(), errand.signed.request.ask.clone());
+                let nonce = self.run_errand_as(id, Time(0), ask, errand.callers);
+                // An exchange can have a named sweep refused at will, so the next one takes every way at once.
+                if let Some(again) = id.and(self.errands.get_mut(&nonce)) {
+                    again.pace.tries = 1;
+                }
                 return;
             }
             Reply::Page { next, .. } => return self.turn_page(next),

@@ -66,8 +66,9 @@ impl Flight {
     }
 
     pub fn send(&mut self, parcel: &Parcel, now: Instant) {
-        let is_free =
-            |command: &&Command| matches!(command, Command::Decline { .. } | Command::Request(_));
+        let is_free = |command: &&Command| {
+            matches!(command, Command::Decline { .. }) || command.request().is_some()
+        };
         let free_weight = parcel.commands.iter().filter(is_free).map(Command::weight).sum();
         let commands = parcel.commands.len();
         let is_order = |command: &&Command| matches!(command, Command::Open(_));

@@ -10,6 +10,7 @@ use veil_api::quotas::LongTimers;
 use veil_book::Book;
 use veil_market::{Command, FromExchange, Pair, Prices, SignedMoment, Time};
 use veil_protocol::PublicKey;
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 
 use super::arrivals::Arrivals;
 use super::flight::{Flight, Permits};
@@ -71,8 +72,9 @@ impl Matcher {
 
     /// Only a leader has anything to do between entries.
     pub fn advance(&mut self) {
+        let now = self.log_time();
+        self.book.note_time(now);
         if self.book.term().is_some() {
-            let now = self.log_time();
             if self.book.next_alarm().is_some_and(|alarm| alarm + OVERSLEPT < now) {
                 self.book.skip_to(now);
             }
@@ -101,7 +103,10 @@ impl Matcher {
         let is_due = self.flight.is_worth_sending(unsent.len()) || unsent.iter().any(ends_orders);
         let output = if is_due { self.book.take_output() } else { self.book.take_news() };
         if let Some(candidacy) = &self.candidacy {
-            for parcel in output.parcels {
+            for mut parcel in output.parcels {
+                if format_level() < THIRD_LEVEL {
+                    parcel.undate_sweeps();
+                }
                 self.flight.send(&parcel, Instant::now());
                 let _ = candidacy.to_log.send(ToLog::Parcel(parcel));
             }
@@ -142,5 +147,5 @@ impl Matcher {
 }
 
 fn ends_orders(command: &Command) -> bool {
-    matches!(command, Command::Request(signed) if signed.request.ask.ends_orders())
+    command.request().is_some_and(|signed| signed.request.ask.ends_orders())
 }

@@ -171,7 +171,10 @@ impl World {
         if std::mem::replace(&mut member.announced, term) != term {
             self.devices_of(None).into_iter().for_each(|device| self.greet(stream, device));
         }
-        for parcel in output.parcels {
+        for mut parcel in output.parcels {
+            if self.log.memory.table.level() < 3 {
+                parcel.undate_sweeps();
+            }
             let exchange = &self.exchanges[&stream.exchange];
             let row = |id: &_| self.referee.rows.get(id).map(|row| (row.ticket, row.end.is_some()));
             exchange.members[stream.member].iter().for_each(|member| member.check(&parcel, row));

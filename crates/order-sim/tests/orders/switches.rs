@@ -431,6 +431,34 @@ fn a_sweep_that_comes_after_its_call_has_ended_spares_later_orders() {
     }
 }
 
+/// A standby alone has kept the sweep. If no order has come since, it must still end the earlier one.
+#[test]
+fn a_sweep_from_a_fast_clock_spares_the_orders_that_came_after_an_exchange_had_read_it() {
+    for places_later in [false, true] {
+        let (mut world, alice, _) = scene();
+        let phone = world.restore_phrase(alice);
+        let leader = world.leader(ExchangeId(0));
+        world.crash(phone);
+        place(&mut world, alice, "earlier", limit(Sell, 1, 2000));
+        world.set_sequencers_up(false);
+        world.start_with_clock(phone, 3_600_000);
+        assert!(world.ask(phone, "all", CANCEL_ALL).outcome == Outcome::Unknown);
+        world.crash(phone);
+        world.stop_member(leader);
+        world.start_member(leader);
+        world.set_sequencers_up(true);
+        world.run(ms(3000));
+        let later =
+            places_later.then(|| place(&mut world, alice, "later", limit(Sell, 1, 2100)).id);
+
+        world.stop_member(leader);
+        world.run(ms(5000));
+        assert!(world.open_orders(alice).into_keys().eq(later), "later order: {places_later}");
+        world.start(phone);
+        world.settle();
+    }
+}
+
 #[test]
 fn a_sweep_from_a_wrong_clock_ends_all_orders_and_bars_no_later_one() {
     for ahead_ms in [-3_600_000, 3_600_000] {

@@ -208,7 +208,7 @@ impl<R: Rollup> Entry<'_, R> {
         }
         // Its id shows a replay, so an exchange can bring it after an outage that its desk did not outlive.
         let is_stale = match (name, &self.table.level.third) {
-            (Some(_), Some(_)) => self.is_overtaken(&prepared.signed.request, market),
+            (Some(_), Some(_)) => self.is_overtaken(prepared, market),
             _ => self.is_stale(&prepared.signed.request),
         };
         if is_stale {
@@ -229,8 +229,9 @@ impl<R: Rollup> Entry<'_, R> {
 
     /// Rule M23: whether a late sweep may end a row that was asked for after it. To spare that row and
     /// bar the id would let a slow clock, or a node that holds the sweep up, leave orders open after `done`.
-    fn is_overtaken(&mut self, sweep: &Request, market: Option<Pair>) -> bool {
-        let as_of = sweep.as_of_beside(self.now());
+    fn is_overtaken(&mut self, prepared: &PreparedRequest, market: Option<Pair>) -> bool {
+        let sweep = &prepared.signed.request;
+        let as_of = sweep.as_of_beside(self.now()).min(prepared.asked_by);
         self.now() > as_of + PROMPT
             && self.table.rows.all_of(&sweep.trader).any(|row| {
                 self.late_visits += 1;

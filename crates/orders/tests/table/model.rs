@@ -170,6 +170,7 @@ impl Judge<'_> {
             Command::Decline { ticket, .. } => self.note_decline(ticket, events),
             Command::Request(signed) if is_sound => self.request(&signed.request, events),
             Command::Request(_) => assert!(matches!(events, [Event::Judged { .. }])),
+            Command::HeldSweep { .. } => unreachable!("the model is shown no named sweeps"),
             Command::Match { taker, fills } => self.trade(taker, fills, exchange, events),
             Command::Close { row, .. } => {
                 if let Some(at) = own(self, row) {

@@ -68,6 +68,21 @@ fn m23_a_named_sweep_is_taken_however_late_unless_a_row_was_asked_for_since() {
     scene.wait(61 * SECOND);
     scene.open_maker(|_| {});
     assert_eq!(scene.resend(&late), [Seen::SweptBefore]);
+
+    // An exchange's date counts if it is the earlier one, and can only bring about a refusal.
+    let read = scene.log.table.moment();
+    let ahead = named(&scene, 4, Moment { time: read.time + 3600 * SECOND, ..read });
+    let held =
+        |signed: &Arc<_>, asked_by| [Command::HeldSweep { signed: Arc::clone(signed), asked_by }];
+    let slow = named(&scene, 5, read);
+    scene.wait(6 * SECOND);
+    scene.open_maker(|_| {});
+    assert_eq!(scene.send(held(&ahead, read.time)), stale);
+    assert_eq!(scene.send(held(&slow, Time::NEVER)), stale);
+    let mut forged = ahead.clone();
+    Arc::make_mut(&mut forged).signature = slow.signature;
+    assert_eq!(scene.send(held(&forged, Time::NEVER)), [Seen::Fault(veil_market::Fault::Forged)]);
+    assert_eq!(scene.resend(&ahead).last(), Some(&Seen::Swept(2)));
 }
 
 #[test]

@@ -250,9 +250,10 @@ impl MemberStream {
             ToLog::Claim(_) | ToLog::Resume { .. } => return Err(out_of_turn()),
             ToLog::Pulse => return Ok(None),
         };
-        let is_new = |it: &Command| matches!(it, Command::Open(open) if open.needs_third_level());
-        if format_level() < THIRD_LEVEL && parcel.commands.iter().any(is_new) {
-            return Err(Status::invalid_argument("sealed orders need format level 3"));
+        if format_level() < THIRD_LEVEL && parcel.commands.iter().any(Command::needs_third_level) {
+            return Err(Status::invalid_argument(
+                "sealed orders and held sweeps need format level 3",
+            ));
         }
         let work: usize = parcel.commands.iter().map(Command::weight).sum();
         let weight = work.max(message.object.len().div_ceil(BYTES_PER_WEIGHT)).min(WINDOW);

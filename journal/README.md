@@ -61,6 +61,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [load-at-scale](load-at-scale.md) | How does the load reach 400,000 traders? | Cheaper desks, and runs in shares | Measured | |
 | [eras](eras.md) | What keeps a cancel or a refusal from being undone by a restore? | Each action names its era, and only an owner resumes an order | Reasoned | |
 | [dated-request-ids](dated-request-ids.md) | How is a forgotten request id told from a new one? | By its date, against the horizon of the log | Reasoned | |
+| [token-limits-and-repeats](token-limits-and-repeats.md) | What does an order beyond its token's volume say, if another folder may have placed it? | Its id is barred, unless it is a first attempt | Reasoned | |
 | [late-sweeps](late-sweeps.md) | What becomes of a cancel of all that outlives its command in an outage? | The log takes it once, however late, unless it would end a later order | Reasoned | |
 | [listing-moves](listing-moves.md) | How does an answer list all moves of its order? | A move waits for its record, and a warning names one that is late | Reasoned | |
 | [sealed-orders](sealed-orders.md) | What must an exchange see of an order? | Only its ticket, so a deposit needs no move | Partly | |

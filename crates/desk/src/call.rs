@@ -283,6 +283,21 @@ pub enum Failure {
     CannotShow,
 }
 
+/// What a [`Failure`] says of the other runs of its request.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Reach {
+    /// Someone has said no.
+    Refusal,
+    /// Every run fails in this way.
+    EveryRun,
+    /// Every run under the same limits does. If one might not, the desk has the id barred first.
+    Permit,
+    /// Every run that names the same date does.
+    Date,
+    /// Another run's ticket may be on its way.
+    OneRun,
+}
+
 /// An order as its owner sees it, over all the rows that the desk has signed for it.
 #[derive(Clone, PartialEq)]
 pub struct Summary {
@@ -495,32 +510,68 @@ impl Failure {
 
     /// Whether it would tell its caller that no folder has an order under the request id.
     pub(crate) fn denies_order(&self) -> bool {
-        self.is_refusal() || matches!(self, Self::TooOld | Self::ClockAhead)
+        self.bars_id() || self.reach() == Reach::Date
+    }
+
+    /// Whether an order that has it gets its id barred, so that it holds for every folder.
+    pub(crate) fn bars_id(&self) -> bool {
+        matches!(self.reach(), Reach::Refusal | Reach::Permit)
     }
 
     /// Whether someone has said no, as opposed to a fault that passes.
     pub fn is_refusal(&self) -> bool {
-        !matches!(
-            self,
-            Self::OtherTerms
-                | Self::TooOld
-                | Self::ClockAhead
-                | Self::Forbidden(_)
-                | Self::NoExchange
-                | Self::Deadline
-                | Self::Overloaded
-                | Self::OldRules
-                | Self::CannotShow
-                | Self::Rejected(RequestFault::NoRoom | RequestFault::Stale)
-                | Self::Declined(
-                    Decline::OtherEra
-                        | Decline::Late
-                        | Decline::Full
-                        | Decline::Overloaded { .. }
-                        | Decline::Move(_)
-                        | Decline::Bad(BadTicket::Invalid(Breach::BadSeal))
-                )
-        )
+        self.reach() == Reach::Refusal
+    }
+
+    /// It has no arm for the rest, so that a new failure cannot go unclassed.
+    pub fn reach(&self) -> Reach {
+        use Decline::*;
+        use RequestFault::*;
+        match self {
+            Self::OtherTerms | Self::NoExchange | Self::OldRules | Self::CannotShow => {
+                Reach::EveryRun
+            }
+            Self::Forbidden(_) => Reach::Permit,
+            Self::TooOld | Self::ClockAhead => Reach::Date,
+            Self::Deadline
+            | Self::Overloaded
+            | Self::Rejected(NoRoom | Stale)
+            | Self::Declined(
+                OtherEra
+                | Late
+                | Full
+                | Overloaded { .. }
+                | Move(_)
+                | Bad(BadTicket::Invalid(Breach::BadSeal)),
+            ) => Reach::OneRun,
+            Self::Flawed(_)
+            | Self::Contradictory
+            | Self::NoFunds
+            | Self::NoFees
+            | Self::FundsHeld
+            | Self::FeesHeld
+            | Self::NoPrice
+            | Self::NothingToReplace
+            | Self::ReplacesQuote
+            | Self::Cancelled
+            | Self::TooManyQuotes
+            | Self::BadQuoteName
+            | Self::BadQuoteLifetime
+            | Self::NotSpent
+            | Self::OffBook(_)
+            | Self::Disconnected
+            | Self::BadLimit
+            | Self::BadFills
+            | Self::Earlier(_)
+            | Self::Abandoned
+            | Self::ShowsTooMuch
+            | Self::Rejected(Oversized | TimerTooLong | TooManyTimers | NeedsGateway)
+            | Self::Declined(
+                Bad(_) | Misfit(_) | Expired | Cancelled | Swept | NoSuchMarket | Contested
+                | OtherExchange | NoSuchNote | NoteHeld | Overtaken | NothingToReplace
+                | Disconnected | Unavailable(_) | TurnedAway(_),
+            ) => Reach::Refusal,
+        }
     }
 }
 

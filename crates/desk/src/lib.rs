@@ -74,8 +74,8 @@ mod times;
 
 pub use call::{
     Balance, CALLS_MAX, Call, CallId, Effect, Failure, Fill, Limit, LoanId, Origin, Outcome,
-    Placement, Pricing, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX, Quote, Status,
-    Summary, Traded, Wish,
+    Placement, Pricing, QUOTE_CHANGES_MAX, QUOTE_LIFETIME_MAX, QUOTE_NAME_BYTES_MAX, Quote, Reach,
+    Status, Summary, Traded, Wish,
 };
 pub use checked::Checked;
 pub use conference::{Briefing, Holding, Holdings, Sighting, Spend, UnmadeLeg};

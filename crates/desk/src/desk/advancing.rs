@@ -164,7 +164,7 @@ impl Desk {
         if has_waited_enough && !may_have_traded {
             // No other folder could use a random id.
             let is_to_bar = order.work.is_absent && !order.has_opened && !order.has_random_id();
-            let refusal = order.work.failure.take_if(|failure| is_to_bar && failure.is_refusal());
+            let refusal = order.work.failure.take_if(|failure| is_to_bar && failure.bars_id());
             let Some(refusal) = refusal else { return Life::Over };
             order.refuse(refusal);
             return Life::GoesOn;

@@ -163,8 +163,14 @@ impl Desk {
         if order.work.failure.is_some() && (is_ahead || self.may_have_been_paid(call.id)) {
             return None;
         }
-        if let Err(forbidden) = self.permit_order(call.id, &mut order) {
-            return Some(Err(forbidden.into()));
+        if let Err(why) = self.permit_order(call.id, &mut order) {
+            // Another folder counts its own volume, and an earlier run saw other prices.
+            let may_differ =
+                why == Forbidden::Volume || (why == Forbidden::Price && order.is_at_market);
+            if call.is_new || !may_differ {
+                return Some(Err(why.into()));
+            }
+            order.work.failure = Some(why.into());
         }
         Some(Ok(order))
     }

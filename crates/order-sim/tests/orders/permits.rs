@@ -30,7 +30,7 @@ fn no_kind_of_order_gets_round_a_permits_markets_or_prices() {
     place(&mut world, bob, "bid", limit(Buy, 1, 1950));
     let owners = place(&mut world, alice, "owner's", limit(Sell, 1, 2000)).id;
     let at_market = Placement { limit: Limit::Slippage(100_000), ..immediate(Sell, 1, 1) };
-    for (wish, cause) in [
+    let tries = [
         (Wish::Place(limit(Sell, 1, 1899)), Forbidden::Price),
         (Wish::Place(at_market), Forbidden::Price),
         (Wish::Place(Placement { stop: Some(price(1920)), ..limit(Sell, 1, 1) }), Forbidden::Price),
@@ -43,13 +43,46 @@ fn no_kind_of_order_gets_round_a_permits_markets_or_prices() {
         (Wish::Replace { order: owners, price: Some(price(1)), size: None }, Forbidden::Price),
         (Wish::Replace { order: owners, price: None, size: Some(11 * UNIT) }, Forbidden::Volume),
         (Wish::Cancel { order: owners, is_hard: true }, Forbidden::Call),
-    ] {
-        assert_eq!(failure(&as_bot(&mut world, alice, "try", wish).outcome), cause.into());
+    ];
+    for (number, (wish, cause)) in tries.into_iter().enumerate() {
+        let id = format!("try {number}");
+        assert_eq!(failure(&as_bot(&mut world, alice, &id, wish).outcome), cause.into());
+        // A first attempt leaves its id usable.
+        place(&mut world, alice, &id, immediate(Buy, 1, 1));
     }
     let loose = as_bot(&mut world, alice, "try", set([("ask", Some(quote(Sell, 1, 2000)))]));
     assert_eq!(failure(&parts(loose)[0]), Forbidden::Price.into());
     world.settle();
     assert_eq!(world.trades(), 0);
+}
+
+/// The laptop has no such limits, and its run of the request is on its way or has just arrived.
+#[test]
+fn a_limit_that_another_folder_may_not_meet_is_answered_for_all_runs() {
+    let at_market = Placement { limit: Limit::Slippage(100_000), ..immediate(Sell, 1, 1) };
+    for (wanted, cause) in
+        [(limit(Sell, 11, 2000), Forbidden::Volume), (at_market, Forbidden::Price)]
+    {
+        for (distance, is_placed) in [(100, false), (0, true)] {
+            let (mut world, alice, bob) = scene();
+            place(&mut world, bob, "bid", limit(Buy, 1, 1950));
+            let laptop = world.restore_phrase(alice);
+            world.run(ms(1000));
+            world.set_distance(laptop, ms(distance));
+            let first = world.call(laptop, "sale", Wish::Place(wanted));
+            world.run(ms(u64::from(is_placed) * 2));
+            let second = as_bot(&mut world, alice, "sale", Wish::Place(wanted)).outcome;
+            let first = world.wait(first).outcome;
+            if is_placed {
+                assert_eq!(done(&first).id, done(&second).id);
+            } else {
+                assert_eq!(refusal(&second), cause.into());
+                refusal(&first);
+                assert!(world.open_orders(alice).is_empty() && world.trades() == 0);
+            }
+            world.settle();
+        }
+    }
 }
 
 #[test]

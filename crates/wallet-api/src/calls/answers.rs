@@ -70,10 +70,10 @@ impl From<Failure> for Problem {
     fn from(failure: Failure) -> Self {
         let status = match (failure.verdict, failure.cause.downcast_ref()) {
             (Verdict::Unknown, _) => StatusCode::GATEWAY_TIMEOUT,
-            (Verdict::Refused, _) => StatusCode::CONFLICT,
             (_, Some(Error::Trade(TradeError::Desk(trader::Failure::Forbidden(_))))) => {
                 StatusCode::FORBIDDEN
             }
+            (Verdict::Refused, _) => StatusCode::CONFLICT,
             (_, error) if error.is_none_or(is_mistake) => StatusCode::BAD_REQUEST,
             _ => StatusCode::SERVICE_UNAVAILABLE,
         };

@@ -4,7 +4,9 @@ use std::time::{Duration, SystemTime};
 
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout, timeout_at};
-use veil_desk::{Effect, Failure, Outcome as Ending, Pricing, Status, Summary, Wish, order_id};
+use veil_desk::{
+    Effect, Failure, Outcome as Ending, Pricing, Reach, Status, Summary, Wish, order_id,
+};
 use veil_market::{Cause, Kind, LimitOrder, Market, OrderId, Rate, Side, TICKET_LIFETIME, Time};
 use veil_protocol::Seed;
 
@@ -351,14 +353,12 @@ pub(super) fn error_of(outcome: &Ending) -> Error {
 /// Whether every run of the request fails in this way. Any other failure speaks of one run alone, while
 /// another's ticket may be on its way. A first run that made its id up `began` then, and named no date.
 fn rules_out_other_runs(failure: &Failure, began: Option<SystemTime>) -> bool {
-    use Failure::*;
     // A run may take one lifetime to sign, and its ticket lasts another.
     let has_lapsed = |began: SystemTime| began.elapsed().is_ok_and(|age| age > 2 * TICKET_LIFETIME);
-    match failure {
-        TooOld | ClockAhead => began.is_none_or(has_lapsed),
-        OtherTerms | Flawed(_) | Contradictory | BadFills | OldRules | Forbidden(_) => true,
-        NoExchange | CannotShow => true,
-        _ => false,
+    match failure.reach() {
+        Reach::Refusal | Reach::EveryRun | Reach::Permit => true,
+        Reach::Date => began.is_none_or(has_lapsed),
+        Reach::OneRun => false,
     }
 }
 

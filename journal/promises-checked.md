@@ -32,7 +32,7 @@ Directed scripts, which are not in the repository, checked the rest.
 |---|---|
 | 1 | A quote that went ahead of the first round could not be moved, and its old price traded. It is fixed (`first_quote_cannot_move.py`) |
 | 2 | `withdraw all FEE` failed beside an order on a whole note. It is fixed (`whole_note_keeps_all_fee.py`) |
-| 3 and 4 | Two folders that raced under one request id gave different outcomes, once for an order and once for a payment. Neither moved money twice. They are [known issues](../docs/known-issues.md#wrong-reports), and were not reproduced |
+| 3 and 4 | Two folders that raced under one request id gave different outcomes, once for an order and once for a payment. Neither moved money twice. Both were later reproduced and fixed (`all_folders_agree_that_an_order_never_stood_if_it_met_its_owners_as_it_entered` and `racing_payer_blames_deposit.py`) |
 
 It did not try the Python client, `run.py`, quotas, real proofs, a change of fee, or offloading at its own threshold.
 

@@ -118,10 +118,13 @@ impl Desk {
         let may_be_behind = self.search.is_under_way();
         let has_seen_break = ended.row.as_ref().is_some_and(|row| row.ticket.era != era);
         let may_lack_fills = has_seen_break && !self.search.has_searched_this_era();
+        let open_by = ended.row.as_ref().map_or(Time::NEVER, |row| row.ticket.open_by);
         let order = match ended.row.clone().filter(|row| self.is_own_row(row)) {
             Some(row) => self.take_row(row, position, None).map(|order| {
-                order.has_stood |=
-                    order.wanted.stop.is_some() || ended.ended > order.wanted.open_by;
+                // A folder may have taken the exchange's silence for a rest, and all must report the same.
+                let ended_on_entry = matches!(ended.cause, Cause::SelfTrade | Cause::WouldTake);
+                order.has_stood &= !ended_on_entry || order.generation > 0;
+                order.has_stood |= order.wanted.stop.is_some() || ended.ended > open_by;
                 let is_old = ended.ended + TICKET_LIFETIME < position.time;
                 let lacked_fills = is_old && order.stop_awaiting_fills();
                 order.see_end(ended.cause, may_lack_fills || lacked_fills);

@@ -92,7 +92,9 @@ impl Order {
     /// call waits. So it counts as resting once a leader, there `since` then, has had time to match it.
     pub fn await_leader(&mut self, since: Option<Duration>) {
         let work = &mut self.work;
-        let is_entering = work.was_opened_here && !self.has_stood;
+        // This folder may have raced another, whose ticket has only just opened.
+        let is_young = self.row.as_ref().is_some_and(|row| self.seen.time <= row.ticket.open_by);
+        let is_entering = (work.was_opened_here || (work.is_own && is_young)) && !self.has_stood;
         if is_entering && self.wanted.order.kind == Kind::GoodTillTime {
             let matched = since.map_or(Duration::MAX, |it| it.max(work.row_heard) + TAKEOVER_TIME);
             let last = work.gives_up.saturating_sub(ENTRY_TIME);

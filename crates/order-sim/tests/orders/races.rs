@@ -78,6 +78,38 @@ fn another_folder_knows_that_a_stop_stood_before_it_met_its_owners_order() {
     }
 }
 
+/// A new leader holds the order up for a silent maker, and then restarts. Two folders race, and two repeat later.
+#[test]
+fn all_folders_agree_that_an_order_never_stood_if_it_met_its_owners_as_it_entered() {
+    let (mut world, alice, bob) = scene();
+    let [racing, watching] = [(); 2].map(|()| world.restore_phrase(alice));
+    place(&mut world, alice, "own bid", limit(Buy, 1, 2000));
+    world.ask(bob, "better bid", set([("bid", Some(quote(Buy, 1, 2010)))]));
+    world.run(ms(1000));
+    world.set_online(bob, false);
+    let leader = world.leader(world.home(ETH_USDC));
+    world.stop_member(leader);
+    world.start_member(leader);
+    let sale = Wish::Place(limit(Sell, 1, 1900));
+    let calls = [alice, racing].map(|device| world.call(device, "sale", sale.clone()));
+    world.run(ms(200));
+    world.set_exchange_up(leader.exchange, false);
+    world.run(ms(3000));
+    assert_eq!(world.open_orders(alice).len(), 2, "the order was not held up");
+    world.set_exchange_up(leader.exchange, true);
+    let raced = calls.map(|call| world.wait(call));
+    let fresh = world.restore_phrase(alice);
+    world.run(ms(1000));
+    let repeats = [watching, fresh].map(|device| world.ask(device, "sale", sale.clone()));
+    let told = raced.iter().chain(&repeats).map(|answered| done(&answered.outcome));
+    assert_eq!(
+        Vec::from_iter(told.map(|order| (order.status, order.has_stood))),
+        [(Status::Ended(Some(Cause::SelfTrade)), false); 4]
+    );
+    world.set_online(bob, true);
+    world.settle();
+}
+
 #[test]
 fn a_second_device_that_starts_during_a_fill_agrees_on_what_is_available() {
     for steps in 0..30 {

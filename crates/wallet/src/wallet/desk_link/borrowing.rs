@@ -8,10 +8,10 @@ use std::time::Duration;
 use veil_desk::{Effect, Failure, LoanId, Outcome, Wish};
 use veil_protocol::{Nullifier, Slot};
 
-use crate::Outgoing;
 use crate::wallet::notes::spendable::Notes;
 use crate::wallet::view::View;
 use crate::wallet::{Error, Wallet};
+use crate::{Outgoing, OwnedNote};
 
 /// Orders may take a note between the plan and the loan.
 const TRIES: usize = 16;
@@ -57,6 +57,7 @@ impl Wallet {
                     tries >= TRIES_BEFORE_QUEUEING
                 }
                 Err(Error::SetAside | Error::FeesSetAside) if wanted.is_some() => true,
+                Err(Error::DepositArriving) if self.is_a_deposit_spent(view).await => break,
                 Err(error) => return Err(error),
             };
             if let Some(wanted) = wanted.filter(|_| should_gather) {
@@ -64,6 +65,14 @@ impl Wallet {
             }
         }
         Err(Error::SpentElsewhere)
+    }
+
+    /// A deposit that another folder has spent since `view` is not live either.
+    async fn is_a_deposit_spent(&self, view: &View) -> bool {
+        let queued = view.notes().filter(|note| view.is_queued(note));
+        let queued = Vec::from_iter(queued.map(OwnedNote::nullifier));
+        !queued.is_empty()
+            && self.connection.look_up(&queued).await.is_ok_and(|it| it.iter().any(Option::is_some))
     }
 
     /// Has the desk put the funds on one note and lend that, if so much is available. Returns the note.

@@ -36,10 +36,31 @@ These were weighed on paper.
 - A majority that the operator's machine cannot reach may still be at work. New machines beside the survivor would make a second one. So the sequencers are not recovered while a gateway takes trades.
   The ledger has no such witness that is quick enough, so the manual's first step says to keep the lost machines down.
   A model that tested the command cut off a whole site with its gateway, and got two clusters that both gave receipts. Nothing on the operator's side can tell that from a dead site.
-  The old majority also ran on after the links were back, because only a member with no leader asks who the members are. Having it stop at the survivor's refusal would end the split, but would also choose which history is lost.
 - A replica names its leader for a moment after the majority is gone. So a leader is believed at once only if a majority answers with data.
 - `systemctl restart --no-block`, or a command with a wrong unit, returns while the old process still answers `/ready`. The roll would then take down two members at once. Each node therefore gives its start time at `/run`, and the roll waits for that to change.
   `/metrics` has the same number, but answers only scrapers, which the operator's machine need not be. The ledger's count of unindexed batches is at `/run` for the same reason.
+
+## A majority that is only cut off
+
+The old majority ran on after the links were back, because only a member with no leader asks who the members are. Stopping it chooses which history is lost, but the operator has already chosen that by trusting a disk.
+
+| Option | Result |
+|---|---|
+| A member with a leader also asks the others | The survivor refuses its revoked certificate, and may itself have moved since |
+| The old members ask every ledger replica whether they are revoked | They would run again after each restart, and it too needs the survivor's address |
+| **The recovered group tells its former addresses** | Built. The news is a survey, which every release stores and stops at. Nodes refuse a revoked server, so this call alone skips that check. It sends only the list of members, which is public |
+
+Sequencers that still reach the ledger were already fenced. The first successor to catch up revokes its predecessor, and the new majority cannot form without one that takes a seat from the old. The old machine stops within 5 s of that, while the recovered group waits seven to ten blocks at its fence.
+That order rests on those times, and nothing enforces it. `ledger_fences_cut_off_sequencers.py` requires only that they stop.
+
+**Nothing can stop a majority that reaches neither.** Take a group of A, B and C.
+
+1. C dies. A and B must go on.
+2. A and B die, and the operator recovers the group from C, which must go on.
+3. A and B are cut off from C and the operator, who recovers the group.
+
+A and B see the same in the third past as in the first, and C and the operator the same as in the second. So both sides go on. A lease from outside the group would only move the problem to whoever grants it, and for the sequencers the ledger already is that lease.
+Only the operator can learn more, by switching the machines off. The command therefore names them, and `--yes` confirms that they are off. It has no second flag, because `--yes` alone is its agreed interface.
 
 ## The manual
 

@@ -48,6 +48,7 @@ mod compaction;
 mod config;
 mod directory_lock;
 mod disk;
+mod dismissal;
 mod election;
 mod error;
 mod files;

@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use veil_rpc::Identity;
 
 use crate::disk::{Damage, Disk};
+use crate::dismissal::keep_dismissing;
 use crate::error::is_full_disk;
 use crate::growth::Growth;
 use crate::knocking::keep_knocking;
@@ -58,6 +59,7 @@ impl Life {
             never = ask_around_while_leaderless(&node) => match never {},
             never = keep_calling_the_leader(&node) => match never {},
             never = keep_knocking(&node, &self.identity) => match never {},
+            never = keep_dismissing(&node, &self.identity) => match never {},
         };
         let is_full = outcome.as_ref().is_err_and(|error| is_full_disk(error));
         let awaited =

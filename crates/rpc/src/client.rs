@@ -28,7 +28,7 @@ use crate::{Binding, Channel, Error, Handshake, Identity, NodeUrl, Route, tls};
 /// A browser opens its WebSockets in turn, with two more handshakes, and pauses after failures.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(if cfg!(unix) { 2 } else { 10 });
 
-type Connection = Watched<TlsStream<Counted<Box<dyn Socket>>>>;
+type Stream = TlsStream<Counted<Box<dyn Socket>>>;
 
 /// A connection to `url` that opens on first use and reopens by itself. Clones share it.
 ///
@@ -50,6 +50,18 @@ pub async fn connect_once(url: &NodeUrl) -> Result<(Channel, Handshake), Status>
     });
     let endpoint = endpoint(url).map_err(|error| unreachable(&error))?;
     Ok((endpoint.connect_with_connector_lazy(connector), handshake))
+}
+
+/// A [`channel`] to a machine whose certificate may have been revoked. Tell it nothing private, and
+/// believe nothing that it says.
+#[cfg(unix)]
+pub fn channel_to_revoked(url: &NodeUrl, identity: &Identity) -> Result<Channel, Error> {
+    let (route, own) = (Route::new(url), Some(TlsFiles::of(identity)?));
+    let connector = tower::service_fn(move |_| {
+        let stream = shake_hands(route.clone(), own.clone(), Arc::default());
+        stream.map_ok(TokioIo::new)
+    });
+    Ok(endpoint(url)?.connect_with_connector_lazy(connector))
 }
 
 /// A [`channel`] whose connections add to `traffic`.
@@ -87,11 +99,11 @@ fn endpoint(url: &NodeUrl) -> Result<Endpoint, Error> {
     Ok(endpoint)
 }
 
-async fn connect(
+async fn shake_hands(
     route: Route,
     own: Option<Arc<TlsFiles>>,
     traffic: Arc<Traffic>,
-) -> io::Result<(TokioIo<Connection>, Handshake)> {
+) -> io::Result<Stream> {
     let mut moves = route.url.subscribe();
     if route.is_vacant() {
         return Err(io::Error::other("its group has no such member"));
@@ -102,17 +114,26 @@ async fn connect(
         _ = moves.changed() => return Err(has_moved()),
     };
     let socket = socket.map_err(io::Error::from).flatten();
-    let socket = Counted::new(socket.inspect_err(|_| route.note_attempt(true))?, traffic.clone());
-    let contents = OptionFuture::from(own.clone().map(TlsFiles::current)).await;
+    let socket = Counted::new(socket.inspect_err(|_| route.note_attempt(true))?, traffic);
+    let contents = OptionFuture::from(own.map(TlsFiles::current)).await;
     let tls = tls::connector(url.authority(), contents.map(|own| own.chain_and_key()))
         .map_err(io::Error::other)?;
     let name = ServerName::try_from(url.role().certificate_name()).map_err(io::Error::other)?;
     let stream = timeout(crate::HANDSHAKE_TIMEOUT, tls.connect(name, socket)).await;
     // Something else may have taken the address of a node that has moved or left.
     route.note_attempt(!matches!(stream, Ok(Ok(_))));
-    let stream = stream??;
+    stream?
+}
+
+async fn connect(
+    route: Route,
+    own: Option<Arc<TlsFiles>>,
+    traffic: Arc<Traffic>,
+) -> io::Result<(TokioIo<Watched<Stream>>, Handshake)> {
+    let moves = route.url.subscribe();
+    let judge = own.clone().map_or(Judge::Client(moves.borrow().authority()), Judge::Node);
+    let stream = shake_hands(route, own, traffic.clone()).await?;
     let chain = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    let judge = own.map_or(Judge::Client(url.authority()), Judge::Node);
     let peer = Peer::admit(judge, chain).await?;
     let binding = Binding::of(stream.get_ref().1).map_err(io::Error::other)?;
     let handshake = Handshake { binding, name: peer.certified().name.to_string() };

@@ -57,6 +57,8 @@ pub use browser_channel::Channel;
 #[cfg(unix)]
 pub use caller::CallersSocket;
 pub use caller::{caller_certificate, caller_name, caller_role, require_role};
+#[cfg(unix)]
+pub use client::channel_to_revoked;
 pub use client::{answers, channel, connect_once};
 #[cfg(unix)]
 pub use clients::CONNECTIONS_PER_CLIENT;

@@ -37,6 +37,10 @@ const OTHER_DISKS: &str = "\
 Every disk that takes no part counts as empty from then on. If a lost machine can be brought back, start
 it instead, which gives up nothing.";
 
+const CUT_OFF: &str = "\
+Silence is no proof that they are off. If they are only cut off, they go on as a second cluster until the
+links are back, and whatever they have promised meanwhile can be lost.";
+
 #[derive(clap::Args)]
 pub struct Recover {
     /// The replica whose data is whole, such as sequencer-2. Name one of each group if both are lost.
@@ -48,7 +52,8 @@ pub struct Recover {
     hosts: Option<PathBuf>,
     #[command(flatten)]
     governor: GovernorKeys,
-    /// Go ahead, and start a local cluster's stopped nodes. Without this, nothing is changed.
+    /// Confirm that the lost machines are switched off, and go ahead. It also starts a local cluster's
+    /// stopped nodes. Without this, nothing is changed.
     #[arg(long)]
     yes: bool,
 }
@@ -115,6 +120,12 @@ impl Recover {
             notice!("{survey}\n{}", if is_ledger { LEDGER_GIVES_UP } else { SEQUENCERS_GIVE_UP });
         }
         notice!("{OTHER_DISKS}");
+        if !cluster.is_local() && !silent.is_empty() {
+            let names = silent.join(", ");
+            notice!(
+                "With --yes you confirm that the lost machines of {names} are switched off.\n{CUT_OFF}"
+            );
+        }
         moves.iter().for_each(|(name, host)| notice!("{name} moves to {host}."));
 
         let keys = async |cluster: &ClusterDir| {
@@ -150,7 +161,10 @@ impl Recover {
     }
 
     fn ensure_confirmed(&self) -> anyhow::Result<()> {
-        ensure!(self.yes, "nothing was changed; to go ahead, add --yes");
+        ensure!(
+            self.yes,
+            "nothing was changed; make sure that the lost replicas stay down, and then add --yes"
+        );
         Ok(())
     }
 }

@@ -50,15 +50,18 @@ An era of 0.6.0 is told to the ledger only from level 3, so until then a copy fr
 
 ### A whole cluster that returns
 
-If the ledger has moved too, the first place holds no trace of the other run. Its disks and memos are those of a plain stop, so any rule that resumes orders after a plain stop resumes them here. `whole_cluster_returns_revives_order.py` shows it.
+If the ledger has moved too, the first place holds no trace of the other run. Its disks and memos are those of a plain stop, so any rule that resumes orders after a plain stop resumes them here. `whole_cluster_returns_revives_order.py` shows it with the argument `unrebooted`.
 
 | Option | Cost |
 |---|---|
 | Memos resume orders only if a majority of the ledger has kept running | Each `cluster stop` suspends every order, and each owner must resume each of them |
 | The operator confirms such a start, as in 0.6.0 | Every unattended start of a whole cluster waits for a person, whose mistake revives the order all the same |
 | Memos count only for a short stop | A move and a return can be as short as a stop, so it only narrows the case |
+| The other run leaves a mark in the machine's memory | It catches only a copy in another folder of the same machine |
 
-None was built. The operator who does this also drops every block of the other run, and the manual has that operator reboot first.
+None was built. The first two would work, but each breaks a requirement. Orders must be open after `cluster down` and `cluster up --resume-orders`, which rules out the first. And no word of the operator may bring an order back, which rules out the second.
+Given both, a plain stop must resume orders by itself, and this case looks the same. So it is [a limit](../docs/limits.md#rollbacks-that-go-unnoticed), and in this one case 0.6.0 was safer, as it waited for the operator.
+The operator who does this also drops every final block of the other run, and the manual has that operator reboot first.
 
 ## Actions
 

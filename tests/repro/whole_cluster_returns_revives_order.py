@@ -1,5 +1,7 @@
 """The whole cluster is stopped, and runs on from copies in another place. An order is cancelled there. The operator then goes back
-to the first place, whose machines have not rebooted. The cancelled order must not trade. In the control they have rebooted."""
+to the first place, and reboots its machines first, as docs/recovery.md says. The cancelled order must not trade.
+
+With `unrebooted` it does trade, which is the limit of docs/limits.md."""
 
 from fleet import *
 from taking import take
@@ -12,9 +14,10 @@ def scenario():
         c.quiet(alice, bob)
         names = list(c.running)
         copies = [f"elsewhere/{name}" for name in names]
-        with erasing_memos(c.running[name].pid for name in names if CONTROL):
+        with erasing_memos(c.running[name].pid for name in names if "unrebooted" not in sys.argv):
             c.stop(*names)
         c.home("elsewhere").mkdir()
+        (c.scratch / "elsewhere").mkdir()
         subprocess.run(["cp", "-a", *map(c.home, names), c.home("elsewhere")], check=True)
         c.start(*copies)
         c.trading()

@@ -14,4 +14,4 @@ A first attempt has no other run, so it still fails at once and keeps its id. So
 
 `Failure::reach` now classes every failure in one match with no arm for the rest. Two lists had done that before, and one had missed failures twice.
 
-**Test.** `a_limit_that_another_folder_may_not_meet_is_answered_for_all_runs`.
+**Tests.** `a_limit_that_another_folder_may_not_meet_is_answered_for_all_runs` and `volume_limit_denies_order.py`.

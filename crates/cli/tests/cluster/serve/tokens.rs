@@ -61,8 +61,6 @@ fn a_limited_token_keeps_to_its_limits_in_every_call_until_it_is_revoked() {
     });
     let statuses = results.as_array().unwrap().iter().map(|result| &result["status"]);
     assert_eq!(Vec::from_iter(statuses), [200, 403, 403, 403, 400]);
-    // Another daemon may have more volume left, so only a refusal for all runs is true.
-    assert_eq!([&results[1]["outcome"], &results[2]["outcome"]], ["failed", "refused"]);
     let cheaper = json!({ "request_id": "cheaper", "id": results[0]["order"]["id"], "price": "1" });
     assert_eq!(call_as(&bot, "POST /replace", &cheaper).0, 403);
     assert_eq!(owner.json("token list")["tokens"][1]["markets"][0]["volume_used"], "6");

@@ -109,3 +109,47 @@ Logging each price that has stood for a while would let a new leader trade on a 
 
 [The earlier fix](bugs/leader_cut_from_exchanges.md) left this case, so that a dishonest exchange could not move the sequencers' lead. A move now costs the other exchanges only a handover, and a leader heeds this lack only after 20 s in the lead.
 It is a second, milder need. With only one, an exchange that is down for all replicas would hide that the leader is cut off from the rest.
+
+## The long waits after the loss of a site
+
+On separate machines, receipts resumed 1.1 s after the leaders' site was paused, but some trades waited 29 s. A model reproduced that with `site-loss --pause` at 300 trades a second, where the worst wait was 12 s.
+
+**A wrong guess.** It first looked for calls that waited for the dead gateway or member. A trace of every desk's calls showed none: 1.3 s after the pause began, all had gone to other nodes. The late trades were a few busy takers'.
+
+| Cause | Fix |
+|---|---|
+| A taker had three assets in one note, and 25 orders a second. The new leaders were further away, so that note could carry only 16. But too few orders came in one round trip to count as a crowd, so it was never halved | An order that has waited for its note [halves it](../docs/internals/desk.md#many-immediate-orders) |
+| The oldest order of a long queue was signed just before its deadline. It was declined as late, along with any halving, and kept the note until then. Over 200 orders waited, and almost none got through | Such an order gives way to later ones |
+
+The second fix alone takes a simulated taker that cannot halve its note from no order done in five seconds to over 70, of about 80 that the note can carry. It does not let the first taker catch up, which takes the first fix too.
+With both, at 130 trades a second among 200 traders, the worst wait was 3.6 s and waits were usual 3 s after the pause. Before, that load's busiest taker had a backlog that grew for as long as it was traced, which was 10 s. Each is one run on four cores of a busy machine.
+
+## A busy second at a takeover
+
+Four cores cannot carry enough trades to show the 12,800 refusals, so **their cause on separate machines is inferred.** A standby knows no capacity, and measures it just when it states every quote and all wallets search the log.
+In the model of `overload_tests.rs`, nine of ten cases of a busy second around such a takeover refused nothing. In the tenth it began a second after the takeover, wallets had few notes, and 5,081 orders were refused. Now no overload begins for 3 s after a failover, and all ten are served within 1.9 s.
+
+The cost is that a flood of four times the capacity which begins with a term is noticed after 3 s, and not 1.7. If its wallets hold orders back for lack of notes, it takes 9.8 s, as it did before.
+A first version also kept the limits from falling during those 3 s, which made that 17 s.
+
+## A crowd
+
+`crowd` could not have passed on any machines, as all of its clients came from one address.
+
+| Limit | Allows |
+|---|---|
+| A node keeps a quarter of its open files back | 15,000 connections at a hard limit of 20,000, and 49,000 at the 65,536 of `deploy/veil@.service`. Nodes raise their own soft limit |
+| One address gets a quarter of those | 3,750, or 12,288 |
+| A stream counts as 8 KiB of [its client's share of memory](../docs/spec/wire.md#connecting) | About 7,000 streams from one address, as was measured, and by calculation 18,000 from four. Clients with an address each do not meet this |
+
+So the benchmark now divides the crowd among its load hosts, and ends at once if a limit is too low. A few hosts can show 40,000 clients only on three exchanges. One leader would need about 80 addresses.
+
+A profile also showed that every handshake used P-384, which took about two fifths of the user time on both sides. An earlier fix had put X25519 first. But the library's server ranks P-384 above it, and so asked each client for another key share. P-384 is no longer offered.
+
+| Clients, with the cluster and the loads on four cores | Result |
+|---|---|
+| 40,000 on three exchanges, with P-384 | About 8,400 had connected after three minutes, and one leader gave way |
+| 10,000 on one, with P-384 | 7,000 connected, which is the share of one address. The rest dialled without end, and the lead moved once |
+| 6,000 on one, beside 5,000 resting orders, without P-384 and at opt-level 1 | All reconnected, half within 7 s and the last after 18. No leader moved and nothing was refused, but receipts paused for 1.5 s |
+
+The 18 s are untraced, and the cores were nearly full. A port that is bound to an IPv4 address lets only 128 connections wait to be accepted, where one on `[::]` lets 1,024, and no larger queue was tried. A client dials again within 0.4 s however often it has failed. That was left, as a member that starts counts on hearing from wallets within 2 s.

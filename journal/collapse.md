@@ -56,6 +56,10 @@ A ticket says when its call came, so an exchange could see that hidden wait. Tha
 
 In two of the three runs a pass still took about 200 ms. Dips during the trial probably gave the slack back, which was not traced.
 
+On 26 separate machines, one run at 789e0699 offered 48,000 trades a second for 50 s. It carried 32,000 on average, at 2.9 commands a fill, and the exchanges refused most of the rest.
+But its best five seconds had 42,000 and its last ten 28,000, at a p99 of 4 to 5 s. A pass took 150 ms, of which the log had 58, so some slack stayed there too.
+Admission also closed at times for its one prover, which can pass for starvation. That run was too short to show whether the fall goes on.
+
 ## What grew over ten minutes
 
 The fetched files of the long runs have no metrics from after their start. So these counts come from drawing one share of the reference traffic at 24,000 a second, with the load's rules for makers and no cluster.

@@ -71,7 +71,8 @@ So these runs do not show what separate machines carry.
 
 A real daemon that quoted a tenth of its funds on each side, against 200 orders a second, left 3.3% not filled in full and made 0.039 moves an order. That was one run, with no control.
 
-**A poor maker with standing quotes is still slow.** `load_queues_behind_poor_maker.py` failed before these changes, and passed once after them with sales that waited up to 8 s.
+**A poor maker with standing quotes is still slow.** `load_queues_behind_poor_maker.py` failed before these changes. After them it passed once with sales that waited up to 8 s, and failed once with 13 to 21 s.
+The program of 0.6.0 passes it and signs 48 quotes, where this one signs over 1,000. Since d3450615 the load opens a brief quote for each trade that finds its standing quote used up.
 By reading, the proceeds lie in the opposite quote's note, and fills overtake the replacement that would take them back. That was not traced.
 
 A trace's traders had FEE for 125,000 actions. By calculation `busy-taker` would have run out after 25 s at 5,000 a second. They now get enough for the whole trace.

@@ -33,6 +33,7 @@ The table gives the time for one move in `order-sim`, with a taker every 50 ms. 
 ## What is left
 
 - Under steady takers a distant maker moves about once in five seconds, which is how often a market's takers wait long. Beyond a round trip of about a second its setting is refused. A `limit` avoids both. Before, a move beyond the limit went through sooner, because the quote left the book.
+- `far_maker_fires_stop.py` plays a round trip of 1 s against a wait of 1.2 s. If a stall of 0.2 s makes the maker miss that wait, the next is 5 s later, which is past the order's deadline. A model traced this from each taker's price and time. With four copies on four cores of a busy machine, the script failed 2 of 6 runs at b1623117 and 3 of 6 on a later build, side by side. It now gets a larger share of the cores in CI.
 - A setting that lowers `fills` still takes the quote off the book, since the old row would allow too many.
 
 ## Tests

@@ -74,7 +74,9 @@ impl Client {
         let mut jobs = Vec::new();
         loop {
             let is_idle = session.is_idle();
-            let alarm = if is_idle { last_used + linger } else { session.wake_at() };
+            // Even an idle desk must renew its guard, or the lapse would cancel its next order.
+            let due = session.wake_at();
+            let alarm = if is_idle { due.min(last_used + linger) } else { due };
             let mut inputs = Vec::new();
             tokio::select! {
                 _ = waiting.recv_many(&mut jobs, JOBS_IN_A_ROW) => last_used = Instant::now(),

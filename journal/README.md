@@ -69,6 +69,7 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [whole-notes](whole-notes.md) | Must every resting order be split off? | Not a wallet's only one, if it ends within a minute | Partly | |
 | [busy-maker](busy-maker.md) | Why did a busy maker fall behind, and what fills a daemon's memory? | A backlog is served largest first, and gets its notes in one round trip. Locked pages cannot be given back | Measured | |
 | [choice-of-notes](choice-of-notes.md) | How does a busy wallet choose its notes? | An immediate order takes the smallest that fits, and others pass it while it waits | Measured | |
+| [slowest-trades](slowest-trades.md) | What do the slowest 1% of trades wait for? | Mostly their own notes, so a desk now makes more for a steady stream too | On one machine | |
 | [one-pass](one-pass.md) | How does a trade take only one pass through the log? | A `Set` follows its `Open`, extensions share a message, and a new id needs no first round | Measured | |
 | [rehearsing-moves](rehearsing-moves.md) | How does an order avoid paying for moves that lead nowhere? | The desk rehearses the plan first | Reasoned | |
 | [stops-in-a-thin-book](stops-in-a-thin-book.md) | When may a stop fire in a book that is refilling? | Once makers have had time to return | Reasoned | |

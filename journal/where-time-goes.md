@@ -189,7 +189,7 @@ The chains were new, proofs were the stand-in, and each run was made once. A swi
 So the leader takes 155 µs a trade, where it took 215. The one refusal was for lack of funds. Nine of the twelve loads finished their checks before the run was ended, and their 4.9 million receipts were final and their balances exact.
 They made 0.087 moves a trade. [Offloading was taken out](leader-offloading.md).
 
-A pass from an exchange to the leader and back took 31 ms, against a floor of 5. The taker's own p99 was four to five times its median in every run below, whatever a pass took. So over 1% of takers make about five passes, and that is untraced.
+A pass from an exchange to the leader and back took 31 ms, against a floor of 5. The taker's own p99 was four to five times its median in every run below, whatever a pass took. So over 1% of takers make about five passes, which was [traced later](slowest-trades.md).
 If no trade made more than three, this run would by calculation be near the target.
 
 ### The collapse

@@ -53,6 +53,7 @@ fn each_releases_export_audits_as_it_did() {
         ("0.4.0", 11),
         ("0.5.0", 15),
         ("0.6.0", 15),
+        ("0.7.0", 15),
     ] {
         let files = unpack(release);
         let audit = files.json("audit --file ledger.export");

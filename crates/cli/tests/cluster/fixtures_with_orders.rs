@@ -6,16 +6,21 @@ use std::io::Write;
 use serde_json::{Value, json};
 
 use crate::fixtures::{await_carols_exit, unpack};
-use crate::harness::{Cluster, Trader, eventually, sentence, success};
+use crate::harness::{Cluster, Trader, block_on, eventually, sentence, success};
 use crate::serve::Daemon;
 
-const RELEASES: [&str; 2] = ["0.5.0", "0.6.0"];
+const RELEASES: [&str; 3] = ["0.5.0", "0.6.0", "0.7.0"];
 
 fn resume(release: &str) -> Cluster {
     let cluster = unpack(release);
     cluster.json("cluster up --dir cluster --detach");
     eventually("the upgrade", || success(&cluster.run("operator upgrade --json", "")));
     cluster
+}
+
+fn order_at(trader: &Trader, price: &str) -> Value {
+    let orders = trader.json("orders --all")["orders"].take();
+    orders.as_array().unwrap().iter().find(|order| order["price"] == price).unwrap().clone()
 }
 
 /// The fixtures come with no memos, so their orders are suspended.
@@ -44,7 +49,7 @@ fn the_receipt_orders_offer_exit_view_key_and_audit_carry_on_where_they_stopped(
         await_funds(&alice, "850 USDC, 1.25 ETH");
         assert_eq!(sentence(&alice.json("balance")["in_offers"]), "0.0012 FEE, 50 USDC");
         await_funds(&bob, "110 USDC, 3.75 ETH");
-        let order = bob.json("orders --all")["orders"][0].take();
+        let order = order_at(&bob, "200");
         assert_eq!(order["filled"], "0.25");
         alice.await_final();
         let is_unpinned = release == "0.5.0";
@@ -98,20 +103,40 @@ fn the_invoices_token_fills_and_mandate_carry_on_where_they_stopped() {
         assert_eq!((&fill["sequence"], &fill["name"]), (&json!(1), &json!("sold")));
         await_ask(&erin, "BTC/USDC", Value::Null);
 
-        let orders = dave.json("orders --all")["orders"].take();
-        let mandate =
-            orders.as_array().unwrap().iter().find(|order| order["price"] == "70").unwrap();
+        let mandate = order_at(&dave, "70");
         if release == "0.5.0" {
             assert_eq!(mandate["cause"], "upgraded");
             continue;
         }
-        resume_order(&dave, mandate);
+        resume_order(&dave, &mandate);
         let mut bot = cluster.spawn("wallet quote mandate.json --wallet nowhere");
         let line = json!({ "order": mandate["id"], "price": "75", "amount": "1" });
         writeln!(bot.stdin.as_ref().unwrap(), "{line}").unwrap();
         await_ask(&erin, "BTC/USDC", json!("75"));
         bot.wait().unwrap();
     }
+}
+
+#[test]
+fn the_nonce_floor_candles_shown_size_and_named_cancel_carry_on_where_they_stopped() {
+    // The fixtures were made on this day, so today's clock would give a lower floor.
+    let (day, its_start) = ("2095-12-27", 3_975_782_400_u64);
+    let cluster = resume("0.7.0");
+    assert!(block_on(async { cluster.ledger().first_nonce().await.unwrap() }) > its_start << 32);
+
+    // Dave's bid was 100, and Bob's ask 200.
+    let bob = Trader { cluster: &cluster, name: "bob" };
+    let listing = format!("candles ETH/USDC --every 1d --since {day} --json");
+    let candles = eventually("the candles", || success(&bob.run(&listing)));
+    assert_eq!(candles["candles"][0]["open"], "150");
+
+    resume_order(&bob, &order_at(&bob, "200"));
+    eventually("the size", || (bob.json("book ETH/USDC")["ask_size"] == "0.5").then_some(()));
+
+    // It came before that order, so its repeat leaves the order alone.
+    assert_eq!(bob.json("cancel --all --request-id swept")["repeated"], true);
+    assert_eq!(order_at(&bob, "300")["status"], "cancelled");
+    assert_eq!(order_at(&bob, "200")["status"], "open");
 }
 
 #[test]

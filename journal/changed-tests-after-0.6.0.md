@@ -123,3 +123,15 @@ Where the tables below say nothing, it agrees with the verdicts above.
 
 The first, second, third and fifth changes were made as the review gives them. `one_client_fills_provers.py` got no floor under its receipts, as that would test the machine's speed. Its limit is in the known issues.
 `exit_rerun.py` now waits until its command has sent the demand before it counts two blocks. On starved cores it used to interrupt a command that had sent nothing, and failed in its setup.
+
+### Later changes, up to 3c8f2520
+
+The reviewing model read these too, and the changes that restored the checks above.
+
+| Test | Verdict |
+|---|---|
+| `site_restore.py` | As strict. It kills the other nodes before the export, so that none sees a final block which the export lacks. Its faults and checks are the same |
+| `cut_off_majority_outlives_recovery.py` | Stricter. A warning no longer does, and the old replicas must stay stopped after a restart |
+| `whole_cluster_returns_revives_order.py` | **Looser.** It now plays only its former control, and no test plays the case with no reboot. In that case a cancelled order still trades, which 0.6.0 prevented |
+| `no_kind_of_order_gets_round_a_permits_markets_or_prices` | As strict. Each call must fail for the same cause |
+| The overload model | Stricter. It has five more tests, and no bound has changed |

@@ -47,7 +47,8 @@ A command in an outage dates its sweep by its machine's clock. If that is ahead,
 | An exchange drops a sweep that is dated ahead | The orders that its owner wanted to end would trade after the outage, which is worse |
 | The folder remembers how far its clock was ahead | It fails a new folder and a clock that has stepped since |
 
-A standby's book stands still between entries, so the held sweeps have a clock of their own. A member that started in the outage has no time of the log at all. It counts each sweep's age, and dates it when its first image comes.
+A standby's book stands still between entries, so the held sweeps have a clock of their own. A member that started in the outage has no time of the log at all. So each member keeps a sweep's age, and counts back from its latest estimate.
+At first it dated the sweep once, by its first image. A model then found that an image can be from before the outage, which made the date early by the outage's length. The log refused the sweep, and the last orders stayed open although every clock was right (`held_cancel_misses_recent_order.py`).
 
 We first thought that an early date gives a dishonest exchange no new power. But it can now have a sweep refused at once, and a desk sent each new signature to that same exchange first. A desk therefore sends a sweep that was refused through a gateway too. No test plays that liar.
 

@@ -78,6 +78,7 @@ impl Book {
 
     /// Takes the entry after the image, or after the last one.
     pub fn follow(&mut self, entry: &Entry) {
+        self.unjudged.correct_clock(entry.moment.time);
         self.set_time(entry.moment.time);
         for event in &entry.events {
             self.apply(event);

@@ -12,7 +12,7 @@ use crate::book::Book;
 
 impl Book {
     /// Takes the caller's estimate of the log's clock and does nothing else, so that a standby too knows
-    /// when it read a sweep.
+    /// when it read a sweep. Call it before each entry, or the time since the last call does not count.
     pub fn note_time(&mut self, now: Time) {
         self.unjudged.note_time(now);
     }

@@ -19,12 +19,18 @@ const SILENCE_MAX: Duration = Duration::from_secs(1);
 /// A trader, one market or all, and the nonce of a request.
 type Name = (PublicKey, Option<Pair>, u64);
 
+struct Kept {
+    signed: Arc<SignedRequest>,
+    /// What [`Unjudged::running`] was when this member first read it.
+    read: u64,
+    /// Whether it was here at the last tidying.
+    is_old: bool,
+}
+
 pub struct Held {
     signed: Arc<SignedRequest>,
     /// Just after this member first read it. A later date is from a clock that is ahead.
     asked_by: Time,
-    /// Whether it was here at the last tidying.
-    is_old: bool,
 }
 
 impl Held {
@@ -45,42 +51,52 @@ impl Held {
 
 #[derive(Default)]
 pub struct Unjudged {
-    sweeps: BTreeMap<Name, Held>,
+    sweeps: BTreeMap<Name, Kept>,
     /// The greatest estimate of the log's clock since the last image. Unlike a standby's book, it runs
     /// on through an outage.
     clock: Time,
+    /// The microseconds that have passed here. An image can be from before an outage, so a sweep
+    /// keeps only its age, and is dated by the latest `clock`.
+    running: u64,
     /// How long the log has run since the last tidying.
     untidied: Duration,
     last_entry: Time,
 }
 
 impl Unjudged {
+    /// Time has passed, and the caller's estimate is `now`.
     pub fn note_time(&mut self, now: Time) {
-        self.clock = self.clock.max(now);
+        self.running = self.running.saturating_add(now.0.saturating_sub(self.clock.0));
+        self.correct_clock(now);
     }
 
-    /// Sets the clock by an image. The old one may have been unknown or far off, so each sweep keeps its age.
+    /// The log has reached `time`. If the estimate was behind that, no sweep is any older for it.
+    pub fn correct_clock(&mut self, time: Time) {
+        self.clock = self.clock.max(time);
+    }
+
+    /// Sets the clock by an image. The old one may have been unknown or far off.
     pub fn set_clock(&mut self, now: Time) {
-        let before = std::mem::replace(&mut self.clock, now);
-        for Held { asked_by, .. } in self.sweeps.values_mut() {
-            asked_by.0 = now.0.saturating_add(asked_by.0).saturating_sub(before.0);
-        }
+        self.clock = now;
+    }
+
+    fn dated(&self, kept: &Kept) -> Held {
+        let age = Duration::from_micros(self.running - kept.read);
+        // The log's clock is a little ahead of any estimate.
+        Held { signed: kept.signed.clone(), asked_by: self.clock + DATE_LEAD_MAX - age }
     }
 
     /// `None` if there is no room.
-    pub fn add(&mut self, signed: &Arc<SignedRequest>, scope: Option<Pair>) -> Option<&Held> {
+    pub fn add(&mut self, signed: &Arc<SignedRequest>, scope: Option<Pair>) -> Option<Held> {
         let Request { trader, nonce, .. } = signed.request;
         let has_room = self.sweeps.contains_key(&(trader, scope, nonce))
             || (self.sweeps.len() < SWEEPS_MAX
                 && self.of_trader(trader).nth(SWEEPS_A_TRADER_MAX).is_none());
         let name = has_room.then_some((trader, scope, nonce))?;
-        // The log's clock is a little ahead of any estimate.
-        let mut asked_by = self.clock + DATE_LEAD_MAX;
-        if let Some(copy) = self.sweeps.get(&name).filter(|held| held.signed == *signed) {
-            asked_by = copy.asked_by;
-        }
-        self.sweeps.insert(name, Held { signed: signed.clone(), asked_by, is_old: false });
-        self.sweeps.get(&name)
+        let copy = self.sweeps.get(&name).filter(|kept| kept.signed == *signed);
+        let read = copy.map_or(self.running, |copy| copy.read);
+        self.sweeps.insert(name, Kept { signed: signed.clone(), read, is_old: false });
+        Some(self.dated(&self.sweeps[&name]))
     }
 
     pub fn cover(&self, ticket: &Ticket) -> bool {
@@ -88,17 +104,17 @@ impl Unjudged {
             |scope| self.sweeps.range((ticket.trader, scope, 0)..=(ticket.trader, scope, u64::MAX));
         let mut sweeps = [None, Some(ticket.order.market.pair())].into_iter().flat_map(of_scope);
         !self.sweeps.is_empty()
-            && sweeps.any(|(_, held)| ticket.as_of <= held.date_beside(ticket.as_of))
+            && sweeps.any(|(_, kept)| ticket.as_of <= self.dated(kept).date_beside(ticket.as_of))
     }
 
     /// Takes out the sweep that has this `nonce`, with its scope.
     pub fn take(&mut self, trader: PublicKey, nonce: u64) -> Option<(Held, Option<Pair>)> {
         let name @ (_, scope, _) = self.of_trader(trader).find(|(.., its)| *its == nonce)?;
-        self.sweeps.remove(&name).map(|held| (held, scope))
+        self.sweeps.remove(&name).map(|kept| (self.dated(&kept), scope))
     }
 
     pub fn all(&self) -> Vec<Arc<SignedRequest>> {
-        self.sweeps.values().map(|held| held.signed.clone()).collect()
+        self.sweeps.values().map(|kept| kept.signed.clone()).collect()
     }
 
     /// Drops each sweep that the log has done without for a minute or two, and says whose they were.
@@ -110,7 +126,7 @@ impl Unjudged {
             return Vec::new();
         }
         self.untidied = Duration::ZERO;
-        let old = self.sweeps.extract_if(.., |_, held| std::mem::replace(&mut held.is_old, true));
+        let old = self.sweeps.extract_if(.., |_, kept| std::mem::replace(&mut kept.is_old, true));
         old.map(|(name, _)| name).collect()
     }
 
@@ -128,7 +144,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_sweep_keeps_its_age_through_a_repeat_and_a_first_image() {
+    fn a_sweep_keeps_its_age_through_a_repeat_and_an_image_from_before_the_outage() {
         let (key, second) = (SigningKey::from_bytes(&[1; 32]), Duration::from_secs(1));
         let (trader, logged) = (key.public(), Time(0) + 1000 * second);
         let as_of = logged + 3600 * second;
@@ -140,7 +156,8 @@ mod tests {
             unjudged.add(&signed, None);
         }
         unjudged.note_time(Time(0) + 25 * second);
-        unjudged.set_clock(logged);
+        unjudged.set_clock(logged - 30 * second);
+        unjudged.correct_clock(logged);
         let (held, _) = unjudged.take(trader, 7).unwrap();
         assert_eq!(held.date_beside(logged), logged - 20 * second + DATE_LEAD_MAX);
     }

@@ -116,9 +116,10 @@ impl World {
         id: MemberId,
         news: &(Entry, Vec<SignedAnswer>, SignedMoment),
     ) {
-        let (entry, answers, stamp) = news;
+        let ((entry, answers, stamp), time) = (news, self.time());
         let Some(member) = self.member(stream).filter(|member| member.id == id) else { return };
         let was_leading = member.book.term().is_some();
+        member.book.note_time(time);
         member.book.follow(entry);
         if was_leading {
             let mut answers = answers.iter().cloned();

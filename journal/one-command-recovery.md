@@ -50,6 +50,8 @@ The old majority ran on after the links were back, because only a member with no
 | The old members ask every ledger replica whether they are revoked | They would run again after each restart, and it too needs the survivor's address |
 | **The recovered group tells its former addresses** | Built. The news is a survey, which every release stores and stops at. Nodes refuse a revoked server, so this call alone skips that check. It sends only the list of members, which is public |
 
+Only a member that has a leader sends that news. A model found that one leftover replica otherwise stopped a group which had since been restored at the former addresses (`stray_replica_stops_restored_group.py`).
+
 Sequencers that still reach the ledger were already fenced. The first successor to catch up revokes its predecessor, and the new majority cannot form without one that takes a seat from the old. The old machine stops within 5 s of that, while the recovered group waits seven to ten blocks at its fence.
 That order rests on those times, and nothing enforces it. `ledger_fences_cut_off_sequencers.py` requires only that they stop.
 

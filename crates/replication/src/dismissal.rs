@@ -23,6 +23,10 @@ pub(crate) async fn keep_dismissing(node: &Node, identity: &Identity) -> Infalli
         if reign_of(node.disk.extent().ballot.unwrap_or_default().term) == 0 {
             continue;
         }
+        // A replica that is alone may itself be left over, from before a restore at those addresses.
+        if node.leadership.borrow().leader.is_none() {
+            continue;
+        }
         let roster = node.roster.members.borrow().clone();
         let is_in_use = |address: &str| {
             roster.iter().any(|it| it.address == address && it.stage() != Stage::Left)

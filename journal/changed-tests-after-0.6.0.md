@@ -6,6 +6,7 @@ The models that made the fixes to release 0.6.0 listed the tests that they chang
 
 | Test | What it no longer checks | Second reader |
 |---|---|---|
+| `racing_payer_blames_deposit.py` | **As strict.** If a busy machine holds the race up until the wallet gives its question up, it starts again with new wallets, up to eight times. It passes only after a race that took place | None |
 | `whole_cluster_returns_revives_order.py` | **Replaced.** It was expected to fail, and its case is now [a limit](eras.md#a-whole-cluster-that-returns). It plays its former control, in which the machines reboot | None |
 | `no_kind_of_order_gets_round_a_permits_markets_or_prices` | **Narrower.** Each call has a request id of its own, as a repeat beyond the volume now [uses its id up](token-limits-and-repeats.md). It checks that each first attempt leaves its id usable | None |
 | The settlement model's burst test | **Looser.** It requires 448,000 receipts from idle, where it required 1.2 million. Under load it still requires 1.2 million, and none may be late. That is [the price](untimed-capacity.md#the-price) of a short queue for untimed provers | Not as strict. It is a trade-off and no limit, as a sample proof on idle slots could keep both. The model also lets posts go on during a long probe, where the real poster waits |

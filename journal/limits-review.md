@@ -98,3 +98,15 @@ no argument says that five could not. When the review began, a member of three a
 
 Each known issue of 0.4.0 was traced to a fix with a test, a limit, or a line that is still listed. Beside the cases above, three parts had none: a prover that stalls in bouts, a ledger that keeps reorganizing, and a node's keys in swap.
 The corrected sentences have them again.
+
+## Two arguments of 0.7.0
+
+Another model, which wrote neither, checked these against the code and looked for a design that removes each.
+
+**[A majority that is only cut off](one-command-recovery.md#a-majority-that-is-only-cut-off): holds.** The three pasts need only that some set of nodes may go on alone, and that a recovery may go on without that same set. A witness or a lease makes the set larger, and it can then be cut off whole.
+The argument does not cover sequencers that still reach the ledger. A rule could make the recovered group wait until they must have stopped, where today only the usual times do that. The limit's words "until news can reach it" rightly leave that case out.
+The news goes only to addresses that the group has left, so it does not find an old machine whose address was given to its successor.
+
+**[A whole cluster that returns](eras.md#a-whole-cluster-that-returns): holds, but only beside the promise that orders stay open through a planned stop.** No node in the first place can tell the two pasts apart. The copy cannot tell it either, as it must be able to run when that place is unreachable.
+Suspending after every whole stop would remove the loss, so this is a conflict of two promises, and the limit's sentence names the other one. Without that promise it would be a known issue.
+The reason given against the operator's confirmation is too quick. Required beside the memos, it would bring back no order that they do not. But an operator who confirms by mistake revives the order all the same, so it only narrows the case.

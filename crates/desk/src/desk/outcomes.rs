@@ -18,6 +18,14 @@ impl Desk {
         // A row that an earlier start saved as it opened may have been turned away just after that.
         let has_entered = stands && (order.has_stood || order.work.era.is_some());
         order.has_stood |= has_entered;
+        // A quote that is set again before each answer comes has thousands of callers. None is due,
+        // and looking at each of them for every setting would fill the desk's thread.
+        if order.is_being_set() {
+            let is_over = |caller: &&Caller| !self.calls.pending.contains_key(&caller.call);
+            let over = order.work.callers.iter().take_while(is_over).count();
+            order.work.callers.drain(..over);
+            return;
+        }
         let is_stated = order.work.quote.as_ref().is_some_and(|quote| quote.is_settled);
         let is_short = self.rests_on_takers_row(order);
         let is_due = |caller: &mut Caller| match caller.awaits {

@@ -303,7 +303,9 @@ impl Desk {
         let before = order.work.quote.take();
         // The setting before may have traded, so a failure of this one is not also its failure.
         if before.as_ref().is_some_and(|before| before.offered_in.is_some()) {
-            let waiting = order.work.callers.iter_mut().filter(|it| it.awaits == Awaits::Stated);
+            let callers = order.work.callers.iter_mut().rev();
+            let since_last = callers.take_while(|it| it.awaits != Awaits::Offered);
+            let waiting = since_last.filter(|it| it.awaits == Awaits::Stated);
             waiting.for_each(|caller| caller.awaits = Awaits::Offered);
         }
         let last_price = before.as_ref().and_then(|before| before.last_price);

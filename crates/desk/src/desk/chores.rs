@@ -19,6 +19,8 @@ use crate::pool::Key;
 
 const RESEND_GAP: Duration = Duration::from_millis(250);
 const PATIENCE: Duration = Duration::from_secs(4);
+/// Halving can do what a cut does, so a cut is given up while the orders that wait still have time.
+const CUT_PATIENCE: Duration = Duration::from_millis(500);
 /// The notes of a refused move stay reserved this long, while they are looked up.
 const COOLING: Duration = Duration::from_millis(200);
 /// After a chore has failed, notes are only split along with orders for this long.
@@ -48,7 +50,10 @@ impl Desk {
         for (step, (_, action)) in moves.iter().zip(&signed) {
             self.notes.note_move(&step.from, action, MoveCause::alone(step), self.chain.height);
         }
-        let ends = self.now + if signed.is_empty() { COOLING } else { PATIENCE };
+        let is_cut =
+            matches!(moves, [first, next, ..] if first.from == next.from && next.to.is_none());
+        let patience = if is_cut { CUT_PATIENCE } else { PATIENCE };
+        let ends = self.now + if signed.is_empty() { COOLING } else { patience };
         self.charge_moves(signed.iter().map(|(_, action)| action));
         let served = self.calls.served.and_then(|call| self.calls.pending.get(&call));
         let ends_orders = served.is_some_and(|pending| !pending.doomed.is_empty());

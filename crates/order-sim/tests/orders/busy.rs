@@ -114,7 +114,8 @@ fn a_backlog_gets_its_notes_in_fewer_round_trips_than_halving_takes() {
 fn a_backlog_halves_its_notes_once_the_gateways_have_failed_to_cut_them() {
     let (mut world, taker) = new_taker();
     world.set_gateways_up(false);
-    sell_batch(&mut world, taker, "first");
+    let wait = sell_batch(&mut world, taker, "first").expect("every order was done");
+    assert!(wait < ms(1000), "{wait:?}");
     world.run(ms(5000));
     assert!(sell_batch(&mut world, taker, "second").is_some());
     world.set_gateways_up(true);

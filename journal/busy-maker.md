@@ -61,7 +61,8 @@ Waiting two round trips for a busy note, and not one, then took its late moves f
 | A backlog from 32 or 64 orders, and not 9 | Without cutting, it took 0.13 and 0.18 moves a trade, against 0.10 from 17 |
 | A window of 512 orders | The small orders starved for longer, and the p99 was 26 against 17 |
 
-Cutting goes through a gateway. If all of them fail after a wallet's first search and before its first backlog, that backlog loses its note for 4 s. The desk then halves for a minute, which needs only the exchange.
+Cutting goes through a gateway. At first a cut that got no answer kept its note for 4 s, as other moves do. With the gateway paused, all 256 immediate orders of a new wallet's batch then timed out, and before cutting all had been done in 0.3 s.
+So a cut is given up after 500 ms. The desk then halves for a minute, which needs only the exchange.
 
 ## On real processes
 
@@ -71,11 +72,29 @@ So these runs do not show what separate machines carry.
 
 A real daemon that quoted a tenth of its funds on each side, against 200 orders a second, left 3.3% not filled in full and made 0.039 moves an order. That was one run, with no control.
 
-**A poor maker with standing quotes is still slow.** `load_queues_behind_poor_maker.py` failed before these changes. After them it passed once with sales that waited up to 8 s, and failed once with 13 to 21 s.
-The program of 0.6.0 passes it and signs 48 quotes, where this one signs over 1,000. Since d3450615 the load opens a brief quote for each trade that finds its standing quote used up.
-By reading, the proceeds lie in the opposite quote's note, and fills overtake the replacement that would take them back. That was not traced.
-
 A trace's traders had FEE for 125,000 actions. By calculation `busy-taker` would have run out after 25 s at 5,000 a second. They now get enough for the whole trace.
+
+## A quote that is set faster than it is answered
+
+`load_queues_behind_poor_maker.py` mostly failed, and its control once had no receipt for 53 s. The guess was that the load tool was at fault: since d3450615 it opens a brief quote for each trade that finds its standing quote used up.
+**The fault was in the desk, so any maker could meet it.** A call that sets a quote is answered only once the quote's latest setting stands. The script's maker sets each of two quotes about 1,000 times a second, so thousands of calls waited, for up to 10 s.
+Each step of a quote looked all of its calls up, to drop those that had ended. On b1623117, `advance_stirred` had 70% of the load's samples. Now an unsettled quote drops only its oldest calls, and looks at no others.
+
+One build with switches played each row once, at opt-level 1. The first three rows ran together on four cores, and the last two ran beside a compiler.
+
+| Desk, and what the tool does about a used-up quote | p99 of `receipt_ms` | Longest wait unsent | Refused | Quotes signed |
+|---|---|---|---|---|
+| Old, brief quotes | 8.9 s | 9.3 s | 0 | 1,222 |
+| New, brief quotes | 3.3 s | 2.5 s | 0 | 1,039 |
+| New, waits for the standing quote | 1.8 s | 1.8 s | 0 | 47 |
+| Old, in the control | 3.7 s | 10.7 s | 1,276 of 2,400 | 3 |
+| New, in the control | 1.3 s | 1.4 s | 0 | 3 |
+
+The control signs no brief quote and takes no proceeds back, so neither caused its collapse. By inference, each taker's order waited at the maker's full desk until it was late, and its retry added more settings.
+Proceeds do lie behind the opposite quote. With the new desk, each of nine attempts to take them back took one or two signatures, and at most 0.5 s. With the old one, 507 orders came to wait, and 9 s passed between two attempts.
+
+The third row takes `write_owned` in place of `try_write_owned` in `claim_on_stand`. It is better here, but undoes part of d3450615 for the reference traffic, on which it was not measured. So the tool was left as it is.
+Such calls still wait for seconds, and some end as `unknown`. Answering a call once any later setting stands would end that, and was not tried.
 
 ## Is the load honest?
 

@@ -2,7 +2,6 @@
 //! copy of the final batches, or else the ledger. The ledger is never told which batch is wanted.
 
 use std::collections::VecDeque;
-use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -14,14 +13,14 @@ use veil_api::building::SealedBatch;
 use veil_api::guide::SpendPlace;
 use veil_api::ledger::{Excerpt, Item, LedgerClient, ProvenExcerpt, ScanBatch, WINDOW_BATCHES};
 use veil_node::LedgerTip;
-use veil_protocol::{Action, BatchOutline, Digest, Encoded, Nullifier, PostedAction};
+use veil_protocol::{Action, Breach, Digest, Encoded, Nullifier, PostedAction};
 
 use crate::batch_reader::BatchReader;
 use crate::builders::Builders;
-use crate::ordering::{Placement, PostedBatch, Spender};
+use crate::ordering::{Placement, Spender};
 
-/// Retries come in runs from the same few batches. This many take 40 MB.
-const CACHED_BATCHES: usize = 64;
+/// Retries come in runs from the same few batches. This many take about 100 MB.
+const CACHED_BATCHES: usize = 32;
 const PATIENCE: Duration = Duration::from_secs(3);
 /// A builder is often a moment behind the ledger, and asking that instead tells it a window.
 const BUILDER_GRACE: Duration = Duration::from_secs(5);
@@ -41,7 +40,7 @@ pub struct Archive {
     batch_root: parking_lot::Mutex<Option<(u64, Digest)>>,
     /// A number names one batch only between two rebuilds. It stays locked while a file
     /// is read, so that a flood of retries reads one at a time.
-    cached: Mutex<VecDeque<((u64, u64), PostedBatch)>>,
+    cached: Mutex<VecDeque<((u64, u64), SealedBatch)>>,
     /// The final batches that were read from the ledger, while no builder gave them.
     fetched: Arc<Mutex<VecDeque<ScanBatch>>>,
     drought: parking_lot::Mutex<Drought>,
@@ -104,16 +103,16 @@ impl Archive {
         let name = (self.batches.files.rebuilt_at(), place.batch);
         let mut cached = self.cached.lock().await;
         if let Some((_, batch)) = cached.iter().find(|(other, _)| *other == name) {
-            return Ok(Some(batch.spender(place)));
+            return spender(batch, place).map(Some).map_err(unavailable);
         }
         let Some(encoded) = self.batches.read(place.batch).await.map_err(unavailable)? else {
             return Ok(None);
         };
-        let executed = veil_host::blocking(move || posted(&encoded)).await;
-        let batch = executed.map_err(unavailable)?.map_err(unavailable)?;
+        let decoded = veil_host::blocking(move || SealedBatch::decode(&encoded)).await;
+        let batch = decoded.map_err(unavailable)?.map_err(unavailable)?;
         cached.truncate(CACHED_BATCHES - 1);
         cached.push_front((name, batch));
-        Ok(Some(cached[0].1.spender(place)))
+        spender(&cached[0].1, place).map(Some).map_err(unavailable)
     }
 
     async fn in_final_batch(
@@ -189,24 +188,22 @@ impl Archive {
     }
 }
 
-/// Executes the actions of an `encoded` sealed batch again.
-pub fn posted(encoded: &[u8]) -> io::Result<PostedBatch> {
-    let SealedBatch {
-        outline: BatchOutline { height, .. },
-        rules,
-        first_leg_position,
-        paid_exits,
-        actions,
-        ..
-    } = SealedBatch::decode(encoded).map_err(io::Error::other)?;
-    let executed = Action::execute_all(actions, &rules).into_iter();
-    let actions = executed.map(|action| action.map(|it| *it.posted())).collect::<Result<_, _>>();
-    Ok(PostedBatch {
-        height,
-        first_leg_position,
-        paid_exits,
-        actions: actions.map_err(io::Error::other)?,
-    })
+/// The action at this `place` of the batch. Only that one is executed again, as a busy leader is
+/// asked about nearly every batch.
+pub fn spender(batch: &SealedBatch, place: SpendPlace) -> Result<Found, Breach> {
+    let Some(nth) = place.nth.checked_sub(batch.paid_exits) else { return Ok(None) };
+    let mut position = batch.first_leg_position;
+    for (action, index) in batch.actions.iter().zip(0..) {
+        let end = position + action.legs().len() as u64;
+        if batch.first_leg_position + nth < end {
+            let checked = Action::execute_all(vec![action.clone()], &batch.rules).remove(0)?;
+            let height = batch.outline.height;
+            let placement = Placement { batch: place.batch, index, height, position };
+            return Ok(Some((placement, *checked.posted())));
+        }
+        position = end;
+    }
+    unreachable!("a batch has a leg for each nullifier after its exits")
 }
 
 fn unavailable(cause: impl ToString) -> Status {

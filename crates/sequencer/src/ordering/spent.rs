@@ -1,12 +1,11 @@
-//! Which nullifiers are spent, and from one of them back to the action that spent it.
+//! Which nullifiers are spent.
 
 use std::io;
 
 use veil_api::guide::SpendPlace;
 use veil_index::HashIndex;
-use veil_protocol::{Height, Nullifier, PostedAction};
+use veil_protocol::Nullifier;
 
-use super::draft::Placement;
 use crate::history::{History, Probe};
 
 /// The whole set: the history, and the latest nullifiers in a table. The two overlap, so no verdict
@@ -60,31 +59,5 @@ impl Spent {
             some.iter().for_each(|nullifier| _ = self.recent.remove(nullifier));
         }
         self.recent_from += nullifiers.len() as u64;
-    }
-}
-
-/// What gives the receipts of a batch's actions.
-pub struct PostedBatch {
-    pub height: Height,
-    pub first_leg_position: u64,
-    pub paid_exits: u64,
-    pub actions: Vec<PostedAction>,
-}
-
-impl PostedBatch {
-    /// The action at this `place` of the batch, unless an exit is there.
-    pub fn spender(&self, place: SpendPlace) -> Option<(Placement, PostedAction)> {
-        let wanted = self.first_leg_position + place.nth.checked_sub(self.paid_exits)?;
-        let mut position = self.first_leg_position;
-        for (posted, index) in self.actions.iter().zip(0..) {
-            let end = position + posted.legs().len() as u64;
-            if wanted < end {
-                let placement =
-                    Placement { batch: place.batch, index, height: self.height, position };
-                return Some((placement, *posted));
-            }
-            position = end;
-        }
-        unreachable!("a batch has a leg for each nullifier after its exits")
     }
 }

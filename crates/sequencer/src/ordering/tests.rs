@@ -3,14 +3,14 @@
 mod orders;
 
 use veil_protocol::{
-    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Charter, Element, Elements, Encoded, Fee, InboxEntry, Line,
-    Promise, Trail, Unavailable,
+    BATCH_ACTIONS_MAX, BATCH_INBOX_MAX, Charter, Element, Elements, Fee, InboxEntry, Line, Promise,
+    Trail, Unavailable,
 };
 use veil_sample::Held;
 use veil_store::aged::spent_note;
 
 use super::*;
-use crate::archive::{Found, posted};
+use crate::archive::{Found, spender};
 use crate::parcel::{ActionRef, is_retry_of};
 use crate::testing::{AGED, Bench, observe};
 
@@ -29,9 +29,7 @@ fn found_again(bench: &mut Bench, action: &ActionRef) -> Found {
     match bench.ordering.spender(place, action.legs()[0].nullifier) {
         Spender::Other => None,
         Spender::Recent(placement, action) => Some((placement, *action.checked().posted())),
-        Spender::Stored(place, _) => {
-            posted(&bench.sealed[place.batch as usize].encode()).unwrap().spender(place)
-        }
+        Spender::Stored(place, _) => spender(&bench.sealed[place.batch as usize], place).unwrap(),
     }
 }
 

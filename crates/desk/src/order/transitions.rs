@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use veil_market::{BadTicket, Cause, Decline, Ended, Kind, Moment, OrderId, Row, Time};
+use veil_market::{
+    BadTicket, Cause, Decline, Ended, GUARD_LIFETIME, Kind, Moment, OrderId, Row, Time,
+};
 use veil_protocol::{Breach, PublicKey, Refusal, TicketHash};
 
 use super::facts::{End, Order};
@@ -13,7 +15,8 @@ use crate::call::Failure;
 /// An order counts as resting this long after it opened, even if its exchange stays silent.
 const ENTRY_TIME: Duration = Duration::from_secs(1);
 /// In this time a desk notices that a leader hangs, and a new leader matches the rows that it finds.
-const TAKEOVER_TIME: Duration = Duration::from_millis(2500);
+/// Before that, it may wait as long as a guard lasts for a maker that is silent.
+const TAKEOVER_TIME: Duration = GUARD_LIFETIME.saturating_add(ENTRY_TIME);
 /// After a decline, an order waits this long for news of its notes before it tries others.
 const COOLING: Duration = Duration::from_millis(50);
 /// How long the rest of a triggered stop has to open, after each row that runs out of fees.

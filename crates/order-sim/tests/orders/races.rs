@@ -110,6 +110,25 @@ fn all_folders_agree_that_an_order_never_stood_if_it_met_its_owners_as_it_entere
     world.settle();
 }
 
+/// The maker is signed in, but nothing that it says arrives in time.
+#[test]
+fn an_order_is_not_called_open_while_a_new_leader_holds_it_for_a_hung_maker() {
+    let (mut world, alice, bob) = scene();
+    place(&mut world, alice, "own bid", limit(Buy, 1, 2000));
+    world.ask(bob, "better bid", set([("bid", Some(quote(Buy, 1, 2010)))]));
+    world.run(ms(1000));
+    world.set_distance(bob, ms(10_000));
+    let leader = world.leader(world.home(ETH_USDC));
+    world.stop_member(leader);
+    world.start_member(leader);
+    world.run(ms(300));
+    let sale = world.call(alice, "sale", Wish::Place(limit(Sell, 1, 1900)));
+    world.run(ms(2000));
+    assert_eq!(world.open_orders(alice).len(), 2, "the order was not held up");
+    let sale = done(&world.wait(sale).outcome);
+    assert_eq!((sale.status, sale.has_stood), (Status::Ended(Some(Cause::SelfTrade)), false));
+}
+
 #[test]
 fn a_second_device_that_starts_during_a_fill_agrees_on_what_is_available() {
     for steps in 0..30 {

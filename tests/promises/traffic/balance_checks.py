@@ -146,9 +146,9 @@ def times_agree_and_are_never_late(r: Record) -> Verdicts:
 def available_is_the_rest(r: Record) -> Verdicts:
     for it in r.reads("balance"):
         if it["answer"]["up_to_date"]:
+            set_aside = "in_offers", "exiting", "withdrawing", "in_orders"
             held, free, *parts = (
-                totals(it["answer"][k])
-                for k in ("balances", "available", "in_offers", "exiting", "in_orders")
+                totals(it["answer"][k]) for k in ("balances", "available", *set_aside)
             )
             depositing = any(
                 use.phrase == it["phrase"] and use.sent < it["at"] < use.at + 45

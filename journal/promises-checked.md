@@ -1,5 +1,39 @@
 # What checked each promise
 
+## Before release 0.7.0
+
+A model that had written none of the code read the manual and the changes to orders from b1623117 to 812e4f93. It then ran `run_traffic.py` twice, with real proofs, on eight cores at optimization level 1.
+Other work shared the machine. The first run is the first of this check to pass whole.
+
+| Run | Calls | Faults | Settled | Verdict |
+|---|---|---|---|---|
+| The defaults, at 812e4f93 | 9,000 | 54 | 2,843 actions in 27 batches, none late | All 38 checks held, the audit among them. All 42 planted defects were noticed |
+| Seed 2 for 120 s, at 2.5 times the pace, with the fix below. It replaced four keys, and made no backup or resize | 12,521 | 41 | 3,611 actions in 17 batches, none late | 36 held, and the backup's check was unused. `available_is_the_rest` failed 6 of 3,134 cases, which was the checker's fault |
+
+That check left out `withdrawing`, which [the balance's fields](../docs/spec/reports.md#balance) list as set aside. Each of the six was off by exactly the amount or the fee of one waiting withdrawal. It now subtracts that field, and holds for both records.
+
+Directed scripts, which are not in the repository, tried what the reading suggested. They too used real proofs.
+
+| Suspicion | How | Result |
+|---|---|---|
+| A backlog's cutting of notes loses or doubles something | Seven new wallets each sent 256 immediate orders at once. Six met a fault 60 ms later: a kill of the sequencers' leader, both gateways, the exchange or the daemon, a pause, or another folder's cancel of all. Two folders then repeated every call | Each order had one outcome, and none filled after the cancel. Every balance was exact, also when restored from the ledger alone |
+| Serving the largest first lets an old price trade | 287 calls moved or cancelled 64 brief quotes, under takers and pauses | None of 7,129 fills had an old price |
+| Folders still disagree about an order that meets its owner's | A maker hung, the exchange's leader was killed, and the order came just after | **Broken** in 2 of 2 tries, and on b1623117 too |
+
+A new leader holds an order for 4 s while a maker is silent, but the desk took 2.5 s of silence for a rest. So one folder said `done` and `open`, and the others said `refused` as `self_trade`. Nothing traded.
+The desk now waits 5 s (`an_order_is_not_called_open_while_a_new_leader_holds_it_for_a_hung_maker`). It must still answer before the call's deadline, so by reading, a leader that matches the order only in the last second before its ticket lapses can bring the same about.
+
+These are the promises that this check does not cover. CI's own tests are not counted here.
+
+| Promises | What was missing |
+|---|---|
+| Overload, and refusing nothing at the peak | The load was under 100 calls a second, apart from the bursts above. Pauses were not timed |
+| Suspended orders, and the loss of a majority | No majority of the sequencers lost power. There was no rebuild or `cluster recover`, and the stopping of a cut-off majority was only read |
+| A held cancel of all, and dated request ids | No clock was wrong, and no exchange restarted in an outage of the sequencers. The held cancel was only read |
+| Limited tokens and mandates | The bar at a token's volume was only read |
+| Freezes, challenges, a change of fee, damaged disks, dishonest nodes, upgrades, the page and the Python client | None was tried |
+| Changes after 812e4f93 | Only the fix above was in any of these runs |
+
 ## After release 0.6.0
 
 A model checked the promises about orders and money, with the changes from 9486ce48 to 61fd1118 in view. It had written none of those but shown sizes, so that part is not independent.

@@ -136,3 +136,7 @@ The reviewing model read these too, and the changes that restored the checks abo
 | `whole_cluster_returns_revives_order.py` | **Looser.** It now plays only its former control, and no test plays the case with no reboot. In that case a cancelled order still trades, which 0.6.0 prevented |
 | `no_kind_of_order_gets_round_a_permits_markets_or_prices` | As strict. Each call must fail for the same cause |
 | The overload model | Stricter. It has five more tests, and no bound has changed |
+
+### The outside checker
+
+`available_is_the_rest` now also subtracts `withdrawing`, which the specification lists as set aside. It blamed [six right balances](promises-checked.md#before-release-070), and still needs an exact sum. No other model has reviewed this change.

@@ -11,7 +11,7 @@ const USUAL_SNAPSHOT_MIB: u64 = 256;
 /// How much log has been applied, against the interval between this member's snapshots.
 pub(crate) struct Growth {
     interval: u64,
-    /// What the last snapshot wrote, or the usual size if that is more.
+    /// What the last snapshot wrote.
     snapshot_mib: AtomicU64,
     applied: AtomicU64,
     at_snapshot: AtomicU64,
@@ -25,7 +25,7 @@ impl Growth {
     pub fn new(interval: u64) -> Self {
         Self {
             interval,
-            snapshot_mib: USUAL_SNAPSHOT_MIB.into(),
+            snapshot_mib: 0.into(),
             applied: 0.into(),
             at_snapshot: 0.into(),
             requested: false.into(),
@@ -35,8 +35,8 @@ impl Growth {
     }
 
     pub fn add(&self, bytes: u64) {
-        self.applied
-            .fetch_add(bytes * USUAL_SNAPSHOT_MIB / self.snapshot_mib.load(Relaxed), Relaxed);
+        let snapshot_mib = self.snapshot_mib().max(USUAL_SNAPSHOT_MIB);
+        self.applied.fetch_add(bytes * USUAL_SNAPSHOT_MIB / snapshot_mib, Relaxed);
         if self.snapshot_is_due() {
             self.due.notify_one();
         }
@@ -48,7 +48,11 @@ impl Growth {
     }
 
     pub fn note_snapshot(&self, written_bytes: u64) {
-        self.snapshot_mib.store(USUAL_SNAPSHOT_MIB.max(written_bytes >> 20), Relaxed);
+        self.snapshot_mib.store(written_bytes >> 20, Relaxed);
+    }
+
+    pub fn snapshot_mib(&self) -> u64 {
+        self.snapshot_mib.load(Relaxed)
     }
 
     pub fn request_snapshot(&self) {

@@ -177,6 +177,11 @@ impl<O: Send + Sync + 'static> Replica<O> {
         self.shared.node.growth.intervals()
     }
 
+    /// What the last snapshot since the start wrote. The next is written before that one is deleted.
+    pub fn snapshot_mib(&self) -> u64 {
+        self.shared.node.growth.snapshot_mib()
+    }
+
     /// The seats of the voters, which need not include this member.
     pub fn voters(&self) -> Vec<usize> {
         let node = &self.shared.node;

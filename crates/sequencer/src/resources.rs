@@ -43,8 +43,9 @@ pub struct Resources {
 }
 
 impl Resources {
-    /// Which reserve has been eaten into, if any. It asks the disks.
-    pub fn shortage(&self) -> Option<&'static str> {
+    /// Which reserve has been eaten into, if any. It asks the disks. The next snapshot needs room
+    /// too, and can be larger than the whole reserve.
+    pub fn shortage(&self, snapshot_mib: u64) -> Option<&'static str> {
         // What has been promised but not stored has yet to take its room.
         let unstored = self
             .summary
@@ -52,9 +53,10 @@ impl Resources {
             .as_ref()
             .map_or(0, |it| ((it.unstored_batches + 1) * BATCH_ACTIONS_MAX) as u64);
         let history = self.history.borrow().clone();
-        let free = least_free_disk_bytes(&self.dirs);
+        let promised = unstored * STORED_BYTES_PER_ACTION;
+        let free_mib = least_free_disk_bytes(&self.dirs).saturating_sub(promised) >> 20;
         let nullifier_room = history.map_or(u64::MAX, |history| history.room().unwrap_or(0));
-        if free.saturating_sub(unstored * STORED_BYTES_PER_ACTION) >> 20 < self.reserves.disk_mib {
+        if free_mib.saturating_sub(snapshot_mib) < self.reserves.disk_mib {
             Some("disk")
         } else if Memory::available() >> 20 < self.reserves.memory_mib {
             Some("memory")
@@ -77,8 +79,8 @@ impl Resources {
         let mut were_short = false;
         let mut was_short = *refuse.borrow();
         loop {
-            let resources = self.clone();
-            let found = self.disks.measure(move || resources.shortage()).await;
+            let (resources, snapshot_mib) = (self.clone(), replica.snapshot_mib());
+            let found = self.disks.measure(move || resources.shortage(snapshot_mib)).await;
             let found = found.unwrap_or(Some("a disk that answers"));
             match (was_short, found) {
                 (false, Some(resource)) => tracing::warn!("short of {resource}"),
@@ -105,15 +107,16 @@ mod tests {
     #[tokio::test]
     async fn each_reserve_is_checked() {
         let dir = tempfile::tempdir().unwrap();
-        let shortage = |disk_mib, memory_mib| {
+        let shortage = |disk_mib, memory_mib, snapshot_mib| {
             let (summary, history) = (watch::channel(None).1, watch::channel(None).1);
             let reserves = Reserves { disk_mib, memory_mib };
             let (dirs, has_keys) = (vec![dir.path().into()], Arc::new(|| true));
             Resources { dirs, disks: DiskWatch::start([]), reserves, summary, history, has_keys }
-                .shortage()
+                .shortage(snapshot_mib)
         };
-        assert_eq!(shortage(1, 1), None);
-        assert_eq!(shortage(u64::MAX, 1), Some("disk"));
-        assert_eq!(shortage(1, u64::MAX), Some("memory"));
+        assert_eq!(shortage(1, 1, 0), None);
+        assert_eq!(shortage(u64::MAX, 1, 0), Some("disk"));
+        assert_eq!(shortage(1, 1, u64::MAX), Some("disk"));
+        assert_eq!(shortage(1, u64::MAX, 0), Some("memory"));
     }
 }

@@ -136,7 +136,7 @@ pub async fn start(
         history: history.clone(),
         has_keys: keys_check(receipt_signer.clone()),
     };
-    let (refuse, short_of_room) = watch::channel(resources.shortage().is_some());
+    let (refuse, short_of_room) = watch::channel(resources.shortage(0).is_some());
     shells.spawn(resources.watch(replica.clone(), refuse));
     let own_builder = config.operator_key.as_ref().map(|_| config.replication.member);
     let builders =

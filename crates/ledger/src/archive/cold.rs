@@ -293,7 +293,8 @@ impl Mover {
         let earlier = self.dirs.iter().find(|dir| part.is_stored_in(dir)).cloned();
         let dir = earlier.or_else(|| self.roomiest(bytes));
         let dir = dir.ok_or_else(|| io::Error::other("none has room"))?;
-        owner::claim(&dir, &self.owner)?;
+        // A folder that has gone since the round began is not made anew under its disk's mount point.
+        self.claim(&dir, true)?;
         part.move_to(&dir, file).map(|()| bytes)
     }
 }
@@ -301,6 +302,21 @@ impl Mover {
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_round_writes_nothing_in_the_place_of_a_disk_that_has_been_unmounted() {
+        let root = tempfile::tempdir().unwrap();
+        let [archive, disk] = ["archive", "disk"].map(|it| root.path().join(it));
+        [&archive, &disk].iter().for_each(|dir| fs::create_dir(dir).unwrap());
+        fs::write(archive.join("file"), vec![1; 2 << 20]).unwrap();
+        let cold = ColdStorage { dirs: vec![disk.clone()], keep_mib: 0 };
+        let mover = Mover::open(&archive, &cold, 0, "chain").unwrap();
+
+        fs::rename(&disk, root.path().join("away")).and_then(|()| fs::create_dir(&disk)).unwrap();
+        assert!(mover.round(vec![("file".into(), 2 << 20)]).is_err());
+        assert_eq!(fs::read_dir(&disk).unwrap().count(), 0);
+        assert_eq!(fs::read(archive.join("file")).unwrap(), vec![1; 2 << 20]);
+    }
 
     #[test]
     fn an_archive_that_is_emptied_and_filled_again_leaves_no_part_on_a_retired_disk() {

@@ -101,6 +101,9 @@ async fn cooled() -> (Cluster, PathBuf, Vec<Block>) {
     let height = cluster.client.status().await.unwrap().head.height;
     cluster.wait_for(|status| status.finalized.height > height).await;
     let blocks = cluster.audit().await;
+    // A part that one replica has yet to move could still be fetched from it.
+    let parts = |replica| fs::read_dir(disk.join(format!("ledger-{replica}"))).unwrap().count();
+    until(|| (1..3).all(|replica| parts(replica) == parts(0))).await;
     (cluster, disk, blocks)
 }
 

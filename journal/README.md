@@ -249,4 +249,5 @@ The manual's [known issues](../docs/known-issues.md) list the open bugs. [bugs](
 | [open-before-0.5.0](open-before-0.5.0.md) | The missed aims and missing checks that the journal listed before 0.5.0 |
 | [release-0.5.0](release-0.5.0.md) | What was and was not checked for release 0.5.0 |
 | [release-0.6.0](release-0.6.0.md) | The same for release 0.6.0 |
+| [release-0.7.0](release-0.7.0.md) | The same for release 0.7.0 |
 | [changed-tests-after-0.6.0](changed-tests-after-0.6.0.md) | Tests that changed with the fixes to 0.6.0 |

@@ -142,3 +142,5 @@ The reviewing model read these too, and the changes that restored the checks abo
 `available_is_the_rest` now also subtracts `withdrawing`, which the specification lists as set aside. It blamed [six right balances](promises-checked.md#before-release-070), and still needs an exact sum. No other model has reviewed this change.
 
 `cooled()` in the ledger's tests of cold disks now also waits until all three replicas have moved the same number of parts. Its checks are unchanged, and no second model has read that.
+
+The ledger's tests in `loopback/faults.rs` have joined the queue's group `busy`, after one [failed on starved cores](bugs/starved_transfer_crawls.md). Their steps, limits and checks are unchanged, but they are now less likely to meet that open bug.

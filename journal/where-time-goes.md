@@ -250,6 +250,7 @@ There were 30 machines, whose hosts took up to 4.3 of their cores. A short trial
 | `overload`, 36,000 for 15 s | 1ba7c5e5 | 10,800 were carried, at 152 and 680 ms. Refusals had a p99 of 800 ms in the first five seconds, and then of 35 and 7. The exchange's capacity was not measured by itself |
 | `busy-taker` | 1ba7c5e5 | All 5,000 a second were carried, with 0.019 moves a trade. The p99 was 220 to 575 ms for 50 s, and 1.3 s in the last ten, for a reason that was not traced |
 | `busy-maker` | 1ba7c5e5 | About 2,100 a second, with 0.2 moves a trade. The desk's one thread is [the likely limit](busy-maker.md) |
+| `crowd`, on three exchanges and eight loads | 1ba7c5e5 | Beside a million resting orders, 40,000 clients reconnected in 5.7 s, and no leader moved meanwhile. One trade was refused, a requote waited up to 1.9 s, and all balances were exact. One exchange changed its leader three times just after the trading had ended, which was not traced |
 | `many-markets` | 1ba7c5e5 | It was ended before its summary. About 1.5% of its takers found no fill |
 
 The earlier run at 30,000 had a p99 of 200 ms and one refusal. Whether these machines or the changes since made the difference is not known.

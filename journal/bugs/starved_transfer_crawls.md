@@ -23,3 +23,6 @@ The same test failed in 2 of 31 starved runs. A model then ran it with logs, on 
 
 - In 21 runs it was still receiving a snapshot, which is this fault again.
 - In 11 it never answered, and in ten of those it had not yet read its own snapshot. By reading, it waited in the [sync of its whole file system](unsynced_restore.md), which compilers were writing to. A second round under `strace` did not confirm that, as no start stalled and no such sync took over 0.3 s.
+
+It failed once more before 0.7.0, beside the README's other tests, while the machine's host took a third to a half of its cores. No log was kept, so this cause is only likely. Fifteen runs right afterwards passed, three at a time.
+The ledger's fault tests now get a larger share of the cores than the tests beside them. That does not fix the fault.

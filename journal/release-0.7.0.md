@@ -23,5 +23,5 @@ The fixtures were written by 812e4f93 with the version set to 0.7.0.
 ## What the last testers found
 
 Three models that had written none of the code tested the last day's changes on real processes. They found a lost cancel of all, a leftover replica that stopped a restored group, a first batch that timed out, and a wrong report.
-The first three came from that day's own fixes. All four have a fix, but those fixes had no second tester, and nor had the three changes after them: the look-up of one action, the room for a snapshot and the archive's move.
+The first three came from that day's own fixes. All four have a fix. Those fixes had no second tester, and nor had the three changes after them: the look-up of one action, the room for a snapshot and the archive's move. Another model read most of them, and found two lesser faults, which are in the known issues.
 A fourth model recovered a lost majority and restored a backup from the manual alone, on a small chain.

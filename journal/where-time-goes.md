@@ -236,19 +236,19 @@ Do the new signs of an overload take a noisy host for one? Only the same 26 mach
 ## Before release 0.7.0
 
 **A full leader no longer collapses, but 30,000 a second is still at its limit. The run with real proofs ended after six minutes, when the sequencers' disks filled.**
-There were 30 machines, whose hosts took up to 4.3 of their cores. A short trial gave the quickest to the sequencers. Each run was made once, and none is a comparison of builds.
+There were 30 machines, of which a run on all exchanges used 26 or 27. Their hosts took up to 4.3 of their cores. A short trial gave the quickest to the sequencers. Each run was made once, and none is a comparison of builds.
 
 | Run | Commit | Result |
 |---|---|---|
 | 48,000 a second for 50 s | 789e0699 | 32,000 were carried on average, from 42,000 at best to 25,000. The p50 was about 450 ms, and the p99 up to 6 s. The lone stand-in prover also closed admission at times |
-| 30,000 for 760 s | 789e0699 | The first leader used 5.5 cores, and fell to 25,000 for two minutes. The lead then moved, and the second carried nearly all at 4.5 cores. In the last 280 s, 0.2% were refused, and the p50 and p99 were 38 and 240 ms. A profiler ran on the first leader in its worst minutes, though refusals had begun before that |
+| 30,000 for 760 s | 789e0699 | The first leader used 5.5 cores, and fell to 25,000 for two minutes. The lead then moved, and the second carried nearly all at 4.5 cores. In the last 280 s, 0.2% were refused, and the p50 and p99 were 38 and 240 ms. Over the whole run those figures were 3%, 56 ms and 990 ms. A profiler ran on the first leader in its worst minutes, though refusals had begun before that |
 | 30,000 for 180 s | 1ba7c5e5 | 1.5% were refused, as an overload or for a backlog of proofs. The p50 and p99 were 63 and 510 ms, at 4.9 cores. Ten loads finished their checks: 4,584,387 receipts were final, none was late, and all 553,408 traders' balances were exact. They made 0.087 moves a trade |
 | 15,000 for 100 s | 789e0699 | None refused; 24 and 109 ms. Stretches of ten seconds had a p99 of 51 to 172 |
 | 12,000 for 100 s | 1ba7c5e5 | None refused; 26 and 260 ms. The first 20 s had a p99 of 625, and the last minute's stretches 78 to 104. The hosts took more than in the run at 15,000 |
-| `one-exchange` for 75 s | 789e0699 | None refused; 27 and 165 ms. The first three stretches of five seconds had a p99 of 187 to 349, and the others 40 to 134 |
+| `one-exchange` for 75 s | 789e0699 | None refused; 27 and 165 ms. The first three stretches of five seconds had a p99 of 187 to 349, and the others 40 to 134. In those, the taker's own was 22 to 88 |
 | `failover --pause` | 789e0699 | None refused. Receipts paused for 0.16 s at the sequencers, and for 0.38 s at the exchange in a busy second |
-| `overload`, 36,000 for 15 s | 1ba7c5e5 | 10,800 were carried, at 152 and 680 ms. Refusals had a p99 of 800 ms in the first five seconds, and then of 35 and 7. The exchange's capacity was not measured by itself |
-| `busy-taker` | 1ba7c5e5 | All 5,000 a second were carried, with 0.019 moves a trade. The p99 was 220 to 575 ms for 50 s, and 1.3 s in the last ten, for a reason that was not traced |
+| `overload`, 36,000 for 15 s | 1ba7c5e5 | 10,800 were carried, at 152 and 680 ms. After five seconds the p99 was 380 to 450. Refusals had a p99 of 800 ms in the first five seconds, and then of 35 and 7. The exchange's capacity was not measured by itself |
+| `busy-taker` | 1ba7c5e5 | All 5,000 a second were carried, with 0.019 moves a trade. The p50 was 72 ms. The p99 was 220 to 575 ms for 50 s, and 1.3 s in the last ten, for a reason that was not traced |
 | `busy-maker` | 1ba7c5e5 | About 2,100 a second, with 0.2 moves a trade. The desk's one thread is [the likely limit](busy-maker.md) |
 | `crowd`, on three exchanges and eight loads | 1ba7c5e5 | Beside a million resting orders, 40,000 clients reconnected in 5.7 s, and no leader moved meanwhile. One trade was refused, a requote waited up to 1.9 s, and all balances were exact. One exchange changed its leader three times just after the trading had ended, which was not traced |
 | `many-markets` | 1ba7c5e5 | It was ended before its summary. About 1.5% of its takers found no fill |
@@ -264,6 +264,6 @@ This run was of 812e4f93 with the change of 9a122774. It began with 200 million 
 In six minutes it carried 28,900 of 30,000 a second, at a p50 of 78 ms and a p99 of 1.1 s. Its best minute refused only 728 trades that built on refused ones, and had a p99 of 295 ms. The loads' p99 from receipt to final lay between 82 and 128 s.
 The first leader's disk twice did not answer for 8 s, and the lead moved several times.
 
-Each sequencer had about 24 GB of disk. That was a wrong guess, as a new chain had taken 18 GB in 13 minutes. Nullifiers took 6 GB and their index 3, ended orders 4, the log 4, and two snapshots 7.
-The sequencers refused trades once under 1 GiB was free. But a snapshot wrote 3.5 GB, so two of them ran out and stopped, and the cluster with them. A sequencer now keeps room for its next snapshot as well, which only a unit test checks.
+Each sequencer had about 24 GB of disk free. That was a wrong guess, as a new chain had taken 18 GB in 13 minutes. Nullifiers took 6 GB and their index 3, ended orders 4, the log 4, and two snapshots 7.
+The sequencers refused trades once under 1 GiB was free. But a snapshot wrote 3.5 GB, so two of them ran out and stopped, and the cluster with them. A sequencer now keeps room for its next snapshot as well. In a later run with only 9 GB free, the sequencers refused trades for a while and handed over the lead, and none had stopped after 300 s. There was no such run without that change.
 The run was given up there. So no balance was checked, no audit was made, and it is not known whether its last receipts would have been final in time. Its machines cost too much to run it twice.

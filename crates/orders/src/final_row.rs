@@ -2,13 +2,13 @@
 
 use std::io;
 
-use veil_market::{OrderId, Row, RowId};
+use veil_market::{OrderId, Row, RowId, Ticket};
 use veil_protocol::PublicKey;
 
 use crate::Outcome;
 use crate::ends::End;
 
-/// The longest row, without its trader and id.
+/// The longest row that has no shown size, without its trader and id.
 pub const FINAL_ROW_BYTES: usize = 274;
 
 /// It is masked, and only the trader's key and the order's id give its place and its mask. Neither is
@@ -59,7 +59,12 @@ impl Mask {
     }
 
     fn cover(&self, row: &Row) -> FinalRow {
-        let plain = borsh::to_vec(row).expect("writing to memory cannot fail");
+        let encode = |row: &Row| borsh::to_vec(row).expect("writing to memory cannot fail");
+        let mut plain = encode(row);
+        // The stored rows have a fixed size, and an ended order has nothing left to show.
+        if plain.len() > self.name.len() + FINAL_ROW_BYTES {
+            plain = encode(&Row { ticket: Ticket { show: None, ..row.ticket }, ..row.clone() });
+        }
         self.applied_to(&plain[self.name.len()..])
     }
 
@@ -95,5 +100,10 @@ mod tests {
         assert_eq!(borsh::object_length(&row).unwrap() - first.name.len(), FINAL_ROW_BYTES);
         assert!(first.uncover(&first.cover(&row)).unwrap() == row);
         assert!(first.key != second.key && first.cover(&row) != second.cover(&row));
+
+        let shown = Ticket { show: std::num::NonZeroU64::new(5), ..row.ticket };
+        let shorter = Row { ticket: Ticket { stop: None, ..shown }, ..row.clone() };
+        assert!(first.uncover(&first.cover(&shorter)).unwrap() == shorter);
+        assert!(first.cover(&Row { ticket: shown, ..row.clone() }) == first.cover(&row));
     }
 }

@@ -1,13 +1,15 @@
 //! Exchanges that send whatever they can, against a plain model and a replica that replays the log.
 
 use std::collections::HashSet;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::time::Duration;
 
 use rand::prelude::*;
 use veil_market::{
-    Ask, Cause, Claim, Command, Era, Event, ExchangeId, Kind, MakerFill, Market, MemberId,
-    OperatorCommand, OrderId, Parcel, Rate, RowId, Rules, Side, SignedRequest, Term, Ticket,
+    Ask, Cause, Claim, Command, Era, Event, ExchangeId, GuardId, Kind, MakerFill, Market, MemberId,
+    OperatorCommand, OrderId, Parcel, Rate, Request, RowId, Rules, Side, SignedRequest, Term,
+    Ticket,
 };
 use veil_orders::testing::{Backup, MemoryLog, MemoryRollup};
 use veil_orders::{Input, Limits, Usage, VerifiedParcel, VerifiedRequest};
@@ -21,6 +23,7 @@ const DIVIDER: Market = Market { base: Asset(14), quote: Asset(15) };
 
 #[derive(Clone)]
 enum Step {
+    Level(u32),
     Parcel { parcel: Parcel, is_sound: bool },
     Request(Arc<SignedRequest>),
     Claim(ExchangeId),
@@ -40,11 +43,13 @@ struct Fuzz {
     /// Each exchange's term, and the number of its next command.
     streams: [(Term, u64); 2],
     eras: u64,
+    /// The format level that the run comes to.
+    level: u32,
     rng: StdRng,
 }
 
 impl Fuzz {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, level: u32) -> Self {
         let is_roomy = seed.is_multiple_of(2);
         let tight = Limits { exchanges: 2, rows: 30, orders: 200, marks: 120, upkeep: 1 };
         let scene = Scene::within(if is_roomy { Limits::default() } else { tight });
@@ -59,11 +64,16 @@ impl Fuzz {
             steps: Vec::new(),
             streams,
             eras: 1,
+            level,
             rng: StdRng::seed_from_u64(seed),
         };
         fuzz.model.is_roomy = is_roomy;
         fuzz.reload_replica();
         fuzz.commit(vec![Step::Claim(HOME), Step::Claim(OTHER)]);
+        // The other runs raise the level under open orders.
+        if seed % 4 < 2 {
+            fuzz.commit(vec![Step::Level(level)]);
+        }
         fuzz
     }
 
@@ -85,6 +95,7 @@ impl Fuzz {
             40..=42 => self.backup = Some((self.scene.log.back_up(), self.model.clone())),
             43..=44 => steps.push(self.break_off()),
             45..=60 => self.reload_replica(),
+            61..=64 => steps.push(Step::Level(self.rng.random_range(1..=self.level))),
             _ => {}
         }
         for exchange in [HOME, OTHER] {
@@ -163,7 +174,12 @@ impl Fuzz {
                 let mut request = SignedRequest::clone(&self.request());
                 is_sound = !self.one_in(4);
                 request.request.nonce += u64::from(!is_sound);
-                Command::Request(Arc::new(request))
+                is_sound &= !matches!(request.request.ask, Ask::Resume(_));
+                let is_held = request.request.sweep_id().is_some() && self.model.level >= 3;
+                match (Arc::new(request), self.scene.log.now - 6 * SECOND) {
+                    (signed, asked_by) if is_held => Command::HeldSweep { signed, asked_by },
+                    (signed, _) => Command::Request(signed),
+                }
             }
             (44..=45, _) => Command::Close { row: self.any_row(|_| true), cause: Cause::Filled },
             (46..=53, _) => Command::Trigger(self.any_row(|ticket| ticket.stop.is_some())),
@@ -231,9 +247,19 @@ impl Fuzz {
             7 => Ask::List { from: id },
             8 => Ask::Bar(vec![id, OrderId(id.0 + self.rng.random_range(0..9))]),
             9 => Ask::Abandon(vec![id, OrderId(id.0 + self.rng.random_range(0..9))]),
+            10 => Ask::Bar(vec![OrderId::CLAIM, id, OrderId(id.0 + self.rng.random_range(0..9))]),
+            11 => Ask::Read(vec![OrderId::HORIZON]),
+            12..=15 if self.model.level >= 3 => Ask::Resume(vec![id, OrderId(id.0 + 1)]),
             _ => Ask::Cancel(vec![id, OrderId(id.0 + self.rng.random_range(0..9))]),
         };
-        self.scene.signed(who, ask)
+        let signed = self.scene.signed(who, ask);
+        if !matches!(signed.request.ask, Ask::Sweep(_)) || self.one_in(2) {
+            return signed;
+        }
+        let name = Request::id_of_sweep(OrderId(self.rng.random_range(0..4) << 32));
+        let nonce = Request::nonce_of_sweep(name, signed.request.nonce);
+        let key = self.scene.traders[who].seed.account_key();
+        Arc::new(Request { nonce, ..signed.request.clone() }.sign(&self.scene.log.chain(), &key))
     }
 
     /// It may reuse the id or the note of a recent order, replace that, and have a move.
@@ -285,17 +311,34 @@ impl Fuzz {
         }
         let (exchange, now) =
             (if self.one_in(12) { OTHER } else { HOME }, self.scene.log.table.moment());
-        let mut ticket = self.scene.traders[who].ticket(exchange, order, now);
-        ticket.is_quote = kind == Kind::PostOnly && self.one_in(2);
-        ticket.is_fill_or_kill = kind == Kind::ImmediateOrCancel && self.one_in(2);
-        ticket.stop = Some(order.price).filter(|_| kind != Kind::PostOnly && self.one_in(6));
-        ticket.may_self_trade = self.one_in(2);
-        ticket.fee_budget = ticket.fee_budget.min(800 * self.rng.random_range(1..9));
-        ticket.open_by = now.time + Duration::from_secs(self.rng.random_range(1..=60));
-        if self.one_in(3) {
-            ticket.deadline = now.time + Duration::from_secs(self.rng.random_range(0..9));
+        let plain = self.scene.traders[who].ticket(exchange, order, now);
+        let may_show = self.model.level >= 3 && kind != Kind::ImmediateOrCancel;
+        // Every field is named, so that a new one does not compile until it is drawn.
+        Ticket {
+            trader: plain.trader,
+            id: plain.id,
+            exchange,
+            note: plain.note,
+            attempt: 0,
+            request_tag: self.rng.random(),
+            order,
+            show: NonZeroU64::new(self.rng.random_range(0..3)).filter(|_| may_show),
+            is_quote: kind == Kind::PostOnly && self.one_in(2),
+            is_fill_or_kill: kind == Kind::ImmediateOrCancel && self.one_in(2),
+            may_self_trade: self.one_in(2),
+            stop: Some(order.price).filter(|_| kind != Kind::PostOnly && self.one_in(6)),
+            guard: Some(GuardId(self.rng.random())).filter(|_| self.one_in(2)),
+            replaces: None,
+            max_fee: plain.max_fee,
+            fee_budget: plain.fee_budget.min(800 * self.rng.random_range(1..9)),
+            era: now.era,
+            as_of: now.time,
+            open_by: now.time + Duration::from_secs(self.rng.random_range(1..=60)),
+            deadline: match self.one_in(3) {
+                true => now.time + Duration::from_secs(self.rng.random_range(0..9)),
+                false => plain.deadline,
+            },
         }
-        ticket
     }
 
     fn input(&self, step: &Step) -> Input {
@@ -309,6 +352,7 @@ impl Fuzz {
             ),
             Step::Claim(exchange) => Input::Claim(Claim { exchange, member: MemberId(0) }),
             Step::Operator(command) => Input::Operator(command),
+            Step::Level(level) => Input::Level(level),
             Step::Break { era, has_lost } => Input::Break { era, has_lost },
         }
     }
@@ -348,6 +392,7 @@ impl Fuzz {
                 Step::Request(signed) => judge.request(&signed.request, events),
                 Step::Claim(exchange) => judge.claim(*exchange, events),
                 Step::Operator(command) => judge.obey(command),
+                Step::Level(level) => judge.raise_to(*level),
                 Step::Break { era, has_lost } => judge.begin_era(*era, *has_lost),
             }
             judge.hear(events);
@@ -377,15 +422,19 @@ impl Fuzz {
 #[test]
 fn lying_exchanges_get_exactly_what_the_model_allows_and_a_replica_agrees() {
     let seeds = std::env::var("VEIL_SEEDS").map_or(40, |count| count.parse().unwrap());
-    let mut placed = 0;
-    for seed in 0..seeds {
-        println!("seed {seed}");
-        let mut fuzz = Fuzz::new(seed);
-        (0..300).for_each(|_| fuzz.run_entry());
-        placed += fuzz.finish();
+    let mut newest = MemoryLog::default();
+    newest.commit([Input::Level(u32::MAX)]);
+    for level in 1..=newest.table.level() {
+        let mut placed = 0;
+        for seed in 0..seeds {
+            println!("level {level}, seed {seed}");
+            let mut fuzz = Fuzz::new(seed, level);
+            (0..300).for_each(|_| fuzz.run_entry());
+            placed += fuzz.finish();
+        }
+        println!("{placed} actions");
+        assert!(placed as u64 > 50 * seeds, "only {placed} actions were placed");
     }
-    println!("{placed} actions");
-    assert!(placed as u64 > 50 * seeds, "only {placed} actions were placed");
 }
 
 /// The log in memory panics if it is given an action that could not be proven.

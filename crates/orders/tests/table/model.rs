@@ -18,6 +18,8 @@ use veil_protocol::{Nullifier, PublicKey, Step};
 #[derive(Clone, Default)]
 pub struct Model {
     pub is_roomy: bool,
+    /// The last format level that was logged, or 0.
+    pub level: u32,
     pub rows: Vec<ModelRow>,
     /// Each ended id, with its cause. A quote's has the time after which it may be forgotten.
     pub outcomes: HashMap<RowId, (Cause, Time)>,
@@ -108,13 +110,15 @@ impl Judge<'_> {
                     ended.cause
                 );
                 assert_eq!(ended.cause == Cause::Filled, row.filled == row.ticket().order.size);
-                let until =
-                    if row.ticket().is_quote { ended.ended + TICKET_LIFETIME } else { Time::NEVER };
+                let is_stored = !row.ticket().is_quote
+                    || (self.model.level >= 2 && ended.cause != Cause::Replaced);
+                let until = if is_stored { Time::NEVER } else { ended.ended + TICKET_LIFETIME };
                 self.model.outcomes.insert(id, (ended.cause, until));
             } else if ended.dated.is_none() && self.knows(&id) != Some(true) {
                 let is_abandoned =
                     ended.cause == Cause::Unavailable && self.model.abandoned.contains(&id);
-                assert!(ended.cause == Cause::Cancelled || is_abandoned);
+                let is_barred = ended.cause == Cause::Unfillable && self.model.level >= 2;
+                assert!(ended.cause == Cause::Cancelled || is_abandoned || is_barred);
                 self.model.outcomes.insert(id, (ended.cause, Time::NEVER));
             } else {
                 assert_eq!(self.model.outcomes[&id].0, ended.cause, "an outcome changed");
@@ -134,6 +138,13 @@ impl Judge<'_> {
         self.model.terms.clear();
         self.model.rows.iter_mut().for_each(|row| row.is_suspended = true);
         self.doom(|_| has_lost);
+    }
+
+    /// The fuzzer pins no order, so the third level ends them all.
+    pub fn raise_to(&mut self, level: u32) {
+        let ends_rows = level >= 3 && self.model.level < 3;
+        self.doom(|_| ends_rows);
+        self.model.level = self.model.level.max(level);
     }
 
     pub fn obey(&mut self, command: &OperatorCommand) {
@@ -168,9 +179,10 @@ impl Judge<'_> {
                 self.open(open, is_sound && open.ticket.exchange == exchange, events)
             }
             Command::Decline { ticket, .. } => self.note_decline(ticket, events),
-            Command::Request(signed) if is_sound => self.request(&signed.request, events),
-            Command::Request(_) => assert!(matches!(events, [Event::Judged { .. }])),
-            Command::HeldSweep { .. } => unreachable!("the model is shown no named sweeps"),
+            Command::Request(signed) | Command::HeldSweep { signed, .. } => match is_sound {
+                true => self.request(&signed.request, events),
+                false => assert!(matches!(events, [Event::Judged { .. }])),
+            },
             Command::Match { taker, fills } => self.trade(taker, fills, exchange, events),
             Command::Close { row, .. } => {
                 if let Some(at) = own(self, row) {
@@ -204,6 +216,29 @@ impl Judge<'_> {
                 self.model.abandoned.extend(ids.iter().map(|id| RowId::of(&trader, *id)))
             }
             Ask::Sweep(_) if self.model.swept_by.contains(request) => {}
+            // `requests.rs` tests when the third level takes a named sweep. This checks what it does then.
+            Ask::Sweep(market) if request.sweep_id().is_some() && self.model.level >= 3 => {
+                let is_repeat = events.iter().any(|event| {
+                    matches!(
+                        event,
+                        Event::Answer(Answer::Replied { reply: Reply::SweptBefore { .. }, .. })
+                    )
+                });
+                if !is_rejected && !is_repeat {
+                    self.model.swept_by.push(request.clone());
+                    self.sweep(trader, *market);
+                }
+            }
+            Ask::Resume(ids) if self.allows(is_fresh, !is_rejected) => {
+                let is_named = |row: &&mut ModelRow| {
+                    row.ticket().trader == trader && ids.contains(&row.ticket().id)
+                };
+                self.model
+                    .rows
+                    .iter_mut()
+                    .filter(is_named)
+                    .for_each(|row| row.is_suspended = false);
+            }
             Ask::Sweep(market) if self.allows(is_fresh, !is_rejected) => {
                 self.model.swept_by.push(request.clone());
                 self.sweep(trader, *market);

@@ -3,6 +3,8 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
+use veil_protocol::DEADLINE_BLOCKS;
+
 use crate::speed::{Pace, Work};
 
 /// The assumed time to build a full batch. It counts as one more sample, so that a few small
@@ -47,13 +49,24 @@ impl Building {
         self.busy_since = (self.started > self.built).then_some(now);
     }
 
-    /// The mean pace. It includes the batch that is being built, so that a builder that hangs looks
-    /// ever slower.
+    /// The mean pace, unless the latest batches were slower. It includes the batch that is being
+    /// built, so that a builder that hangs looks ever slower.
     pub fn pace(&self, now: Instant) -> Pace {
         let start = (Work::FULL, ASSUMED + self.in_hand(now));
         let recent = self.samples.iter().filter(|(at, ..)| now - *at <= self.deadline);
-        let (work, took) = recent.fold(start, |a, b| (a.0 + b.1, a.1 + b.2));
-        Pace::of(work, took)
+        let (work, took) = recent.clone().fold(start, |a, b| (a.0 + b.1, a.1 + b.2));
+        // The mean takes dozens of batches to follow a slowdown. No batch is more than a full one.
+        let mut times = recent.map(|(.., took)| *took);
+        let last_two = times.next().min(times.next()).unwrap_or_default();
+        Pace::of(work, took).max(Pace::of(Work::FULL, last_two.max(self.holdup(now))))
+    }
+
+    /// What one batch takes, if that is over a block and others wait for it. An idle builder has
+    /// none, as a stall that has ended would keep out the batch that could show so.
+    fn holdup(&self, now: Instant) -> Duration {
+        let last = self.samples.front().filter(|(at, ..)| self.busy_since == Some(*at));
+        let took = last.map_or(Duration::ZERO, |(.., took)| *took).max(self.in_hand(now));
+        if took > self.deadline / DEADLINE_BLOCKS { took } else { Duration::ZERO }
     }
 
     /// How long the next batch has been first in line.
@@ -95,6 +108,7 @@ mod tests {
         }
         assert_eq!(full_batch_ms(&building, now + Duration::from_secs(65)), 104);
         building.start(now, 100);
-        assert_eq!(full_batch_ms(&building, now + Duration::from_secs(65)), 1104);
+        assert_eq!(full_batch_ms(&building, now + Duration::from_secs(12)), 289);
+        assert_eq!(full_batch_ms(&building, now + Duration::from_secs(65)), 64_999);
     }
 }

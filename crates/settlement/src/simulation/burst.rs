@@ -3,7 +3,7 @@
 use super::*;
 
 /// They prove 7,467 trades a second.
-const LARGE: Machines = Machines { workers: 14, slots: 8, builds: 12_000 };
+pub(super) const LARGE: Machines = Machines { workers: 14, slots: 8, builds: 12_000 };
 const BURST: Range<u64> = 240..270;
 const BURST_RATE: usize = 50_000;
 

@@ -4,6 +4,7 @@ mod burst;
 mod deadline;
 mod groups;
 mod short_blocks;
+mod slowing;
 mod thief;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -136,6 +137,10 @@ struct World {
     longest_wait_s: u64,
     /// Among full batches. The others were kept open for more trades.
     longest_full_wait_s: u64,
+    /// Among the batches that opened three blocks or more after the fault.
+    longest_warned_wait_s: u64,
+    /// How many times slower `BuilderSlows` and `PoolSlows` make their stages.
+    slowness: u64,
     refused_at: Vec<u64>,
     jobs_started: usize,
     thiefs_claim: Duration,
@@ -173,6 +178,8 @@ impl World {
             probe: None,
             longest_wait_s: 0,
             longest_full_wait_s: 0,
+            longest_warned_wait_s: 0,
+            slowness: 2,
             refused_at: Vec::new(),
             jobs_started: 0,
             thiefs_claim: Duration::ZERO,
@@ -249,6 +256,9 @@ impl World {
             &self.batches[self.tracker.ledger().finalized as usize..finalized as usize]
         {
             self.longest_wait_s = self.longest_wait_s.max(self.second - opened);
+            if *opened >= self.outage.start + 3 * self.times.block {
+                self.longest_warned_wait_s = self.longest_warned_wait_s.max(self.second - opened);
+            }
             if *actions == BATCH_ACTIONS_MAX {
                 self.longest_full_wait_s = self.longest_full_wait_s.max(self.second - opened);
             }
@@ -356,7 +366,7 @@ impl World {
                 (self.times.aggregating)(job.end - job.first)
             };
             let slowness = match self.fault {
-                Fault::PoolSlows if struck => 2,
+                Fault::PoolSlows if struck => self.slowness,
                 Fault::PoolCrawls if struck => 5,
                 Fault::PoolIsSlow => 5,
                 _ => 1,
@@ -408,7 +418,7 @@ impl World {
 
     fn build(&mut self) {
         let slow = self.fault == Fault::BuilderSlows && self.second >= self.outage.start;
-        self.build_credit += self.machines.builds / if slow { 2 } else { 1 };
+        self.build_credit += self.machines.builds / if slow { self.slowness as usize } else { 1 };
         while let Some(&height) = self.unbuilt.0.front() {
             let number = self.batches.len() - self.unbuilt.0.len();
             let (actions, _) = self.batches[number];

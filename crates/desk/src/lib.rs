@@ -52,6 +52,7 @@ mod checked;
 mod clock;
 mod conference;
 mod desk;
+mod early_fills;
 mod exact;
 mod io;
 mod mark;

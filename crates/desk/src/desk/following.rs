@@ -14,6 +14,7 @@ use veil_protocol::{
 use super::state::Desk;
 use crate::call::Fill;
 use crate::conference::Spend;
+use crate::early_fills::Pushed;
 use crate::io::Report;
 use crate::names::{Exposure, Tag, exposure_in};
 use crate::notes::{Holder, Kept};
@@ -56,6 +57,13 @@ impl Desk {
         self.notes.named(&leg.key).is_some()
             && self.believes(receipt, signer, std::slice::from_ref(leg))
             && !self.follow(std::slice::from_ref(leg), None, Some(receipt), news).is_empty()
+    }
+
+    /// Takes the pushed fills whose notes have turned up since. Each makes the note of the next.
+    pub(super) fn follow_early_fills(&mut self) {
+        while let Some(Pushed { fill, receipt, signer }) = self.search.early_fills.next_due() {
+            self.follow_fill(&fill, &receipt, signer);
+        }
     }
 
     /// Returns the keys of the notes that it made.
@@ -265,6 +273,7 @@ impl Desk {
     pub(super) fn keep_note(&mut self, kept: Kept) -> Key {
         let key = kept.key();
         self.stir_users(&kept);
+        self.search.early_fills.see_note(&kept.name);
         if kept.held.note.balances != Balances::EMPTY {
             self.notes.add(kept);
         }

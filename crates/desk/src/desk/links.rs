@@ -10,6 +10,7 @@ use veil_protocol::{PublicKey, Receipt};
 
 use super::following::News;
 use super::state::{Desk, Stopped};
+use crate::early_fills::Pushed;
 use crate::io::Stream;
 use crate::order::Order;
 use crate::pace::{Chase, Lateness, Pace};
@@ -209,6 +210,10 @@ impl Desk {
         match self.orders.stir_by_log_id(fill.id) {
             Some(order) if order.log_id() == fill.id => {
                 order.work.rumoured_fills = order.work.rumoured_fills.max(fill.after.fills);
+                if fill.after.fills > order.row_fills() {
+                    let pushed = Pushed { fill: fill.clone(), receipt: receipt.clone(), signer };
+                    self.search.early_fills.keep(pushed);
+                }
             }
             Some(_) => {}
             None => self.search.is_wanted |= self.journal.past(fill.id).is_none(),

@@ -158,6 +158,7 @@ impl Desk {
     /// Does all that can be done now, and says what the host is to do, in order.
     pub fn poll(&mut self, now: Duration) -> Vec<Output> {
         self.now = self.now.max(now);
+        self.follow_early_fills();
         self.close_round();
         self.expire_calls();
         self.end_sweeps_reads();

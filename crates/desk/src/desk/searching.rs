@@ -11,6 +11,7 @@ use veil_protocol::{KeyKind, Line, Nullifier, PostedAction, PostedLeg, Receipt, 
 
 use super::following::News;
 use super::state::{Check, Desk, Lookup, Search};
+use crate::early_fills::EarlyFills;
 use crate::io::Output;
 use crate::names::Tag;
 use crate::notes::{Holder, Kept};
@@ -30,8 +31,8 @@ const WIDENINGS_MAX: u32 = 2;
 /// After this many tries, which take almost 3 s, a long look-up gives way to a short one.
 const LONG_LOOKUP_TRIES: u32 = 4;
 const LOOKUP_GAP: Duration = Duration::from_millis(250);
-/// A look-up that no round waits for is dropped after this many tries, as its order asks again.
-const LOOKUP_TRIES: u32 = 2;
+/// An exchange's word of further fills is dropped after this many tries that have found none.
+const RUMOUR_TRIES: u32 = 2;
 /// Rounds are at least this far apart, however often an exchange asks for one.
 const ROUND_GAP: Duration = Duration::from_millis(100);
 /// An exchange can keep silent about a fill or an end for no longer than this.
@@ -49,6 +50,11 @@ impl Search {
         let asked = self.lookups.values().flat_map(|lookup| &lookup.checks);
         let checks = self.unchecked.iter().chain(asked.map(|(key, _, check)| (key, check)));
         checks.filter(|(_, check)| check.is_for_round).map(|(key, _)| key)
+    }
+
+    fn is_asking_about(&self, key: &Key) -> bool {
+        let has_key = |lookup: &Lookup| lookup.checks.binary_search_by(|it| it.0.cmp(key)).is_ok();
+        self.lookups.values().any(has_key)
     }
 
     /// The most steps of one line in a look-up.
@@ -76,6 +82,7 @@ impl Desk {
     pub(super) fn search_anew(&mut self) {
         self.search.is_wanted = true;
         self.search.last_unfit = self.search.started;
+        self.search.early_fills = EarlyFills::default();
     }
 
     /// Whether the desk has found the order's note and checked all of its fills. If not, it searches.
@@ -98,7 +105,9 @@ impl Desk {
         let is_caught_up = self.search.has_everything
             || is_counted
             || (order.end.is_some() && has_had_round && order.traded.fills >= logged);
-        let is_rumoured = order.end.is_none() && order.work.rumoured_fills > order.row_fills();
+        let is_rumoured = order.end.is_none()
+            && (order.work.rumoured_fills > order.row_fills() || order.lacks_fills_before_set());
+        order.work.is_behind &= is_rumoured || !is_caught_up;
         if is_caught_up {
             order.see_all_fills();
         } else {
@@ -120,14 +129,16 @@ impl Desk {
                 self.search.is_wanted = true;
                 self.search.waiting.insert(order.id);
             }
-            for key in keys {
-                self.add_check(
-                    key,
-                    Check { steps: missing.saturating_add(STEPS_FIRST), is_for_round: false },
-                );
-            }
-            if tries > LOOKUP_TRIES {
-                order.work.rumoured_fills = 0;
+            order.work.is_behind = true;
+            // A slow gateway would only get slower for being asked again.
+            if !keys.iter().any(|key| self.search.is_asking_about(key)) {
+                let steps = missing.saturating_add(STEPS_FIRST);
+                for key in keys {
+                    self.add_check(key, Check { steps, is_for_round: false });
+                }
+                if tries > RUMOUR_TRIES {
+                    order.work.rumoured_fills = 0;
+                }
             }
         }
         is_caught_up
@@ -290,15 +301,11 @@ impl Desk {
             let number = self.next_number();
             self.search.lookups.insert(number, page);
         }
-        self.search.lookups.retain(|number, lookup| {
-            let Some(tries) = lookup.pace.take(self.now, LOOKUP_GAP) else { return true };
-            let is_wanted = tries < LOOKUP_TRIES
-                || lookup.is_long()
-                || lookup.checks.iter().any(|(.., check)| check.is_for_round);
-            self.outputs
-                .extend(is_wanted.then(|| Output::LookUp(*number, lookup.nullifiers.clone())));
-            is_wanted
-        });
+        for (number, lookup) in &mut self.search.lookups {
+            if lookup.pace.take(self.now, LOOKUP_GAP).is_some() {
+                self.outputs.push(Output::LookUp(*number, lookup.nullifiers.clone()));
+            }
+        }
     }
 
     /// A slow link may never carry a long look-up in time.

@@ -15,6 +15,7 @@ use veil_protocol::{
 
 use crate::call::{Call, CallId, Failure, LoanId, Outcome};
 use crate::clock::Clock;
+use crate::early_fills::EarlyFills;
 use crate::io::{Chain, Output, Stream};
 use crate::notes::Notes;
 use crate::orders::Orders;
@@ -299,6 +300,7 @@ pub(super) struct Search {
     pub ended_elsewhere: VecDeque<OrderId>,
     pub unchecked: BTreeMap<Key, Check>,
     pub lookups: BTreeMap<u64, Lookup>,
+    pub early_fills: EarlyFills,
     /// How many times a line's pages have grown.
     pub widenings: u32,
     /// The long look-ups of this round that got no answer in time.
@@ -315,7 +317,7 @@ pub(super) struct Check {
 #[derive(Default)]
 pub(super) struct Lookup {
     pub nullifiers: Vec<Nullifier>,
-    /// Each note, with the last of its nullifiers that was asked about.
+    /// Each note, with the last of its nullifiers that was asked about. They are sorted.
     pub checks: Vec<(Key, Nullifier, Check)>,
     pub pace: Pace,
 }

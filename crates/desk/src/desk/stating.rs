@@ -1,7 +1,5 @@
 //! Tells a quote's exchange where it is to stand, and takes the answers.
 
-use std::time::Duration;
-
 use veil_market::{
     EXTENSIONS_MAX, Extension, Misfit, OffBook, OrderId, Rate, Set, Side, Term, ToExchange,
 };
@@ -9,9 +7,6 @@ use veil_market::{
 use super::state::Desk;
 use crate::order::{Offer, Order, Statement};
 use crate::pace::Chase;
-
-/// A setting waits this long for the fills that its exchange says have overtaken it.
-const FILLS_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Desk {
     /// A setting that is held up must still leave half of its lifetime.
@@ -41,9 +36,7 @@ impl Desk {
         let total = size.saturating_sub(order.work.filled_before).min(signed.size);
         let statement = Statement { row: order.log_id(), term, price, total };
         let has_outgrown = order.has_outgrown_row();
-        let lacks_fills = quote.filled_at_set > Some(order.traded.filled(signed.side));
-        let must_wait = self.predecessor_of(order).is_some()
-            || (lacks_fills && self.now < order.work.arrived + FILLS_PATIENCE);
+        let must_wait = self.predecessor_of(order).is_some() || order.lacks_fills_before_set();
 
         let quote = order.work.quote.as_mut().expect("it was just read");
         if quote.sent.replace(statement) != Some(statement) {

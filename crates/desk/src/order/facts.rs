@@ -328,6 +328,12 @@ impl Order {
         self.row_fills() < logged
     }
 
+    /// Whether its exchange has counted fills before a new setting that have not been checked.
+    pub fn lacks_fills_before_set(&self) -> bool {
+        let filled = self.traded.filled(self.wanted.order.side);
+        self.work.quote.as_ref().is_some_and(|it| !it.is_settled && it.filled_at_set > Some(filled))
+    }
+
     /// Whether its row has ended only for lack of fees, so that the desk that places it may go on.
     pub fn has_run_out_of_fees(&self) -> bool {
         let lacked_fees = match self.end.filter(|end| !end.was_barred).and_then(|end| end.cause) {
@@ -432,6 +438,7 @@ impl Order {
             None => Status::Unknown,
             Some(_) if self.is_cancelled => Status::Unknown,
             Some(row) if row.is_suspended => Status::Suspended,
+            Some(_) if self.work.is_behind => Status::Unknown,
             Some(_) if quote.is_some_and(|quote| quote.is_off_book || self.left() == 0) => {
                 Status::OffBook
             }

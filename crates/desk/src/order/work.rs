@@ -50,6 +50,8 @@ pub(crate) struct Work {
     pub rested: Option<(OrderId, u32)>,
     /// The exchange's word that this generation's row has had so many fills.
     pub rumoured_fills: u32,
+    /// Fills that it was told of have not come, and the gateways are being asked for them.
+    pub is_behind: bool,
     /// The base units that it had traded before its row, and before its latest ticket.
     pub filled_before: u64,
     pub filled_at_signing: u64,

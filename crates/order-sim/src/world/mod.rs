@@ -69,6 +69,8 @@ impl World {
                 hides_spends: false,
                 spoils_receipts: false,
                 lookup_max: usize::MAX,
+                lookup_time: Duration::ZERO,
+                lost_pushes: 0,
                 fruitful_lookups: 0,
             },
             exchanges: BTreeMap::new(),

@@ -208,6 +208,15 @@ impl World {
         self.log.lookup_max = most;
     }
 
+    pub fn delay_lookups(&mut self, time: std::time::Duration) {
+        self.log.lookup_time = time;
+    }
+
+    /// Loses the next fills that exchanges push. Of a trade, that of its maker goes first.
+    pub fn lose_pushes(&mut self, count: usize) {
+        self.log.lost_pushes = count;
+    }
+
     /// How many look-ups have found a spend.
     pub fn fruitful_lookups(&self) -> usize {
         self.log.fruitful_lookups
@@ -226,7 +235,13 @@ impl World {
                 receipt.promise.index += u32::from(self.log.spoils_receipts);
             }
             self.log.fruitful_lookups += usize::from(!spends.is_empty());
-            self.send_to_desk(device, DeskInput::LookedUp(number, spends));
+            let answer = DeskInput::LookedUp(number, spends);
+            if self.log.lookup_time.is_zero() {
+                self.send_to_desk(device, answer);
+            } else {
+                let start = self.devices[device.0].start;
+                self.after(self.log.lookup_time, Happening::AtDesk(device, start, answer.into()));
+            }
         }
     }
 }

@@ -80,6 +80,10 @@ pub(super) struct Sequencers {
     pub spoils_receipts: bool,
     /// A look-up of more nullifiers gets no answer, as on a slow link.
     pub lookup_max: usize,
+    /// How long the gateways take over a look-up.
+    pub lookup_time: Duration,
+    /// How many of the next fills that exchanges push are lost.
+    pub lost_pushes: usize,
     /// The look-ups that have found a spend.
     pub fruitful_lookups: usize,
 }
@@ -188,6 +192,10 @@ impl World {
     }
 
     pub(super) fn send_to_desk(&mut self, device: Device, input: Input) {
+        if self.log.lost_pushes > 0 && matches!(input, Input::Exchange(_, FromExchange::Fill(..))) {
+            self.log.lost_pushes -= 1;
+            return;
+        }
         self.send(device, Happening::AtDesk(device, self.devices[device.0].start, Box::new(input)));
     }
 

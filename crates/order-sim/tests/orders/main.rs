@@ -11,6 +11,7 @@ mod faults;
 mod first_level;
 mod funding;
 mod giving_up;
+mod missed_fills;
 mod moves;
 mod notes;
 mod other_devices;

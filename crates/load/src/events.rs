@@ -102,6 +102,8 @@ pub(crate) enum Reason {
     Unfilled(Cause),
     #[error("the operator's receipt was not valid")]
     BadReceipt,
+    #[error("{0}")]
+    Broken(&'static str),
     #[error("the trades that it built on were refused again and again")]
     Undone,
 }

@@ -1,5 +1,6 @@
 //! How far a run has come.
 
+use std::collections::BTreeMap;
 use std::fmt;
 use std::time::Duration;
 
@@ -42,6 +43,8 @@ pub struct Progress {
     /// The p50 and the p99 of the waits from receipt to final, for the trades that were last seen final.
     pub recent_finality: Option<[Duration; 2]>,
     pub last_refusal: Option<String>,
+    /// How often each promise has been broken so far.
+    pub broken: BTreeMap<String, u64>,
 }
 
 impl Progress {
@@ -93,6 +96,9 @@ impl fmt::Display for Progress {
             }
             Phase::Settling => write!(f, "settling: {finalized} of {receipted} receipts are final"),
             Phase::Recovering => write!(f, "rebuilding every trader's balances from the ledger"),
-        }
+        }?;
+        self.broken
+            .iter()
+            .try_for_each(|(promise, times)| write!(f, "; BROKEN ({times}): {promise}"))
     }
 }

@@ -137,18 +137,18 @@ impl<'a> Run<'a> {
     }
 
     async fn fund(&self, workload: &Workload) -> Result<Vec<Purse>, Error> {
-        let (rollup, tokens, out) = (self.rollup.clone(), self.tokens.clone(), self.out.clone());
+        let (tokens, out) = (self.tokens.clone(), self.out.clone());
         let (traders, funding) = (workload.traders.clone(), workload.funding.clone());
-        let (fee_tokens, first_nonce) = (workload.fee_tokens, self.ledger.first_nonce().await?);
+        let fee_tokens = workload.fee_tokens;
         let deposits = off_runtime(move || {
             let phrases: Vec<_> = traders.par_iter().map(|_| Phrase::generate()).collect();
             out.write_phrases(&traders, &phrases)?;
-            Ok(Deposits::sign(&rollup, &tokens, &phrases, &funding, fee_tokens, first_nonce))
+            Ok(Deposits::new(&tokens, &phrases, &funding, fee_tokens))
         });
         let funder = Funder {
             ledger: &self.ledger,
             gateway: &self.gateways.any(),
-            block_time: self.rollup.genesis().block_time(),
+            rollup: &self.rollup,
             patience: self.patience,
             progress: self.progress,
         };
@@ -231,7 +231,7 @@ fn deposits_of(purse: &Purse) -> (Seed, Vec<HeldNote>) {
     (purse.seed().clone(), purse.notes().iter().map(OwnedNote::held_note).collect())
 }
 
-async fn off_runtime<T: Send + 'static>(
+pub(crate) async fn off_runtime<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> io::Result<T> {
     tokio::task::spawn_blocking(work).await?

@@ -14,7 +14,7 @@ use tokio::time::timeout;
 use veil_api::gateway::{GatewayClient, Spend};
 use veil_api::gateways::Gateways;
 use veil_desk::Input;
-use veil_market::GatewayRequest;
+use veil_market::{Ask, GatewayRequest};
 use veil_protocol::{Action, Nullifier};
 use veil_wallet::Rollup;
 
@@ -25,8 +25,8 @@ const PATIENCE: Duration = Duration::from_secs(3);
 /// A gateway works on only so many calls of one client at once. Any more would wait there, and run
 /// out of time together.
 const QUESTIONS_AT_ONCE: usize = 256;
-/// A desk signs each repeat of a read anew. It has at most this many questions before those are dropped.
-const QUESTIONS_A_DESK: usize = 4;
+/// A desk signs each repeat of a request anew. With this many under way, those are dropped.
+const REQUESTS_A_DESK: usize = 4;
 
 /// The way to the gateways, which all desks share.
 pub(super) struct Courier {
@@ -46,6 +46,8 @@ pub(super) struct Errands {
     moves: FuturesOrdered<BoxFuture<'static, (Nullifier, Input)>>,
     /// The desk repeats what has no answer yet, and such a repeat would only add to a queue.
     asked: HashSet<u64>,
+    /// Those among them that are requests to the log.
+    requests: HashSet<u64>,
     submitted: HashSet<Nullifier>,
 }
 
@@ -68,6 +70,7 @@ impl Errands {
             questions: JoinSet::new(),
             moves: FuturesOrdered::new(),
             asked: HashSet::default(),
+            requests: HashSet::default(),
             submitted: HashSet::default(),
         }
     }
@@ -81,6 +84,7 @@ impl Errands {
         tokio::select! {
             Some(Ok((number, inputs))) = self.questions.join_next() => {
                 self.asked.remove(&number);
+                self.requests.remove(&number);
                 Some(inputs)
             }
             Some((nullifier, input)) = self.moves.next() => {
@@ -92,9 +96,12 @@ impl Errands {
     }
 
     pub fn ask_log(&mut self, request: GatewayRequest) {
-        if self.questions.len() >= QUESTIONS_A_DESK {
+        // A round has one page under way at a time, and must not starve.
+        let is_list = matches!(request.signed.request.ask, Ask::List { .. });
+        if self.requests.len() >= REQUESTS_A_DESK && !is_list {
             return;
         }
+        self.requests.insert(request.signed.request.nonce);
         let gateway = self.gateway();
         self.ask(request.signed.request.nonce, async move {
             let answers = gateway.ask_log(&request).await.ok()?.try_concat().await.ok()?;
@@ -140,7 +147,10 @@ impl Errands {
     ) {
         let courier = self.courier.clone();
         let asking = async move {
-            let _turn = courier.turns.acquire().await;
+            // Repeats would otherwise queue without bound.
+            let Ok(_turn) = timeout(PATIENCE, courier.turns.acquire()).await else {
+                return (number, Vec::new());
+            };
             (number, timeout(PATIENCE, asking).await.ok().flatten().unwrap_or_default())
         };
         if self.asked.insert(number) {

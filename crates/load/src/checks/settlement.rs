@@ -42,9 +42,14 @@ impl Settled {
         Self { batches: Vec::new(), first, block_time }
     }
 
+    /// The number after the last final batch.
+    pub fn end(&self) -> u64 {
+        self.first + self.batches.len() as u64
+    }
+
     /// Batches must be added in order.
     pub fn add(&mut self, batch: FinalBatch) {
-        assert_eq!(batch.number, self.first + self.batches.len() as u64, "a batch was skipped");
+        assert_eq!(batch.number, self.end(), "a batch was skipped");
         self.batches.push(Seen { batch, kept: 0 });
     }
 

@@ -5,7 +5,7 @@
 mod matches;
 mod pause;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 use std::sync::mpsc::RecvTimeoutError;
 use std::time::{Duration, Instant};
@@ -41,6 +41,8 @@ pub(crate) struct Recorder {
     /// The trades that are not written yet, the first of which has the turn `written`.
     open: VecDeque<(Trade, Row)>,
     written: Turn,
+    /// How many trades have receipts for each batch that is not final yet.
+    unsettled: BTreeMap<u64, u64>,
     /// The receipts of moves, and of fills that were not their orders' last, and when they came.
     unlisted: VecDeque<(Promise, Duration)>,
     /// Whether the book decides the trades, so that the model takes fills and not rows.
@@ -67,6 +69,7 @@ impl Recorder {
             settled,
             open: VecDeque::new(),
             written: 0,
+            unsettled: BTreeMap::new(),
             unlisted: VecDeque::new(),
             counts_fills: false,
             matches: Matches::default(),
@@ -175,6 +178,12 @@ impl Recorder {
                 take_p50_and_p99(&mut self.recent_finality).or(self.progress.recent_finality);
             self.recent_since = at;
         }
+        // Rows are written in order, so this count must not wait for an open one.
+        while let Some(batch) =
+            self.unsettled.first_entry().filter(|it| *it.key() < self.settled.end())
+        {
+            self.progress.finalized += batch.remove();
+        }
         self.close(false)
     }
 
@@ -213,6 +222,7 @@ impl Recorder {
                     self.model.trade(trade, receipt);
                 }
                 self.progress.receipted += 1;
+                *self.unsettled.entry(receipt.promise.batch).or_default() += 1;
                 self.pause.receipted(trade.due, at);
                 self.recent.add(at.saturating_sub(trade.due));
             }
@@ -266,7 +276,6 @@ impl Recorder {
                 self.recent_finality.add(at.saturating_sub(receipted));
             }
             row.finalized = Some(at);
-            self.progress.finalized += 1;
             self.summary.late += u64::from(late);
         }
         self.written += 1;
@@ -284,12 +293,12 @@ impl Recorder {
     }
 
     fn broken(&mut self, promise: &str) {
-        *self.summary.broken.entry(promise.into()).or_default() += 1;
+        *self.progress.broken.entry(promise.into()).or_default() += 1;
     }
 
     fn finish(mut self) -> io::Result<(Summary, Model)> {
         self.close(true)?;
-        let mut summary = self.summary;
+        let mut summary = Summary { broken: self.progress.broken, ..self.summary };
         self.writer.finish(&mut summary)?;
         summary.extra_actions = self.progress.moves;
         summary.book = self.counts_fills.then(|| self.matches.summary());

@@ -34,8 +34,10 @@ fn run(behaviour: Behaviour, workload: Workload) -> Outcome {
     let (rollup, traders) = (operator.rollup.clone(), workload.traders.len());
     let tokens = Tokens::find(&rollup, workload.tokens).unwrap();
     let phrases: Vec<_> = (0..traders).map(|_| Phrase::generate()).collect();
-    let purses =
-        Deposits::sign(&rollup, &tokens, &phrases, &workload.funding, FEE_TOKENS, 0).purses;
+    let mut deposits = Deposits::new(&tokens, &phrases, &workload.funding, FEE_TOKENS);
+    let sent = deposits.sign(&rollup, 0).len();
+    deposits.take(&vec![Ok(1); sent]).unwrap();
+    let purses = deposits.into_purses();
     operator.deposit(&purses);
 
     let dir = tempfile::tempdir().unwrap();

@@ -134,16 +134,18 @@ impl ThroughExchange {
         if (got, paid.asset) != (sale.sold, sale.paid.asset) || paid.amount > sale.paid.amount {
             return Err(self.broken(BEYOND_LIMIT));
         }
+        // The trade has a receipt, and so must settle whatever its maker has heard.
         let Ok(Ok((maker, makers))) = timeout(PATIENCE, self.sold.claim(&receipt)).await else {
-            return Err(self.broken(ONE_SIDED));
+            self.broken(ONE_SIDED);
+            return Ok(Deal { receipt, maker: sale.maker, paid: paid.amount });
         };
         let due_fee = self.pit.rollup.fee_of(&receipt).units().unsigned_abs();
         if (makers.gave, makers.got, makers.fee, fee) != (got, paid, 0, due_fee) {
-            return Err(self.broken(UNEQUAL));
+            self.broken(UNEQUAL);
         }
         let is_as_planned = (maker, paid) == (sale.maker, sale.paid);
         if !is_as_planned && !self.offers.lock().explain(number, maker, &makers) {
-            return Err(self.broken(STALE));
+            self.broken(STALE);
         }
         Ok(Deal { receipt, maker, paid: paid.amount })
     }

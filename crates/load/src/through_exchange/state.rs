@@ -88,9 +88,9 @@ impl ThroughExchange {
         }
     }
 
-    pub(super) fn broken(&self, promise: &str) -> Setback {
+    pub(super) fn broken(&self, promise: &'static str) -> Setback {
         self.pit.events.send(Event::Broken(promise.into()));
-        Setback::Other(Reason::BadReceipt)
+        Setback::Other(Reason::Broken(promise))
     }
 }
 

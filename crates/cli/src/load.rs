@@ -246,6 +246,6 @@ pub async fn run_showing_progress(
 fn seconds(text: &str) -> Result<Duration> {
     Ok(match text.parse() {
         Ok(seconds) => Duration::try_from_secs_f64(seconds)?,
-        Err(_) => humantime::parse_duration(text)?,
+        Err(_) => veil_wallet_api::times::duration(text)?,
     })
 }

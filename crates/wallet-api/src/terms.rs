@@ -21,7 +21,7 @@ pub fn amount(rollup: &Rollup, text: &str, asset: Asset) -> anyhow::Result<Amoun
 
 /// Reads how long an offer or order is to last.
 pub fn lifetime_ms(text: &str) -> anyhow::Result<u64> {
-    let lifetime = humantime::parse_duration(text.trim())?.as_millis();
+    let lifetime = crate::times::duration(text)?.as_millis();
     ensure!(lifetime > 0, "it must be longer than zero");
     Ok(lifetime.try_into().unwrap_or(u64::MAX))
 }

@@ -3,6 +3,7 @@
 use std::time::{Duration, SystemTime};
 
 use anyhow::Context;
+use humantime::{DurationError, parse_duration};
 use jiff::civil::{Date, DateTime};
 use jiff::tz::TimeZone;
 use jiff::{SignedDuration, Timestamp};
@@ -30,6 +31,23 @@ pub fn shown_exactly(unix_ms: u64) -> String {
 /// `None` only while the ledger has made no block.
 pub fn expires_at(rollup: &Rollup, expiry: Height) -> Option<String> {
     rollup.expires_at(expiry).map(shown)
+}
+
+/// Reads a span such as `90s` or `1h 30m`.
+pub fn duration(text: &str) -> Result<Duration, DurationError> {
+    // The library can panic when it adds the parts up, so it is given one at a time.
+    let mut rest = text.trim();
+    let mut total = Duration::ZERO;
+    loop {
+        let unit = rest.find(char::is_alphabetic).unwrap_or(rest.len());
+        let end = rest[unit..].find(|c: char| c.is_ascii_digit());
+        let (part, later) = rest.split_at(end.map_or(rest.len(), |end| unit + end));
+        total = total.checked_add(parse_duration(part)?).ok_or(DurationError::NumberOverflow)?;
+        if later.is_empty() {
+            return Ok(total);
+        }
+        rest = later;
+    }
 }
 
 /// When the day or the second in `text` starts.
@@ -82,6 +100,20 @@ mod tests {
             assert_eq!(span(text), ["2027-01-31T13:30:00Z", "2027-01-31T13:30:01Z"]);
         }
         assert!(["01/02/2027", "2027-02-30", ""].iter().all(|text| start_of(text).is_err()));
+    }
+
+    #[test]
+    fn a_span_is_read_as_the_library_reads_it_and_none_panics() {
+        for text in ["90s", " 1h 30m ", "2h37min", "1.5 h", "1y 2M 3w", "5µs 1s", "0"] {
+            assert_eq!(duration(text).unwrap(), parse_duration(text.trim()).unwrap());
+        }
+        let longest = format!("{}s", u64::MAX);
+        for more in ["1000000000ns", "500ms 500ms", "0.5s 0.5s", "1s"] {
+            assert_eq!(duration(&format!("{longest} {more}")), Err(DurationError::NumberOverflow));
+        }
+        assert!(
+            ["", "h", "1", "1h 2", "-1s", "1 fortnight"].iter().all(|it| duration(it).is_err())
+        );
     }
 
     #[test]

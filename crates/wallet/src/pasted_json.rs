@@ -33,7 +33,7 @@ fn first_field(text: &str) -> Option<usize> {
 /// For saved mails, that is every part of each, as a mail program may show any of them.
 fn text_of(file: &[u8], nesting: usize) -> Option<String> {
     let recoded = Encoding::for_bom(file).map(|_| decoded(file));
-    let text_of_mail = |bytes| match MessageParser::default().parse(bytes) {
+    let text_of_mail = |bytes| match MessageParser::default().parse(&without_nesting(bytes)) {
         Some(mail) if mail.content_type().is_some() => text_of_parts(&mail, nesting),
         _ => Some(decoded(bytes)),
     };
@@ -59,11 +59,31 @@ fn mails_in(file: &[u8]) -> Vec<&[u8]> {
     mails
 }
 
+/// The parser follows mails inside mails to any depth, which overflows the stack. So their types are
+/// renamed, and each is then an attachment like any other.
+fn without_nesting(mail: &[u8]) -> Vec<u8> {
+    let has = |gap: &[u8], marks: &[u8]| gap.iter().any(|byte| marks.contains(byte));
+    let (mut renamed, mut last) = (Vec::with_capacity(mail.len()), &b""[..]);
+    for piece in mail.chunk_by(|a, b| a.is_ascii_alphanumeric() == b.is_ascii_alphanumeric()) {
+        if (last.eq_ignore_ascii_case(b"message") && has(piece, b"/("))
+            || (piece.eq_ignore_ascii_case(b"digest") && has(last, b"/)"))
+        {
+            renamed.push(b'x');
+        }
+        renamed.extend(piece);
+        last = piece;
+    }
+    renamed
+}
+
 fn text_of_parts(mail: &mail_parser::Message, nesting: usize) -> Option<String> {
     let nesting = nesting.checked_sub(1)?;
     let texts = mail.parts.iter().map(|part| match &part.body {
         PartType::Html(html) => Some(without_tags(html)),
-        PartType::Text(file) if part.attachment_name().is_some() => {
+        // A part of a digest is a mail, and names no type.
+        PartType::Text(file)
+            if part.attachment_name().is_some() || part.content_type().is_none() =>
+        {
             text_of(file.as_bytes(), nesting)
         }
         PartType::Text(text) => Some(decoded(text.as_bytes())),
@@ -99,6 +119,30 @@ mod tests {
     fn mail(kind: &str, parts: &[&str]) -> String {
         let parts = String::from_iter(parts.iter().map(|part| format!("--{kind}\n{part}\n")));
         format!("Content-Type: multipart/{kind}; boundary={kind}\n\n{parts}--{kind}--\n")
+    }
+
+    #[test]
+    fn mails_inside_mails_are_read_to_a_limit_and_no_depth_overflows_the_stack() {
+        let wrappers = [
+            "Content-Type: message/rfc822\n\n",
+            "content-type: MESSAGE (a comment) /\n Global\n\n",
+            "Content-Type: multipart/digest; boundary=#\n\n--#\n\n",
+        ];
+        for wrapper in wrappers {
+            let nested = |depth: usize| {
+                let heads = (0..depth).map(|level| wrapper.replace('#', &format!("b{level}-")));
+                let tails = (0..depth).rev().map(|level| format!("\n--b{level}---"));
+                let tails = tails.filter(|_| wrapper.contains('#'));
+                String::from_iter(heads.chain([PLAIN.into()]).chain(tails))
+            };
+            assert_eq!(read::<Value>(nested(3).as_bytes()), Some(json!({ "pay": "25USDC" })));
+            let deep = nested(100_000);
+            let encoded = format!(
+                "Content-Type: message/rfc822\nContent-Transfer-Encoding: quoted-printable\n\n{}",
+                deep.replace('=', "=3D").replace('e', "=65").replace('E', "=45")
+            );
+            assert_eq!([deep, encoded].map(|text| read::<Value>(text.as_bytes())), [None, None]);
+        }
     }
 
     #[test]

@@ -19,7 +19,7 @@ pub struct Command {
     #[command(flatten)]
     batches: Batches,
     /// CPU time that a proof of 2,000 trades is topped up to; 0s for no top-up.
-    #[arg(long, default_value = "30s", value_parser = humantime::parse_duration)]
+    #[arg(long, default_value = "30s", value_parser = veil_wallet_api::times::duration)]
     proof_cost: Duration,
     /// Prove the batches on this many cores at once, as a busy prover does, and report the slowest
     /// core. Each takes about 2.4 GB, or 3.7 with --standing.

@@ -29,7 +29,7 @@ pub struct Backup {
     #[arg(long)]
     follow: bool,
     /// The pause between two backups [default: 2s].
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION", requires = "follow")]
+    #[arg(long, value_parser = veil_wallet_api::times::duration, value_name = "DURATION", requires = "follow")]
     every: Option<Duration>,
     /// Serve health checks and metrics here.
     #[arg(long, value_name = "IP:PORT", requires = "follow")]

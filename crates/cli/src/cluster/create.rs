@@ -31,10 +31,10 @@ const STARTS_UNDER: RulesVersion = RulesVersion::Seventh;
 #[derive(Clone, Default, clap::Args)]
 pub struct ChainOptions {
     /// The base ledger's block time [default: 12s].
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    #[arg(long, value_parser = veil_wallet_api::times::duration, value_name = "DURATION")]
     pub block_time: Option<Duration>,
     /// CPU time that a proof of 2,000 trades is topped up to; 0s for none [default: 30s].
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "DURATION")]
+    #[arg(long, value_parser = veil_wallet_api::times::duration, value_name = "DURATION")]
     pub proof_cost: Option<Duration>,
     /// Nullifiers at genesis [default: 0].
     #[arg(long, value_name = "N")]

@@ -1,4 +1,4 @@
-//! A ledger replica that notes what the operator asks of it, to match that with a wallet's calls.
+//! Ledger replicas that note what the operator asks of them, to match that with a wallet's calls.
 
 use std::collections::BTreeSet;
 use std::fs;
@@ -16,10 +16,10 @@ use crate::light::look;
 type Calls = Arc<Mutex<BTreeSet<String>>>;
 
 /// Passes every call on to a real replica, as the sequencer's, since some need that role.
-async fn serve_watcher(cluster: &Cluster, calls: Calls) -> NodeUrl {
-    let (address, real) = (free_address(), cluster.target().ledger_urls().unwrap().remove(0));
+async fn serve_watcher(cluster: &Cluster, real: &NodeUrl, calls: Calls) -> NodeUrl {
+    let address = free_address();
     let caller = Identity::in_dir(&cluster.path("cluster/keys/sequencer-0"));
-    let channel = veil_rpc::channel(&real, Some(&caller)).unwrap();
+    let channel = veil_rpc::channel(real, Some(&caller)).unwrap();
     let pass_on = async move |request: Request| {
         calls.lock().unwrap().extend(request.uri().path().rsplit('/').next().map(String::from));
         channel.oneshot(request.map(tonic::body::Body::new)).await.unwrap().into_response()
@@ -38,12 +38,15 @@ fn no_look_up_for_a_wallet_names_a_batch_to_the_ledger_and_a_lost_copy_comes_bac
     let cluster =
         Cluster::up_with("--sequencers 1 --gateways 1 --exchange-members 1", "--block-time 500ms");
     let (runtime, calls) = (tokio::runtime::Runtime::new().unwrap(), Calls::default());
-    let watcher = runtime.block_on(serve_watcher(&cluster, calls.clone()));
+    // Only the leader takes posts, and any replica may lead.
+    let watch = |real| runtime.block_on(serve_watcher(&cluster, real, calls.clone())).to_string();
+    let replicas = cluster.target().ledger_urls().unwrap();
+    let watchers = Vec::from_iter(replicas.iter().map(watch));
     for name in ["sequencer-0", "gateway-0"] {
         let path = cluster.path(&format!("cluster/{name}/node.toml"));
         let mut config: toml::Table = fs::read_to_string(&path).unwrap().parse().unwrap();
         let lists = config.iter_mut().filter_map(|(_, role)| role.get_mut("ledgers"));
-        assert_eq!(lists.map(|list| *list = vec![watcher.to_string()].into()).count(), 1);
+        assert_eq!(lists.map(|list| *list = watchers.clone().into()).count(), 1);
         fs::write(path, config.to_string()).unwrap();
         cluster.json(&format!("cluster restart {name}"));
     }

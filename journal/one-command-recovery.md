@@ -1,5 +1,7 @@
 # Recovering a lost majority with one command
 
+[One plan for a recovery](recovery-plan.md) has since changed which disk is trusted, and when.
+
 ## The problem
 
 A model that ran 0.6.0 as an operator lost two of three sequencers. The repair took eight steps, and trading was shut for 210 s. Each step existed as a command, but their order mattered, and two were

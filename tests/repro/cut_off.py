@@ -5,12 +5,17 @@ from ops_trading import *
 FAR_GROUP = 4242
 
 
-@contextmanager
 def cut(near, far):
     """The processes of FAR_GROUP reach no `near` host, and the others no `far` one."""
-    rules = (
-        f"meta skgid {FAR_GROUP} ip daddr {{ {', '.join(near)} }} drop\n"
-        f"meta skgid 0 ip daddr {{ {', '.join(far)} }} drop"
+    return dropping({FAR_GROUP: near, 0: far})
+
+
+@contextmanager
+def dropping(hosts_by_group):
+    """The processes of each group reach none of its hosts."""
+    rules = "\n".join(
+        f"meta skgid {group} ip daddr {{ {', '.join(hosts)} }} drop"
+        for group, hosts in hosts_by_group.items()
     )
     table = (
         f"table inet cut {{\nchain out {{\ntype filter hook output priority 0;\n{rules}\n}}\n}}\n"

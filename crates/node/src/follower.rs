@@ -50,7 +50,8 @@ async fn keep_tip(ledger: LedgerClient, tips: &watch::Sender<Option<LedgerTip>>)
         let called_at = Instant::now();
         let answer = match seen.take() {
             Some(seen) => {
-                let is_news = |status: &LedgerStatus| status.revision > seen.revision;
+                // A ledger that has gone back has a lower revision.
+                let is_news = |status: &LedgerStatus| status.revision != seen.revision;
                 let next = or_by_polling(ledger.next_status(&seen), || ledger.status(), is_news);
                 next.await.inspect_err(|it| tracing::warn!("{it}"))
             }

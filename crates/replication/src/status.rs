@@ -6,6 +6,7 @@ use tonic::transport::Channel;
 use veil_rpc::{Identity, NodeUrl};
 
 use crate::needs::{Lacks, Need};
+use crate::rejoin::survey::DATA_OF_MEMBERS;
 use crate::wire::Frame;
 use crate::wire::proto::replication_client::ReplicationClient;
 
@@ -66,6 +67,11 @@ impl Status {
     /// Whether it is ready, or lacks only its vote.
     pub fn could_vote(&self) -> bool {
         self.leadership.ready && self.waiting_for.as_deref().is_none_or(|need| need == A_VOTE)
+    }
+
+    /// Whether every member has answered it, and so many have lost their data that only the operator can help.
+    pub fn has_lost_majority(&self) -> bool {
+        self.waiting_for.as_ref().is_some_and(|need| need.starts_with(DATA_OF_MEMBERS))
     }
 
     pub(crate) fn readiness(self) -> Result<(), String> {

@@ -23,7 +23,7 @@ const LEADER_PATIENCE: Duration = Duration::from_secs(60);
 const OTHERS_PATIENCE: Duration = Duration::from_secs(10);
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(15);
 
-const GIVEN_UP: &str = "\
+pub(super) const GIVEN_UP: &str = "\
 A rebuild gives up every action that has a receipt and is not on the ledger. Its notes stay with their
 owners as they were before, and each such receipt can be challenged, which costs part of the bond.
 The ledger does not show how many there are. Every open order ends. Deposits and exits are not lost.
@@ -96,6 +96,13 @@ pub async fn rebuild(
         }
     }
     until_trading(cluster).await.map(Some)
+}
+
+/// Whether the sequencers say now that they need a rebuild.
+pub(super) async fn is_called_for(cluster: &ClusterDir) -> anyhow::Result<bool> {
+    let sequencers =
+        SequencerClient::new(&cluster.urls(Role::Sequencer), &cluster.admin_identity())?;
+    Ok(sequencers.rebuild(false).await.is_ok_and(|step| step == RebuildStep::Needed))
 }
 
 /// Returns once every node serves, or trades have been taken for a while without some.
@@ -176,7 +183,7 @@ async fn ensure_no_builder_objects(cluster: &ClusterDir) -> anyhow::Result<()> {
 }
 
 /// This asks the gateways and exchanges too. It is not for a loop, as each that is dead costs a wait.
-async fn ensure_no_node_objects(cluster: &ClusterDir) -> anyhow::Result<()> {
+pub(super) async fn ensure_no_node_objects(cluster: &ClusterDir) -> anyhow::Result<()> {
     let nodes = Status::of(cluster).await?.nodes.into_iter();
     let objectors = nodes.filter(|node| node.waiting_for.as_deref() == Some(LOST_FINAL_BLOCKS));
     let objectors = Vec::from_iter(objectors.map(|node| node.name));

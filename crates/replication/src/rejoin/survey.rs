@@ -25,6 +25,9 @@ pub(crate) const ANSWER_TIMEOUT: Duration = Duration::from_secs(1);
 pub const ALL_EMPTY: &str = "the group's data, as every member is empty, though the group is not new; \
     mount or bring back a disk, or give up all of it by running `veil cluster trust-disk` on one member";
 
+/// How the wait of a member begins if all have answered it, and too few have whole data.
+pub(crate) const DATA_OF_MEMBERS: &str = "the data of members";
+
 /// How far a member's disk can be believed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Condition {
@@ -160,7 +163,7 @@ impl fmt::Display for Waiting {
             ),
             Self::TooManyLost(members) => write!(
                 f,
-                "the data of members {members:?}, a majority, which is gone, damaged or given up; bring back \
+                "{DATA_OF_MEMBERS} {members:?}, a majority, which is gone, damaged or given up; bring back \
                  a disk, or accept possible loss by running `veil cluster recover` or `veil cluster trust-disk` \
                  for an intact member (the setting trust_disk has no effect)"
             ),

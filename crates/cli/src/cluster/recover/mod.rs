@@ -1,11 +1,17 @@
 //! `veil cluster recover`: makes a group that has lost its majority serve again from one replica.
 //!
-//! It gives the lost members new machines, waits until a majority answers, and only then trusts the kept
-//! disk, which is the one step that cannot be undone. Every step starts from what the replicas say, so a run
-//! that is interrupted is finished by the next.
+//! It gives the lost members new machines, waits for a majority and for every replica that has shown its
+//! data, and only then trusts the longest log, which is the one step that cannot be undone. Every step starts
+//! from what the replicas say, so a run that is interrupted is finished by the next.
 
+mod ending;
 mod group;
 mod moves;
+mod plan;
+mod survey;
+mod survivors;
+#[cfg(test)]
+mod tests;
 
 use std::path::{Path, PathBuf};
 
@@ -15,31 +21,14 @@ use serde_json::json;
 use veil_rpc::Role;
 
 use self::group::Group;
-use super::dir::ClusterDir;
+use self::plan::{Plan, Request};
+use self::survey::Member;
+use super::dir::{ClusterDir, Node};
 use super::quorum::GovernorKeys;
 use super::seats::REPLICATED;
-use super::status::ensure_is_operators;
+use super::status::{Status, ensure_is_operators};
 use super::{rebuild, replace};
 use crate::Output;
-
-const SEQUENCERS_GIVE_UP: &str = "\
-The sequencers go on from the newest data among those that answer. A receipt that none of them has is lost,
-unless it is on the ledger. Its notes then stay with their owners, and it can be challenged at the bond's
-cost. A replica that led until the loss has every receipt, and one that followed may lack the last ones.
-Every open order ends, and trades are refused for about ten blocks.";
-
-const LEDGER_GIVES_UP: &str = "\
-The ledger goes on from the newest data among the replicas that answer. A block that none of them has is
-lost, with its transactions. A replica that led until the loss has every block, and one that followed may
-lack the last ones. If a final block is lost, trading stays shut until you decide what to do.";
-
-const OTHER_DISKS: &str = "\
-Every disk that takes no part counts as empty from then on. If a lost machine can be brought back, start
-it instead, which gives up nothing.";
-
-const CUT_OFF: &str = "\
-Silence is no proof that they are off. If they are only cut off, they go on as a second cluster until the
-links are back, and whatever they have promised meanwhile can be lost.";
 
 #[derive(clap::Args)]
 pub struct Recover {
@@ -67,19 +56,21 @@ impl Recover {
         output: Output,
     ) -> anyhow::Result<()> {
         ensure_is_operators(cluster)?;
-        let was_lost = self.prepare(cluster, veil).await?;
-        let mut is_recovered = was_lost;
-        // The sequencers take no trades without the ledger, so that comes first.
-        for group in self.groups(cluster)?.into_iter().filter(|_| was_lost) {
-            group.revive().await?;
-        }
-        if self.yes {
-            // The kept replica may lack batches that the ledger has.
-            is_recovered |= rebuild::rebuild(cluster, veil, true).await?.is_some();
-        }
-        let status = match self.yes {
-            true => rebuild::until_trading(cluster).await?,
-            false => super::Status::of(cluster).await?,
+        let plan = self.plan(cluster, veil).await?;
+        plan.to_string().lines().for_each(|line| notice!("{line}"));
+        let (is_recovered, status) = match self.yes {
+            true => self.carry_out(&plan, cluster, veil).await?,
+            false => {
+                // The keys and the hosts are checked too.
+                self.replace(&plan, cluster, veil).await?;
+                if !plan.lost.is_empty()
+                    || plan.are_sequencers_empty
+                    || (plan.may_rebuild && rebuild::is_called_for(cluster).await?)
+                {
+                    self.ensure_confirmed()?;
+                }
+                (false, Status::of(cluster).await?)
+            }
         };
         let verdict = match is_recovered {
             true => "The cluster takes trades again.",
@@ -92,52 +83,48 @@ impl Recover {
         output.print(&report, format!("{verdict}\n\n{status}"))
     }
 
-    /// Checks all, says what is at stake, and gets the lost members' folders ready. Returns whether any
-    /// group needs recovering.
-    async fn prepare(&self, cluster: &mut ClusterDir, veil: &Path) -> anyhow::Result<bool> {
-        let groups = self.groups(cluster)?;
-        let wanted = self.hosts.as_deref().map(|file| moves::read(file, cluster, &groups));
-        let wanted = wanted.transpose()?.unwrap_or_default();
+    async fn plan(&self, cluster: &ClusterDir, veil: &Path) -> anyhow::Result<Plan> {
+        let kept = self.kept(cluster)?;
+        let hosts = self.hosts.as_deref().map(|file| moves::read(file, cluster, &kept));
+        let hosts = hosts.transpose()?.unwrap_or_default();
         if self.yes && cluster.is_local() {
             cluster.upgrade()?;
             // A replica that will not start counts as lost.
             join_all(cluster.nodes().iter().map(|node| cluster.start(veil, node, true))).await;
         }
-        let surveys = try_join_all(groups.iter().map(Group::survey)).await?;
-        let lost = Vec::from_iter(surveys.iter().filter(|survey| !survey.has_leader()));
-        for role in REPLICATED.into_iter().filter(|role| groups.iter().all(|it| it.role() != *role))
-        {
-            group::ensure_other_serves(cluster, role, self.yes).await?;
-        }
-        if lost.is_empty() {
-            return Ok(false);
-        }
-        let moves = moves::assign(&wanted, &lost)?;
-        let silent = lost.iter().flat_map(|survey| survey.silent());
-        let silent = Vec::from_iter(silent.map(|node| node.name.clone()));
-        for survey in &lost {
-            let is_ledger = survey.role() == Role::Ledger;
-            notice!("{survey}\n{}", if is_ledger { LEDGER_GIVES_UP } else { SEQUENCERS_GIVE_UP });
-        }
-        notice!("{OTHER_DISKS}");
-        if !cluster.is_local() && !silent.is_empty() {
-            let names = silent.join(", ");
-            notice!(
-                "With --yes you confirm that the lost machines of {names} are switched off.\n{CUT_OFF}"
-            );
-        }
-        moves.iter().for_each(|(name, host)| notice!("{name} moves to {host}."));
-
-        let keys = async |cluster: &ClusterDir| {
-            let keys = self.governor.two_keys(cluster).await?;
-            self.ensure_confirmed().map(|()| keys)
+        let surveys = REPLICATED.map(async |role| {
+            let kept = kept.iter().find(|node| node.role == role);
+            Group { cluster, role }.settle(kept.map(|node| node.name.as_str())).await
+        });
+        let is_unstarted =
+            |role: &Role| !self.yes && cluster.with_role(*role).any(|it| cluster.has_stopped(it));
+        let request = Request {
+            nodes: cluster.nodes(),
+            kept: &kept,
+            hosts: &hosts,
+            is_local: cluster.is_local(),
+            unstarted: &Vec::from_iter(REPLICATED.into_iter().filter(is_unstarted)),
         };
-        if !moves.is_empty() {
-            let moves = Vec::from_iter(moves.iter().map(|(name, host)| (&**name, &**host)));
-            replace::replace(cluster, veil, &moves, &silent, keys).await?;
+        Plan::of(&request, try_join_all(surveys).await?)
+    }
+
+    /// Returns whether there was anything to recover, once the cluster takes trades.
+    async fn carry_out(
+        &self,
+        plan: &Plan,
+        cluster: &mut ClusterDir,
+        veil: &Path,
+    ) -> anyhow::Result<(bool, Status)> {
+        self.replace(plan, cluster, veil).await?;
+        let cluster = &*cluster;
+        if self.hosts.is_some() && plan.moves.is_empty() {
+            // An earlier run may have been interrupted just after its last move.
+            cluster.send_listing(&[]).await?;
         }
-        self.ensure_confirmed()?;
-        for name in silent.iter().filter(|_| !cluster.is_local()) {
+        let moved = plan.moves.iter().map(|it| &it.name);
+        let mut new = plan.names(Member::is_given_up);
+        new.extend(Vec::from_iter(moved.filter(|name| !new.contains(name)).cloned()));
+        for name in new.iter().filter(|_| !cluster.is_local()) {
             let node = cluster.node(name)?;
             let address = node.url.as_ref().context("the node has no address")?.address();
             notice!(
@@ -145,19 +132,59 @@ impl Recover {
                 cluster.node_dir(node).display()
             );
         }
-        Ok(true)
+        for survey in &plan.lost {
+            Group { cluster, role: survey.role }.revive().await?;
+        }
+        let ending = async {
+            // An earlier run may have revived it only a moment ago.
+            if self.kept(cluster)?.iter().any(|node| node.role == Role::Ledger) {
+                ending::await_new_final_block(cluster).await?;
+                rebuild::ensure_no_node_objects(cluster).await?;
+            }
+            let is_rebuilt =
+                plan.may_rebuild && rebuild::rebuild(cluster, veil, true).await?.is_some();
+            Ok((is_rebuilt || !plan.lost.is_empty(), rebuild::until_trading(cluster).await?))
+        };
+        tokio::select! {
+            ended = ending => ended,
+            failure = ending::watch_other_roles(cluster) => failure,
+        }
     }
 
-    /// The ledger comes before the sequencers.
-    fn groups<'a>(&self, cluster: &'a ClusterDir) -> anyhow::Result<Vec<Group<'a>>> {
-        let groups = self.keep.iter().map(|name| Group::kept_by(cluster, cluster.node(name)?));
-        let mut groups = groups.collect::<anyhow::Result<Vec<_>>>()?;
-        groups.sort_by_key(|group| group.role() != Role::Ledger);
-        ensure!(
-            groups.windows(2).all(|pair| pair[0].role() != pair[1].role()),
-            "name one replica of a group; the data of the others that answer counts too"
-        );
-        Ok(groups)
+    /// Without `--yes`, it only checks the moves.
+    async fn replace(
+        &self,
+        plan: &Plan,
+        cluster: &mut ClusterDir,
+        veil: &Path,
+    ) -> anyhow::Result<()> {
+        if plan.moves.is_empty() {
+            return Ok(());
+        }
+        let keys = async |cluster: &ClusterDir| {
+            let keys = self.governor.two_keys(cluster).await?;
+            self.ensure_confirmed().map(|()| keys)
+        };
+        let moves = Vec::from_iter(plan.moves.iter().map(|it| (&*it.name, &*it.host)));
+        let without_data = plan.names(|member| !member.has_data());
+        replace::replace(cluster, veil, &moves, &without_data, keys).await.map(drop)
+    }
+
+    fn kept<'a>(&self, cluster: &'a ClusterDir) -> anyhow::Result<Vec<&'a Node>> {
+        let mut kept = Vec::<&Node>::new();
+        for name in &self.keep {
+            let node = cluster.node(name)?;
+            ensure!(
+                REPLICATED.contains(&node.role),
+                "{name} is no ledger replica or sequencer; other nodes need only be started or replaced"
+            );
+            ensure!(
+                kept.iter().all(|other| other.role != node.role),
+                "name one replica of a group; the data of the others that answer counts too"
+            );
+            kept.push(node);
+        }
+        Ok(kept)
     }
 
     fn ensure_confirmed(&self) -> anyhow::Result<()> {

@@ -29,9 +29,12 @@ pub async fn release_at(address: &str) -> Option<Release> {
     serde_json::from_str(&reply.text).ok()
 }
 
-/// What the node at `address` says of its present run.
+/// What the node at `address` says of its present run. One of release 0.6.0 gives `Unsupported`.
 pub async fn run_at(address: &str) -> io::Result<Run> {
-    Ok(serde_json::from_str(&fetch(address, "/run", None).await?.text)?)
+    match fetch(address, "/run", None).await? {
+        Reply { status: 404, .. } => Err(io::ErrorKind::Unsupported.into()),
+        reply => Ok(serde_json::from_str(&reply.text)?),
+    }
 }
 
 async fn fetch_within(

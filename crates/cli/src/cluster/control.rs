@@ -1,10 +1,11 @@
 //! How a node is restarted: as a process of this machine, or by a command of the operator's.
 
+use std::io::{self, ErrorKind};
 use std::path::Path;
 use std::process::Stdio;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, ensure};
+use anyhow::{Context, bail, ensure};
 use tokio::time::timeout;
 
 use super::dir::{ClusterDir, Node};
@@ -47,34 +48,71 @@ impl Control<'_> {
         Ok(())
     }
 
-    /// Returns once the node's old process no longer answers.
+    /// Starts a node that seems to be down. Returns once a process of it answers.
+    pub async fn start(self, cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
+        self.replace_process(cluster, node, false).await
+    }
+
+    /// Returns once a new process of the running node answers.
     pub async fn restart(self, cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {
+        self.replace_process(cluster, node, true).await
+    }
+
+    async fn replace_process(
+        self,
+        cluster: &ClusterDir,
+        node: &Node,
+        is_running: bool,
+    ) -> anyhow::Result<()> {
+        let name = &node.name;
         match self {
             Self::Local(veil) => {
                 cluster.stop(node).await?;
                 cluster.start(veil, node, true).await
             }
             Self::Command(template) => {
-                let old = start_of(node).await;
+                let old = match process_of(node).await {
+                    Err(error) if is_running => bail!("{name} no longer answers: {error}"),
+                    answer => answer.ok(),
+                };
                 execute(&line_for(template, node)?).await?;
                 let since = Instant::now();
-                while old.is_some() && start_of(node).await == old {
-                    ensure!(
-                        since.elapsed() < STOP_PATIENCE,
-                        "the command succeeded, but the old process of {} still runs",
-                        node.name
-                    );
+                loop {
+                    match process_of(node).await {
+                        Ok(process) if Some(process) != old => return Ok(()),
+                        Ok(process) => ensure!(
+                            since.elapsed() < STOP_PATIENCE,
+                            "the command succeeded, but {name} still runs {}",
+                            match process {
+                                Process::Unnamed => "release 0.6.0",
+                                Process::StartedAt(_) => "its old process",
+                            }
+                        ),
+                        Err(error) => ensure!(
+                            since.elapsed() < START_PATIENCE,
+                            "the command succeeded, but {name} does not answer: {error}"
+                        ),
+                    }
                     tokio::time::sleep(POLL).await;
                 }
-                Ok(())
             }
         }
     }
 }
 
-/// `None` if the node does not answer, or is of release 0.6.0, which does not say.
-async fn start_of(node: &Node) -> Option<u64> {
-    Some(veil_monitor::run_at(&node.monitor).await.ok()?.started_ms)
+/// What tells one process of a node from the next.
+#[derive(Clone, Copy, PartialEq)]
+enum Process {
+    /// Release 0.6.0 does not say when it started.
+    Unnamed,
+    StartedAt(u64),
+}
+
+async fn process_of(node: &Node) -> io::Result<Process> {
+    match veil_monitor::run_at(&node.monitor).await {
+        Err(error) if error.kind() == ErrorKind::Unsupported => Ok(Process::Unnamed),
+        run => Ok(Process::StartedAt(run?.started_ms)),
+    }
 }
 
 /// A host has been parsed, and so has nothing that a shell would act on. A name may have been edited.

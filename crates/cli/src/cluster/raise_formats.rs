@@ -2,18 +2,21 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, ensure};
 use futures::future::join_all;
 use veil_api::ledger::{LedgerClient, LedgerError};
 use veil_protocol::SigningKey;
-use veil_rpc::release::{NAME, NEWEST_LEVEL};
+use veil_rpc::release::{NAME, NEWEST_LEVEL, Release};
 use veil_rpc::{Role, keyfile};
 
-use super::dir::ClusterDir;
+use super::dir::{ClusterDir, Node};
+use super::hearsay::Sightings;
 use super::up::POLL;
 
 /// The ledger's leader must have listened for a few seconds, and heard no node of an earlier release.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(30);
+/// It covers a restart, and the time in which a gateway notices a death.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(10);
 const NODE_PATIENCE: Duration = Duration::from_secs(60);
 
 /// Raises the cluster to this build's newest format level. Returns whether it was lower.
@@ -44,7 +47,7 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
         raise(cluster, &ledger).await?;
     }
     renew_maker(cluster).await?;
-    await_heard(cluster, NEWEST_LEVEL, |_| true).await?;
+    await_heard(&Vec::from_iter(cluster.nodes()), NEWEST_LEVEL).await?;
     Ok(is_lower)
 }
 
@@ -52,27 +55,49 @@ pub async fn raise_formats(cluster: &ClusterDir, is_confirmed: bool) -> anyhow::
 /// waits for, so nodes that are down are passed over. One of an earlier release stops when it returns.
 pub async fn reach_format_level(cluster: &ClusterDir, level: u32) -> anyhow::Result<()> {
     let ledger = LedgerClient::new(&cluster.urls(Role::Ledger), Some(&cluster.admin_identity()))?;
+    let running = running_nodes(cluster).await?;
     if ledger.exchange_format_levels(NEWEST_LEVEL).await? < level {
-        raise_past_stopped_nodes(cluster, &ledger).await?;
+        // The ledger's leader checks this too, but it cannot name the node.
+        for (node, Release { release, newest_format_level, .. }) in &running {
+            ensure!(
+                *newest_format_level >= NEWEST_LEVEL,
+                "{} runs release {release}; start it on {NAME}, or remove it",
+                node.name
+            );
+        }
+        raise(cluster, &ledger).await?;
     }
     renew_maker(cluster).await?;
     // These refuse what the new rules add until they have heard, also if an earlier run raised the level.
-    await_heard(cluster, level, |role| matches!(role, Role::Gateway | Role::Exchange)).await
+    let roles = [Role::Gateway, Role::Exchange, Role::Sequencer];
+    let nodes = running.into_iter().map(|(node, _)| node);
+    await_heard(&Vec::from_iter(nodes.filter(|node| roles.contains(&node.role))), level).await
 }
 
-async fn raise_past_stopped_nodes(
-    cluster: &ClusterDir,
-    ledger: &LedgerClient,
-) -> anyhow::Result<()> {
-    // The ledger's leader checks this too, but it cannot name the node.
-    let releases =
-        join_all(cluster.nodes().iter().map(|node| veil_monitor::release_at(&node.monitor)));
-    for (node, found) in cluster.nodes().iter().zip(releases.await) {
-        if let Some(old) = found.filter(|found| found.newest_format_level < NEWEST_LEVEL) {
-            bail!("{} runs release {}; start it on {NAME}, or remove it", node.name, old.release);
+/// Each node that runs, with its release. Fails unless all others are known to be down.
+async fn running_nodes(cluster: &ClusterDir) -> anyhow::Result<Vec<(&Node, Release)>> {
+    let started = Instant::now();
+    loop {
+        let is_last = started.elapsed() >= SILENCE_PATIENCE;
+        let ask = async |node: &Node| veil_monitor::release_at(&node.monitor).await;
+        let found =
+            join_all(cluster.nodes().iter().map(async |node| (node, ask(node).await))).await;
+        let silent = found.iter().filter(|(node, it)| it.is_none() && !cluster.has_stopped(node));
+        let mut unknown = Vec::from_iter(silent.map(|(node, _)| *node));
+        if !unknown.is_empty() {
+            let sightings = Sightings::of(cluster).await;
+            unknown.retain(|node| sightings.runs(node) != Some(false));
         }
+        let Some(Node { name, monitor, .. }) = unknown.first() else {
+            return Ok(found.into_iter().filter_map(|(node, it)| Some((node, it?))).collect());
+        };
+        ensure!(
+            !is_last,
+            "{name} does not say which release it runs, and no gateway finds it down; start it on \
+             {NAME}, open {monitor} to this machine, or remove it"
+        );
+        tokio::time::sleep(POLL).await;
     }
-    raise(cluster, ledger).await
 }
 
 async fn raise(cluster: &ClusterDir, ledger: &LedgerClient) -> anyhow::Result<()> {
@@ -92,21 +117,20 @@ pub async fn is_at_newest_level(cluster: &ClusterDir) -> bool {
     join_all(asked).await.iter().flatten().any(|found| found.format_level >= NEWEST_LEVEL)
 }
 
-async fn await_heard(
-    cluster: &ClusterDir,
-    level: u32,
-    counts: impl Fn(Role) -> bool,
-) -> anyhow::Result<()> {
-    let nodes = || cluster.nodes().iter().filter(|node| counts(node.role));
-    let releases = || join_all(nodes().map(|node| veil_monitor::release_at(&node.monitor)));
+/// Returns once each of `nodes` has said that it writes `level`.
+async fn await_heard(nodes: &[&Node], level: u32) -> anyhow::Result<()> {
     let started = Instant::now();
-    while releases().await.iter().flatten().any(|found| found.format_level < level) {
-        ensure!(
-            started.elapsed() < NODE_PATIENCE,
-            "the level is raised, but some nodes have not heard so from the ledger, or cannot note it on a full disk; \
-             `veil cluster status --json` shows which"
-        );
-        tokio::time::sleep(POLL).await;
+    for node in nodes {
+        while veil_monitor::release_at(&node.monitor).await.is_none_or(|it| it.format_level < level)
+        {
+            ensure!(
+                started.elapsed() < NODE_PATIENCE,
+                "the level is raised, but {} does not answer, has not heard so from the ledger, or cannot \
+                 note it on a full disk; see to that, and run this again",
+                node.name
+            );
+            tokio::time::sleep(POLL).await;
+        }
     }
     Ok(())
 }

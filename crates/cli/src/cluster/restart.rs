@@ -12,7 +12,9 @@ use veil_rpc::Role;
 
 use super::control::Control;
 use super::dir::{ClusterDir, Node};
+use super::hearsay::{self, Sightings};
 use super::raise_formats::is_at_newest_level;
+use super::seats::REPLICATED;
 use super::status::Status;
 use super::up::{POLL, START_PATIENCE};
 
@@ -49,13 +51,14 @@ pub(super) async fn rolling(
     }
     if let Control::Command(_) = control {
         ensure_in_sight(&nodes, &status).await.context("nothing was restarted")?;
+        ensure_down(cluster, &nodes, &status).await.context("nothing was restarted")?;
     }
     // An interrupted run may have left a node down. With leaders last, each group changes its leader only once.
     nodes.sort_by_key(|node| (status.is_up(node), node.role, status.leads(node)));
     let (stopped, running) = nodes.split_at(nodes.partition_point(|node| !status.is_up(node)));
     for node in stopped {
         notice!("Starting {}", node.name);
-        control.restart(cluster, node).await.context("no running node was restarted")?;
+        control.start(cluster, node).await.context("no running node was restarted")?;
     }
     for node in stopped {
         await_return(cluster, node).await.context("no running node was restarted")?;
@@ -101,6 +104,45 @@ async fn ensure_in_sight(nodes: &[&Node], status: &Status) -> anyhow::Result<()>
         Ok(())
     });
     try_join_all(checks).await.map(drop)
+}
+
+/// A firewall can refuse a connection in the name of a node that runs. So no other node may gainsay the refusal.
+async fn ensure_down(cluster: &ClusterDir, nodes: &[&Node], status: &Status) -> anyhow::Result<()> {
+    let unseen = Vec::from_iter(nodes.iter().copied().filter(|node| !status.is_up(node)));
+    let started = Instant::now();
+    loop {
+        // Other nodes may take a few seconds to notice a death.
+        let is_last = started.elapsed() >= PEER_PATIENCE;
+        let Some(name) = first_gainsaid(cluster, &unseen, status).await else { return Ok(()) };
+        ensure!(
+            !is_last,
+            "{name} refuses this machine's connections, but other nodes show that it may run; open its \
+             ports to this machine"
+        );
+        tokio::time::sleep(POLL).await;
+    }
+}
+
+async fn first_gainsaid<'a>(
+    cluster: &ClusterDir,
+    unseen: &[&'a Node],
+    status: &Status,
+) -> Option<&'a str> {
+    if unseen.is_empty() {
+        return None;
+    }
+    let sightings = Sightings::of(cluster).await;
+    for node in unseen {
+        let (up, down): (Vec<_>, Vec<_>) = cluster.members(node).partition(|it| status.is_up(it));
+        // A majority cannot be down while its group serves anyone.
+        let is_majority = REPLICATED.contains(&node.role) && down.len() >= up.len();
+        if sightings.runs(node) == Some(true)
+            || (is_majority && hearsay::client_of(cluster, node.role).await.is_some())
+        {
+            return Some(&node.name);
+        }
+    }
+    None
 }
 
 async fn await_return(cluster: &ClusterDir, node: &Node) -> anyhow::Result<()> {

@@ -39,7 +39,12 @@ pub enum Error {
     )]
     LedgerWentBack(Height),
     #[error(
-        "the sequencers' data is older than the backup there, so that was left as it is; restore \
+        "the ledger has lost final blocks that the sequencers saw, so the backup was left as it is; \
+         see docs/recovery.md"
+    )]
+    BlocksLost,
+    #[error(
+        "the sequencers' data is older than the backup there or the ledger, so the backup was left as it is; restore \
          from it, or name a new place"
     )]
     SequencersWentBack,

@@ -8,7 +8,7 @@ use veil_api::custody::CustodyClient;
 use veil_api::ledger::LedgerClient;
 use veil_api::orders::OrdersClient;
 use veil_api::sequencer::SequencerClient;
-use veil_protocol::{Charter, Refusal, Unavailable};
+use veil_protocol::{Charter, Height, Refusal, Unavailable};
 use veil_replication::{Image, ImageSource, status_of};
 use veil_rpc::{Identity, NodeUrl};
 
@@ -49,6 +49,10 @@ pub struct Capture {
     pub data_keys: Vec<Vec<u8>>,
     /// What [`ORDERS_ERA`](crate::ORDERS_ERA) holds, if the sequencers know it.
     pub(crate) orders_era: Option<Vec<u8>>,
+    /// Why their leader took no trades once the images were taken, if that was so.
+    pub(crate) trouble: Option<Unavailable>,
+    /// The latest final block that their log had named before that.
+    pub(crate) logged_height: Height,
     pub(crate) moment: Moment,
     pub(crate) ledger: Taken,
     /// Or why no sequencer gave one, so that the earlier backup's must stand in.
@@ -122,6 +126,14 @@ impl Source {
                     (taken, _) => Ok(taken?),
                 },
             };
+            let leader = match sequencers.is_ok() {
+                true => match self.sequencers.status().await.ok().filter(|status| status.leader) {
+                    // The next image waits for a leader, or fails.
+                    None => continue,
+                    leader => leader,
+                },
+                false => None,
+            };
             let status = self.ledger.status().await?;
             if status.finalized != last
                 || (sequencers.is_ok() && self.orders_era().await != orders_era)
@@ -142,6 +154,11 @@ impl Source {
                 charter: status.charter,
                 data_keys,
                 orders_era,
+                logged_height: leader.as_ref().map_or(0, |leader| leader.height),
+                trouble: match leader.and_then(|leader| leader.refusing) {
+                    Some(Refusal::Unavailable { cause, .. }) => Some(cause),
+                    _ => None,
+                },
                 moment,
                 ledger,
                 sequencers,
@@ -158,18 +175,6 @@ impl Source {
 
     async fn orders_era(&self) -> Option<Vec<u8>> {
         borsh::to_vec(&self.orders.status(Duration::ZERO).await.ok()?.era).ok()
-    }
-
-    /// Why the leading sequencer takes no trades, if that is so.
-    pub(crate) async fn sequencers_trouble(&self) -> Result<Option<Unavailable>, Error> {
-        let status = self.sequencers.status().await?;
-        if !status.leader {
-            return Err(Error::NoReplica("sequencer", "none leads".into()));
-        }
-        Ok(match status.refusing {
-            Some(Refusal::Unavailable { cause, .. }) => Some(cause),
-            _ => None,
-        })
     }
 
     /// It stays with one member while it can, as each has snapshots of its own.

@@ -1,7 +1,7 @@
 //! Whether a running cluster continues the history of the backup that it would replace.
 
 use tonic::Code;
-use veil_protocol::Unavailable;
+use veil_protocol::{Height, Unavailable};
 use veil_replication::ImageSource;
 
 use crate::copier::read_up_to;
@@ -38,6 +38,7 @@ pub(crate) async fn ensure_follows(
     if !source.has_final_block(&earlier.moment).await? {
         return Err(Error::LedgerWentBack(earlier.moment.final_height).into());
     }
+    ensure_groups_agree(capture.trouble, capture.logged_height, capture.moment.final_height)?;
     let ledger = &mut capture.ledger;
     let [old_ledger, old] = &earlier.groups;
     let log_of = async |group, taken: &Taken, old| {
@@ -59,21 +60,33 @@ pub(crate) async fn ensure_follows(
             let files = files.and_then(|bytes| borsh::from_slice::<Files>(&bytes).ok());
             let before = files.and_then(|mut files| files.remove(ORDERS_ERA));
             let is_unbroken = before.is_some() && before == capture.orders_era;
-            Ok(without_log(is_unbroken, source.sequencers_trouble().await?)?)
+            Ok(without_log(is_unbroken, capture.trouble)?)
         }
         _ => Err(Error::SequencersWentBack.into()),
     }
 }
 
+/// A group that has gone back to a time after the earlier backup continues that, and only the other group knows.
+fn ensure_groups_agree(
+    trouble: Option<Unavailable>,
+    logged_height: Height,
+    final_height: Height,
+) -> Result<(), Error> {
+    match trouble {
+        Some(Unavailable::BehindLedger) => Err(Error::SequencersWentBack),
+        Some(Unavailable::LedgerRolledBack) => Err(Error::BlocksLost),
+        // They may not have heard from the ledger since it went back.
+        _ if logged_height > final_height => Err(Error::BlocksLost),
+        _ => Ok(()),
+    }
+}
+
 /// A group can go back only while it is stopped. Its leader tells of that by its `trouble`, if it knows.
 fn without_log(is_unbroken: bool, trouble: Option<Unavailable>) -> Result<Succession, Error> {
-    use Unavailable::{
-        BehindLedger, Fencing, LedgerRolledBack, LedgerStalled, NeedsUpgrade, NoQuorum,
-    };
+    use Unavailable::{Fencing, LedgerStalled, NeedsUpgrade, NoQuorum};
     match trouble {
-        Some(BehindLedger) => Err(Error::SequencersWentBack),
         _ if is_unbroken => Ok(Succession::Sure),
-        Some(cause @ (LedgerStalled | LedgerRolledBack | NoQuorum | Fencing | NeedsUpgrade)) => {
+        Some(cause @ (LedgerStalled | NoQuorum | Fencing | NeedsUpgrade)) => {
             Err(Error::SequencersInDoubt(cause))
         }
         _ => Ok(Succession::Unproven),
@@ -112,6 +125,18 @@ async fn compare(
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn groups_that_disagree_replace_no_backup() {
+        use Unavailable::{BehindLedger, LedgerRolledBack, LedgerStalled};
+        assert!(matches!(
+            ensure_groups_agree(Some(LedgerRolledBack), 9, 20),
+            Err(Error::BlocksLost)
+        ));
+        assert!(matches!(ensure_groups_agree(Some(LedgerStalled), 9, 8), Err(Error::BlocksLost)));
+        assert!(ensure_groups_agree(Some(BehindLedger), 9, 20).is_err());
+        assert!(ensure_groups_agree(Some(LedgerStalled), 9, 9).is_ok());
+    }
 
     #[test]
     fn sequencers_that_have_stopped_and_cannot_see_the_ledger_replace_no_backup() {

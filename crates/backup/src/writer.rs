@@ -57,6 +57,11 @@ impl Writer {
         Ok(Self { store, latest, number, held })
     }
 
+    /// Whether the place has a backup, which the next one would replace.
+    pub fn has_backup(&self) -> bool {
+        self.latest.is_some()
+    }
+
     /// False once the data key has been replaced by `key`.
     pub fn seals_with(&self, key: &DataKey) -> bool {
         self.store.keys.data.replacement() == key.replacement()

@@ -8,12 +8,13 @@ use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use serde_json::json;
 use veil_api::ledger::{Fate, LedgerClient, LedgerStatus, ReorgReport, SettingsChange};
-use veil_chain::{Call, export};
+use veil_chain::{Block, Call, Header, export};
 use veil_disk::durable;
 use veil_ledger::Imported;
 use veil_protocol::{Asset, Height, RulesVersion, SigningKey, Slot};
 use veil_wallet::Rollup;
 
+use crate::cluster::{ClusterDir, ensure_none_misses_blocks};
 use crate::node::{self, NodeConfig};
 use crate::{Output, Target};
 
@@ -128,7 +129,8 @@ impl Command {
             }
             Action::Export { out } => {
                 let context = || format!("cannot export to {}", out.display());
-                let blocks = export_to(&connect()?, &out).await.with_context(context)?;
+                let blocks =
+                    export_to(&connect()?, &out, &self.target).await.with_context(context)?;
                 let text = format!("wrote genesis and {blocks} final blocks to {}", out.display());
                 output.print(&json!({ "file": out, "blocks": blocks }), text)
             }
@@ -183,17 +185,54 @@ pub(crate) async fn pay_from_faucet(
 }
 
 /// Returns the number of blocks.
-async fn export_to(ledger: &LedgerClient, out: &Path) -> anyhow::Result<Height> {
+async fn export_to(ledger: &LedgerClient, out: &Path, target: &Target) -> anyhow::Result<Height> {
     // Renaming over a device or a pipe would replace it.
     ensure!(out.is_file() || !out.exists(), "it is not a regular file; name one that is");
     // Two exports to one file may overlap, as when a timer starts them.
     let draft = out.with_added_extension(format!("{:08x}.partial", rand::random::<u32>()));
-    let written = write_export(ledger, &draft).await;
+    let written = async {
+        let blocks = write_export(ledger, &draft).await?;
+        if out.exists() {
+            ensure_continues(&draft, out)?;
+            if let Some(dir) = &target.cluster {
+                ensure_none_misses_blocks(&ClusterDir::open(dir)?).await?;
+            }
+        }
+        Ok(blocks)
+    };
+    let written = written.await;
     match written {
         Ok(_) => durable::rename(&draft, out)?,
         Err(_) => durable::remove(&draft)?,
     }
     written
+}
+
+/// The `old` export may be the only copy of final blocks that the ledger has lost. What is damaged in it, or of
+/// another chain, does not count.
+fn ensure_continues(new: &Path, old: &Path) -> anyhow::Result<()> {
+    let open = |path| File::open(path).map(BufReader::new).map_err(durable::at(path));
+    let (genesis, mut blocks) = export::Reader::new(open(new)?)?;
+    let Ok((old_genesis, old_blocks)) = export::Reader::new(open(old)?) else { return Ok(()) };
+    if old_genesis != genesis {
+        return Ok(());
+    }
+    // A damaged header differs too, but no later block names it as its parent.
+    let mut differing = None::<Header>;
+    for Block { header, .. } in old_blocks.map_while(Result::ok) {
+        if differing.as_ref().is_some_and(|before| before.hash() == header.parent) {
+            break;
+        }
+        let own = blocks.next().transpose()?;
+        differing = own.is_none_or(|own| own.header != header).then_some(header);
+    }
+    match differing {
+        Some(Header { height, .. }) => bail!(
+            "it has final block {height}, which this ledger lacks, so it was left as it is; import it, \
+             or name a new file"
+        ),
+        None => Ok(()),
+    }
 }
 
 async fn write_export(ledger: &LedgerClient, path: &Path) -> anyhow::Result<Height> {

@@ -17,6 +17,7 @@ use veil_rpc::{Role, keyfile};
 use super::dir::{ADMIN_KEY, ClusterDir, GENESIS, KEYS, MANIFEST, RESTORED, UPGRADE};
 use super::key_marks;
 use super::node_files::DATA_KEY;
+use super::objectors::ensure_none_misses_blocks;
 use crate::node::CONFIG;
 use crate::{Output, describe};
 
@@ -144,6 +145,9 @@ impl Backup {
                 for flaw in session.writer.check().await? {
                     notice!("warning: {flaw}, so it is copied again");
                 }
+            }
+            if session.writer.has_backup() {
+                ensure_none_misses_blocks(&cluster).await?;
             }
             let files = |capture: &Capture| files_of(&cluster, capture);
             let warn = |warning| notice!("warning: {warning}");

@@ -21,7 +21,7 @@ use crate::eras::{self, Eras};
 use crate::ledger_clock::LedgerClock;
 use crate::log::Codec;
 use crate::ordering::OrderingState;
-use crate::saved_rules::{RulesFile, SavedRules};
+use crate::saved_rules::{CopyDates, RulesFile, SavedRules};
 
 const TICK: Duration = Duration::from_millis(20);
 const RULES_RETRY: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ pub struct Senses {
     pub holds_receipt_key: KeyCheck,
     pub directory: Arc<veil_api::orders::DirectoryCopy>,
     pub clock: SteadyClock,
-    pub saved_rules: Arc<SavedRules>,
+    pub saved_rules: watch::Receiver<Arc<SavedRules>>,
 }
 
 impl Senses {
@@ -78,7 +78,7 @@ impl Senses {
                 holds_receipt_key: self.holds_receipt_key.clone(),
                 unix_time: self.clock.unix_time(),
                 directory: self.directory.clone(),
-                saved_rules: self.saved_rules.clone(),
+                saved_rules: self.saved_rules.borrow().clone(),
             };
             let may_mark = !surroundings.is_unbroken && self.leadership.borrow().ready;
             core.send(Input::Tick(surroundings)).await;
@@ -187,34 +187,39 @@ async fn read_inbox(ledger: LedgerClient, from: u64, core: CoreHandle) {
     core.send(Input::InboxRead { from, entries }).await;
 }
 
-/// Copies the markets' rules to `file` whenever the log's are later than those that it has.
+/// Copies the markets' rules to `file` whenever the log's are later than those that it has. It forgets the copy
+/// that the replica `found` at its start once that has turned out to be misdated.
 pub async fn save_rules(
     core: CoreHandle,
     file: RulesFile,
     saved: watch::Sender<Time>,
+    found: watch::Sender<Arc<SavedRules>>,
+    clock: SteadyClock,
 ) -> Infallible {
     let copy = |ordering: &OrderingState| {
         let orders = ordering.orders();
         SavedRules { set_at: orders.record.rules_set_at, markets: orders.table().markets() }
     };
-    let mut saved_at = *saved.borrow();
+    let mut dates = CopyDates::new(*saved.borrow());
     loop {
         tokio::time::sleep(TICK).await;
+        let now = Time(0) + clock.unix_time();
         let set_at = core.summary.borrow().as_ref().map(|summary| summary.table.rules_set_at);
-        if set_at > Some(saved_at)
-            && let Some(rules) = core.read(copy).await.filter(|rules| rules.set_at > saved_at)
+        if dates.is_outdated(set_at.unwrap_or_default(), now)
+            && let Some(rules) =
+                core.read(copy).await.filter(|it| dates.is_outdated(it.set_at, now))
         {
             let (file, set_at) = (file.clone(), rules.set_at);
             let written = veil_host::blocking(move || file.write(rules)).await;
             // The log has the rules, so a failed copy holds up nobody.
-            let is_first_try = saved.send_replace(set_at) < set_at;
+            let is_first_try = saved.send_replace(set_at) != set_at;
             if let Ok(Err(error)) = written {
                 if is_first_try {
                     tracing::warn!("cannot keep a copy of the markets' rules: {error}");
                 }
                 tokio::time::sleep(RULES_RETRY).await;
-            } else {
-                saved_at = set_at;
+            } else if dates.note_written(set_at) {
+                found.send_replace(Arc::default());
             }
         }
     }

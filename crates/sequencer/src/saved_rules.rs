@@ -15,6 +15,43 @@ pub struct SavedRules {
     pub markets: Vec<Rules>,
 }
 
+impl SavedRules {
+    /// Those to log at `now`, if the log's own were set at `logged_at`.
+    ///
+    /// A date in the future is that of a wrong clock, and does not show which rules are later. Such a copy then
+    /// only fills a log that has none, or halts a market.
+    pub(crate) fn lacking(&self, logged_at: Time, now: Time) -> impl Iterator<Item = &Rules> {
+        let is_dated = self.set_at <= now || logged_at == Time::default();
+        let is_later = self.set_at > logged_at;
+        self.markets.iter().filter(move |rules| is_later && (is_dated || rules.halted))
+    }
+}
+
+/// Decides when the log's rules replace a copy.
+pub(crate) struct CopyDates {
+    /// What the file says.
+    written: Time,
+    /// The latest time at which the copy can truly have been made.
+    made_by: Time,
+}
+
+impl CopyDates {
+    pub fn new(written: Time) -> Self {
+        Self { written, made_by: written }
+    }
+
+    /// Whether the log's rules of `logged_at` are later than the copy.
+    pub fn is_outdated(&mut self, logged_at: Time, now: Time) -> bool {
+        self.made_by = self.made_by.min(now);
+        logged_at > self.made_by && logged_at != self.written
+    }
+
+    /// Returns whether the date has gone back.
+    pub fn note_written(&mut self, set_at: Time) -> bool {
+        set_at < std::mem::replace(self, Self::new(set_at)).written
+    }
+}
+
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Contents {
     rules: SavedRules,
@@ -70,5 +107,20 @@ impl RulesFile {
 
     fn hash(&self, rules: &SavedRules) -> [u8; 32] {
         hash_of("veil/logged-rules", &(self.chain, rules))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_copy_from_the_future_gives_way_to_the_next_change_but_to_no_older_one() {
+        let mut dates = CopyDates::new(Time(900));
+        assert!(!dates.is_outdated(Time(900), Time(100)));
+        assert!(!dates.is_outdated(Time(50), Time(100)));
+        assert!(dates.is_outdated(Time(110), Time(120)));
+        assert!(dates.note_written(Time(110)));
+        assert!(!dates.is_outdated(Time(110), Time(130)));
     }
 }

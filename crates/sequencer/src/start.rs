@@ -146,13 +146,13 @@ pub async fn start(
     shells.spawn(final_blocks::follow(ledger.clone(), tip.clone(), core.summary.clone(), traced));
     let witnesses = Witnesses::new(replica.clone());
     let rules_file = RulesFile::beside(&config.genesis, genesis_rules.chain);
-    let saved_rules = Arc::new(rules_file.read());
-    let (saved, rules_saved_at) = watch::channel(saved_rules.set_at);
-    shells.spawn(io_requests::save_rules(core.clone(), rules_file, saved));
+    let (found, saved_rules) = watch::channel(Arc::new(rules_file.read()));
+    let (saved, rules_saved_at) = watch::channel(saved_rules.borrow().set_at);
     let held_keys = receipt_signer.keys.clone();
     let veil_replication::Config { memo_dir, data_dir, .. } = &config.replication;
     let clock = SteadyClock::open(memo_dir.as_deref(), &genesis_rules.chain.to_string(), data_dir);
     shells.spawn(clock.clone().keep());
+    shells.spawn(io_requests::save_rules(core.clone(), rules_file, saved, found, clock.clone()));
     let senses = Senses {
         clock: clock.clone(),
         testimony: witnesses.testimony.subscribe(),

@@ -284,11 +284,12 @@ impl TableLeader {
             let command = OperatorCommand::Directory(surroundings.directory.directory.clone());
             self.waiting.push_front((Input::Operator(command), own));
         }
-        if let Some(saved) = step.admission.surroundings().map(|known| &known.saved_rules)
-            && saved.set_at > step.ordering.orders().record.rules_set_at
+        let logged_at = step.ordering.orders().record.rules_set_at;
+        if let Some(known) = step.admission.surroundings()
+            && known.saved_rules.set_at > logged_at
             && !std::mem::replace(&mut self.has_proposed_rules, true)
         {
-            for rules in &saved.markets {
+            for rules in known.saved_rules.lacking(logged_at, Time(0) + known.unix_time) {
                 let input = Input::Operator(OperatorCommand::Rules(*rules));
                 self.waiting.push_front((input, Origin { weight: 1, ..own }));
             }

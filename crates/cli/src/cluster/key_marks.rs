@@ -104,6 +104,22 @@ pub(super) fn ensure_held(
     Ok(())
 }
 
+/// No node's folder can be written without a file for each of its keys, and the ledger needs none of these.
+pub(super) fn stand_in_for_lost_files(cluster: &ClusterDir) -> anyhow::Result<()> {
+    for kind in [KeyKind::Operator, KeyKind::Receipt, KeyKind::Unsealing] {
+        let path = cluster.key_path(kind);
+        if !exists(&path)? {
+            keyfile::generate(&path)?;
+            notice!(
+                "warning: {} was missing, and now has a new key that the chain does not know. The \
+                 nodes that need the lost one will not start, but the ledger will.",
+                path.display()
+            );
+        }
+    }
+    Ok(())
+}
+
 /// The public keys that `decree` puts in force, each with the file of its secret.
 fn named_by(cluster: &ClusterDir, decree: &Decree) -> anyhow::Result<Vec<(PathBuf, Vec<u8>)>> {
     let one = |kind, public| vec![(cluster.key_path(kind), public)];

@@ -109,6 +109,9 @@ impl Restore {
             outdated
                 .iter()
                 .try_for_each(|(name, saved)| durable::write(&cluster.path().join(name), saved))?;
+            if self.without_keys {
+                key_marks::stand_in_for_lost_files(&cluster)?;
+            }
             folders::prepare(&mut cluster, &files, placements)?;
             markets::hand_rules(&cluster, &files, &moment, &decrees)?;
             let export = self.export.as_deref().filter(|_| final_height > moment.final_height);

@@ -97,7 +97,7 @@ def test_a_trade_shows_in_orders_trades_and_the_balance(
     before = exchange.fetch_balance()
 
     killed = exchange.create_limit_buy_order(MARKET, 2, 2000, {"timeInForce": "FOK"})
-    assert (killed["status"], killed["filled"], killed["timeInForce"]) == ("canceled", 0, "FOK")
+    assert (killed["status"], killed["filled"], killed["timeInForce"]) == ("expired", 0, "FOK")
     with pytest.raises(ccxt.OrderImmediatelyFillable):
         exchange.create_post_only_order(MARKET, "limit", "buy", 1, 2000)
     order = checked(exchange, exchange.create_market_buy_order(MARKET, 1))
@@ -139,7 +139,25 @@ def test_prices_round_in_their_owners_favour(exchange: veilmarket) -> None:
     assert exchange.create_limit_sell_order(MARKET, 1, 3000.001)["price"] == 3000.01
     assert exchange.create_limit_buy_order(MARKET, 1, 899.9999999999999)["price"] == 900
     stop = exchange.create_stop_limit_order(MARKET, "sell", 1, 700.001, 800.009)
-    assert (stop["price"], stop["triggerPrice"]) == (700.01, 800)
+    assert (stop["price"], stop["info"]["stop"]) == (700.01, "800")
+    assert exchange.fetch_order(stop["id"])["triggerPrice"] == 800.009
+
+
+def test_a_new_stop_that_has_traded_is_left_for_the_bot_to_fetch(
+    exchange: veilmarket, other: veilmarket, daemon: Daemon
+) -> None:
+    other.create_limit_buy_order(MARKET, 1, 1990)
+    # The repeat of a lost answer finds the stop filled.
+    with lossy_link(daemon, losses=1) as link:
+        bot = veilmarket(daemon.config(link.port, timeout=3000))
+        stop = bot.create_limit_sell_order(MARKET, 1, 1900, {"stopLossPrice": 2000})
+    assert (stop["status"], stop["filled"]) == (None, 1)
+    assert exchange.fetch_order(stop["id"])["status"] == "closed"
+
+
+def test_tickers_of_another_type_of_market_are_none(exchange: veilmarket) -> None:
+    assert MARKET in exchange.fetch_tickers(None, {"type": "spot"})
+    assert exchange.fetch_tickers(None, {"type": "swap"}) == {}
 
 
 def test_a_trigger_that_is_reached_is_refused_unless_it_is_a_repeat_or_a_stop_loss(

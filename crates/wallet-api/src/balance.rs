@@ -33,6 +33,9 @@ pub struct BalanceReport {
     ledger_balances: Vec<Funds>,
     ledger_accounts: Vec<LedgerAccount>,
     unfinished: Vec<Unfinished>,
+    /// Every node answered. It may rest on the operator's signed word, as receipted trades do.
+    current: bool,
+    /// It is `current`, and the ledger has confirmed that word, which on a busy chain takes longer.
     up_to_date: bool,
     /// The folder has only a view key. It sees no open order or offer, so `available` includes their funds.
     watch_only: bool,
@@ -115,6 +118,7 @@ impl BalanceReport {
                 })
                 .collect(),
             unfinished: balance.unfinished.iter().map(unfinished).collect(),
+            current: balance.is_current,
             up_to_date: balance.up_to_date,
             watch_only: balance.is_watch_only,
         }

@@ -274,8 +274,10 @@ class WaitingWithdrawal(TypedDict):
 
 class WalletReport(TypedDict):
     account: str
+    chain: str
     may_move_funds: bool
     may_trade: bool
+    storage_key: str
     watch_only: bool
 
 
@@ -742,6 +744,7 @@ class BalanceReport(TypedDict):
     arriving: list[Funds]
     available: list[Funds]
     balances: list[Funds]
+    current: bool
     exiting: list[Funds]
     in_offers: list[Funds]
     in_orders: list[Funds]

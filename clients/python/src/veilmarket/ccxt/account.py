@@ -2,12 +2,13 @@
 
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import TypeVar
 
 import ccxt
 
 from ..client import PAUSE_SECONDS, Client
-from ..errors import Unavailable, WalletError
+from ..errors import Denied, Refused, Unavailable, WalletError
 from ..schemas import BalanceReport, NumberedFill, OrdersReport
 from . import structures
 from .base import Base, Cursor, Params, Structure, read_params
@@ -35,7 +36,8 @@ async def confirmed(
 
 async def current_balance(wallet: Client) -> BalanceReport | None:
     report = await wallet.balance()
-    return report if report["up_to_date"] else None
+    # On a busy chain some of it always rests on the operator's signature, as receipted trades do.
+    return report if report["up_to_date"] or report.get("current") else None
 
 
 async def last_fill(wallet: Client) -> int | None:
@@ -95,7 +97,15 @@ async def fetch_order(
     exchange: Base, id: str | None, symbol: str | None = None, params: Params = None
 ) -> Structure:
     id = await id_of(exchange, id, read_params(params, "clientOrderId"))
-    return structures.order(exchange, await exchange.wallet().order(id))
+    wallet = exchange.wallet()
+    row = await wallet.order(id)
+    # CCXT cannot resume an order, and a bot places one again only once it has ended.
+    if row["status"] == "suspended" and exchange.options["cancelSuspended"]:
+        # A token may be unable to cancel it, and another device may have done so first.
+        with suppress(Denied, Refused):
+            await wallet.cancel(request_id=wallet.fresh_id(), id=row["id"])
+        row = await wallet.order(id)
+    return structures.order(exchange, row)
 
 
 async def fetch_open_orders(
@@ -233,13 +243,14 @@ async def fetch_order_trades(
     limit: int | None = None,
     params: Params = None,
 ) -> list[Structure]:
-    order = await fetch_order(exchange, id, symbol, params)
+    id = await id_of(exchange, id, read_params(params, "clientOrderId"))
+    order = await exchange.wallet().order(id)
     last = await confirmed(exchange, "trades", last_fill)
     fills: list[NumberedFill] = []
     for after in reversed(range(0, last, FILLS_IN_PAGE)):
         # A reversal and the trade that it takes back both go uncounted.
         reversals = sum(fill.get("voids") is not None for fill in fills)
-        if len(fills) - 2 * reversals >= len(order["info"]["fills"]):
+        if len(fills) - 2 * reversals >= len(order["fills"]):
             break
         page = await read_page(exchange.wallet(), after, min(FILLS_IN_PAGE, last - after))
         fills[:0] = (fill for fill in page if fill.get("order") == order["id"])

@@ -1,9 +1,10 @@
 """What the blocking and the asynchronous exchange have in common."""
 
+import sys
 from collections import OrderedDict
 from collections.abc import Iterator
 from contextlib import contextmanager
-from decimal import ROUND_HALF_UP, Decimal
+from decimal import ROUND_DOWN, ROUND_HALF_UP, Context, Decimal
 from typing import Any, NamedTuple, Self
 
 import ccxt
@@ -80,6 +81,8 @@ class Base(BaseExchange):
         self.cursors: OrderedDict[tuple[str | None, int], Cursor] = OrderedDict()
         # The latest orders by their ids, as the bot was last given them.
         self.known_orders: OrderedDict[str, OrderRow] = OrderedDict()
+        # The latest stops' triggers as they were asked for, by their request ids.
+        self.triggers: OrderedDict[str, str] = OrderedDict()
 
     def wallet(self) -> Client:
         """CCXT reads every attribute as it makes an exchange, so this cannot be a property."""
@@ -111,6 +114,7 @@ class Base(BaseExchange):
                 "options": {
                     "markets": [],
                     "hiddenAmount": None,
+                    "cancelSuspended": True,
                     "defaultSlippage": 0.005,
                     "repeatFor": REPEAT_FOR_SECONDS * 1000,
                 },
@@ -133,6 +137,12 @@ class Base(BaseExchange):
         role = "taker" if type == "market" else takerOrMaker
         fee = self.currencies["FEE"]["info"]["fee"] if role == "taker" else "0"
         return {"type": role, "currency": "FEE", "rate": None, "cost": self.parse_number(fee)}
+
+    def amount_in_steps(self, symbol: str, name: str, amount: Number) -> str:
+        """A float's last digits are only its rounding, and may ask for more than the wallet has."""
+        if isinstance(amount, float):
+            amount = within_float(positive(name, amount))
+        return str(self.amount_to_precision(symbol, decimal(name, amount)))
 
     def price_to_precision(self, symbol: str, price: Number) -> str:
         return self.price_on_tick(symbol, positive("price", price), ROUND_HALF_UP)
@@ -168,6 +178,11 @@ def positive(name: str, number: Number) -> Decimal:
 def meant(name: str, number: Number) -> Decimal:
     """Drops the error of a float's arithmetic, as in 0.1 + 0.2, which would cost a whole tick."""
     return positive(name, f"{number:.13g}" if isinstance(number, float) else number)
+
+
+def within_float(number: Decimal) -> Decimal:
+    """Cuts it to the digits that every float keeps."""
+    return Context(sys.float_info.dig, ROUND_DOWN).plus(number)
 
 
 def decimal(name: str, number: Number) -> str:

@@ -55,13 +55,16 @@ async def load(exchange: Base, *symbols: str | None) -> None:
 
 
 async def fetch_ticker(exchange: Base, symbol: str, params: Params = None) -> Structure:
-    return (await fetch_tickers(exchange, [symbol], params))[symbol]
+    read_params(params)
+    return (await fetch_tickers(exchange, [symbol]))[symbol]
 
 
 async def fetch_tickers(
     exchange: Base, symbols: list[str] | None = None, params: Params = None
 ) -> dict[str, Structure]:
-    read_params(params)
+    # Bots ask for each type of market in turn, and all of these are spot markets.
+    if read_params(params, "type").get("type", "spot") != "spot":
+        return {}
     await load(exchange, *symbols or [])
     tickers = {}
     for symbol in symbols or exchange.symbols:

@@ -79,10 +79,15 @@ class veilmarket(async_support.veilmarket):
             "tickers", symbols or list(await self.load_markets()), params
         )
 
-    watch_bids_asks = watch_tickers
+    async def watch_bids_asks(
+        self, symbols: list[str] | None = None, params: Params = None
+    ) -> dict[str, Structure]:
+        return await self._watch_prices(
+            "bids and asks", symbols or list(await self.load_markets()), params
+        )
 
     async def watch_ticker(self, symbol: str, params: Params = None) -> Structure:
-        return (await self.watch_tickers([symbol], params))[symbol]
+        return (await self._watch_prices("ticker", [symbol], params))[symbol]
 
     async def watch_order_book(
         self, symbol: str, limit: int | None = None, params: Params = None

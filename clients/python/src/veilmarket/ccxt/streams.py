@@ -148,7 +148,7 @@ class Trades(Events):
 
 
 def has_ended(order: Structure) -> bool:
-    return bool(order["status"] != "open")
+    return order["status"] not in ("open", "suspended")
 
 
 def progress(order: Structure) -> tuple[bool, float]:
@@ -233,7 +233,7 @@ class Orders(Events):
 
     async def look_up(self, id: str) -> None:
         try:
-            await self.note(await account.fetch_order(self.exchange, id))
+            await self.note(structures.order(self.exchange, await self.exchange.wallet().order(id)))
         except WalletError as error:
             if class_of(error) is not ccxt.OrderNotFound or id not in self.told:
                 raise
@@ -266,19 +266,21 @@ class Orders(Events):
         return any(id in past or (id in self.told and has_ended(self.told[id])) for id in ids)
 
     async def note(self, order: Structure) -> None:
-        """The feed can be behind the list, so only a step forward is news."""
+        """The feed can be behind the list, so only a step forward, a suspension or its end is news."""
         id = order["id"]
         is_unconfirmed = order["info"]["status"] == "unknown"
         if is_unconfirmed and not (id in self.told and has_ended(self.told[id])):
             self.unconfirmed.add(id)
         else:
             self.unconfirmed.discard(id)
-        if id in self.told and progress(order) <= progress(self.told[id]):
-            return
+        if old := self.told.get(id):
+            is_same = has_ended(old) or order["status"] == old["status"]
+            if progress(order) < progress(old) or (progress(order) == progress(old) and is_same):
+                return
         self.told.pop(id, None)
         self.told[id] = order
         if len(self.told) > UNREAD_MAX:
-            self.told.pop(next((id for id, old in self.told.items() if has_ended(old)), ""), None)
+            self.told.pop(next((id for id, it in self.told.items() if has_ended(it)), ""), None)
         await self.publish(id, dict(order))
 
 

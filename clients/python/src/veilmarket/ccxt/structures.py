@@ -4,9 +4,10 @@ import re
 from bisect import bisect_right
 from collections.abc import Sequence
 from decimal import Decimal
+from typing import assert_never
 
 from .. import schemas
-from .base import Base, Structure, tick_of
+from .base import Base, Structure, tick_of, within_float
 
 ORDERS_REMEMBERED = 10_000
 # An approximate time is when the trade's batch opened, and a batch settles within this.
@@ -14,14 +15,42 @@ BATCH_LIFE_MS = 600_000
 # A market with no price is taken for a cheap one, as rounding by too fine a tick costs a bot nothing.
 LOW_PRICE = "0.0001"
 
-# An order is open until the wallet knows that it has ended.
-ENDINGS = {
-    "filled": "closed",
-    "expired": "expired",
-    "cancelled": "canceled",
-    "replaced": "canceled",
-    "lost": "canceled",
-}
+# A float has 15 digits, so sums of such steps are exact up to ten million tokens.
+FINEST_STEP = Decimal("1e-8")
+
+ENDINGS = ("filled", "expired", "cancelled", "replaced", "lost")
+# Bots take `canceled` for a cancel that was asked for, and do not look at what such an order traded.
+OWNERS_CAUSES = ("cancelled", "replaced", "disconnected", "timer_fired")
+
+
+def status_of(row: schemas.OrderRow) -> str:
+    match status := row["status"]:
+        # An order whose standing is unknown may be trading.
+        case "open" | "unknown":
+            return "open"
+        case "suspended" | "off_book":
+            return "suspended"
+        case "filled":
+            return "closed"
+        case "cancelled" | "replaced":
+            return "canceled" if (row.get("cause") or status) in OWNERS_CAUSES else "expired"
+        case "expired" | "lost":
+            return "expired"
+        case _:
+            assert_never(status)
+
+
+def shown(exchange: Base, amount: str) -> str:
+    """The nearest float may be above the amount, and a bot that sent it back would lack the funds."""
+    return f"{within_float(Decimal(amount)):f}" if exchange.number is float else amount
+
+
+def filled_of(row: schemas.OrderRow) -> str:
+    """A sale can leave dust that no order can sell. A bot that counted it would try for ever."""
+    amount, filled = Decimal(row["amount"]), Decimal(row["filled"])
+    is_nearly_whole = row["status"] in ENDINGS and filled > 0 and amount - filled < FINEST_STEP
+    is_sold = row["side"] == "sell" and (row["status"] == "filled" or is_nearly_whole)
+    return row["amount"] if is_sold and filled < amount else row["filled"]
 
 
 def currency(exchange: Base, token: schemas.TokenRow) -> Structure:
@@ -49,6 +78,10 @@ def market(
         base, quote = quote, base
         decimals = next(token["decimals"] for token in tokens if token["symbol"] == base)
         lot = f"1e-{decimals}"
+    step = Decimal(lot)
+    while step < FINEST_STEP:
+        step = step.scaleb(1)
+    lot = f"{step:f}"
     symbol = f"{base}/{quote}"
     tick = str(tick_of(symbol, rules, Decimal(prices.get("bid") or prices.get("ask") or LOW_PRICE)))
     # An order must reach either least, and CCXT's limits must all hold. So it gets just one.
@@ -108,8 +141,8 @@ def order_book(exchange: Base, ticker: Structure) -> Structure:
 
 
 def balance(exchange: Base, report: schemas.BalanceReport) -> Structure:
-    total = {funds["asset"]: funds["amount"] for funds in report["balances"]}
-    free = {funds["asset"]: funds["amount"] for funds in report["available"]}
+    total = {funds["asset"]: shown(exchange, funds["amount"]) for funds in report["balances"]}
+    free = {funds["asset"]: shown(exchange, funds["amount"]) for funds in report["available"]}
     # Bots index the balance by their market's tokens, also when they hold none.
     traded = {market[side] for market in exchange.markets.values() for side in ("base", "quote")}
     accounts = {
@@ -137,12 +170,12 @@ def order(exchange: Base, row: schemas.OrderRow) -> Structure:
         "timeInForce": next(force for force, holds in forces.items() if holds),
         "side": row["side"],
         "price": row.get("price"),
-        "triggerPrice": row.get("stop"),
-        "amount": row["amount"],
-        "filled": row["filled"],
+        "triggerPrice": exchange.triggers.get(row.get("request_id") or "", row.get("stop")),
+        "amount": shown(exchange, row["amount"]),
+        "filled": shown(exchange, filled_of(row)),
         "cost": row["value"],
         "average": row.get("average_price"),
-        "status": ENDINGS.get(row["status"], "open"),
+        "status": status_of(row),
         "fee": fee,
         "info": row,
     }
@@ -160,7 +193,7 @@ def trade(exchange: Base, fill: schemas.NumberedFill) -> Structure:
         "takerOrMaker": "taker" if Decimal(fill["fee"]["amount"]) else "maker",
         "side": fill["side"],
         "price": fill.get("price"),
-        "amount": fill["base"]["amount"],
+        "amount": shown(exchange, fill["base"]["amount"]),
         "cost": fill["quote"]["amount"],
         "fee": {"currency": fill["fee"]["asset"], "cost": fill["fee"]["amount"]},
         "info": fill,

@@ -41,7 +41,14 @@ async def create_order(
 ) -> Structure:
     call = await order_call(exchange, symbol, type, side, amount, price, params)
     trader = await exchange.trader()
-    return await as_it_stands(exchange, await trader.place(**call))
+    order = await as_it_stands(exchange, await trader.place(**call))
+    # A bot expects neither a new stop nor a cancelled order to have traded, and would not book
+    # that. With no status, it fetches the order.
+    has_ended = order["info"]["status"] in structures.ENDINGS
+    is_unexpected = has_ended and (call.get("stop") or order["status"] == "canceled")
+    if is_unexpected and order["filled"] and (params or {}).get("clientOrderId") is None:
+        order["status"] = None
+    return order
 
 
 async def order_call(
@@ -74,7 +81,7 @@ async def order_call(
         request_id=id_to_send(exchange, chosen_id),
         market=symbol,
         side="buy" if side == "buy" else "sell",
-        amount=exchange.amount_to_precision(symbol, decimal("amount", amount)),
+        amount=exchange.amount_in_steps(symbol, "amount", amount),
         ioc=force == "IOC" or type == "market",
         fok=force == "FOK",
         post_only=force == "PO" or bool(given.get("postOnly")),
@@ -82,7 +89,7 @@ async def order_call(
         exchange=given.get("exchange"),
     )
     if "show" in given:
-        call["show"] = exchange.amount_to_precision(symbol, decimal("show", given["show"]))
+        call["show"] = exchange.amount_in_steps(symbol, "show", given["show"])
     slippage = fraction(given.get("slippage", exchange.options["defaultSlippage"]))
     if price is None:
         # The wallet takes whole millionths.
@@ -96,6 +103,11 @@ async def order_call(
             call["price"] = signable_price(exchange, call, meant("price", price))
     if stops:
         stop = call["stop"] = exchange.price_on_tick(symbol, stops.pop(), STOP_ROUNDING[side])
+        # No price lies between the two. A bot that saw the rounded one would move its stop for ever.
+        asked = next(given[name] for name in STOPS if name in given)
+        exchange.triggers[str(call["request_id"])] = decimal("trigger", asked)
+        if len(exchange.triggers) > structures.ORDERS_REMEMBERED:
+            exchange.triggers.popitem(last=False)
         if "stopLossPrice" not in given:
             with exchange.wallet().preparing(chosen_id):
                 await check_trigger(exchange, call, Decimal(stop), "stopPrice" in given)
@@ -180,7 +192,7 @@ async def edit_order(
         )
     call = ReplaceCall(request_id=id_to_send(exchange, chosen_id), id=old["id"])
     if amount is not None:
-        call["amount"] = exchange.amount_to_precision(symbol, decimal("amount", amount))
+        call["amount"] = exchange.amount_in_steps(symbol, "amount", amount)
     if price is not None:
         call["price"] = exchange.price_on_tick(symbol, meant("price", price), LIMIT_ROUNDING[side])
     trader = await exchange.trader()

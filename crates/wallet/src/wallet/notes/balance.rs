@@ -46,7 +46,9 @@ pub struct Balance {
     /// Commands that have or may have taken effect, and were interrupted before they said so.
     pub unfinished: Vec<Unfinished>,
     /// The operator answered, so what other devices and takers did is all counted.
-    /// And the ledger has confirmed all that the operator said of final batches.
+    pub is_current: bool,
+    /// And the ledger has confirmed all that the operator said of final batches. On a busy chain,
+    /// some of that is always unconfirmed.
     pub up_to_date: bool,
 }
 
@@ -87,6 +89,8 @@ impl Wallet {
             && !view.ledger.finalized.frozen;
         let accounts = self.accounts_ahead(view).await?;
         let held = accounts.each.iter().map(|account| (account.id, account.staying()));
+        let is_current =
+            view.operator.is_ok() && view.knows_orders && !view.is_behind && accounts.is_exact;
         Ok(Balance {
             account_id: self.account(),
             is_watch_only: self.is_watch_only(),
@@ -104,11 +108,8 @@ impl Wallet {
             offers: self.state.payments.listed_offers(view).cloned().collect(),
             invoices: self.state.payments.open_invoices(view).cloned().collect(),
             unfinished: self.unfinished(),
-            up_to_date: view.operator.is_ok()
-                && view.knows_orders
-                && !view.is_behind
-                && accounts.is_exact
-                && !self.state.sync.has_unconfirmed(),
+            is_current,
+            up_to_date: is_current && !self.state.sync.has_unconfirmed(),
         })
     }
 }

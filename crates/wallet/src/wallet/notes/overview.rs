@@ -67,6 +67,7 @@ impl Overview {
             total,
             in_orders: less(&unlent, &available),
             available,
+            is_current: self.balance.is_current && pulse.is_in_touch,
             up_to_date: self.balance.up_to_date && pulse.is_in_touch,
             ..self.balance.clone()
         }
@@ -74,6 +75,6 @@ impl Overview {
 
     /// Whether its lines have all that the desk knows.
     pub fn has_all_lines(&self, pulse: &Pulse) -> bool {
-        self.balance.up_to_date && pulse.is_in_touch && self.spends_taken == pulse.last_spend
+        self.balance.is_current && pulse.is_in_touch && self.spends_taken == pulse.last_spend
     }
 }

@@ -40,7 +40,7 @@ A browser opens and renames files only asynchronously, and the wallet does both 
 | redb as a file system | After a failed write it must be opened again, so it needs a cache of unsaved changes on top. Each start is after a kill, and would repair it |
 | Files in memory, and two append-only stores | Chosen. A sync is one frame and one flush, and a failed one is simply tried again. It is tested natively, with failed writes and power cuts |
 
-The cost is that the whole folder is in memory. A flaw with a whole frame behind it is reported as damage. A flaw in the last frame cannot be told from a write that was cut short, and takes the folder back by that one sync.
+The cost is that the whole folder is in memory. A flaw with a whole frame behind it is reported as damage. A flaw in the last frame cannot be told from a write that was cut short, so [an empty frame follows each sync](bugs/damaged_last_frame.md).
 
 ### Tabs
 

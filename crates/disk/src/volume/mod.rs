@@ -167,13 +167,21 @@ impl Volume {
         self.tidy().or(Ok(()))
     }
 
-    /// Returns the frame's length.
+    /// Returns the length of what it has written.
+    ///
+    /// A flaw in the last frame would pass for a write that was cut short. So an empty frame follows
+    /// once the frame is stored, and the loss of that one takes nothing back.
     fn write(&mut self, frame: &Frame, offset: u64) -> io::Result<u64> {
         self.tidy()?;
-        let (bytes, store) = (frame.encode()?, self.store(frame.generation));
-        let written = store.write_at(&bytes, offset).and_then(|()| store.flush());
+        let seal = Frame { generation: frame.generation, ..Frame::default() };
+        let store = self.store(frame.generation);
+        let written = [frame, &seal].into_iter().try_fold(0, |length, frame| {
+            let bytes = frame.encode()?;
+            store.write_at(&bytes, offset + length).and_then(|()| store.flush())?;
+            Ok(length + bytes.len() as u64)
+        });
         self.is_untidy = written.is_err();
-        written.map(|()| bytes.len() as u64)
+        written
     }
 
     /// Leaves only the frames that count. Those are flushed first, as a killed writer may not have.

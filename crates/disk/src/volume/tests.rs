@@ -135,17 +135,18 @@ fn the_stores_stay_within_a_few_times_the_size_of_the_files() {
 }
 
 #[test]
-fn damage_before_the_last_frame_is_never_taken_for_an_earlier_state() {
+fn damage_is_never_taken_for_an_earlier_state() {
     let stores = stores(0, 0);
-    let (mut volume, mut last_start) = (open(&stores).unwrap(), 0);
+    let mut volume = open(&stores).unwrap();
     for name in ["key", "state", "log"] {
-        last_start = volume.end as usize;
         volume.find_or_create(name).contents.lock().write(b"contents", 0).unwrap();
         volume.sync().unwrap();
     }
-    for at in 0..last_start {
+    let seal_start = volume.end as usize - Frame::default().encode().unwrap().len();
+    for at in 0..volume.end as usize {
         stores[1].0.lock().bytes[at] ^= 1;
-        assert_eq!(open(&stores).err().map(|it| it.kind()), Some(io::ErrorKind::InvalidData));
+        let found = open(&stores).map(|it| files_of(&it).len()).map_err(|it| it.kind());
+        assert_eq!(found, if at < seal_start { Err(io::ErrorKind::InvalidData) } else { Ok(3) });
         stores[1].0.lock().bytes[at] ^= 1;
     }
     assert_eq!(files_of(&open(&stores).unwrap()).len(), 3);

@@ -131,7 +131,11 @@ impl Drop for Read {
 impl Contents {
     fn read(identity: &Identity, credentials: Arc<(Chain, PrivateKeyDer<'static>)>) -> Self {
         let authorities = identity.authority_certificates().ok();
-        let for_browsers = keyfile::read_bytes(&identity.for_browsers()).ok().map(Zeroizing::new);
+        let for_browsers = match keyfile::read_bytes(&identity.for_browsers()) {
+            Err(Error::Read { cause, .. }) if cause.kind() == std::io::ErrorKind::NotFound => None,
+            // One that cannot be read holds no certificate, so the last one stays.
+            read => Some(Zeroizing::new(read.unwrap_or_default())),
+        };
         Self { credentials, authorities, for_browsers, trust: identity.trust().map_err(Arc::new) }
     }
 

@@ -8,6 +8,4 @@ A model found the first by reading, and the others in Chromium, in 0.5.0.
 | With `=` or `/` in `VEIL_TOKEN`, the page stayed Stale | A WebSocket's subprotocol cannot have those characters | The page sends the token in hexadecimal, after `bearer-hex` |
 | With `--trade-only`, the page offered buttons that were then refused | It did not know what its token may do | `GET /wallet` says so, and the page hides the others |
 
-**Open.** A browser writes its storage to disk some seconds late, so one that is killed in that time can forget a call.
-
 **Test.** `tests/repro/page_retries_at_other_wallet.py`.

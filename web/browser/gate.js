@@ -4,22 +4,49 @@ import { byId, el, show } from "../shared/dom.js";
 import { all, field, formById, onSubmit, valueOf } from "../trading/controls.js";
 import { sentence } from "../trading/format.js";
 import { Line } from "./line.js";
+import { runningWallet } from "./names.js";
 
-/** @import { Finding, Opening } from "./types.js" */
+/** @import { Finding, Opened, Opening } from "./types.js" */
 
 /** How many words of a new phrase its owner must type back. */
 const CHECKED_WORDS = 3;
 const OTHER_TAB_PATIENCE_MS = 1500;
+/** The module tells this once a new wallet is in the browser's files. */
+const STORED = "stored";
+const MADE = "Your wallet is stored in this browser, and opens with the new passphrase.";
+const UNMADE = "No wallet here has been made from those words. To use them, restore a wallet.";
 
 /** What the browser had when it was last looked at. @type {Finding["has"] | undefined} */
 let found;
-let own = new Line("own");
+/** @type {Line | undefined} */
+let own;
 let phrase = "";
-/** @type {(line: Line) => void} */
+/** @type {(opened: Opened) => void} */
 let onOpen;
 
-/** @param {string} id */
+/**
+ * A worker that has failed may lack its files, or have started its only desk, so the next is new.
+ * @param {Opening} question
+ * @param {(notice: string) => void} [hear]
+ */
+async function ask(question, hear) {
+  const line = (own ??= new Line("own"));
+  try {
+    return await line.ask(question, hear);
+  } catch (error) {
+    line.close();
+    if (own === line) own = undefined;
+    throw error;
+  }
+}
+
+/** No secret stays in a step that the page has left. @param {string} id */
 function turnTo(id) {
+  for (const form of all("form", byId("gate"))) formById(form.id).reset();
+  if (id !== "words" && id !== "create") {
+    phrase = "";
+    for (const list of ["new-words", "checked-words"]) show(list, []);
+  }
   for (const step of all("[data-step]")) step.hidden = step.id !== id;
   show("gate-error", []);
   const step = byId(id);
@@ -51,36 +78,40 @@ async function open(step, title, question) {
   show("working-title", [new Text(title)]);
   show("working-notice", []);
   turnTo("working");
+  let isStored = false;
   try {
-    await own.ask(question(await readNodes()), (notice) =>
-      show("working-notice", [new Text(sentence(notice))]),
-    );
+    await ask(question(await readNodes()), (notice) => {
+      if (notice === STORED) isStored = true;
+      else show("working-notice", [new Text(sentence(notice))]);
+    });
   } catch (error) {
-    own.close();
-    own = new Line("own");
-    // The wallet may have been stored before the network failed.
-    const before = found;
-    await look(false);
-    turnTo(before === "none" && found === "locked" ? "unlock" : step);
-    return complain(error);
+    // Another tab's wallet is never joined from here, as it would pass for the one that was asked for.
+    await look().catch(() => {});
+    const again = step === "create" ? firstStep() : step;
+    turnTo(found === "elsewhere" ? "taken" : isStored ? "unlock" : again);
+    complain(error);
+    if (isStored) byId("gate-error").append(el("p.alert.warn", MADE));
+    else if (step === "create") byId("gate-error").append(el("p.alert.warn", UNMADE));
+    return;
   }
-  phrase = "";
-  for (const id of ["new-words", "checked-words"]) show(id, []);
-  for (const form of all("form", byId("gate"))) formById(form.id).reset();
-  onOpen(own);
+  onOpen({ line: /** @type {Line} */ (own) });
 }
 
-/** @param {boolean} turns Whether to show the step that fits. */
-async function look(turns) {
+async function look() {
   /** @type {Finding} */
-  const finding = await own.ask({ verb: "look" });
-  const isNew = finding.has !== found;
+  const finding = await ask({ verb: "look" });
   found = finding.has;
   byId("replaces").hidden = field(formById("restore"), "replaces").disabled = found === "none";
   if (finding.has === "damaged") show("damage", [new Text(sentence(finding.cause))]);
-  if (finding.has === "elsewhere" && (await joinOtherTab())) return;
-  if (turns && isNew) turnTo(firstStep());
-  if (finding.has === "elsewhere") setTimeout(() => look(true).catch(complain));
+}
+
+/** Joins the tab that has the wallet, or shows the step that fits. */
+async function enter() {
+  for (let isFirst = true; isFirst || found === "elsewhere"; isFirst = false) {
+    await look();
+    if (found === "elsewhere" && (await joinOtherTab())) return;
+    if (isFirst || found !== "elsewhere") turnTo(firstStep());
+  }
 }
 
 const firstStep = () =>
@@ -89,16 +120,18 @@ const firstStep = () =>
   ];
 
 async function joinOtherTab() {
-  const other = new Line("other");
+  const life = await runningWallet();
+  if (!life) return false;
+  const line = new Line("other");
   const signal = AbortSignal.timeout(OTHER_TAB_PATIENCE_MS);
-  const isOpen = await other.request("/wallet", { headers: {}, signal }).then(Boolean, () => false);
-  (isOpen ? own : other).close();
-  if (isOpen) onOpen(other);
+  const isOpen = await line.request("/wallet", { headers: {}, signal }).then(Boolean, () => false);
+  (isOpen ? own : line)?.close();
+  if (isOpen) onOpen({ line, life });
   return isOpen;
 }
 
 async function showNewPhrase() {
-  phrase ||= await own.ask({ verb: "newPhrase" });
+  phrase ||= await ask({ verb: "newPhrase" });
   show("new-words", numbered(phrase));
   turnTo("words");
 }
@@ -157,7 +190,6 @@ onSubmit(formById("restore"), () => {
 
 onSubmit(formById("unlock"), () => {
   const passphrase = field(formById("unlock"), "passphrase").value;
-  formById("unlock").reset();
   return open("unlock", "Unlocking…", (nodes) => ({ verb: "unlock", nodes, passphrase }));
 });
 
@@ -167,18 +199,19 @@ const TURNS = {
   create: askForWords,
   restore: () => turnTo("restore"),
   back: () => turnTo(firstStep()),
+  join: () => enter().catch(complain),
 };
 for (const button of all("[data-turns]"))
   button.onclick = () => TURNS[button.dataset.turns ?? ""]?.();
 
 /**
- * Returns the line to the open wallet.
- * @returns {Promise<Line>}
+ * Returns once a wallet is open, in this tab or in another.
+ * @returns {Promise<Opened>}
  */
 export const passGate = () =>
   new Promise((resolve) => {
     onOpen = resolve;
-    look(true).catch((error) => {
+    enter().catch((error) => {
       turnTo("unfit");
       complain(error);
     });

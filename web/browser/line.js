@@ -78,6 +78,11 @@ export class Line {
     return { status, text, time };
   }
 
+  /** A line has no limit of connections, and a frozen tab would keep its turn. @type {Carrier["inTurn"]} */
+  inTurn(_, read) {
+    return read();
+  }
+
   /** @type {Carrier["openFeed"]} */
   openFeed(target, hear, onEnd) {
     /** @type {Feed} */

@@ -8,6 +8,19 @@ import { WALLET } from "./names.js";
 /** A worker that has ended may lose its lock a little before its files. */
 const RELEASE_PATIENCE_MS = 5000;
 
+const NAMES = ["wallet-0", "wallet-1"];
+
+/** Whether the browser has removed them, which an open wallet does not notice. */
+export async function areErased() {
+  try {
+    const folder = await navigator.storage.getDirectory();
+    for (const name of NAMES) await folder.getFileHandle(name);
+    return false;
+  } catch (error) {
+    return error instanceof DOMException && error.name === "NotFoundError";
+  }
+}
+
 /** @param {string} name */
 async function open(name) {
   const folder = await navigator.storage.getDirectory();
@@ -40,7 +53,7 @@ export async function takeStores(patienceMs) {
       .catch(() => resolve(undefined)),
   );
   if (!unlock) return undefined;
-  host.stores = await Promise.all(["wallet-0", "wallet-1"].map(open));
+  host.stores = await Promise.all(NAMES.map(open));
   return () => {
     for (const store of host.stores.splice(0)) store.close();
     unlock();

@@ -1,5 +1,7 @@
 // The messages between the tabs and the worker.
 
+import type { Line } from "./line.js";
+
 /** What only the tab that has started the worker may ask. */
 export type Opening =
   | { verb: "look" | "newPhrase" | "awaitFailure" }
@@ -27,6 +29,12 @@ export interface Reply {
 
 /** What this browser has: no wallet, a locked one, one that cannot be read, or one in another tab. */
 export type Finding = { has: "none" | "locked" | "elsewhere" } | { has: "damaged"; cause: string };
+
+/** `life` is the lock that another tab's worker holds until it ends. */
+export interface Opened {
+  line: Line;
+  life?: string;
+}
 
 /** TypeScript declares this only for a project that is all workers. */
 export interface Store {

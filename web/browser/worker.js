@@ -1,7 +1,7 @@
 // Runs the wallet's module. Once the wallet is open, it also takes the calls of the site's other tabs.
 
 import { closeSocket, host, sockets } from "./host.js";
-import { WALLET, repliesTo } from "./names.js";
+import { LIFE, WALLET, repliesTo } from "./names.js";
 import { takeStores } from "./stores.js";
 import { tar } from "./tar.js";
 import load, * as wallet from "./veil_browser.js";
@@ -58,8 +58,10 @@ host.reply = (reply) => {
   const question = asked.get(reply.id);
   if (!question) return;
   if (reply.status) asked.delete(reply.id);
-  if (reply.status === 200 && ["unlock", "create"].includes(question.verb))
+  if (reply.status === 200 && ["unlock", "create"].includes(question.verb)) {
     others.onmessage = ({ data }) => void take(data);
+    void navigator.locks.request(LIFE + crypto.randomUUID(), () => new Promise(() => {}));
+  }
   if (question.verb === "openFeed" && !reply.status) {
     const count = (unread.get(question.tab) ?? 0) + 1;
     unread.set(question.tab, count);
@@ -110,7 +112,7 @@ async function look() {
 async function perform(id, question) {
   if (question.verb === "unlock" || question.verb === "create") {
     if (!(await takeStores(OPENING_PATIENCE_MS)))
-      throw new Error("another tab has opened the wallet; reload this one");
+      throw new Error("another tab has opened a wallet first");
   }
   switch (question.verb) {
     case "look":

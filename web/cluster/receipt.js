@@ -20,13 +20,13 @@ export async function follow(receipt) {
   show("finding", [note("Looking…")]);
   /** @type {Node | undefined} */
   let known;
-  while (!signal.aborted) {
+  for (let isFirst = true; !signal.aborted; isFirst = false) {
     const { answer, lasts, cause } = await lookUp(receipt);
     if (!cause) known = answer;
     const shown = known && cause ? [known, note(`That may be out of date: ${cause}.`)] : [answer];
     if (signal.aborted) return;
     show("finding", shown);
-    byId("finding").scrollIntoView({ block: "nearest" });
+    if (isFirst) byId("finding").scrollIntoView({ block: "nearest" });
     if (lasts) return;
     await new Promise((resolve) => setTimeout(resolve, REPEAT_MS));
   }

@@ -589,11 +589,20 @@ test("a sale of all that arrives late sells what was shown", async () => {
   await openMarket("ETH/USDC");
 });
 
+/**
+ * Saves a call as the page does.
+ * @param {object} saved
+ */
+const plant = (saved, tab = page) =>
+  tab.evaluate(
+    async (saved) => (await import(new URL("durable.js", location.href).href)).save(saved),
+    saved,
+  );
+
 test("an old call waits for Repeat, and is forgotten in all tabs at once", async () => {
   const other = await context.newPage();
   await other.goto(app.printed.url);
   await other.locator("#place[aria-disabled=false]").waitFor();
-  const { account } = await veil("wallet balance");
   for (const price of ["908", "909"]) {
     const body = { market: "ETH/USDC", side: "buy", amount: "0.1", price };
     const call = { path: "/orders", body };
@@ -605,10 +614,7 @@ test("an old call waits for Repeat, and is forgotten in all tabs at once", async
       repeatUntil: 0,
       doubt: "it is old",
     };
-    await other.evaluate(({ key, saved }) => localStorage.setItem(key, JSON.stringify(saved)), {
-      key: `call ${account} ${price}`,
-      saved,
-    });
+    await plant(saved, other);
   }
   await button("Forget it", "#outcomes .alert:has(b:text-is('908'))").click();
   await other.locator("#outcomes .alert", { hasText: /908Another tab/ }).waitFor();
@@ -624,7 +630,6 @@ test("an old call waits for Repeat, and is forgotten in all tabs at once", async
 
 test("an old call that has taken effect is reported, and one that never arrived is not sent", async () => {
   await settle();
-  const { account } = await veil("wallet balance");
   const call = { path: "/withdraw", body: { amount: "3", asset: "USDC" } };
   const { origin, hash } = new URL(app.printed.url);
   const answer = await fetch(origin + call.path, {
@@ -636,10 +641,7 @@ test("an old call that has taken effect is reported, and one that never arrived 
   // The page asks about the one that never arrived first.
   for (const [repeatUntil, id] of ["lost", "arrived"].entries()) {
     const saved = { id, source: id, title: id, call, repeatUntil, doubt: "it is old" };
-    await page.evaluate(({ key, saved }) => localStorage.setItem(key, JSON.stringify(saved)), {
-      key: `call ${account} ${id}`,
-      saved,
-    });
+    await plant(saved);
   }
   await shows("#outcomes", /arrived.*3 USDC will reach/);
   await button("Forget it", "#outcomes .alert:has(b:text-is('lost'))").click();
@@ -658,7 +660,7 @@ test("a call outlasts the loss of what the browser had yet to write out", async 
   await shows("#outcomes", "The outcome is unknown");
   await page.addInitScript(() => location.search === "?killed" && localStorage.clear());
   await page.goto(`${app.printed.api}/?killed`);
-  await shows("#outcomes", /911.*the browser stopped/);
+  await shows("#outcomes", /911.*The outcome is unknown/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
   await page.goto(`${app.printed.api}/`);
   await repeatUntil(/911.*The order is open/);
@@ -666,7 +668,7 @@ test("a call outlasts the loss of what the browser had yet to write out", async 
   await cancelAll();
 });
 
-test("a refused call that a killed browser brings back is not sent by itself", async () => {
+test("a killed browser does not bring a refused call back", async () => {
   await settle();
   await fillInBid("913");
   let unerased = "";
@@ -685,8 +687,83 @@ test("a refused call that a killed browser brings back is not sent by itself", a
   await shows("#freshness", "Live");
   await page.waitForTimeout(2000);
   assert.deepEqual(await openPrices(), []);
-  await button("Forget it").click();
+  assert.equal(await button("Repeat").count(), 0);
 });
+
+test("a call that release 0.7.0 has saved waits for its owner", async () => {
+  await settle();
+  const { account } = await veil("wallet balance");
+  const body = { market: "ETH/USDC", side: "buy", amount: "0.1", price: "914" };
+  const call = { path: "/orders", body };
+  const saved = {
+    id: "914",
+    source: "order",
+    title: "914",
+    call,
+    repeatUntil: Date.now() + 60_000,
+  };
+  await page.evaluate(
+    async ({ key, saved }) => {
+      const opening = indexedDB.open("veil");
+      await new Promise((opened) => (opening.onsuccess = opened));
+      const transaction = opening.result.transaction("calls", "readwrite");
+      transaction.objectStore("calls").put(saved, key);
+      await new Promise((stored) => (transaction.oncomplete = stored));
+    },
+    { key: `call ${account} 914`, saved },
+  );
+  await page.reload();
+  await shows("#outcomes", /914.*perhaps for another cluster/);
+  assert.deepEqual(await openPrices(), []);
+  await repeatUntil(/914.*The order is open/);
+  await cancelAll();
+});
+
+test("the browser's storage shows no account, amount or price", async () => {
+  await settle();
+  await page.route("**/orders", (route) =>
+    route.request().method() === "POST" ? route.abort() : route.continue(),
+  );
+  await fillInBid("915.25");
+  await button("Buy ETH").click();
+  await shows("#outcomes", "The outcome is unknown");
+  const stored = async () =>
+    JSON.stringify([
+      await context.storageState({ indexedDB: true }),
+      await page.evaluate(() => JSON.stringify(sessionStorage)),
+    ]);
+  const before = await stored();
+  await page.unrouteAll({ behavior: "ignoreErrors" });
+  await repeatUntil(/915.25.*The order is open/);
+  assert.match(before, /"calls"/);
+  assert.doesNotMatch(before + (await stored()), /915\.25|veil1|The order is open/);
+  await cancelAll();
+});
+
+test(
+  "a number with two readings is refused in every locale, and the page says why",
+  ofProgram,
+  async () => {
+    for (const locale of ["de-DE", "en-US"]) {
+      const tab = await browser.newPage({ locale });
+      await tab.goto(app.printed.url);
+      await tab.locator("#place[aria-disabled=false]", { hasText: "ETH" }).waitFor();
+      await tab.getByRole("radio", { name: "Limit" }).check();
+      for (const [amount, price, refusal] of [
+        ["0,1", "2.500", "limit price has two readings; type 2500 for the large number, or 2.5000"],
+        ["0,1", "1,990", "limit price has two readings; type 1990"],
+        ["1.000", "900", "amount has two readings; type 1000"],
+      ]) {
+        await tab.locator("#order-amount").fill(String(amount));
+        await tab.getByLabel("Limit price").fill(String(price));
+        await tab.locator("#place").click();
+        await tab.locator("#outcomes .bad", { hasText: `Not sent: the ${refusal}` }).waitFor();
+      }
+      await tab.close();
+    }
+    assert.deepEqual(await openPrices(), []);
+  },
+);
 
 test("a refusal says what to change", async () => {
   await settle();
@@ -726,7 +803,7 @@ test("the page does not pass on advice to run a command again", async () => {
 test("what a wallet that is cut off cannot know is not shown as zero", async () => {
   await page.route("**/balance", async (route) => {
     const report = await (await route.fetch()).json();
-    await route.fulfill({ json: { ...report, available: [], up_to_date: false } });
+    await route.fulfill({ json: { ...report, available: [], current: false, up_to_date: false } });
   });
   await shows("#balances tr", /^T043–$/);
   await page.unrouteAll({ behavior: "ignoreErrors" });
@@ -773,13 +850,9 @@ test("a wallet that only watches says so, and offers no way to spend", ofProgram
 });
 
 test("a wallet that only watches does not call an earlier call undone", ofProgram, async () => {
-  const { account } = await veil("wallet balance");
   const call = { path: "/withdraw", body: { amount: "3", asset: "USDC" } };
   const saved = { id: "arrived", source: "withdraw", title: "arrived", call, doubt: "it is old" };
-  await page.evaluate(({ key, saved }) => localStorage.setItem(key, JSON.stringify(saved)), {
-    key: `call ${account} arrived`,
-    saved: { ...saved, repeatUntil: 0 },
-  });
+  await plant({ ...saved, repeatUntil: 0 });
   await page.reload();
   await button("Repeat").click();
   await shows("#outcomes", "only a view key");

@@ -13,6 +13,9 @@ let carrier;
 /** @param {Carrier} chosen */
 export const useCarrier = (chosen) => void (carrier = chosen);
 
+/** @type {Carrier["inTurn"]} */
+export const inTurn = (part, read) => carrier.inTurn(part, read);
+
 /** The wallet has answered, and not with a result. */
 export class Problem extends Error {
   /**
@@ -66,7 +69,10 @@ export const logTime = () => Date.now() + logAheadMs;
  * @param {Record<string, string>} [headers]
  */
 async function request(target, body, headers = {}) {
-  if (state.wallet) headers["Veil-Account"] = state.wallet.account;
+  if (state.wallet) {
+    headers["Veil-Account"] = state.wallet.account;
+    headers["Veil-Chain"] = state.wallet.chain;
+  }
   const options = { headers, body, signal: AbortSignal.timeout(PATIENCE_MS) };
   const { status, text, time } = await carrier.request(target, options);
   if (time) logAheadMs = Number(time) - Date.now();

@@ -1,8 +1,9 @@
 // What the wallet holds.
 
-import { el, note, show } from "../shared/dom.js";
+import { byId, el, note, show } from "../shared/dom.js";
 import { table } from "./controls.js";
 import { assetsOf, decimal, estimate, funds } from "./format.js";
+import { FUNDS } from "./live.js";
 import { availableOf, hasPrices, state } from "./state.js";
 
 /** @import { Funds } from "./types.js" */
@@ -24,6 +25,8 @@ function worth(held) {
 }
 
 export function paintBalances() {
+  const isInDoubt = state.doubts.has(FUNDS) || !state.reach.ledger;
+  byId("balances").classList.toggle("dimmed", state.link === "live" && isInDoubt);
   if (!state.balance) return show("balances", [note("Reading…")]);
   const { balances, arriving, withdrawing, paying_out, ledger_balances } = state.balance;
   const rows = balances.map(({ asset, amount }) => [

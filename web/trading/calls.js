@@ -4,13 +4,22 @@
 // Every repeat has that id. All tabs follow the saved calls, and a lock lets one at a time send each.
 
 import { Problem, causeOf, get, isNews, logTime, post } from "./api.js";
-import { keep, kept, release } from "./durable.js";
+import {
+  discard,
+  end,
+  followRecords,
+  hasRecords,
+  isUnstored,
+  openCalls,
+  save,
+  sync,
+} from "./durable.js";
 import { sentence } from "./format.js";
-import { collect, leaveForSender, markSent, tellEnd, unmarkSent } from "./handover.js";
+import { awaitEnd, collect, endedElsewhere, ignoreEnd } from "./handover.js";
 import { readAll, sleep } from "./live.js";
 import { dismiss, tell } from "./outcomes.js";
-import { ADVICE, describe } from "./results.js";
-import { account, changed, state, waitingWithdrawal } from "./state.js";
+import { adviceOn, describe } from "./results.js";
+import { changed, state, waitingWithdrawal } from "./state.js";
 
 /** @import { Answer, Call, Saved } from "./types.js" */
 
@@ -19,34 +28,31 @@ const REPEAT_FOR_MS = 30_000;
 const REPEAT_EVERY_MS = 1000;
 const ASK_EVERY_MS = 3000;
 
-/** How the keys of this wallet's calls start, once the wallet is known. */
-let prefix = "";
+/** Whether the saved calls have been read. */
+let isReady = false;
 
 /** The ids of the calls that this tab is sending, or waits for another tab to send. @type {Set<string>} */
 export const running = new Set();
 /** The sources whose new call waits for its lock, and so is not saved yet. @type {Set<string>} */
 const starting = new Set();
 
-/**
- * The calls whose outcome is not known.
- * @returns {Saved[]}
- */
-export const openCalls = () =>
-  Object.keys(localStorage)
-    .filter((key) => prefix && key.startsWith(prefix))
-    .flatMap((key) => JSON.parse(localStorage.getItem(key) ?? "[]"))
-    .sort((one, other) => one.repeatUntil - other.repeatUntil);
-
 /** @param {string} id */
 const openCall = (id) => openCalls().find((open) => open.id === id);
 
-/** @param {Saved} open */
-const save = (open) => localStorage.setItem(prefix + open.id, JSON.stringify(open));
+/**
+ * Another tab may have ended the call since this one last read it.
+ * @param {string} id
+ */
+async function stillOpen(id) {
+  const isRead = await sync();
+  const open = openCall(id);
+  return isRead || isUnstored(id) || open?.call.path === "/cancel" ? open : undefined;
+}
 
 /** @param {string} source */
 export const maySend = (source) =>
   state.link === "live" &&
-  prefix !== "" &&
+  isReady &&
   !starting.has(source) &&
   !openCalls().some((open) => open.source === source);
 
@@ -80,19 +86,14 @@ export function send(source, title, call) {
   starting.add(source);
   // It is saved under the lock, or another tab could make the first attempt.
   void withLock(id, async () => {
-    try {
-      // A cancel must go out even if the browser's storage is full.
-      await keep(prefix + id, open).catch(
-        (error) => call.path === "/cancel" || Promise.reject(error),
-      );
-      save(open);
-      markSent(prefix + id, open);
-    } catch {
-      void release(prefix + id);
+    const saving = save(open);
+    starting.delete(source);
+    // A cancel must go out even if the browser's storage is full.
+    if (!(await saving) && call.path !== "/cancel") {
+      discard(id);
       return refuse(title, "the browser could not save it first");
-    } finally {
-      starting.delete(source);
     }
+    awaitEnd(id);
     await attempt(open, true);
     await sleep(REPEAT_EVERY_MS);
     await persist(id);
@@ -103,7 +104,7 @@ export function send(source, title, call) {
 /** @param {string} id */
 export const repeat = (id) =>
   withLock(id, async () => {
-    const open = openCall(id);
+    const open = await stillOpen(id);
     if (open) await attempt(open, false);
   });
 
@@ -123,24 +124,36 @@ async function withLock(id, work) {
   }
 }
 
-/**
- * A killed browser can bring back a call that had ended, perhaps as refused. Its copy stays gone.
- * @param {Saved} open
- */
-async function isKept({ id, call }) {
-  const copies = await kept(prefix + id).catch(() => undefined);
-  // A cancel is sent even without a copy.
-  return copies?.length !== 0 || call.path === "/cancel";
-}
-
 /** @param {string} id */
 async function persist(id) {
-  for (let open; (open = openCall(id)) && Date.now() < open.repeatUntil;) {
-    // A tab that has the new token may be waiting.
-    if (state.link === "locked" || !(await isKept(open))) return;
+  // A tab that has the new token may be waiting.
+  for (let open; state.link !== "locked" && (open = await stillOpen(id));) {
+    if (Date.now() >= open.repeatUntil) {
+      const doubt = "the page was closed before the wallet answered";
+      return void (open.doubt ?? (await save({ ...open, doubt })));
+    }
     await attempt(open, false);
     await sleep(REPEAT_EVERY_MS);
   }
+}
+
+/** @param {Saved} open */
+const update = async (open) => void ((await stillOpen(open.id)) && (await save(open)));
+
+/**
+ * The end is stored before it is shown. An owner who has read "Not done" may enter the action again,
+ * and a killed browser must not bring the first one back.
+ * @param {string} id
+ * @param {import("./outcomes.js").Outcome} outcome
+ */
+async function finish(id, outcome) {
+  awaitEnd(id);
+  await end(id, outcome);
+  tell(id, outcome);
+  ignoreEnd(id);
+  readAll();
+  // The other tabs still have it as open, so they must not get its lock.
+  while (isUnstored(id)) await sleep(REPEAT_EVERY_MS);
 }
 
 /**
@@ -149,11 +162,8 @@ async function persist(id) {
  */
 async function attempt(open, isFirst) {
   const { id, title, call } = open;
-  /** @param {import("./outcomes.js").Outcome} outcome */
-  function report(outcome) {
-    tell(id, outcome);
-    leaveForSender(prefix + id, outcome);
-  }
+  /** @type {Omit<import("./outcomes.js").Outcome, "title">} */
+  let outcome;
   try {
     const done = await post(call.path, { ...call.body, request_id: id }, isFirst);
     const answer = /** @type {Answer} */ ({ path: call.path, done });
@@ -162,7 +172,7 @@ async function attempt(open, isFirst) {
       const latest = await get("/orders", { request_id: id }).catch(() => undefined);
       Object.assign(answer.done, latest?.orders[0]);
     }
-    report({ title, ...describe(answer) });
+    outcome = describe(answer);
   } catch (error) {
     // Most failures speak of this attempt alone, so they cannot lift an earlier doubt.
     const isCertain =
@@ -172,21 +182,17 @@ async function attempt(open, isFirst) {
         : [400, 409].includes(error.status) && error.code !== "watch_only");
     if (error instanceof DOMException && error.name === "TimeoutError" && waitingWithdrawal(id)) {
       // The wallet has the call, so there is no doubt, and a repeat only waits for its outcome.
-      if (openCall(id))
-        save({ ...open, repeatUntil: Date.now() + REPEAT_FOR_MS, doubt: undefined });
-      return changed();
+      return update({ ...open, repeatUntil: Date.now() + REPEAT_FOR_MS, doubt: undefined });
     }
     if (!isCertain) {
       // What follows the cause is advice to try again, which is safe only with Repeat.
-      if (openCall(id)) save({ ...open, doubt: causeOf(error).split(/[;\n]/)[0] });
-      return changed();
+      return update({ ...open, doubt: causeOf(error).split(/[;\n]/)[0] });
     }
-    const advice = ADVICE[error.code];
+    const advice = adviceOn(error.code, call);
     const lines = [`Not done: ${error.message}`, ...error.warnings.filter(isNews)].map(sentence);
-    report({ tone: "bad", title, lines: advice ? lines.toSpliced(1, 0, advice) : lines });
+    outcome = { tone: "bad", lines: advice ? lines.toSpliced(1, 0, advice) : lines };
   }
-  await forget(id);
-  readAll();
+  await finish(id, { title, ...outcome });
 }
 
 /**
@@ -218,24 +224,9 @@ async function awaitOutcomes() {
 
 /** @param {string} id */
 export async function forget(id) {
-  // The copy goes first, or a tab that opens meanwhile would bring the call back.
-  const released = release(prefix + id);
-  unmarkSent(prefix + id);
-  localStorage.removeItem(prefix + id);
-  changed();
-  await released;
-}
-
-/** Brings back the calls that the browser lost when it was killed. Their owner decides what to do. */
-async function recover() {
-  const doubt = "the browser stopped before the wallet answered";
-  for (const { id } of await kept(prefix)) {
-    void navigator.locks.request(id, async () => {
-      const [open] = await kept(prefix + id);
-      if (open && !openCall(id)) save({ ...open, repeatUntil: 0, doubt });
-      changed();
-    });
-  }
+  const open = openCall(id);
+  ignoreEnd(id);
+  if (open) await end(id, endedElsewhere(open.title));
 }
 
 function resume() {
@@ -243,20 +234,13 @@ function resume() {
     // If no doubt is saved, its first attempt may still be under way in another tab.
     if (!doubt || Date.now() < repeatUntil) void withLock(id, () => persist(id));
   }
-  collect(prefix);
+  collect();
+  isReady = true;
   changed();
 }
 
-void account.then((account) => {
-  prefix = `call ${account} `;
-  resume();
-  void recover();
-  void awaitOutcomes();
-  addEventListener("storage", ({ key, oldValue, newValue }) => {
-    if (!key?.startsWith(prefix)) return;
-    /** @type {Saved | null} */
-    const ended = newValue ? null : JSON.parse(oldValue ?? "null");
-    if (ended?.doubt) tellEnd(key, ended);
-    resume();
-  });
+void followRecords(resume).then(() => {
+  // A write may have failed, or its tab may have died before it told the others.
+  setInterval(() => hasRecords() && sync(), ASK_EVERY_MS);
+  return awaitOutcomes();
 });

@@ -2,19 +2,29 @@
 
 /** @import { Funds } from "./types.js" */
 
-export const NUMBER_RULE = "must be a number such as 1250 or 0.75, with a point for decimals";
+/** Each mark sets thousands apart in some countries, and decimals in others. */
+const TWO_READINGS = /^\+?([1-9]\d{0,2})[.,](\d{3})$/;
 
 /**
  * Reads a typed number into plain digits, which are then both shown and sent. Thousands may be set
- * apart as in the wallet, but not where the mark could be meant as a point, as in 1,500 or 0 010.
+ * apart as in the wallet, but not where that has another reading, as in 1,500, 1.500 or 0 010.
  * @param {string} text
  */
 export function readNumber(text) {
+  if (TWO_READINGS.test(text)) return undefined;
   // Some phones' keyboards have only a decimal comma.
   if (/^(0?,\d+|\d+,(\d{1,2}|\d{4,}))$/.test(text)) return text.replace(",", ".");
   const isRegular = /^\+?(\d*|[1-9]\d{0,2}([,_' \u00a0\u202f]\d{3})+)(\.[\d_]*)?$/.test(text);
   const isClear = /\d/.test(text) && !/^[^,.]*,[^,.]*$/.test(text);
   return isRegular && isClear ? text.replace(/[^\d.]/g, "") : undefined;
+}
+
+/** Why `readNumber` has refused it. @param {string} text */
+export function numberFlaw(text) {
+  const [, whole, rest] = TWO_READINGS.exec(text) ?? [];
+  return whole
+    ? `has two readings; type ${whole}${rest} for the large number, or ${whole}.${rest}0 for the small one`
+    : "must be a number such as 1250 or 0.75, with a point for decimals";
 }
 
 /** @param {string} text */

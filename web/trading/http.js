@@ -25,6 +25,9 @@ useCarrier({
     return { status: response.status, text: await response.text(), time };
   },
 
+  // All tabs share six connections, and readings that hang must leave some for a cancel.
+  inTurn: async (part, read) => navigator.locks.request(`read ${part}`, read),
+
   openFeed(target, hear, onEnd) {
     // A browser can add no header to a WebSocket but its list of protocols, which cannot have every character.
     const socket = new WebSocket(`ws://${location.host}${target}`, ["bearer-hex", hexToken]);

@@ -154,7 +154,7 @@ export function paintLists() {
 function titleOf(verb, subject) {
   const order = state.orders?.find(({ id }) => id === subject);
   return order
-    ? `${verb} the order to ${order.side} ${order.amount} ${order.market}`
+    ? `${verb} the order to ${order.side} ${order.amount} ${order.market} at ${order.price ?? order.limit}`
     : `${verb} ${subject}`;
 }
 

@@ -1,6 +1,6 @@
 // Keeps the state up to date. The feed says when something has changed, and a call then reads it.
 
-import { Problem, causeOf, get, isNews, openFeed } from "./api.js";
+import { Problem, causeOf, get, inTurn, isNews, openFeed } from "./api.js";
 import { sentence } from "./format.js";
 import { tell } from "./outcomes.js";
 import { sample } from "./samples.js";
@@ -17,6 +17,7 @@ const STALE_AFTER_MS = 5000;
 const READ_ALL_EVERY_MS = 10_000;
 /** However busy the wallet is, a part is read no more often than this. */
 const REST_MS = 400;
+export const FUNDS = "balances and history";
 /** The part that the feed keeps up to date. */
 const FEED = "prices and fills";
 
@@ -47,8 +48,7 @@ function reader(part, read) {
         2 * STALE_AFTER_MS,
       );
       try {
-        // All tabs share six connections, and readings that hang must leave some for a cancel.
-        if (await navigator.locks.request(`read ${part}`, read)) state.doubts.delete(part);
+        if (await inTurn(part, read)) state.doubts.delete(part);
         else state.doubts.set(part, "the wallet could not confirm them with the network");
       } catch (error) {
         state.doubts.set(part, causeOf(error));
@@ -68,7 +68,7 @@ const readOrders = reader("orders", async () => {
   return report.up_to_date;
 });
 
-const readFunds = reader("balances and history", async () => {
+const readFunds = reader(FUNDS, async () => {
   const askedAt = Date.now();
   const balance = await get("/balance");
   state.balance = balance;
@@ -76,7 +76,7 @@ const readFunds = reader("balances and history", async () => {
   changed();
   const latest = await get("/history", { last: ROWS_MAX });
   state.history = latest.history;
-  return balance.up_to_date && latest.up_to_date;
+  return balance.current && latest.up_to_date;
 });
 
 const readRules = reader("market's rules", async () => {
@@ -208,7 +208,7 @@ export async function stayLive() {
       await pulse();
     } catch (error) {
       const status = error instanceof Problem && error.status;
-      // Another wallet is served here now, with the same token, so nothing on the page is its own.
+      // Another wallet or chain is served here now, with the same token, so nothing on the page is its own.
       if (status === 421) location.reload();
       state.link = status === 401 ? "locked" : "stale";
     }

@@ -508,6 +508,8 @@ export interface components {
             /** @description The part that a new order, offer or withdrawal can use. */
             available: components["schemas"]["Funds"][];
             balances: components["schemas"]["Funds"][];
+            /** @description Every node answered. It may rest on the operator's signed word, as receipted trades do. */
+            current: boolean;
             exiting: components["schemas"]["Funds"][];
             in_offers: components["schemas"]["Funds"][];
             in_orders: components["schemas"]["Funds"][];
@@ -520,6 +522,7 @@ export interface components {
             /** @description Withdrawals that have receipts, and that the ledger pays once they are final. */
             paying_out: components["schemas"]["Funds"][];
             unfinished: components["schemas"]["Unfinished"][];
+            /** @description It is `current`, and the ledger has confirmed that word, which on a busy chain takes longer. */
             up_to_date: boolean;
             /** @description This folder's running withdrawals that wait for a later batch, so that no trade points to them. */
             waiting_withdrawals: components["schemas"]["WaitingWithdrawal"][];
@@ -1607,10 +1610,14 @@ export interface components {
         WalletReport: {
             /** @description A call may name it in the header `Veil-Account`, and any other wallet then answers 421. */
             account: string;
+            /** @description The same holds for the header `Veil-Chain`, as an owner has one account on all chains. */
+            chain: string;
             /** @description Whether it can deposit, withdraw and pay. */
             may_move_funds: boolean;
             /** @description Whether the caller's token can place and cancel orders. */
             may_trade: boolean;
+            /** @description A secret of this owner on this chain, in hex, for a client to encrypt its own notes with. */
+            storage_key: string;
             watch_only: boolean;
         };
         WithdrawCall: {

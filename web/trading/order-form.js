@@ -4,11 +4,11 @@ import { byId, show } from "../shared/dom.js";
 import { refuse, send } from "./calls.js";
 import { all, field, formById, onSubmit, term, valueOf } from "./controls.js";
 import {
-  NUMBER_RULE,
   assetsOf,
   capital,
   decimal,
   estimate,
+  numberFlaw,
   readAmount,
   readNumber,
 } from "./format.js";
@@ -23,11 +23,13 @@ let shownPrices;
 /** What is available of the base asset, in whole lots. @type {string | undefined} */
 let shownAll;
 
+const typedSlippage = () => valueOf(form, "slippage").replace(/\s*%$/, "");
+
 function read() {
   /** @type {"buy" | "sell"} */
   const side = valueOf(form, "side") === "buy" ? "buy" : "sell";
   const best = shownPrices?.[side === "buy" ? "ask" : "bid"];
-  const slippage = readNumber(valueOf(form, "slippage").replace(/\s*%$/, ""));
+  const slippage = readNumber(typedSlippage());
   const amount = readAmount(valueOf(form, "amount"));
   return {
     side,
@@ -57,6 +59,9 @@ function limitPrice() {
   return worstPrice({ side, best, percent, amount }, decimals);
 }
 
+/** @param {string} name */
+const flawIn = (name) => numberFlaw(valueOf(form, name));
+
 /** Why the order cannot be sent, if so. The wallet judges the rest. */
 function flaw() {
   const { side, best, type, isAll, amount, stop, shown, percent } = read();
@@ -64,16 +69,17 @@ function flaw() {
   if (isAll && side === "buy") return "only a sale can be for all; type an amount";
   if (isAll && base === "FEE") return "some FEE must stay for the fees; type an amount";
   if (isAll && !Number(amount)) return `the page knows of no ${base} that it can sell`;
-  if (!amount) return `the amount ${NUMBER_RULE}`;
+  if (!amount) return `the amount ${flawIn("amount")}`;
   if (type === "market") {
+    if (!readNumber(typedSlippage())) return `the slippage ${numberFlaw(typedSlippage())}`;
     if (!percent) return "the slippage must be below 100, with a point for decimals, as in 0.5";
     if (best) return undefined;
     return hasPrices() ? "no order rests on the other side" : "the best price is not known";
   }
-  if (!limitPrice()) return `the limit price ${NUMBER_RULE}`;
+  if (!limitPrice()) return `the limit price ${flawIn("price")}`;
   if (type === "limit")
-    return shown && !readNumber(shown) ? `the shown size ${NUMBER_RULE}` : undefined;
-  if (!stop) return `the stop price ${NUMBER_RULE}`;
+    return shown && !readNumber(shown) ? `the shown size ${flawIn("show")}` : undefined;
+  if (!stop) return `the stop price ${flawIn("stop")}`;
   if (!best && !hasPrices()) return "the best price is not known";
   // A price that may be old still counts, as a stop that is reached would trade at once.
   const gap = Number(stop) - Number(best);

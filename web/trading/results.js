@@ -2,15 +2,16 @@
 
 import { isNews } from "./api.js";
 import { assetsOf, decimal, funds, sentence } from "./format.js";
+import { state } from "./state.js";
 
 /** @import { Outcome } from "./outcomes.js" */
-/** @import { Answer, Failure, Order } from "./types.js" */
+/** @import { Answer, Call, Failure, Order } from "./types.js" */
 
 /**
  * What to change after each refusal. The wallet's own advice names commands, so its API leaves that out.
  * @type {Partial<Record<Failure["error"]["code"], string>>}
  */
-export const ADVICE = {
+const ADVICE = {
   insufficient_funds: "Lower the amount, or deposit more.",
   insufficient_fee: "Deposit some FEE.",
   insufficient_ledger_funds: "Lower the amount, or pay more into the ledger account.",
@@ -22,6 +23,17 @@ export const ADVICE = {
   clock_ahead: "Set this device's clock right, and enter it again.",
   self_trade: "Cancel your order on the other side, or change the price.",
 };
+
+/**
+ * @param {Failure["error"]["code"]} code
+ * @param {Call} call
+ */
+export function adviceOn(code, { path }) {
+  if (code === "self_trade" && path === "/pay") return "You cannot pay your own invoice.";
+  if (code === "insufficient_funds" && state.balance?.arriving.length)
+    return "A deposit is still arriving. Wait for that, or lower the amount.";
+  return ADVICE[code];
+}
 
 /** @param {Order} order */
 function ofOrder(order) {

@@ -1,6 +1,6 @@
 // The best prices that this browser has seen. The exchange keeps only their midpoint.
 
-import { account } from "./state.js";
+import { storageName } from "./sealed.js";
 
 /** @import { Prices } from "./types.js" */
 /** @typedef {[time: number, bid: number | null, ask: number | null]} Sample */
@@ -8,7 +8,7 @@ import { account } from "./state.js";
 /** The chart's spans, in minutes. Each has its own series. */
 const SPANS = [5, 60, 1440];
 const SAMPLES_IN_SPAN = 300;
-/** This keeps them well within the browser's storage, which the saved calls need too. */
+/** This keeps them well within the browser's storage. */
 const SERIES_SAVED_MAX = 90;
 
 /** @type {Map<string, Sample[]>} */
@@ -37,14 +37,14 @@ export function sample(markets) {
   }
 }
 
-void account.then((account) => {
+void storageName.then((name) => {
   // Another wallet's may be of another chain.
-  if ((localStorage.getItem("sampler") ?? account) === account) {
+  if ((localStorage.getItem("sampler") ?? name) === name) {
     for (const [key, saved] of JSON.parse(localStorage.getItem("samples") ?? "[]"))
       series.set(key, saved);
   }
   document.addEventListener("visibilitychange", () => {
     localStorage.setItem("samples", JSON.stringify([...series].slice(-SERIES_SAVED_MAX)));
-    localStorage.setItem("sampler", account);
+    localStorage.setItem("sampler", name);
   });
 });

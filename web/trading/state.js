@@ -54,20 +54,12 @@ export function changed() {
 }
 
 /**
- * Names the wallet. Another may be served at this address later, so all that is stored has this name.
- * @type {Promise<string>}
- */
-export const account = new Promise((resolve) =>
-  onChange(() => state.wallet && resolve(state.wallet.account)),
-);
-
-/**
  * A wallet that is cut off lists nothing as available, which does not mean none.
  * @param {string} asset
  */
 export function availableOf(asset) {
   const listed = state.balance?.available.find((funds) => funds.asset === asset);
-  return listed?.amount ?? (state.balance?.up_to_date ? "0" : undefined);
+  return listed?.amount ?? (state.balance?.current ? "0" : undefined);
 }
 
 /**

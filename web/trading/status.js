@@ -1,11 +1,13 @@
 // Says how far the page can be believed, and what has become of each call.
 
 import { byId, el, show } from "../shared/dom.js";
-import { forget, maySend, openCalls, repeat, running } from "./calls.js";
+import { post } from "./api.js";
+import { forget, maySend, repeat, running } from "./calls.js";
 import { all, button, keyed, onPress } from "./controls.js";
+import { openCalls } from "./durable.js";
 import { clock, sentence } from "./format.js";
 import { dismiss, outcomes, tell } from "./outcomes.js";
-import { state, waitingWithdrawal } from "./state.js";
+import { changed, state, waitingWithdrawal } from "./state.js";
 
 /** @import { Outcome } from "./outcomes.js" */
 /** @import { Saved } from "./types.js" */
@@ -34,6 +36,15 @@ function interrupted() {
       ({ command }) =>
         `An earlier ${command} was interrupted, and may have taken effect. Entering it on this page would make a new one.`,
     );
+}
+
+/** Their rows say so too, but the owner may be looking at another list. */
+function suspended() {
+  const count = state.orders?.filter(({ status }) => status === "suspended").length;
+  if (!count) return [];
+  const subject = count === 1 ? "One of your orders is" : `${count} of your orders are`;
+  const text = `${subject} suspended. A suspended order or stop cannot trade until you resume it, under Open orders.`;
+  return [el("p.alert.bad", text)];
 }
 
 function alerts() {
@@ -65,7 +76,8 @@ function alerts() {
       "An exchange or the sequencers behind it are out of reach, so prices may be out of date.",
     );
   const mode = limits().map((text) => el("p.alert.calm", text));
-  return [...mode, ...[...texts, ...interrupted()].map((text) => el("p.alert.warn", text))];
+  const warnings = [...texts, ...interrupted()].map((text) => el("p.alert.warn", text));
+  return [...suspended(), ...mode, ...warnings];
 }
 
 /** @param {Saved} open */
@@ -96,6 +108,24 @@ function openCall({ id, title, doubt }) {
   );
 }
 
+/** When the balance was read after which each invoice was last asked about. @type {Map<string, number>} */
+const invoicesAsked = new Map();
+/** @type {Set<string>} */
+const closedInvoices = new Set();
+
+/**
+ * The balance lists only those of this folder, so one from before a restore may still be open.
+ * @param {string} id
+ * @param {string | undefined} file
+ */
+async function askIfClosed(id, file) {
+  if (!file || closedInvoices.has(id) || invoicesAsked.get(id) === state.balanceAskedAt) return;
+  invoicesAsked.set(id, state.balanceAskedAt);
+  const terms = await post("/invoice/read", { file }).catch(() => undefined);
+  if (terms?.payable === false) closedInvoices.add(id);
+  changed();
+}
+
 /**
  * An invoice is not offered for sending once it has ended.
  * @param {Outcome} told
@@ -107,11 +137,12 @@ function current(told) {
   const isPaid = state.history?.some(
     (row) => row.invoice === invoice.id && row.status !== "broken",
   );
-  const isClosed =
-    state.balance?.up_to_date &&
+  const isUnlisted =
+    state.balance?.current &&
     state.balanceAskedAt > invoice.madeAt &&
     !state.balance.invoices.some(({ id }) => id === invoice.id);
-  if (!isPaid && !isClosed) return told;
+  if (isUnlisted && !isPaid) void askIfClosed(invoice.id, told.text);
+  if (!isPaid && !closedInvoices.has(invoice.id)) return told;
   const line = isPaid ? "This invoice has been paid." : "This invoice is no longer open.";
   return { ...told, lines: [line], text: undefined };
 }

@@ -3,7 +3,7 @@
 import { el, show } from "../shared/dom.js";
 import { send } from "./calls.js";
 import { all, field, formById, onSubmit, term, valueOf } from "./controls.js";
-import { NUMBER_RULE, decimal, funds, readAmount } from "./format.js";
+import { decimal, funds, numberFlaw, readAmount } from "./format.js";
 import { availableOf, state } from "./state.js";
 
 /** @import { Call } from "./types.js" */
@@ -81,7 +81,9 @@ sendsCall("withdraw", (form) => ({
 
 for (const form of ["deposit", "withdraw", "invoice"].map(formById)) {
   form.addEventListener("input", () =>
-    field(form, "amount").setCustomValidity(fundsIn(form).amount ? "" : `This ${NUMBER_RULE}.`),
+    field(form, "amount").setCustomValidity(
+      fundsIn(form).amount ? "" : `This ${numberFlaw(valueOf(form, "amount"))}.`,
+    ),
   );
 }
 for (const opener of all("[data-opens]"))

@@ -1,6 +1,7 @@
 // Short names for the types that `npm run types` generates from the wallet's OpenAPI document.
 
 import type { components, paths } from "./openapi.js";
+import type { Outcome } from "./outcomes.js";
 
 type Schemas = components["schemas"];
 type Json<T> = { content: { "application/json": T } };
@@ -49,6 +50,13 @@ export interface Saved {
   doubt?: string;
 }
 
+/** What is kept of a call for a while, for the tabs that wait for its outcome. */
+export interface Ended {
+  id: string;
+  outcome: Outcome;
+  at: number;
+}
+
 /** How calls reach the wallet, which is a program on this machine or a worker in this browser. */
 export interface Carrier {
   /** A call with a `body` is a POST. `time` is the answer's header `Veil-Time`. */
@@ -56,6 +64,8 @@ export interface Carrier {
     target: string,
     options: { headers: Record<string, string>; body?: string; signal: AbortSignal },
   ): Promise<{ status: number; text: string; time?: string }>;
+  /** Makes a reading of `part`, which may have to wait for those of other tabs. */
+  inTurn<T>(part: string, read: () => Promise<T>): Promise<T>;
   openFeed(target: string, hear: (text: string) => void, onEnd: () => void): Feed;
 }
 

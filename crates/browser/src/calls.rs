@@ -15,7 +15,7 @@ use serde::Serialize;
 use tokio::task::AbortHandle;
 use tower::ServiceExt;
 use veil_wallet::trader::{CallersFeed, Trader};
-use veil_wallet::{Daemon, Owner};
+use veil_wallet::{Daemon, Notice, Owner};
 use veil_wallet_api::calls::feed::{Feed, Message, Notices, Outlet, Subscription};
 use veil_wallet_api::calls::{self, Origin, Problem, UsualExchange};
 use wasm_bindgen::prelude::wasm_bindgen;
@@ -24,9 +24,12 @@ use crate::{clock, host};
 
 /// Any call has lapsed long before this.
 const AGE_MAX: Duration = Duration::from_hours(24);
+const UNHEARD_MAX: usize = 64;
 
 static OPENED: OnceLock<Opened> = OnceLock::new();
 static FEEDS: Mutex<BTreeMap<u32, AbortHandle>> = Mutex::new(BTreeMap::new());
+/// The notices that no feed has heard. The wallet says some only once, and may do so as it opens.
+static UNHEARD: Mutex<Option<Vec<String>>> = Mutex::new(Some(Vec::new()));
 
 pub struct Opened {
     pub daemon: Daemon,
@@ -44,6 +47,16 @@ pub fn serve(daemon: Daemon, owner: Owner, notices: Notices) -> anyhow::Result<(
         calls::router(&daemon, owner, UsualExchange(None), false, Default::default())?;
     let routes = routes.with_state(daemon.clone());
     OPENED.set(Opened { daemon, notices, routes }).ok().context("the wallet is open already")
+}
+
+pub fn keep_for_first_feed(notice: &Notice) {
+    let text = notice.to_string();
+    if let Some(unheard) = &mut *UNHEARD.lock()
+        && unheard.len() < UNHEARD_MAX
+        && !unheard.contains(&text)
+    {
+        unheard.push(text);
+    }
 }
 
 pub fn opened() -> anyhow::Result<&'static Opened> {
@@ -83,6 +96,10 @@ pub fn open_feed(id: u32, target: String) {
         }
         let Opened { daemon, notices, .. } = opened()?;
         let feed = Feed::open(daemon.clone(), notices, UsualExchange(None), None, wanted).await?;
+        let unheard = UNHEARD.lock().take();
+        for message in unheard.into_iter().flatten() {
+            Tab(id).tell(&Message::Notice { message }).await?;
+        }
         Ok(axum::Json(feed.run(&mut Tab(id)).await?).into_response())
     });
     let mut feeds = FEEDS.lock();

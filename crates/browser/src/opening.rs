@@ -9,17 +9,20 @@ use veil_api::gateway::GatewayClient;
 use veil_api::ledger::LedgerClient;
 use veil_protocol::ViewKey;
 use veil_rpc::{Directory, NodeUrl, Role};
-use veil_wallet::{Connection, Daemon, Error, Owner, Phrase, Vault, VaultError};
+use veil_wallet::{Connection, Daemon, Error, Notice, Owner, Phrase, Vault, VaultError};
 use veil_wallet_api::calls::feed::Notices;
 use wasm_bindgen::prelude::wasm_bindgen;
 use zeroize::Zeroizing;
 
-use crate::calls::{reply, serve};
+use crate::calls::{keep_for_first_feed, reply, serve};
 use crate::host;
 use crate::storage::{self, folder};
 
 /// Outlasts a change of leader, without keeping a person long at a ledger that is down.
 const LEDGER_PATIENCE: Duration = Duration::from_secs(15);
+
+/// After this, a failure has left the new wallet in the browser. `web/browser/gate.js` must know.
+const STORED: &str = "stored";
 
 /// `nodes` has the URLs of the ledger's replicas and of the gateways. Notices are told under `id`.
 #[wasm_bindgen]
@@ -30,7 +33,7 @@ pub fn unlock(id: u32, nodes: String, passphrase: String) {
         let vault = Vault::open(folder(), &Zeroizing::new(passphrase))?;
         let notices = Notices::default();
         let connection = connect(id, &nodes, &notices).await?;
-        let owner = Owner::of(&vault)?;
+        let owner = Owner::of(&vault, *connection.rollup().chain())?;
         serve(Daemon::open(vault, connection).await?, owner, notices)
     });
 }
@@ -58,7 +61,8 @@ pub fn create(id: u32, nodes: String, passphrase: String, secret: String, replac
         storage::mount()?;
         ensure!(!Vault::exists(folder()), "this browser has a wallet by now; reload the page");
         let vault = Vault::create(folder(), &passphrase, &secret)?;
-        let owner = Owner::of(&vault)?;
+        host::tell(id, STORED);
+        let owner = Owner::of(&vault, *connection.rollup().chain())?;
         let daemon = Daemon::open(vault, connection).await?;
         daemon.read(async |wallet| wallet.restore().await).await?;
         serve(daemon, owner, notices)
@@ -73,7 +77,9 @@ async fn connect(id: u32, nodes: &str, notices: &Notices) -> anyhow::Result<Conn
     let gateway = GatewayClient::over(Directory::follow(&of(Role::Gateway), None)?)?;
     let notices = notices.clone();
     let listener = move |notice| {
-        notices.pass_on(&notice);
+        if notices.pass_on(&notice) && !matches!(notice, Notice::Scanning { .. }) {
+            keep_for_first_feed(&notice);
+        }
         host::tell(id, &notice.to_string());
     };
     Ok(Connection::open(ledger, Some(gateway), listener).await?)

@@ -97,6 +97,11 @@ impl Seed {
         Self { secret: *read_key(&mut self.viewed(chain, "veil/dating-seed", &())), watched: None }
     }
 
+    /// What a client encrypts its own notes about this wallet with. A view key gives it too.
+    pub fn storage_key(&self, chain: &ChainId) -> Zeroizing<[u8; 32]> {
+        read_key(&mut self.viewed(chain, "veil/client-storage", &()))
+    }
+
     /// The key of the owner's base-ledger account.
     pub fn account_key(&self) -> SigningKey {
         SigningKey::from_bytes(&read_key(&mut keyed_stream(&self.secret, "veil/account", &())))

@@ -8,7 +8,7 @@ pub const FILES: &[PageFile] = page_files!("trading":
     "index.html", "style.css", "api.js", "balances.js", "calls.js", "chart.js", "controls.js",
     "durable.js", "format.js", "handover.js", "lists.js", "live.js", "main.js", "markets.js",
     "order-form.js", "outcomes.js", "payments.js", "results.js", "samples.js", "slippage.js",
-    "state.js", "status.js", "transfers.js", "candles.js", "http.js", "page.js"
+    "state.js", "status.js", "transfers.js", "candles.js", "http.js", "page.js", "sealed.js"
 );
 
 #[derive(Serialize)]

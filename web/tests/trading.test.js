@@ -285,6 +285,9 @@ test("a stranger's thousands of markets do not keep it from trading", async () =
 test("it fits a phone", async () => {
   await page.setViewportSize({ width: 340, height: 700 });
   await page.reload();
+  // The cards above the list grow as they are filled in, and would move it from under the click.
+  await shows("#markets tr", "ETH/USDC");
+  await shows("#order-rules", "lots of");
   await choose("History");
   await shows("#list tr", "Withdrawal");
   for (const part of ["html", "#list", "#balances", "#markets"]) {

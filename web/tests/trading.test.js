@@ -855,6 +855,12 @@ test("a wallet that only watches says so, and offers no way to spend", ofProgram
 test("a wallet that only watches does not call an earlier call undone", ofProgram, async () => {
   const call = { path: "/withdraw", body: { amount: "3", asset: "USDC" } };
   const saved = { id: "arrived", source: "withdraw", title: "arrived", call, doubt: "it is old" };
+  // The page still has the end of that call, which would keep it from opening again.
+  const tools = await context.newCDPSession(page);
+  const origin = app.printed.api;
+  await tools.send("Storage.clearDataForOrigin", { origin, storageTypes: "indexeddb" });
+  await page.reload();
+  await page.locator("#place[aria-disabled=false]").waitFor({ state: "attached" });
   await plant({ ...saved, repeatUntil: 0 });
   await page.reload();
   await button("Repeat").click();

@@ -94,7 +94,9 @@ impl Acceptor {
             let parsed = Credentials { certificates: pem.to_vec(), key: pem }.parse();
             match parsed.map(tls::for_browsers) {
                 Some(Ok(renewed)) => *settings = Some(renewed),
-                _ => tracing::warn!("browsers.pem must be readable, and hold a certificate chain and its key"),
+                _ => tracing::warn!(
+                    "browsers.pem must be readable, and hold a certificate chain and its key"
+                ),
             }
         }
         settings.clone()

@@ -9,7 +9,7 @@ import ccxt
 
 from ..client import PAUSE_SECONDS, Client
 from ..errors import Denied, Refused, Unavailable, WalletError
-from ..schemas import BalanceReport, NumberedFill, OrdersReport
+from ..schemas import BalanceReport, NumberedFill, OrderRow, OrdersReport
 from . import structures
 from .base import Base, Cursor, Params, Structure, read_params
 from .fill_index import FILLS_IN_PAGE, FillIndex, read_fills, read_page
@@ -93,6 +93,16 @@ async def id_of(exchange: Base, id: str | None, params: Structure) -> str:
     raise ccxt.OrderNotFound("veilmarket: no order has that clientOrderId")
 
 
+async def is_stranded(wallet: Client, row: OrderRow) -> bool:
+    """A stop watches only its own exchange's book, which empties once its market has a new home."""
+    if row["status"] in structures.ENDINGS or not row.get("stop"):
+        return False
+    # Nor could it be placed again at a home that does not answer.
+    with suppress(Unavailable):
+        return (await wallet.book(row["market"])).get("exchange") not in (None, row["exchange"])
+    return False
+
+
 async def fetch_order(
     exchange: Base, id: str | None, symbol: str | None = None, params: Params = None
 ) -> Structure:
@@ -100,7 +110,8 @@ async def fetch_order(
     wallet = exchange.wallet()
     row = await wallet.order(id)
     # CCXT cannot resume an order, and a bot places one again only once it has ended.
-    if row["status"] == "suspended" and exchange.options["cancelSuspended"]:
+    is_suspended = row["status"] == "suspended" and exchange.options["cancelSuspended"]
+    if is_suspended or (exchange.options["cancelStranded"] and await is_stranded(wallet, row)):
         # A token may be unable to cancel it, and another device may have done so first.
         with suppress(Denied, Refused):
             await wallet.cancel(request_id=wallet.fresh_id(), id=row["id"])

@@ -115,6 +115,8 @@ class Base(BaseExchange):
                     "markets": [],
                     "hiddenAmount": None,
                     "cancelSuspended": True,
+                    # An order does not say whether its owner chose its exchange.
+                    "cancelStranded": False,
                     "defaultSlippage": 0.005,
                     "repeatFor": REPEAT_FOR_SECONDS * 1000,
                 },

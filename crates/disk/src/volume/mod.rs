@@ -175,13 +175,15 @@ impl Volume {
         self.tidy()?;
         let seal = Frame { generation: frame.generation, ..Frame::default() };
         let store = self.store(frame.generation);
-        let written = [frame, &seal].into_iter().try_fold(0, |length, frame| {
+        let put = |frame: &Frame, offset| {
             let bytes = frame.encode()?;
-            store.write_at(&bytes, offset + length).and_then(|()| store.flush())?;
-            Ok(length + bytes.len() as u64)
-        });
-        self.is_untidy = written.is_err();
-        written
+            store.write_at(&bytes, offset).and_then(|()| store.flush()).map(|()| bytes.len() as u64)
+        };
+        let written = put(frame, offset);
+        // The changes are stored even if there is no room for the empty frame.
+        let sealed = written.as_ref().ok().and_then(|length| put(&seal, offset + length).ok());
+        self.is_untidy = sealed.is_none();
+        Ok(written? + sealed.unwrap_or(0))
     }
 
     /// Leaves only the frames that count. Those are flushed first, as a killed writer may not have.

@@ -94,7 +94,7 @@ impl Need {
         has(self.funds.asset) && has(Asset::FEE) && self.has_room_in(balances)
     }
 
-    fn has_room_in(&self, balances: &Balances) -> bool {
+    pub fn has_room_in(&self, balances: &Balances) -> bool {
         self.room.is_none_or(|Slot { asset, amount }| {
             slot_for(balances, asset).is_some()
                 && held(balances, asset).checked_add(amount).is_some()

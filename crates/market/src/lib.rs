@@ -55,7 +55,7 @@ pub use mandate::Mandate;
 pub use meeting::{MAKER, Meeting, Offer, TAKER};
 pub use move_key::MoveKey;
 pub use open::{Funding, Open};
-pub use order::{Flaw, Kind, LimitOrder, Market, Pair, Prices, Rate, Side, Size, Sizes};
+pub use order::{Flaw, Kind, LimitOrder, Market, Pair, Prices, Rate, Side, Size, Sizes, sale_room};
 pub use request::{
     Ask, GatewayRequest, REQUEST_IDS_MAX, Request, SignedRequest, TIMER_SPAN_MAX, TIMERS_MAX,
 };

@@ -9,7 +9,7 @@ use veil_protocol::{
     SignedStandingOrder, Step, TicketHash,
 };
 
-use crate::{BadTicket, Blind, Decline, FundingMove, MoveKey, Ticket};
+use crate::{BadTicket, Blind, Decline, FundingMove, MoveKey, Side, Ticket, sale_room};
 
 /// It announces a blind, where an order with none has the 0 or 1 of its optional move.
 const BLIND_MARK: u8 = 2;
@@ -51,6 +51,15 @@ impl Open {
         self.signed.order.last_step.saturating_sub(self.signed.order.first_step())
     }
 
+    /// Whether its note has the [`sale_room`], if it is a sale. Earlier logs have orders that lack it,
+    /// so only the sequencers' leader asks.
+    pub fn has_room(&self) -> bool {
+        let terms = &self.signed.order.terms;
+        let held = self.balances.slot(terms.get_slot).amount;
+        self.ticket.order.side == Side::Buy
+            || held.checked_add(sale_room(terms.price.get)).is_some()
+    }
+
     /// A copy with its move decrypted. `None` if it has no sealed move.
     pub(crate) fn unseal_move(&self, key: &MoveKey) -> Result<Option<Self>, Decline> {
         let Some(FundingMove::Sealed(sealed)) = &self.funding_move else { return Ok(None) };
@@ -71,7 +80,7 @@ impl Open {
             CheckedAction::confirm_beside(moves, &Self::sound_orders(opens, &orders), rules);
         let (mut moves, mut signed) = (moves.into_iter(), signed.into_iter());
         let verdict = |(open, order): (&&Self, Result<Commitment, BadTicket>)| {
-            let funded = order.map(|note| open.take_move(note, &mut moves));
+            let funded = order.map(|note| open.take_move(note, rules, &mut moves));
             let order = confirm(order, &mut signed);
             // No proof from before the sixth rules could cover a fill under a pin.
             if open.signed.order.pin.is_some() && !rules.version.has_pins() {
@@ -99,7 +108,11 @@ impl Open {
     pub fn check_each_unsigned(opens: &[&Self], rules: &Rules) -> Vec<Result<Funding, Decline>> {
         let orders = Self::check_unsigned_orders(opens, &rules.chain);
         let mut moves = Self::execute_moves(opens, &orders, rules).into_iter();
-        opens.iter().zip(orders).map(|(open, note)| open.take_move(note?, &mut moves)).collect()
+        opens
+            .iter()
+            .zip(orders)
+            .map(|(open, note)| open.take_move(note?, rules, &mut moves))
+            .collect()
     }
 
     /// Gives the commitment of each one's first note. Nothing checks a pin again at a fill, and a
@@ -140,13 +153,18 @@ impl Open {
     fn take_move(
         &self,
         note: Commitment,
+        rules: &Rules,
         moves: &mut impl Iterator<Item = Result<CheckedAction, Breach>>,
     ) -> Result<Funding, Decline> {
-        let Some(_) = self.plain_move()? else { return Ok(Funding { note, action: None }) };
+        let Some(signed) = self.plain_move()? else { return Ok(Funding { note, action: None }) };
         let action = moves.next().expect("each move was executed");
         let action = action.map_err(|breach| Decline::Move(breach.into()))?;
         match self.is_funded_by(&action, note) {
             true => Ok(Funding { note, action: Some(Arc::new(action)) }),
+            // Under a lower fee it executes, and makes another note.
+            false if !signed.is_made_for(rules.fee) => {
+                Err(Decline::Move(Breach::FeeChanged.into()))
+            }
             false => Err(BadTicket::Mismatched.into()),
         }
     }

@@ -102,6 +102,14 @@ pub enum Flaw {
     Invalid(#[from] Breach),
 }
 
+/// The room that a sale's note must have for its proceeds, if they are `total` at its limit.
+///
+/// An exchange cannot see a note, and sells no more than this is worth. So the log never has to
+/// refuse a fill because its price is good.
+pub fn sale_room(total: u64) -> u64 {
+    total.saturating_mul(2).max(1 << 63)
+}
+
 impl Market {
     /// The same book, seen from the other side.
     pub fn inverse(self) -> Self {

@@ -5,11 +5,11 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 pub use veil_market::Fault;
 use veil_market::{
-    Ask, Claim, Command, Era, ExchangeId, GatewayRequest, MATCH_FILLS_MAX, MoveKey, Open,
+    Ask, Claim, Command, Decline, Era, ExchangeId, GatewayRequest, MATCH_FILLS_MAX, MoveKey, Open,
     OperatorCommand, PARCEL_COMMANDS_MAX, PARCEL_WEIGHT_MAX, Parcel, REQUEST_IDS_MAX, SentOpen,
     SignedRequest, Term,
 };
-use veil_protocol::{ChainId, Nullifier, Refusal, Rules};
+use veil_protocol::{Breach, ChainId, Nullifier, Refusal, Rules};
 
 /// The log keeps an exchange's reason for declining a ticket, so that must be short.
 const REASON_BYTES_MAX: usize = 256;
@@ -90,10 +90,15 @@ impl VerifiedParcel {
         let mut signed =
             SignedRequest::each_is_signed(&Vec::from_iter(requests), &rules.chain).into_iter();
         let mut verify = |command: Command| match &command {
-            Command::Open(open) => Some(match verdicts.next().expect("each open has a verdict") {
-                Ok(()) => command,
-                Err(reason) => Command::Decline { ticket: Box::new(*open.ticket()), reason },
-            }),
+            Command::Open(open) => {
+                let verdict = verdicts.next().expect("each open has a verdict");
+                let lacks_room = open.plain().is_some_and(|open| !open.has_room());
+                let overflow = lacks_room.then(|| Decline::Bad(Breach::Overflow.into()));
+                Some(match verdict.err().or(overflow) {
+                    None => command,
+                    Some(reason) => Command::Decline { ticket: Box::new(*open.ticket()), reason },
+                })
+            }
             Command::Request(request) | Command::HeldSweep { signed: request, .. } => {
                 let is_for_gateways = matches!(request.request.ask, Ask::Resume(_));
                 (signed.next() == Some(true) && !is_for_gateways).then_some(command)

@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use veil_market::{Decline, LimitOrder, MATCH_FILLS_MAX, OrderId};
+use veil_market::{Decline, LimitOrder, MATCH_FILLS_MAX, OrderId, Side, sale_room};
 use veil_protocol::{Asset, Slot};
 
 use super::signing::{Draft, FILLS_USUAL, Standing};
@@ -138,7 +138,10 @@ impl Desk {
     }
 
     pub(super) fn need_of(&self, order: &Order, terms: &LimitOrder, fills: u64) -> Need {
-        let (funds, room) = give_and_get(terms, terms.size);
+        let (funds, mut room) = give_and_get(terms, terms.size);
+        if terms.side == Side::Sell {
+            room.amount = sale_room(room.amount);
+        }
         let fees = if room.asset == Asset::FEE { 0 } else { fills * self.fee_of_fill(order) };
         Need { funds, fees, room: Some(room) }
     }

@@ -203,7 +203,8 @@ impl Desk {
         } else if let Some(split) = self.split_off_whole_note(old, kept, &need) {
             Draft::receiving(split, terms, fills)
         } else {
-            match purpose {
+            let lacking = need.room.filter(|_| !need.has_room_in(&kept.held.note.balances));
+            match lacking.map_or(purpose, |room| Purpose::Free(room.asset)) {
                 Purpose::Keep => as_it_is,
                 Purpose::Free(asset) => as_it_is.after(self.move_out(kept, &need, Some(asset))?),
                 Purpose::Leave => as_it_is.after(self.move_out(kept, &need, None)?),

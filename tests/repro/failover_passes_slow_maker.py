@@ -25,7 +25,8 @@ def scenario():
             signal_child(maker.child, signal.SIGSTOP)
         c.kill(leader)
         if not CONTROL:
-            until(lambda: book(low)[0] == "1500", "new leader", 10)
+            shown = lambda: low.get("/book?market=ETH/USDC", must=False)
+            until(lambda: not (it := shown()).code and it["bid"] != "2000", "new leader", 10)
         with ThreadPoolExecutor() as pool:
             sale = pool.submit(place, seller, "sell", 1, 1400, ioc=True)
             time.sleep(1.5)

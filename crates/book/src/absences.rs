@@ -36,6 +36,7 @@ impl Absence {
             Outlook::Withdrawn => {
                 weighs(awaited, WITHDRAWN_MAX.min(self.stood)).or(weighs(Weight::Left, LEFT_MAX))
             }
+            Outlook::Outrun => weighs(Weight::Late, AWAITED_MAX),
             Outlook::Left => weighs(Weight::Left, LEFT_MAX),
             Outlook::Gone => None,
         }
@@ -46,7 +47,7 @@ impl Book {
     /// Whether an order is to come back, given why it is off the book.
     pub(crate) fn outlook(&self, order: &Order, reason: Off) -> Outlook {
         match reason {
-            Off::Parked => Outlook::Due,
+            Off::Parked | Off::Trading => Outlook::Due,
             Off::Paused | Off::Unguarded | Off::Unstated => Outlook::Awaited,
             Off::Ending(Cause::Replaced) | Off::Unset(Some(OffBook::Misfit(Misfit::Halted))) => {
                 Outlook::Awaited
@@ -55,9 +56,14 @@ impl Book {
             Off::Unset(_) if order.replacements > 0 || order.held_until > self.now => {
                 Outlook::Awaited
             }
+            Off::Unset(_) | Off::Ending(Cause::Cancelled)
+                if order.ticket.is_quote && order.was_overtaken =>
+            {
+                Outlook::Outrun
+            }
             Off::Unset(None) => Outlook::Withdrawn,
             Off::Ending(cause) if order.ticket.is_quote && cause != Cause::Filled => Outlook::Left,
-            Off::Unset(Some(_)) | Off::Trading | Off::TimingOut => Outlook::Left,
+            Off::Unset(Some(_)) | Off::TimingOut => Outlook::Left,
             Off::Ending(_) | Off::Traded | Off::Suspended | Off::Expiring | Off::Unconfirmed => {
                 Outlook::Gone
             }
@@ -97,6 +103,7 @@ impl Book {
             }
         }
         let new = order.stage.shown().map(|listing| self.absence_of(order, listing));
+        let new = new.map(|absence| Absence { was_shown: true, ..absence });
         let Some(absence) = new.or_else(|| self.dated_absence(id)) else { return };
         let listing = if order.has_price() { order.listing() } else { absence.listing };
         // The time for which the exchange kept it waiting is not its owner's.
@@ -198,6 +205,7 @@ impl Book {
             since: self.watch.reading,
             left_at: self.watch.reading,
             stood: self.watch.reading - order.staged_at,
+            was_shown: false,
             is_passed: false,
             is_inherited: false,
             filed: (Weight::Left, Duration::ZERO),

@@ -184,11 +184,6 @@ impl Book {
         Some(self.rules.get(&pair).copied().unwrap_or(usual))
     }
 
-    /// The best prices of [`Pair::market`]. Only the leader's are whole, as only it has the quotes.
-    pub fn prices(&self, pair: Pair) -> Prices {
-        self.queues.get(&pair).map(Queue::prices).unwrap_or_default()
-    }
-
     /// The markets that have had resting orders since the last output.
     pub fn markets(&self) -> impl Iterator<Item = Pair> {
         BTreeSet::from_iter(self.queues.keys().copied()).into_iter()
@@ -261,22 +256,5 @@ impl Book {
         let Some(leadership) = &mut self.leadership else { return Vec::new() };
         let (first, commands) = leadership.take_unsent();
         Parcel::pack(self.exchange, leadership.term, first, commands)
-    }
-
-    fn take_prices(&mut self) -> Vec<(Pair, Prices)> {
-        let mut changed = Vec::new();
-        self.unshown.sort_unstable();
-        for pair in self.unshown.drain(..) {
-            let Some(queue) = self.queues.get_mut(&pair) else { continue };
-            let prices = queue.prices();
-            queue.is_unshown = false;
-            if std::mem::replace(&mut queue.shown, prices) != prices && self.leadership.is_some() {
-                changed.push((pair, prices));
-            }
-            if queue.is_empty() {
-                self.queues.remove(&pair);
-            }
-        }
-        changed
     }
 }

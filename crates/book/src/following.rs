@@ -14,7 +14,7 @@ use crate::absences::AWAITED_MAX;
 use crate::book::{Alarm, Book};
 use crate::order::Order;
 use crate::patience::SHORT_WAIT;
-use crate::queue::Rank;
+use crate::queue::{Queue, Rank};
 use crate::term::{Leadership, Pending};
 
 /// How long takers wait for an order's next replacement, once a fill has overtaken one. A taker that
@@ -87,6 +87,7 @@ impl Book {
         self.forget_sweeps();
         self.unmatched.append(&mut self.blocked);
         self.run();
+        self.open_deferred();
         self.answer_judged_sets();
     }
 
@@ -234,6 +235,7 @@ impl Book {
         }
         self.last_rank = self.last_rank.max(Rank::logged(row.place));
         if !self.orders[&id].is_confirmed() {
+            self.end_arrival(id);
             let now = self.watch.reading;
             self.change(id, |order| order.staged_at = now);
             if let Some(old) = row.ticket.replaces {
@@ -274,7 +276,9 @@ impl Book {
             && let Some(old) = ticket.replaces
         {
             let until = self.now + REPLACEMENT_HOLD;
-            self.change(RowId::of(&ticket.trader, old), |order| order.held_until = until);
+            self.change(RowId::of(&ticket.trader, old), |order| {
+                (order.held_until, order.was_overtaken) = (until, true)
+            });
         }
     }
 
@@ -373,6 +377,7 @@ impl Book {
         self.alarms.insert((leadership.matches_from, Alarm::Markets));
         self.alarms.insert((leadership.guards_due, Alarm::Guards));
         self.leadership = Some(leadership);
+        self.queues.values_mut().for_each(Queue::begin_term);
         self.inherit();
         self.ask_for_verdicts();
         self.await_all_makers();

@@ -57,7 +57,12 @@ impl Book {
     /// Orders come back to the book without being matched, as after a refused fill or a failover.
     /// Of two that then cross, the later one enters again, so that the earlier is the maker.
     fn uncross(&mut self, pair: Pair) -> bool {
-        let best = |side| self.best(pair, side, Order::is_firm);
+        let Some(queue) = self.queues.get(&pair).filter(|queue| queue.is_crossed()) else {
+            return false;
+        };
+        let can_trade =
+            |order: &Order| order.is_firm() && !order.is_used_up(order.committed(), &queue.rules);
+        let best = |side| self.best(pair, side, can_trade);
         let Some((one, other)) = best(0).zip(best(1)).filter(|(one, other)| one.crosses(other))
         else {
             return false;
@@ -129,10 +134,15 @@ impl Book {
         let order = self.orders.get(&absent).filter(|order| order.is_confirmed());
         let is_held = order.is_some_and(|order| order.held_until > now);
         match order.map(|order| order.stage) {
-            Some(Stage::Waiting(_)) => return self.serve(pair, first, absent),
+            Some(Stage::Waiting(_)) if self.serve(pair, first, absent) => {}
+            Some(Stage::Waiting(_)) if self.orders[&absent].is_firm() => return false,
+            // The log has yet to say what is left of it.
+            Some(Stage::Off) if self.orders[&absent].takings > 0 => return false,
             _ if !self.is_out_of_patience(pair, first) => return false,
             // The verdict on its replacement is on its way, and no other is let in.
-            Some(Stage::Listed(_)) if !self.orders[&absent].is_firm() => return false,
+            Some(Stage::Listed(_) | Stage::Waiting(_)) if !self.orders[&absent].is_firm() => {
+                return false;
+            }
             _ if is_held => self.change(absent, |order| order.held_until = now),
             _ => self.pass_absence(absent),
         }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use num_integer::Integer;
 use veil_market::{
     Cause, Flaw, Kind, LimitOrder, OffBook, OrderId, Pair, Progress, Rate, Row, RowId, Rules,
-    Setting, Side, Ticket, Time,
+    Setting, Side, Ticket, Time, sale_room,
 };
 use veil_protocol::{Fee, Price, PublicKey, TicketHash};
 
@@ -22,6 +22,8 @@ pub struct Usage {
     pub fills: u32,
     /// In base units.
     pub size: u64,
+    /// In quote units.
+    pub value: u64,
     pub fees: u64,
 }
 
@@ -100,6 +102,8 @@ pub struct Order {
     pub replacements: u32,
     /// Takers wait for it until then, so that its owner can sign its replacement again.
     pub held_until: Time,
+    /// Whether a fill has ever overtaken one of its replacements.
+    pub was_overtaken: bool,
     /// Why the book has decided that it must end.
     pub ending: Option<Cause>,
     /// Whether this member has heard its cancel.
@@ -162,6 +166,7 @@ impl Order {
             trigger_rank: None,
             replacements: 0,
             held_until: Time::default(),
+            was_overtaken: false,
             ending: None,
             is_cancelled: false,
             closings: 0,
@@ -234,6 +239,12 @@ impl Order {
     /// A quote never takes, so desks use this option of its ticket to mark it.
     pub fn is_mandate(&self) -> bool {
         self.ticket.is_quote && self.ticket.may_self_trade
+    }
+
+    /// Whether it would stand but for a change of leader, and its owner has not come in time. A
+    /// mandate's price lapses when its delegate is silent, under any leader.
+    pub fn has_silent_owner(&self) -> bool {
+        self.is_late && self.is_unstated_quote() && !self.is_mandate()
     }
 
     pub fn cancel(&mut self) {
@@ -320,6 +331,19 @@ impl Order {
         if self.fills_left(used) > 0 { total.saturating_sub(used.size) } else { 0 }
     }
 
+    /// The most that it may still get after `used`, beside the bound of its size.
+    pub fn may_get(&self, used: Usage) -> u64 {
+        match self.ticket.order.side {
+            Side::Sell => sale_room(self.limit.get).saturating_sub(used.value),
+            Side::Buy => u64::MAX,
+        }
+    }
+
+    /// Whether it can make no more fills after `used`.
+    pub fn is_used_up(&self, used: Usage, rules: &Rules) -> bool {
+        self.room(used) == 0 || self.unfit_remainder(used, rules).is_some()
+    }
+
     pub fn fills_left(&self, used: Usage) -> u32 {
         let inherited = self.legacy.map_or(u32::MAX, |legacy| legacy.fills_left);
         self.fills_max.min(inherited).saturating_sub(used.fills)
@@ -354,7 +378,8 @@ pub fn next_row(trader: &PublicKey, id: OrderId) -> RowId {
 
 impl Usage {
     pub fn of(progress: &Progress) -> Self {
-        Self { fills: progress.fills, size: progress.filled, fees: progress.fees }
+        let Progress { fills, filled, value, fees, .. } = *progress;
+        Self { fills, size: filled, value, fees }
     }
 }
 
@@ -366,6 +391,7 @@ impl Add for Usage {
         Self {
             fills: self.fills.saturating_add(other.fills),
             size: self.size.saturating_add(other.size),
+            value: self.value.saturating_add(other.value),
             fees: self.fees.saturating_add(other.fees),
         }
     }
@@ -378,6 +404,7 @@ impl Sub for Usage {
         Self {
             fills: self.fills.saturating_sub(other.fills),
             size: self.size.saturating_sub(other.size),
+            value: self.value.saturating_sub(other.value),
             fees: self.fees.saturating_sub(other.fees),
         }
     }

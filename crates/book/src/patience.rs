@@ -83,6 +83,8 @@ impl Book {
     pub(crate) fn tick(&mut self) {
         let last_tick = self.watch.last_tick.take().expect("the alarm was set with it");
         for pair in std::mem::take(&mut self.watch.holding_stops) {
+            // A quote whose time has just run out holds stops in another way.
+            self.stage_marked();
             self.charge_stops(pair, last_tick);
             self.unmatched.insert(pair);
         }

@@ -1,7 +1,7 @@
 //! What one taker would get from the listed orders. Planning changes nothing.
 
 use veil_market::{
-    Cause, Kind, MAKER, MATCH_FILLS_MAX, MakerFill, Meeting, Offer, RowId, Rules, TAKER,
+    Cause, Kind, MAKER, MATCH_FILLS_MAX, MakerFill, Meeting, Offer, Rate, RowId, Rules, Side, TAKER,
 };
 use veil_protocol::{Fee, Price};
 
@@ -32,6 +32,8 @@ pub struct Plan {
     pub end: End,
     /// Whether the taker, or a maker that it reaches, has fills in flight with an unconfirmed taker.
     meets_speculation: bool,
+    /// Whether it has passed a maker that fills in flight use up. The log may yet refuse those.
+    has_passed_unjudged: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -51,7 +53,6 @@ pub enum End {
 impl Plan {
     fn whole_or_none(mut self, taker: &Order) -> Self {
         if self.taker_usage.size < taker.ticket.order.size {
-            self.dropped.retain(|(id, _)| self.fills.iter().all(|(fill, _)| fill.maker != *id));
             self.end = match self.end {
                 End::Awaits(_) => self.end,
                 // A killed order costs nothing, so its cause must not show how far it got.
@@ -65,6 +66,13 @@ impl Plan {
             self.taker_usage = Usage::default();
         }
         self
+    }
+
+    /// Whether the taker would fare otherwise if the log refused the fills in flight. One that is
+    /// filled at their price would only have had other makers, so a busy price needs no round of the log.
+    fn hangs_on_fills(&self) -> bool {
+        let is_filled = matches!(self.end, End::UsedUp | End::Cut) && self.dropped.is_empty();
+        self.has_passed_unjudged && !is_filled
     }
 
     fn agrees(&self, other: &Self) -> bool {
@@ -103,43 +111,16 @@ impl Book {
                 is_alone && plan.agrees(&walk(View::NoneOpen))
             }),
         };
+        // The log would refuse the fills of a taker whose replacement is ahead of them.
+        let is_doomed = |plan: &Plan| taker.replacements > 0 && !plan.fills.is_empty();
+        let plan = plan.filter(|plan| !plan.hangs_on_fills() && !is_doomed(plan));
         // This comes last, as an order that both views kill may fill under a mix of verdicts.
         plan.map(|plan| if taker.ticket.is_fill_or_kill { plan.whole_or_none(taker) } else { plan })
     }
 
-    /// Why an arriving order would end at once with no fill. One that holds no fees is also turned
-    /// away by a price that is about to return, as its desk can then sign it with some.
-    pub(crate) fn reason_to_turn_away(&self, order: &Order) -> Option<Cause> {
-        let enters = order.has_price() && order.awaits_stop().is_none();
-        let plan = (enters && self.queues.contains_key(&order.pair()))
-            .then(|| self.walk(order, View::AllOpen, order.lacks_only_fees()))?;
-        match plan.end {
-            _ if !plan.fills.is_empty() => None,
-            End::Stopped(cause, _) => Some(cause),
-            End::Awaits(_) => Some(Cause::WouldTake),
-            End::Unmatched | End::UsedUp | End::Cut => None,
-        }
-    }
-
-    /// Whether the replacement of `old` would end on meeting an order that is still in line. Its desk
-    /// tries again once that has been served. One that could meet `old` too waits for the replacement.
-    pub(crate) fn may_meet_waiting(&self, new: &Order, old: &Order) -> bool {
-        let enters = new.has_price() && new.awaits_stop().is_none();
-        let Some(queue) = self.queues.get(&new.pair()).filter(|_| enters) else { return false };
-        queue.waiting.values().map(|id| &self.orders[id]).any(|other| {
-            let is_own = other.ticket.trader == new.ticket.trader && !new.ticket.may_self_trade;
-            let crosses = |order: &Order| order.listing().crosses(&other.listing());
-            (is_own || new.ticket.order.kind == Kind::PostOnly || new.lacks_only_fees())
-                && !other.is_immediate()
-                && other.side() != new.side()
-                && crosses(new)
-                && !crosses(old)
-        })
-    }
-
     /// The best absent price that `taker` would trade with. Two absent orders that both wait to enter
     /// must not wait for each other.
-    fn awaited_by(&self, taker: &Order) -> Option<&Listing> {
+    pub(crate) fn awaited_by(&self, taker: &Order) -> Option<&Listing> {
         let listing = taker.listing();
         let is_entering = |id| {
             let waits = |order: &Order| matches!(order.stage, Stage::Waiting(_));
@@ -162,15 +143,17 @@ impl Book {
             dropped: Vec::new(),
             end: awaited.map_or(End::Unmatched, |absent| End::Awaits(absent.id)),
             meets_speculation: taker.speculated.fills > 0,
+            has_passed_unjudged: false,
         };
-        for listed in
-            queue.listed[1 - taker.side()].iter().take_while(|other| listing.crosses(other))
-        {
+        let mut worst = listing.wants.inverse();
+        for listed in &queue.listed[1 - taker.side()] {
+            if listed.wants > worst {
+                break;
+            }
             let maker = &self.orders[&listed.id];
             // An order with no fees ends at any maker, and is signed again the sooner.
-            if awaited.is_some_and(|absent| absent < listed)
-                && taker.ticket.max_fee >= self.chain.fee
-            {
+            let is_behind_absent = awaited.is_some_and(|absent| absent < listed);
+            if is_behind_absent && taker.ticket.max_fee >= self.chain.fee {
                 break;
             }
             let is_being_replaced =
@@ -180,17 +163,25 @@ impl Book {
                 break;
             }
             let Some(maker_used) = view.usage_of(maker) else { continue };
+            if is_behind_absent && taker.lacks_only_fees() {
+                // Its owner's own order must not end it for good, as the absent one comes first.
+                plan.end = End::Stopped(Cause::WouldTake, maker.id);
+                break;
+            }
             plan.meets_speculation |= maker.speculated.fills > 0;
             if let Some(end) = self.meet(&mut plan, taker, maker, maker_used, &queue.rules) {
                 plan.end = end;
                 break;
             }
+            if maker.reserved.fills > 0 {
+                plan.has_passed_unjudged = true;
+                worst = listed.wants;
+            }
         }
         plan
     }
 
-    /// Adds the fills with one maker. Returns the plan's end, unless the maker runs out first. No
-    /// maker is ever passed over, so the book is never left crossed.
+    /// Adds the fills with one maker. Returns the plan's end, unless the maker runs out first.
     fn meet(
         &self,
         plan: &mut Plan,
@@ -200,7 +191,8 @@ impl Book {
         rules: &Rules,
     ) -> Option<End> {
         let fee = self.chain.fee.units().unsigned_abs();
-        while maker.room(maker_used) > 0 && maker.unfit_remainder(maker_used, rules).is_none() {
+        let (wants, earlier_fills) = (maker.listing().wants, plan.fills.len());
+        while !maker.is_used_up(maker_used, rules) {
             let taker_used = taker.committed() + plan.taker_usage;
             let stopped = |cause| Some(End::Stopped(cause, maker.id));
             if let Some(cause) = self.reason_not_to_take(taker, maker, taker_used) {
@@ -209,22 +201,37 @@ impl Book {
             if plan.fills.len() == MATCH_FILLS_MAX {
                 return Some(End::Cut);
             }
-            let offers = [offer(maker, maker_used), offer(taker, taker_used)];
+            let offers =
+                [offer(maker, maker_used, wants), offer(taker, taker_used, wants.inverse())];
             let meeting = meeting(maker, offers);
+            let fits = |gives: [u64; 2]| {
+                gives[TAKER] <= maker.may_get(maker_used)
+                    && gives[MAKER] <= taker.may_get(taker_used)
+                    && (gives[MAKER] >= fee || !taker.ticket.pays_from_proceeds())
+            };
             let gives = match meeting.gives {
-                Some(gives) if gives[MAKER] >= fee || !taker.ticket.pays_from_proceeds() => gives,
+                Some(gives) if fits(gives) => gives,
                 _ if meeting.smaller == MAKER => {
-                    plan.dropped.push((maker.id, maker.too_small(maker_used)));
+                    // The log may refuse this plan's fills, so what they leave is for the next to drop.
+                    let is_untouched = plan.fills.len() == earlier_fills;
+                    plan.dropped
+                        .extend(is_untouched.then(|| (maker.id, maker.too_small(maker_used))));
                     return None;
+                }
+                _ if offers[TAKER].room < taker.room(taker_used) => {
+                    return stopped(Cause::Unfillable);
                 }
                 _ => return stopped(taker.too_small(taker_used)),
             };
-            let size = |role: usize| offers[role].side.base_of(gives[role], gives[1 - role]);
-            let maker_usage = Usage { fills: 1, size: size(MAKER), fees: 0 };
+            let usage = |role: usize, fees| {
+                let (size, value) = offers[role].side.give_and_get(gives[role], gives[1 - role]);
+                Usage { fills: 1, size, value, fees }
+            };
+            let maker_usage = usage(MAKER, 0);
             let fill =
                 MakerFill { maker: maker.id, maker_gives: gives[MAKER], taker_gives: gives[TAKER] };
             plan.fills.push((fill, maker_usage));
-            plan.taker_usage = plan.taker_usage + Usage { fills: 1, size: size(TAKER), fees: fee };
+            plan.taker_usage = plan.taker_usage + usage(TAKER, fee);
             maker_used = maker_used + maker_usage;
             if taker.room(taker.committed() + plan.taker_usage) == 0 {
                 return Some(End::UsedUp);
@@ -233,7 +240,12 @@ impl Book {
         None
     }
 
-    fn reason_not_to_take(&self, taker: &Order, maker: &Order, used: Usage) -> Option<Cause> {
+    pub(crate) fn reason_not_to_take(
+        &self,
+        taker: &Order,
+        maker: &Order,
+        used: Usage,
+    ) -> Option<Cause> {
         let ticket = &taker.ticket;
         let fee = self.chain.fee;
         if maker.ticket.trader == ticket.trader && !ticket.may_self_trade {
@@ -266,6 +278,12 @@ fn meeting(maker: &Order, mut offers: [Offer; 2]) -> Meeting {
     Meeting::of(offers, wants)
 }
 
-fn offer(order: &Order, used: Usage) -> Offer {
-    Offer { side: order.ticket.order.side, room: order.room(used), limit: order.limit }
+/// A sale is cut to what its note is sure to have room for, if it `gets` this for each unit.
+fn offer(order: &Order, used: Usage, gets: Rate) -> Offer {
+    let (side, mut room) = (order.ticket.order.side, order.room(used));
+    if side == Side::Sell {
+        let fitting = gets.inverse().value(order.may_get(used), Side::Buy);
+        room = room.min(fitting.try_into().unwrap_or(u64::MAX));
+    }
+    Offer { side, room, limit: order.limit }
 }

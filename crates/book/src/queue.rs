@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use veil_market::{Cause, OffBook, Pair, Prices, Rate, RowId, Rules, Size, Sizes};
+use veil_market::{Cause, OffBook, Pair, Prices, Rate, RowId, Rules};
 
 use crate::sizes::ShownSizes;
 
@@ -44,7 +44,7 @@ pub enum Off {
     Expiring,
     /// The log's fills have used it up.
     Traded,
-    /// Fills have used it up, but the log may yet refuse some.
+    /// It has taken all that it can, but the log may yet refuse some of those fills.
     Trading,
     /// Its trader's timer is about to fire.
     TimingOut,
@@ -71,6 +71,8 @@ pub enum Outlook {
     Awaited,
     /// Its owner has taken it away, perhaps to sign it anew.
     Withdrawn,
+    /// Its owner was too slow to sign it anew between fills, and is likely to quote again.
+    Outrun,
     /// It is unlikely to.
     Left,
     Gone,
@@ -100,6 +102,8 @@ pub struct Absence {
     pub left_at: Duration,
     /// How long the price had been listed.
     pub stood: Duration,
+    /// Whether this leader has had the price. If not, the listing has only the order's limit.
+    pub was_shown: bool,
     /// Whether a taker has given up waiting for it.
     pub is_passed: bool,
     /// A standby has made it ready for its next term, whose start then stands for its times.
@@ -113,6 +117,8 @@ pub struct Queue {
     pub waiting: BTreeMap<u64, RowId>,
     /// The orders that give the lesser asset, and those that give the greater.
     pub listed: [BTreeSet<Listing>; 2],
+    /// The unconfirmed orders of each side, but for quotes and stops, at whatever stage they are.
+    pub arriving: [BTreeSet<Listing>; 2],
     /// The absent prices of each side, by their [`Weight`].
     pub absent: [[BTreeSet<Listing>; 3]; 2],
     /// When its takers last began a long wait for one of those.
@@ -125,7 +131,7 @@ pub struct Queue {
     /// Until this reading of the watch, makers may still be on their way back.
     pub refills_until: Duration,
     pub suspended: [BTreeSet<Listing>; 2],
-    /// The best that each side has offered its stops since orders were last suspended.
+    /// The best that each side has offered its stops since orders were last suspended, or else in this term.
     pub best_since_break: [Option<Rate>; 2],
     pub sizes: ShownSizes,
     /// The prices that were last given out.
@@ -170,6 +176,7 @@ impl Queue {
             rules,
             waiting: BTreeMap::new(),
             listed: Default::default(),
+            arriving: Default::default(),
             absent: Default::default(),
             long_wait: None,
             is_overdue: false,
@@ -197,48 +204,44 @@ impl Queue {
             Stage::Waiting(turn) => _ = self.waiting.insert(turn, id),
             Stage::Listed(listing) => _ = self.listed[side].insert(listing),
             Stage::Stop(listing) => _ = self.stops[side].insert(listing),
-            Stage::Suspended(listing) => {
-                self.suspended[side].insert(listing);
-                self.best_since_break[side] = None;
-            }
+            Stage::Suspended(listing) => _ = self.suspended[side].insert(listing),
         }
     }
 
     pub fn note_best(&mut self, side: usize) {
-        if !self.suspended[side].is_empty() {
-            let best = self.best_confirmed(side).map(|best| best.wants);
-            self.best_since_break[side] = best.into_iter().chain(self.best_since_break[side]).min();
+        let best = self.best_confirmed(side).map(|best| best.wants);
+        self.best_since_break[side] = best.into_iter().chain(self.best_since_break[side]).min();
+    }
+
+    /// Earlier prices say nothing of the quotes that this term lacks.
+    pub fn begin_term(&mut self) {
+        for side in [0, 1] {
+            self.best_since_break[side].take_if(|_| self.suspended[side].is_empty());
         }
     }
 
-    fn best_confirmed(&self, side: usize) -> Option<&Listing> {
+    pub fn best_confirmed(&self, side: usize) -> Option<&Listing> {
         self.listed[side].iter().find(|listing| listing.is_confirmed)
     }
 
-    pub fn prices(&self) -> Prices {
-        let best = |side| self.best_confirmed(side);
-        match (best(1).map(|bid| bid.wants.inverse()), best(0).map(|ask| ask.wants)) {
-            // An order is about to be replaced, or a new leader is about to match.
-            (Some(bid), Some(ask)) if bid >= ask => self.shown,
-            (bid, ask) => {
-                let at = |side, price: Option<Rate>| {
-                    price.map_or(Size::default(), |price| self.sizes.at(side, price))
-                };
-                Prices { bid, ask, sizes: Sizes { bid: at(1, bid), ask: at(0, ask) } }
-            }
-        }
+    /// What the best order of a `side` wanted in the prices that were last given out.
+    pub fn last_shown(&self, side: usize) -> Option<Rate> {
+        [self.shown.ask, self.shown.bid.map(Rate::inverse)][side]
     }
 
     /// Whether nothing in it could match or trigger, as after most changes to quotes.
     pub fn is_at_rest(&self) -> bool {
+        self.waiting.is_empty() && self.stops.iter().all(BTreeSet::is_empty) && !self.is_crossed()
+    }
+
+    pub fn is_crossed(&self) -> bool {
         let best = self.listed[0].first().zip(self.listed[1].first());
-        self.waiting.is_empty()
-            && self.stops.iter().all(BTreeSet::is_empty)
-            && best.is_none_or(|(one, other)| !one.crosses(other))
+        best.is_some_and(|(one, other)| one.crosses(other))
     }
 
     pub fn is_empty(&self) -> bool {
-        let staged = [&self.listed, &self.stops, &self.suspended].into_iter().flatten();
+        let staged =
+            [&self.listed, &self.arriving, &self.stops, &self.suspended].into_iter().flatten();
         self.waiting.is_empty()
             && staged.chain(self.absent.iter().flatten()).all(BTreeSet::is_empty)
     }

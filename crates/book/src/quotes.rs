@@ -34,9 +34,11 @@ impl Book {
                 let leadership = self.leadership.as_ref().filter(|_| order.has_fills_in_flight());
                 let fills = leadership.map_or(Vec::new(), |led| led.unjudged_fills_of(id));
                 let is_early = !order.is_confirmed();
+                let behind = self.verdicts_due_before_answer(order);
                 self.state(id, &set, result);
-                if is_early || !fills.is_empty() {
-                    self.unanswered.insert(id, Unanswered { trader, set, result, is_early, fills });
+                if is_early || !fills.is_empty() || behind > 0 {
+                    let unanswered = Unanswered { trader, set, result, is_early, fills, behind };
+                    self.unanswered.insert(id, unanswered);
                     return;
                 }
                 result
@@ -51,6 +53,16 @@ impl Book {
             }
         };
         self.answer_set(trader, set, result);
+    }
+
+    /// The number below which the log must have judged all commands, or zero. An answer that waited
+    /// only for real matches would show for free how far a false taker had got.
+    fn verdicts_due_before_answer(&self, quote: &Order) -> u64 {
+        let may_be_taken = quote.has_price() && self.arriving_across(quote).next().is_some();
+        match &self.leadership {
+            Some(leadership) if may_be_taken => leadership.next_number(),
+            _ => self.unanswered.get(&quote.id).map_or(0, |earlier| earlier.behind),
+        }
     }
 
     /// It moves nothing on the book, and the alarm at the earlier end only sets the next one.
@@ -123,9 +135,11 @@ impl Book {
     /// Answers each `Set` whose `Open` and earlier matches have been judged.
     pub(crate) fn answer_judged_sets(&mut self) {
         let Some(leadership) = &self.leadership else { return };
-        let judged = self.unanswered.extract_if(.., |id, Unanswered { fills, .. }| {
+        let judged = self.unanswered.extract_if(.., |id, Unanswered { fills, behind, .. }| {
             fills.retain(|(number, _)| leadership.awaits_match(*number));
-            fills.is_empty() && self.orders.get(id).is_none_or(|order| order.is_confirmed())
+            fills.is_empty()
+                && leadership.has_judged_below(*behind)
+                && self.orders.get(id).is_none_or(|order| order.is_confirmed())
         });
         for (id, Unanswered { trader, set, result, .. }) in Vec::from_iter(judged) {
             self.answer_set(trader, set, result);

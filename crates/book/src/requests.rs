@@ -9,8 +9,7 @@ use veil_market::{
 use veil_protocol::{PublicKey, TicketHash};
 
 use crate::book::Book;
-use crate::order::{Order, Statement};
-use crate::queue::Rank;
+use crate::order::Order;
 use crate::term::Pending;
 use crate::trader::DEADLINE_MARGIN;
 
@@ -25,8 +24,7 @@ impl Book {
         match message {
             ToExchange::Request(signed) if signed.request.trader == trader => self.hear(signed),
             ToExchange::Open(open) if open.ticket().trader == trader && leading.is_some() => {
-                let (ticket_hash, fills_max) = (open.ticket_hash(), open.fills_max());
-                self.open(open, ticket_hash, fills_max);
+                self.open(open, true)
             }
             ToExchange::Set(set) if leading == Some(set.term) => {
                 // Others may have traded past its price, so it must not come back as if it had stood.
@@ -141,8 +139,9 @@ impl Book {
         self.orders[id].ticket.as_of <= as_of
     }
 
-    fn open(&mut self, open: SentOpen, ticket_hash: TicketHash, fills_max: u32) {
-        let ticket = *open.ticket();
+    pub(crate) fn open(&mut self, open: SentOpen, may_defer: bool) {
+        let (ticket, ticket_hash, fills_max) =
+            (*open.ticket(), open.ticket_hash(), open.fills_max());
         let id = ticket.row_id();
         match self.orders.get(&id).filter(|known| !known.is_confirmed()) {
             // Its answer is on its way.
@@ -162,18 +161,20 @@ impl Book {
         let replaces = ticket.replaces.map(|old| RowId::of(&ticket.trader, old));
         let replaces = replaces.filter(|old| self.orders.contains_key(old));
         if let Some(old) = replaces {
-            if self.is_wanted_now(&self.orders[&old]) {
-                return self.decline(&ticket, Decline::Overtaken);
+            if let Some(reason) = self.reason_to_keep(&self.orders[&old], &order) {
+                return self.decline(&ticket, reason);
             }
-            if self.may_meet_waiting(&order, &self.orders[&old]) {
-                return self.decline(&ticket, Decline::Contested);
+            if may_defer && self.may_meet_unconfirmed(&self.orders[&old], &order) {
+                return self.defer(open);
             }
-            if let Some(cause) = self.reason_to_turn_away(&order) {
-                return self.decline(&ticket, Decline::TurnedAway(cause));
+            if !may_defer {
+                // The caller had no order to attach its token to.
+                order.token = self.orders[&old].token.clone();
             }
             order.inherited = self.hand_over(old, &order);
         }
         self.send(Command::Open(open), Pending::Open { order: Some((id, ticket_hash)), replaces });
+        self.note_arrival(&order);
         self.add(order);
     }
 
@@ -208,15 +209,6 @@ impl Book {
         } else {
             Ok(order)
         }
-    }
-
-    /// Keeps later fills from overtaking the replacement of `old`, and gives what that may inherit.
-    fn hand_over(&mut self, old: RowId, new: &Order) -> Option<(Statement, Rank)> {
-        self.change(old, |order| order.replacements += 1);
-        let old = &self.orders[&old];
-        let total = old.room(old.logged);
-        let statement = old.statement.filter(|_| old.is_alike(new))?;
-        Some((Statement { total, ..statement }, old.rank))
     }
 
     fn note_presence(&mut self, key: PublicKey, guard: GuardId, until: Time) {

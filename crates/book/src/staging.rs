@@ -46,6 +46,7 @@ impl Book {
 
     pub(crate) fn remove(&mut self, id: RowId) -> Option<Box<Order>> {
         self.move_to(id, Stage::Off);
+        self.end_arrival(id);
         let order = self.orders.remove(&id)?;
         self.alarms.remove(&(order.alarm, Alarm::Order(id)));
         self.parked.remove(&(order.rank, id));
@@ -154,7 +155,8 @@ impl Book {
     }
 
     fn due_stage(&self, order: &Order, rules: &Rules) -> Result<Stage, Off> {
-        if order.is_suspended && !order.is_immediate() && order.awaits_stop().is_none() {
+        let is_suspended = order.is_suspended && !order.is_immediate();
+        if (is_suspended && order.awaits_stop().is_none()) || order.has_silent_owner() {
             Ok(Stage::Suspended(order.listing()))
         } else if let Some(reason) = self.reason_to_be_off(order, rules) {
             Err(reason)
@@ -176,8 +178,9 @@ impl Book {
         let trader = &self.traders[&order.ticket.trader];
         let rests = order.has_entered && !order.is_immediate();
         let is_used_up =
-            |used| order.room(used) == 0 || (rests && order.unfit_remainder(used, rules).is_some());
-        let used = order.committed();
+            |used| if rests { order.is_used_up(used, rules) } else { order.room(used) == 0 };
+        // A maker stays listed until the log has taken the fills that use it up.
+        let used = if order.takings > 0 { order.committed() } else { order.logged };
         Some(if order.is_suspended {
             Off::Suspended
         } else if last_match(order) <= self.now {
@@ -200,13 +203,19 @@ impl Book {
             Off::TimingOut
         } else if !self.is_guard_present(order) {
             Off::Unguarded
-        } else if trader.is_paused_in(order.pair()) || self.unjudged.cover(&order.ticket) {
+        } else if self.is_paused(order) {
             Off::Paused
         } else if order.is_parked {
             Off::Parked
         } else {
             return None;
         })
+    }
+
+    /// Whether a sweep or a timer is in flight, which may end it.
+    pub(crate) fn is_paused(&self, order: &Order) -> bool {
+        self.traders[&order.ticket.trader].is_paused_in(order.pair())
+            || self.unjudged.cover(&order.ticket)
     }
 
     pub(crate) fn is_guard_present(&self, order: &Order) -> bool {
@@ -222,7 +231,9 @@ impl Book {
         self.tended.insert(id);
         let is_under_way =
             order.closings > 0 || self.traders[&order.ticket.trader].is_paused_in(order.pair());
-        if self.leadership.is_some() && !is_under_way && !order.is_suspended {
+        // An early end would cost nothing, and its time would show what false takers had left.
+        let is_early = order.unconfirmed.is_some_and(|state| state.matched_by.is_none());
+        if self.leadership.is_some() && !is_under_way && !is_early && !order.is_suspended {
             order.closings += 1;
             self.send(Command::Close { row: id, cause }, Pending::Closing(vec![id]));
         }
@@ -252,7 +263,10 @@ impl Book {
             if let Stage::Waiting(turn) = stage {
                 self.last_turn = self.last_turn.max(turn);
             }
-            self.queue_of(pair).shift(id, side, from, stage);
+            let is_suspended = order.is_suspended && matches!(stage, Stage::Suspended(_));
+            let queue = self.queue_of(pair);
+            queue.shift(id, side, from, stage);
+            queue.best_since_break[side].take_if(|_| is_suspended);
             // Its owner is back, and may be about to give another price.
             if let Stage::Suspended(_) = from {
                 self.await_makers(pair);

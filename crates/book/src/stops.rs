@@ -85,7 +85,9 @@ impl Book {
         let stops = queue.map(|queue| &queue.stops[side]).filter(|stops| !stops.is_empty());
         let best = stops.and_then(|_| self.best(pair, 1 - side, Order::is_confirmed));
         let is_reached = move |stop: &Listing| best.is_some_and(|best| best.wants >= stop.wants);
-        stops.into_iter().flatten().copied().take_while(is_reached)
+        // The log would refuse the fills of a stop whose replacement is ahead of them.
+        let is_firm = |stop: &Listing| self.orders[&stop.id].is_firm();
+        stops.into_iter().flatten().copied().take_while(is_reached).filter(is_firm)
     }
 
     /// Whether missing prices keep this `stop` from being triggered.
@@ -102,8 +104,9 @@ impl Book {
 
     /// Whether the operator keeps prices away from `stop`, which no trader can bring about.
     ///
-    /// The owner of a suspended order may never resume it. So its price counts only until the
-    /// market shows where it is: above a stop that sells, or with an ask at that stop's price.
+    /// An owner may never resume a suspended order, or state a quote to a new leader. So its price
+    /// counts only until the market shows where it is: above a stop that sells, or with an ask at
+    /// that stop's price.
     fn has_no_market(&self, stop: &Listing) -> bool {
         let order = &self.orders[&stop.id];
         let (pair, side) = (order.pair(), order.side());

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use veil_market::{Command, OffBook, Pair, RowId, Set, Term, Time};
+use veil_market::{Command, OffBook, Pair, RowId, SentOpen, Set, Term, Time};
 use veil_protocol::{PublicKey, TicketHash};
 
 use crate::order::Usage;
@@ -42,6 +42,8 @@ pub struct Unanswered {
     pub is_early: bool,
     /// For each of those fills, the number of its command and its taker.
     pub fills: Vec<(u64, RowId)>,
+    /// It also waits for the commands below this number, whether or not they have matched the quote.
+    pub behind: u64,
 }
 
 pub struct Leadership {
@@ -55,6 +57,9 @@ pub struct Leadership {
     pending: VecDeque<Pending>,
     /// The last commands of `pending`, which the caller has not taken yet.
     pub unsent: Vec<Command>,
+    /// The replacements that wait for the verdicts on the commands below a number.
+    deferred: VecDeque<(u64, SentOpen)>,
+    /// Those count too.
     pub opens_in_flight: u32,
     pub fills_in_flight: u32,
 }
@@ -68,6 +73,7 @@ impl Leadership {
             judged: 0,
             pending: VecDeque::new(),
             unsent: Vec::new(),
+            deferred: VecDeque::new(),
             opens_in_flight: 0,
             fills_in_flight: 0,
         }
@@ -82,7 +88,27 @@ impl Leadership {
         }
         self.unsent.push(command);
         self.pending.push_back(pending);
-        self.judged + self.pending.len() as u64 - 1
+        self.next_number() - 1
+    }
+
+    pub fn next_number(&self) -> u64 {
+        self.judged + self.pending.len() as u64
+    }
+
+    pub fn has_judged_below(&self, number: u64) -> bool {
+        number <= self.judged
+    }
+
+    /// Keeps `open` until the log has judged all commands so far.
+    pub fn defer(&mut self, open: SentOpen) {
+        self.opens_in_flight += 1;
+        self.deferred.push_back((self.next_number(), open));
+    }
+
+    pub fn pop_deferred(&mut self) -> Option<SentOpen> {
+        let (_, open) = self.deferred.pop_front_if(|(behind, _)| *behind <= self.judged)?;
+        self.opens_in_flight -= 1;
+        Some(open)
     }
 
     pub fn awaits_verdict(&self) -> bool {

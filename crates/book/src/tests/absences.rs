@@ -36,6 +36,11 @@ fn quote(scene: &mut Scene) {
     scene.set(1, 1, 10, 9);
 }
 
+fn mandate(scene: &mut Scene) {
+    scene.place(Ticket { may_self_trade: true, ..scene.quote(1, Sell, 20, 5) });
+    scene.set(1, 1, 10, 9);
+}
+
 fn guarded(scene: &mut Scene) {
     be_present(scene);
     scene.place(Ticket { guard: Some(GuardId(7)), ..scene.maker(1, Sell, 9, 10) });
@@ -244,7 +249,9 @@ fn a_quotes_next_row_has_no_price_that_its_owner_would_not_expect() {
     for (name, replace) in cases {
         let mut scene = market(quote);
         replace(&mut scene);
-        assert_eq!(scene.prices()[1], Some(50), "{name}");
+        scene.place(scene.taker(TAKER, Buy, 1, 99));
+        pass(&mut scene, 1300);
+        assert_eq!((paid_by(&scene, TAKER), scene.prices()[1]), (Some(50), Some(50)), "{name}");
     }
 }
 
@@ -438,11 +445,11 @@ fn a_stop_goes_by_an_order_that_only_the_exchange_keeps_off_the_book() {
 #[test]
 fn a_quote_that_is_stated_too_late_ends_unless_it_is_a_mandate() {
     for is_mandate in [false, true] {
-        let mut scene = market(quote);
+        let mut scene = market(if is_mandate { mandate } else { quote });
         scene.elect(1);
         scene.place(scene.taker(TAKER, Buy, 1, 99));
         pass(&mut scene, 4100);
-        assert_eq!((paid_by(&scene, TAKER), has_fired(&scene)), (Some(50), true));
+        assert_eq!((paid_by(&scene, TAKER), has_fired(&scene)), (Some(50), is_mandate));
         let set = scene.setting(1, 2, 10, 9);
         match is_mandate {
             true => scene.books[1].receive_delegated(trader(1), set),
@@ -451,6 +458,47 @@ fn a_quote_that_is_stated_too_late_ends_unless_it_is_a_mandate() {
         scene.settle();
         assert_eq!(scene.prices()[1], Some(if is_mandate { 10 } else { 50 }));
         assert_eq!(scene.cause(1), (!is_mandate).then_some(Cause::Disconnected));
+    }
+}
+
+#[test]
+fn a_quote_that_is_never_stated_holds_a_stop_until_it_ends_or_the_market_shows_where_it_is() {
+    let cases: [(&str, Step, bool); 5] = [
+        ("nothing", |_| {}, false),
+        ("another leader", |scene| scene.elect(0), false),
+        ("a bid at the stop", |scene| scene.place(scene.maker(2, Buy, 1, 20)), true),
+        ("a cancel", cancel, true),
+        (
+            "an ask that comes and is bought",
+            |scene| {
+                scene.place(scene.maker(2, Sell, 1, 15));
+                scene.place(scene.taker(TAKER, Buy, 1, 15));
+            },
+            true,
+        ),
+    ];
+    for (name, step, fires) in cases {
+        let mut scene = market(quote);
+        scene.elect(1);
+        pass(&mut scene, 60_000);
+        assert!(!has_fired(&scene), "{name}");
+        step(&mut scene);
+        pass(&mut scene, 9000);
+        assert_eq!(has_fired(&scene), fires, "{name}");
+    }
+}
+
+#[test]
+fn a_stop_waits_four_seconds_for_a_maker_that_gave_up_a_replacement_which_fills_overtook() {
+    let mut scene = market(quote);
+    overtake(&mut scene, 2);
+    pass(&mut scene, 3000);
+    cancel(&mut scene);
+    scene.place(scene.taker(TAKER, Buy, 1, 99));
+    assert_eq!(paid_by(&scene, TAKER), Some(50));
+    for (millis, fires) in [(3900, false), (200, true)] {
+        pass(&mut scene, millis);
+        assert_eq!(has_fired(&scene), fires);
     }
 }
 

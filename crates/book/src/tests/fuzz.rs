@@ -135,7 +135,9 @@ impl Fuzz {
             }
         }
         let book = &self.scene.books[leader];
-        let best = |side| book.best(MARKET.pair(), side, Order::is_firm);
+        let rules = book.rules(MARKET.pair()).unwrap();
+        let can_trade = |it: &Order| it.is_firm() && !it.is_used_up(it.committed(), &rules);
+        let best = |side| book.best(MARKET.pair(), side, can_trade);
         let is_matching = book.leadership.as_ref().is_some_and(|led| led.matches_from <= book.now);
         let is_crossed = best(0).zip(best(1)).is_some_and(|(one, other)| one.crosses(&other));
         assert!(!(is_matching && is_crossed), "two orders that could trade both rest");

@@ -22,6 +22,8 @@ pub struct Log {
     pub false_orders: BTreeMap<OrderId, Decline>,
     /// The rows whose next fill it refuses, as if their notes were gone.
     pub spoiled: BTreeSet<RowId>,
+    /// The rows that can have no fill at all.
+    pub unfillable: BTreeSet<RowId>,
     /// The requests that it has taken before, and so ignores.
     pub replays: Vec<Request>,
     /// The maker and the taker of each fill, and what each gave.
@@ -46,6 +48,7 @@ impl Log {
             declined: BTreeMap::new(),
             false_orders: BTreeMap::new(),
             spoiled: BTreeSet::new(),
+            unfillable: BTreeSet::new(),
             replays: Vec::new(),
             trades: Vec::new(),
             bad_fills: 0,
@@ -255,7 +258,7 @@ impl Log {
         let is_ready =
             |row: &&Row| !row.is_suspended && row.is_triggered == row.ticket.stop.is_some();
         let row = self.rows.get(id).filter(is_ready).ok_or(FillFault::NotOpen)?;
-        if self.spoiled.remove(id) {
+        if self.spoiled.remove(id) || self.unfillable.contains(id) {
             return Err(FillFault::BeyondTerms);
         }
         let order = row.ticket.order;

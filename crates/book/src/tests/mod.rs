@@ -11,3 +11,4 @@ mod scene;
 mod serial;
 mod sizes;
 mod sparing;
+mod unjudged;

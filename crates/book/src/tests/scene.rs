@@ -5,8 +5,9 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use veil_market::{
-    Ask, Cause, Command, ExchangeId, FromExchange, Kind, LimitOrder, Market, MemberId, OffBook,
-    Open, OrderId, Prices, Rate, Request, Set, Side, SignedRequest, Term, Ticket, Time, ToExchange,
+    Ask, Cause, Command, Decline, ExchangeId, FromExchange, Kind, LimitOrder, Market, MemberId,
+    OffBook, Open, OrderId, Prices, Rate, Request, Set, Side, SignedRequest, Term, Ticket, Time,
+    ToExchange,
 };
 use veil_protocol::{
     Asset, Balances, ChainId, Fee, KeyKind, Nullifier, PublicKey, Salt, Seed, Signature,
@@ -119,6 +120,12 @@ impl Scene {
 
     pub fn open(&mut self, ticket: Ticket) {
         self.open_for(ticket, 1000);
+    }
+
+    /// Sends an order that the log will decline.
+    pub fn open_false(&mut self, ticket: Ticket) {
+        self.log.false_orders.insert(ticket.id, Decline::NoSuchNote);
+        self.open(ticket);
     }
 
     /// The book checks no signature, so one signed order serves every ticket.

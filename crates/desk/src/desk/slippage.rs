@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use veil_market::{ExchangeId, Flaw, Market, Prices, Rate, Side};
+use veil_market::{ExchangeId, Flaw, GUARD_LIFETIME, Market, Prices, Rate, Side, Term};
 
 use super::calls::patience_of;
 use super::state::{Desk, Link};
@@ -43,7 +43,11 @@ impl Desk {
         }
         let latest = self.prices(market, Some(exchange)).and_then(|prices| best(prices, side));
         let link = self.links.get(&exchange).filter(|link| link.leader.is_some());
-        let may_come = link.is_none_or(|link| self.now < link.since + PRICES_TIME);
+        // A new leader shows no price while a maker has yet to state one that may be the best.
+        let is_new = |term: Term| self.clock.at(self.now) < term.began + GUARD_LIFETIME;
+        let may_come = link.is_none_or(|link| {
+            self.now < link.since + PRICES_TIME || link.term.is_some_and(is_new)
+        });
         if latest.is_none() && may_come && waited < patience_of(call) / 2 {
             return None;
         }

@@ -178,9 +178,12 @@ impl Desk {
         order.await_leader(link.map(|link| link.since));
         let is_late = self.now >= order.work.gives_up;
         // A replacement that its owner did not ask for may fail, and the row then stays as it is.
-        // One that has only lapsed is signed again, for as long as its call waits.
+        // One that has only lapsed, or was shed, is signed again for as long as its call waits.
         let has_lapsed = |failure: &Failure| {
-            matches!(failure, Failure::Deadline | Failure::Declined(Decline::Late))
+            matches!(
+                failure,
+                Failure::Deadline | Failure::Declined(Decline::Late | Decline::Overloaded { .. })
+            )
         };
         let failure = order
             .work

@@ -10,8 +10,8 @@ use tokio::task::JoinSet;
 use tokio::time::{Interval, MissedTickBehavior, interval, sleep};
 use veil_api::trading::{Event, Guest, Link, Member, Traders};
 use veil_market::{
-    Era, FromExchange, GUARD_LIFETIME, LimitOrder, Listing, OffBook, OrderId, Rate, Rules, Set,
-    Term, Time, ToExchange,
+    Era, FromExchange, GUARD_LIFETIME, LimitOrder, Listing, Misfit, OffBook, OrderId, Rate, Rules,
+    Set, Term, Time, ToExchange,
 };
 
 use super::grant::{Grant, MandateError};
@@ -90,6 +90,8 @@ struct Quote {
     /// The first revision of the latest setting. Results of earlier ones are out of date.
     first_revision: u64,
     result: Option<Result<(), OffBook>>,
+    /// Whether an exchange has accepted the latest setting.
+    has_stood: bool,
     /// Whether the latest revision came from another holder of the mandate.
     is_set_by_another: bool,
     told: Option<DelegateNews>,
@@ -303,6 +305,7 @@ impl Quote {
             revision: 0,
             first_revision: 0,
             result: None,
+            has_stood: false,
             is_set_by_another: false,
             told: None,
             answered: Instant::now(),
@@ -315,6 +318,7 @@ impl Quote {
         self.filled_at_set = self.filled;
         self.first_revision = self.revision.saturating_add(1);
         self.result = None;
+        self.has_stood = false;
         self.told = None;
     }
 
@@ -328,11 +332,14 @@ impl Quote {
         self.answered = Instant::now();
     }
 
-    /// A setting that was refused must not come back by a renewal. One that only lapsed may.
+    /// A setting that was refused must not come back by a renewal. One that only lapsed may, and so
+    /// may one that stood before a halt.
     fn is_refused(&self) -> bool {
-        self.result.is_some_and(|result| {
-            result.is_err_and(|cause| !matches!(cause, OffBook::Expired | OffBook::NoSuchQuote))
-        })
+        match self.result {
+            None | Some(Ok(()) | Err(OffBook::Expired | OffBook::NoSuchQuote)) => false,
+            Some(Err(OffBook::Misfit(Misfit::Halted))) => !self.has_stood,
+            Some(Err(_)) => true,
+        }
     }
 
     fn total(&self) -> u64 {
@@ -373,6 +380,7 @@ impl Quote {
                     self.revision = revision;
                 } else if revision >= self.first_revision && !self.is_refused() {
                     self.result = Some(result);
+                    self.has_stood |= result.is_ok();
                 }
             }
             _ => {}

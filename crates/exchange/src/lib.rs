@@ -56,6 +56,7 @@ pub async fn run(config: Config, shutdown: CancellationToken) -> Result<(), Erro
     let port = veil_rpc::Port { listener, per_client: config.limits.connections };
     let shared = Arc::new(Shared::new(chain, config.exchange()));
     let monitor = Monitor::start(config.monitor.clone(), &shutdown);
+    monitor.watch_disks([config.candles.dir.clone()]);
     metrics::report_to(&monitor, &shared);
     tracing::info!(listen = %config.listen, %chain, "exchange started");
 

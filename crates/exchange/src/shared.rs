@@ -1,12 +1,12 @@
 //! What a member's threads share.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
-use veil_market::{ExchangeId, TABLE_ROWS_MAX};
+use veil_market::{ExchangeId, TABLE_ROWS_MAX, Time};
 use veil_node::LOST_FINAL_BLOCKS;
 use veil_protocol::ChainId;
 
@@ -34,6 +34,10 @@ pub struct Shared {
     pub log_round_trip: Mutex<Duration>,
     /// The exchange's share of the order table's open rows, by its last listing.
     pub row_share: AtomicUsize,
+    /// The time of the last entry or image that the book has taken, and when it came.
+    pub applied: Mutex<Option<(Time, Instant)>>,
+    /// Whether it has compared its candles with every member that it can reach, since it started.
+    pub has_all_candles: AtomicBool,
     pub counts: Counts,
 }
 
@@ -78,12 +82,19 @@ impl Shared {
             distance: Mutex::default(),
             log_round_trip: Mutex::default(),
             row_share: AtomicUsize::new(TABLE_ROWS_MAX as usize),
+            applied: Mutex::default(),
+            has_all_candles: AtomicBool::new(false),
             counts: Counts::new(),
         }
     }
 
     pub fn is_leading(&self) -> bool {
         self.bulletin.borrow().term().is_some()
+    }
+
+    /// `None` until it has followed the log.
+    pub fn log_time(&self) -> Option<Time> {
+        self.applied.lock().map(|(time, heard)| time + heard.elapsed())
     }
 
     /// Its usual round trip to the sequencers' leader, while it has a claim there.

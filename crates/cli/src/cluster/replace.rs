@@ -5,14 +5,16 @@
 //!
 //! The list of nodes is saved last, so a run that is interrupted is finished by the next.
 
+use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use toml::{Table, Value};
+use veil_api::trading::proto::MemberStatus;
 use veil_chain::Decree;
 use veil_protocol::{Charter, SigningKey};
 use veil_replication::Status;
@@ -87,6 +89,7 @@ async fn plan(
         restart::ensure_spare(cluster, &old).await?;
     } else if old.role == Role::Exchange {
         ensure_standby(cluster, &old).await?;
+        ensure_candles_stay(cluster, &old).await?;
     } else {
         ensure_moves_finished(cluster, &old, lost).await?;
     }
@@ -123,17 +126,45 @@ async fn carry_out(
 
 /// Wallets look for the member at its new address from now on, so another must serve them meanwhile.
 async fn ensure_standby(cluster: &ClusterDir, moving: &Node) -> anyhow::Result<()> {
-    let admin = cluster.admin_identity();
-    let asked = cluster.members(moving).map(async |member| {
-        veil_api::trading::status_of(member.url.as_ref()?, &admin).await.map(|_| &member.name)
-    });
-    let working = Vec::from_iter(join_all(asked).await.into_iter().flatten());
+    let working = Vec::from_iter(working_members(cluster, moving).await.into_keys());
     ensure!(
         working != [&moving.name] || cluster.members(moving).count() == 1,
         "{} is its exchange's only working member; start another, and run this again",
         moving.name
     );
     Ok(())
+}
+
+/// The new machine starts with no candles, and no backup has them.
+async fn ensure_candles_stay(cluster: &ClusterDir, moving: &Node) -> anyhow::Result<()> {
+    let are_safe = async || {
+        let mut working = working_members(cluster, moving).await;
+        working.remove(&moving.name).is_none()
+            || working.is_empty()
+            || working.values().any(|status| !status.lacks_candles)
+    };
+    let started = Instant::now();
+    while !are_safe().await {
+        ensure!(
+            started.elapsed() < MEMBER_PATIENCE,
+            "the other members are still copying the candles of {}; run this again later",
+            moving.name
+        );
+        tokio::time::sleep(POLL).await;
+    }
+    Ok(())
+}
+
+/// The members that answer, of the exchange that `node` is in.
+async fn working_members<'a>(
+    cluster: &'a ClusterDir,
+    node: &'a Node,
+) -> BTreeMap<&'a String, MemberStatus> {
+    let admin = cluster.admin_identity();
+    let asked = cluster.members(node).map(async |member| {
+        Some((&member.name, veil_api::trading::status_of(member.url.as_ref()?, &admin).await?))
+    });
+    join_all(asked).await.into_iter().flatten().collect()
 }
 
 /// The new folder tells the group of every move so far. One that is only prepared would then stop a

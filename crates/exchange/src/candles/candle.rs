@@ -50,6 +50,10 @@ impl Candle {
         minute_of(self.first)
     }
 
+    pub fn last_sample(&self) -> Time {
+        self.last
+    }
+
     pub fn join(self, other: Self) -> Self {
         let opening = |it: &Self| (it.first, it.open.map(f64::to_bits));
         let closing = |it: &Self| (it.last, it.close.map(f64::to_bits));

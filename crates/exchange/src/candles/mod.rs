@@ -42,6 +42,8 @@ use crate::bulletin::Reader;
 use crate::shared::Shared;
 
 const SAMPLE_EVERY: Duration = Duration::from_millis(100);
+/// After the date has gone back, the samples from the future must go before real ones join them.
+const TIDY_EVERY: Duration = Duration::from_secs(1);
 /// If all members die at once, they lose this much.
 const SAVE_EVERY: Duration = Duration::from_secs(30);
 
@@ -80,7 +82,16 @@ impl Candles {
                     self.save().await;
                 }
             };
-            tokio::join!(self.sample(), saving, self.sharing.run(&identity, fellows))
+            let tidying = async {
+                loop {
+                    if let Some(now) = self.sharing.present() {
+                        // A disk that fails says so at the next save.
+                        let _ = self.record.on_disk(move |it| it.drop_after(now)).await;
+                    }
+                    sleep(TIDY_EVERY).await;
+                }
+            };
+            tokio::join!(self.sample(), saving, tidying, self.sharing.run(&identity, fellows))
         };
         leave.run_until_cancelled(keeping).await;
         self.save().await;

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use veil_market::Pair;
+use veil_market::{Pair, Time};
 
 use super::candle::{Candle, Minutes};
 
@@ -53,6 +53,10 @@ impl Recent {
     pub fn fresh(&self, now: Instant) -> Vec<(Pair, Candle)> {
         let fresh = self.entries.iter().filter(|(_, entry)| entry.is_fresh(now));
         fresh.map(|((pair, _), entry)| (*pair, entry.candle)).collect()
+    }
+
+    pub fn drop_after(&mut self, time: Time) {
+        self.entries.retain(|_, entry| entry.candle.last_sample() <= time);
     }
 
     /// Forgets the `saved` candles, unless they are fresh or have changed since.

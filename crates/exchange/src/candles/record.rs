@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
-use veil_market::Pair;
+use veil_market::{Pair, Time};
 
 use super::candle::Minutes;
 use super::recent::Recent;
@@ -61,6 +61,12 @@ impl Record {
             self.doubt();
         }
         result
+    }
+
+    /// Drops the samples from after `now`, which a clock that has since been set back has dated.
+    pub fn drop_after(&self, now: Time) -> io::Result<()> {
+        self.recent.lock().drop_after(now);
+        self.with_store(|store| store.drop_after(now))
     }
 
     /// What cannot be saved is lost, so that memory always has room for the latest.

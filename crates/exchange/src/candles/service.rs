@@ -14,7 +14,7 @@ use veil_protocol::Asset;
 use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{Clients, Role, require_role};
 
-use super::candle::{Candle, MINUTE_MS, Minutes};
+use super::candle::{Candle, MINUTE_MS, Minutes, minute_of};
 use super::page::{self, Wanted};
 use super::record::Record;
 use super::sharing::{self, Sharing};
@@ -41,14 +41,18 @@ impl candles_server::Candles for Service {
         client.charge(1, Instant::now())?;
         let request = request.into_inner();
         self.check(request.exchange)?;
-        let (wanted, way) = read(&request)?;
+        let (mut wanted, way) = read(&request)?;
         let Self { record, sharing, .. } = self;
         let was_caught_up = sharing.is_caught_up();
         let leaders = sharing.leaders_latest(wanted.pair).await;
-        let is_current = was_caught_up && leaders.is_some();
+        let present = sharing.present();
+        let is_current = was_caught_up && leaders.is_some() && present.is_some();
+        wanted.starts.end =
+            wanted.starts.end.min(present.map_or(Minutes::MAX, |it| minute_of(it) + 1));
         // A client's pages go one at a time, so they cannot crowd out another's.
         let _turn = client.turn(usize::MAX).await;
         let page = record.on_disk(move |record| {
+            present.map_or(Ok(()), |now| record.drop_after(now))?;
             // Memory is read first, as a candle leaves it only once it is on disk.
             let unsaved = record.recent.lock().of(wanted.pair).into_iter();
             let unsaved = unsaved.chain(leaders.into_iter().flatten());

@@ -6,6 +6,7 @@
 use std::collections::BTreeSet;
 use std::io;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 use veil_api::candles::proto::ShareRequest;
 use veil_api::candles::proto::candles_client::CandlesClient;
-use veil_market::{ExchangeId, Pair};
+use veil_market::{ExchangeId, Pair, Time};
 use veil_rpc::{Channel, Identity, NodeUrl};
 
 use super::candle::{Candle, DAY, HOUR, Minutes};
@@ -29,6 +30,8 @@ const LISTEN_EVERY: Duration = Duration::from_secs(1);
 const LAPSE: Duration = FRESH_FOR.saturating_sub(LISTEN_EVERY);
 /// A caller waits this long for the leader's latest samples.
 const LEADER_PATIENCE: Duration = Duration::from_millis(500);
+/// A standby hears the log's time later than the leader that samples by it.
+const CLOCK_SLACK: Duration = Duration::from_secs(10);
 const COMPARE_PATIENCE: Duration = Duration::from_secs(60);
 const COMPARE_EVERY: Duration = Duration::from_hours(1);
 const RETRY_PAUSE: Duration = Duration::from_secs(5);
@@ -68,6 +71,10 @@ struct Standing {
     heard_leader: Option<Instant>,
     /// The next comparison is due then, even if it has no doubt.
     compare_at: Option<Instant>,
+    /// Whether the sequencers list any other member.
+    has_fellows: bool,
+    /// Those with which it has finished a comparison since it started.
+    compared: Vec<NodeUrl>,
     /// How many of the record's doubts comparisons have settled.
     settled: u64,
 }
@@ -135,7 +142,13 @@ impl Sharing {
         fresh.is_leading.then_some(fresh.candles)
     }
 
-    /// Whether it has all the earlier candles of the members that it can reach.
+    /// The latest time that a real sample can have. `None` if this member may be behind the log.
+    pub fn present(&self) -> Option<Time> {
+        let is_following = self.shared.waiting_for().is_none();
+        self.shared.log_time().filter(|_| is_following).map(|time| time + CLOCK_SLACK)
+    }
+
+    /// Whether it has compared its candles with another member's since it last may have missed any.
     pub fn is_caught_up(&self) -> bool {
         let standing = self.standing.lock();
         standing.is_in_touch() && standing.settled == self.record.doubts()
@@ -171,6 +184,10 @@ impl Sharing {
             standing.heard_leader = Some(asked);
         }
         (standing.reachable, standing.leader) = (reachable, leader);
+        standing.has_fellows = !fellows.is_empty();
+        let has_all = standing.reachable.iter().all(|it| standing.compared.contains(&it.url));
+        let is_alone = standing.has_fellows && standing.compared.is_empty();
+        self.shared.has_all_candles.store(has_all && !is_alone, Relaxed);
     }
 
     async fn compare_if_due(&self) -> io::Result<()> {
@@ -178,6 +195,10 @@ impl Sharing {
             let (mut standing, now) = (self.standing.lock(), Instant::now());
             let doubts = self.record.doubts();
             if standing.settled == doubts && standing.compare_at.is_none_or(|due| now < due) {
+                return Ok(());
+            }
+            // The members that do not answer may have what it has missed.
+            if standing.has_fellows && standing.reachable.is_empty() {
                 return Ok(());
             }
             standing.compare_at = Some(now + COMPARE_EVERY);
@@ -188,7 +209,10 @@ impl Sharing {
             copied = copied.and(copy(&self.record, fellow).await);
         }
         copied.inspect_err(|_| self.standing.lock().compare_at = Some(Instant::now()))?;
-        self.standing.lock().settled = doubts;
+        let mut standing = self.standing.lock();
+        standing.settled = doubts;
+        standing.compared.retain(|url| fellows.iter().all(|it| it.url != *url));
+        standing.compared.extend(fellows.into_iter().map(|it| it.url));
         Ok(())
     }
 }

@@ -10,10 +10,10 @@ use std::path::{Path, PathBuf};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use veil_disk::durable::at;
-use veil_market::{Market, Pair};
+use veil_market::{Market, Pair, Time};
 use veil_protocol::Asset;
 
-use super::candle::{Candle, DAY, HOUR, Minutes, start_of};
+use super::candle::{Candle, DAY, HOUR, Minutes, minute_of, start_of};
 use super::config::CandlesConfig;
 
 pub const PERIOD: Minutes = 32 * DAY;
@@ -50,6 +50,8 @@ pub struct Store {
     reserve_bytes: u64,
     /// Candles have been lost here, which another member may have.
     pub has_loss: bool,
+    /// The day on which it last dropped samples from the future, and the latest that it may have since.
+    swept: Option<(Minutes, Time)>,
 }
 
 impl Tier {
@@ -128,7 +130,7 @@ impl Slot {
 impl Store {
     pub fn new(config: &CandlesConfig) -> Self {
         let reserve_bytes = config.reserve_mib.saturating_mul(1 << 20);
-        Self { dir: config.dir.clone(), reserve_bytes, has_loss: false }
+        Self { dir: config.dir.clone(), reserve_bytes, has_loss: false, swept: None }
     }
 
     /// When each starts, oldest first.
@@ -189,12 +191,39 @@ impl Store {
                     let slot = &mut slots[(candle.minute() % HOUR) as usize];
                     let joined = slot.map_or(*candle, |slot| slot.candle.join(*candle));
                     *slot = Some(Slot::of_minute(joined)?);
+                    if let Some((_, latest)) = &mut self.swept {
+                        *latest = candle.last_sample().max(*latest);
+                    }
                 }
                 hour.write(&file, &slots)?;
                 Tier::Hours.around(hour.start, HOUR).write(&file, &[Slot::over(&slots)])?;
             }
             sum_up_day(&file, of_day[0].minute())?;
         }
+        Ok(())
+    }
+
+    /// Drops the minutes of today and tomorrow that have a sample after `now`, before real ones are
+    /// joined to them. Later days stay until their turn, so a clock that is far behind erases little.
+    pub fn drop_after(&mut self, now: Time) -> io::Result<()> {
+        let today = start_of(minute_of(now), DAY);
+        if self.swept.is_some_and(|(day, latest)| day == today && latest <= now) {
+            return Ok(());
+        }
+        let is_future = |slot: &Slot| slot.candle.last_sample() > now;
+        for day in [today, today + DAY] {
+            for pair in self.pairs(day)? {
+                let Some(file) = self.open(pair, day)? else { continue };
+                if Tier::Days.around(day, DAY).read(&file)?.iter().flatten().any(is_future) {
+                    let span = Tier::Minutes.around(day, DAY);
+                    let mut minutes = span.read(&file)?;
+                    minutes.iter_mut().for_each(|slot| _ = slot.take_if(|it| is_future(it)));
+                    span.write(&file, &minutes)?;
+                    self.mend(&file, day)?;
+                }
+            }
+        }
+        self.swept = Some((today, now));
         Ok(())
     }
 

@@ -117,6 +117,24 @@ impl Source for Member {
 }
 
 #[test]
+fn samples_from_the_future_are_dropped_before_real_ones_join_them() {
+    let ahead = [(at(START + 9, 0), 7.0), (at(START + DAY, 5), 8.0), (at(START + 3 * DAY, 5), 9.0)];
+    let real = [(at(START, 5), 1.0), (at(START + 9, 30), 2.0), (at(START + 3 * DAY, 9), 3.0)];
+    let member = Member::having(&ahead);
+    for sample in &real {
+        member.record.drop_after(sample.0 - Duration::from_secs(60)).unwrap();
+        member.hear([sample]);
+        member.record.save().unwrap();
+    }
+    for length in [1, HOUR, DAY] {
+        assert_eq!(member.all(length), model(&real, length));
+    }
+    // A clock that is far behind erases nothing.
+    member.record.drop_after(at(START - 5 * DAY, 0)).unwrap();
+    assert_eq!(member.all(1), model(&real, 1));
+}
+
+#[test]
 fn each_way_round_has_its_own_midpoint_and_one_side_has_none() {
     assert_eq!(midpoints(prices(2, 8)), Some([5.0, 0.3125]));
     assert_eq!(midpoints(prices(2, 0)), None);

@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Instant;
 
 use veil_api::orders::FromLog;
-use veil_market::{Answer, Entry, Event, Fault, MemberId, REQUEST_IDS_MAX, ToExchange};
+use veil_market::{Answer, Entry, Event, Fault, MemberId, REQUEST_IDS_MAX, Time, ToExchange};
 
 use super::flight::Flight;
 use super::quotas::CROWDED_FOR;
@@ -55,7 +55,7 @@ impl Matcher {
             match self.followed.pop_front() {
                 Some(Followed::Image(image)) => {
                     self.book.reset(&image);
-                    self.applied = (image.moment.time, Instant::now());
+                    self.note_applied(image.moment.time);
                 }
                 Some(Followed::Entry(entry)) => self.apply(&entry),
                 None => return false,
@@ -114,11 +114,16 @@ impl Matcher {
         }
     }
 
+    fn note_applied(&mut self, time: Time) {
+        self.applied = (time, Instant::now());
+        *self.shared.applied.lock() = Some(self.applied);
+    }
+
     fn apply(&mut self, entry: &Entry) {
         if entry.moment.time <= self.applied.0 {
             return;
         }
-        self.applied = (entry.moment.time, Instant::now());
+        self.note_applied(entry.moment.time);
         self.book.follow(entry);
         let (counts, Some(own_term)) = (&self.shared.counts, self.book.term()) else { return };
         for event in &entry.events {

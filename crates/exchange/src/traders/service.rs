@@ -3,6 +3,7 @@
 use std::convert::Infallible;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
@@ -15,6 +16,7 @@ use veil_api::trading::MESSAGE_BYTES_MAX;
 use veil_api::trading::proto::trading_server::{Trading, TradingServer};
 use veil_api::trading::proto::{MemberMessage, MemberStatus, StatusRequest, TraderMessage};
 use veil_host::Workers;
+use veil_rpc::release::{THIRD_LEVEL, format_level};
 use veil_rpc::{CallersSocket, ClientLimits, Clients, Role, Unsent, require_role};
 
 use super::checking::check;
@@ -88,6 +90,8 @@ impl Trading for Service {
             is_leading,
             waiting_for,
             round_trip_micros: self.shared.round_trip().map(|time| time.as_micros() as u64),
+            lacks_candles: format_level() >= THIRD_LEVEL
+                && !self.shared.has_all_candles.load(Relaxed),
             is_shut_off: reach.is_shut_off(now),
             knock_age_ms: reach.age_ms(Sign::Knock, now),
             arrival_age_ms: reach.age_ms(Sign::Arrival, now),

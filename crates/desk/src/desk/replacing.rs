@@ -168,6 +168,12 @@ impl Desk {
         terms = terms.improved_to(order.wanted.order.price).unwrap_or(terms);
         let (give, _) = give_and_get(&terms, terms.size);
         let holds = held(&kept.held.note.balances, give.asset);
+        if order.wanted.is_quote
+            && holds < give.amount
+            && let Some(draft) = self.emptying(order, kept, terms)
+        {
+            return draft;
+        }
         if order.wanted.is_quote && purpose != Purpose::Free(give.asset) {
             // A quote that shrinks would otherwise be signed again for each smaller amount.
             let most = if order.has_size_to_spare() { QUOTE_ROOM / 2 } else { QUOTE_ROOM };
@@ -182,6 +188,27 @@ impl Desk {
         let budget = if order.awaits_stop() { row.ticket.fee_budget } else { 0 };
         let fills = budget.checked_div(row.ticket.max_fee.units().unsigned_abs()).unwrap_or(0);
         self.draft_on_row(order, with_whole_value(order, terms), fills, purpose)
+    }
+
+    /// One move cannot both bring a quote funds and take its proceeds away. So if its note may lack
+    /// the room for more of these `terms`, it is first signed for what it holds, and emptied.
+    fn emptying(
+        &self,
+        quote: &Order,
+        kept: &Kept,
+        terms: LimitOrder,
+    ) -> Option<Result<Draft, Obstacle>> {
+        let (balances, (gives, gets)) = (&kept.held.note.balances, terms.assets());
+        let largest = LimitOrder { size: terms.size.saturating_mul(QUOTE_ROOM), ..terms };
+        if self.need_of(quote, &largest, 0).has_room_in(balances) {
+            return None;
+        }
+        let size = match (terms.side, held(balances, gives)) {
+            (Side::Sell, holds) => holds,
+            (Side::Buy, holds) => terms.price.inverse().value(holds, Side::Buy).try_into().ok()?,
+        };
+        let terms = with_whole_value(quote, LimitOrder { size, ..terms });
+        terms.total().is_ok().then(|| self.draft_on_row(quote, terms, 0, Purpose::Free(gets)))
     }
 
     fn draft_on_row(

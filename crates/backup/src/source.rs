@@ -7,7 +7,7 @@ use futures::future::join_all;
 use veil_api::custody::CustodyClient;
 use veil_api::ledger::LedgerClient;
 use veil_api::orders::OrdersClient;
-use veil_api::sequencer::SequencerClient;
+use veil_api::sequencer::{SequencerClient, SequencerStatus};
 use veil_protocol::{Charter, Height, Refusal, Unavailable};
 use veil_replication::{Image, ImageSource, status_of};
 use veil_rpc::{Identity, NodeUrl};
@@ -16,6 +16,8 @@ use crate::manifest::Manifest;
 use crate::{Error, Files, Group, Moment};
 
 const ATTEMPTS_MAX: u32 = 100;
+/// It covers an election.
+const LEADER_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A running cluster, as its admin reaches it.
 pub struct Source {
@@ -126,14 +128,9 @@ impl Source {
                     (taken, _) => Ok(taken?),
                 },
             };
-            let leader = match sequencers.is_ok() {
-                true => match self.sequencers.status().await.ok().filter(|status| status.leader) {
-                    // The next image waits for a leader, or fails.
-                    None => continue,
-                    leader => leader,
-                },
-                false => None,
-            };
+            // A place's first backup replaces nothing.
+            let is_judged = sequencers.is_ok() && earlier.is_some();
+            let leader = if is_judged { Some(self.leader().await?) } else { None };
             let status = self.ledger.status().await?;
             if status.finalized != last
                 || (sequencers.is_ok() && self.orders_era().await != orders_era)
@@ -175,6 +172,20 @@ impl Source {
 
     async fn orders_era(&self) -> Option<Vec<u8>> {
         borsh::to_vec(&self.orders.status(Duration::ZERO).await.ok()?.era).ok()
+    }
+
+    /// Only the leading sequencer hears what all other nodes know of a loss.
+    async fn leader(&self) -> Result<SequencerStatus, Error> {
+        let asking = async {
+            loop {
+                match self.sequencers.status().await {
+                    Ok(status) if status.leader => return status,
+                    _ => tokio::time::sleep(LEADER_PATIENCE / 100).await,
+                }
+            }
+        };
+        let leader = tokio::time::timeout(LEADER_PATIENCE, asking).await;
+        leader.map_err(|_| Error::NoReplica("sequencer", "none leads".into()))
     }
 
     /// It stays with one member while it can, as each has snapshots of its own.

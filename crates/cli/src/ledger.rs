@@ -8,7 +8,7 @@ use anyhow::{Context, bail, ensure};
 use futures::TryStreamExt;
 use serde_json::json;
 use veil_api::ledger::{Fate, LedgerClient, LedgerStatus, ReorgReport, SettingsChange};
-use veil_chain::{Block, Call, Header, export};
+use veil_chain::{Block, Call, export};
 use veil_disk::durable;
 use veil_ledger::Imported;
 use veil_protocol::{Asset, Height, RulesVersion, SigningKey, Slot};
@@ -193,7 +193,7 @@ async fn export_to(ledger: &LedgerClient, out: &Path, target: &Target) -> anyhow
     let written = async {
         let blocks = write_export(ledger, &draft).await?;
         if out.exists() {
-            ensure_continues(&draft, out)?;
+            ensure_ledger_has(ledger, out).await?;
             if let Some(dir) = &target.cluster {
                 ensure_none_misses_blocks(&ClusterDir::open(dir)?).await?;
             }
@@ -208,31 +208,19 @@ async fn export_to(ledger: &LedgerClient, out: &Path, target: &Target) -> anyhow
     written
 }
 
-/// The `old` export may be the only copy of final blocks that the ledger has lost. What is damaged in it, or of
-/// another chain, does not count.
-fn ensure_continues(new: &Path, old: &Path) -> anyhow::Result<()> {
-    let open = |path| File::open(path).map(BufReader::new).map_err(durable::at(path));
-    let (genesis, mut blocks) = export::Reader::new(open(new)?)?;
-    let Ok((old_genesis, old_blocks)) = export::Reader::new(open(old)?) else { return Ok(()) };
-    if old_genesis != genesis {
-        return Ok(());
-    }
-    // A damaged header differs too, but no later block names it as its parent.
-    let mut differing = None::<Header>;
-    for Block { header, .. } in old_blocks.map_while(Result::ok) {
-        if differing.as_ref().is_some_and(|before| before.hash() == header.parent) {
-            break;
-        }
-        let own = blocks.next().transpose()?;
-        differing = own.is_none_or(|own| own.header != header).then_some(header);
-    }
-    match differing {
-        Some(Header { height, .. }) => bail!(
-            "it has final block {height}, which this ledger lacks, so it was left as it is; import it, \
-             or name a new file"
-        ),
-        None => Ok(()),
-    }
+/// The export at `path` may be the only copy of final blocks that the ledger has lost. What cannot be read of it,
+/// or is of another chain, does not count.
+async fn ensure_ledger_has(ledger: &LedgerClient, path: &Path) -> anyhow::Result<()> {
+    let file = BufReader::new(File::open(path).map_err(durable::at(path))?);
+    let Ok((genesis, blocks)) = export::Reader::new(file) else { return Ok(()) };
+    let Some(Block { header, .. }) = blocks.map_while(Result::ok).last() else { return Ok(()) };
+    let height = header.height;
+    ensure!(
+        genesis != ledger.genesis().await? || ledger.header(height).await? == Some(header),
+        "it has final block {height}, which this ledger lacks, so it was left as it is; import it, \
+         or name a new file"
+    );
+    Ok(())
 }
 
 async fn write_export(ledger: &LedgerClient, path: &Path) -> anyhow::Result<Height> {

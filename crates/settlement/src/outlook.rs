@@ -111,6 +111,14 @@ impl Outlook {
         Self { build_pace: self.build_pace.max(Pace::of(Work::FULL, held)), ..self }
     }
 
+    /// The same, if the oldest receipt that its builder has not built is this many `blocks` old. A
+    /// builder that keeps starting again cannot know that.
+    pub fn with_unbuilt_age(self, blocks: Height) -> Self {
+        let aged =
+            |it: Posting| Posting { oldest_age: it.oldest_age.max(self.block_time * blocks), ..it };
+        Self { posting: self.posting.map(aged), ..self }
+    }
+
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_allocvec(self).expect("writing to memory cannot fail")
     }

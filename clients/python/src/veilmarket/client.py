@@ -122,6 +122,10 @@ class Client(ABC):
         self._log_ahead_ms = 0
         self._is_told_time = False
 
+    def rely_on_no_feed(self) -> None:
+        """Its calls then go on when another program's feed with cancel on disconnect has ended."""
+        self._session_name = "none"
+
     def new_request_id(self) -> str:
         """A UUID of version 7. It has its date, so a wallet never takes a forgotten id for a new one.
 

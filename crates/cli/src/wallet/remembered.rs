@@ -17,6 +17,8 @@ struct Remembered {
     cluster: Option<PathBuf>,
     ledger: Vec<NodeUrl>,
     gateway: Vec<NodeUrl>,
+    /// Earlier releases stored it. One call's choice must not send later orders away from their homes.
+    #[serde(skip_serializing)]
     exchange: Option<String>,
 }
 
@@ -26,23 +28,23 @@ pub fn recall(dir: &Path, given: &Target) -> anyhow::Result<Target> {
         return Ok(given.clone());
     }
     let usual = || Some(PathBuf::from(USUAL_DIR)).filter(|dir| ClusterDir::exists(dir));
-    let Remembered { cluster, ledger, gateway, exchange } =
+    let Remembered { cluster, ledger, gateway, .. } =
         read(dir)?.unwrap_or_else(|| Remembered { cluster: usual(), ..Remembered::default() });
     let gateway = if given.gateway.is_empty() { gateway } else { given.gateway.clone() };
-    Ok(Target { cluster, ledger, gateway, exchange: given.exchange.clone().or(exchange) })
+    Ok(Target { cluster, ledger, gateway, exchange: given.exchange.clone() })
 }
 
 /// Remembers `target` if the wallet has none, or if it was `given` and is enough to trade on. So
 /// neither a look at the ledger alone nor one call to another node changes what later commands do.
 pub fn keep(dir: &Path, target: &Target, given: &Target) -> anyhow::Result<()> {
-    let Target { cluster, ledger, gateway, exchange } = target.clone();
+    let Target { cluster, ledger, gateway, .. } = target.clone();
     let new = match cluster {
         Some(dir) => Remembered {
             cluster: Some(ClusterDir::open(&dir)?.path().into()),
             ..Remembered::default()
         },
         None if ledger.is_empty() => return Ok(()),
-        None => Remembered { cluster: None, ledger, gateway, exchange },
+        None => Remembered { cluster: None, ledger, gateway, exchange: None },
     };
     let is_whole =
         given.cluster.is_some() || !(given.ledger.is_empty() || given.gateway.is_empty());

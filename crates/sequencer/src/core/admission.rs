@@ -155,6 +155,14 @@ impl Admission {
         self.ledger().is_some_and(|tip| tip.is_fresh(now, self.block_time))
     }
 
+    /// The final blocks since the oldest receipt of a sealed batch from `built` on that is in no block.
+    fn age_after(&self, built: u64, ordering: &OrderingState) -> Height {
+        let (state, Some(tip)) = (ordering.state(), self.ledger()) else { return 0 };
+        let waiting = state.open.number.saturating_sub(built.max(tip.status.head.rollup.batches));
+        let oldest = state.backlog.oldest_receipt(waiting);
+        oldest.map_or(0, |height| tip.status.finalized.height.saturating_sub(height))
+    }
+
     /// How many more actions can be promised, at least one, after `in_flight` that `ordering` lacks.
     pub(super) fn room(
         &mut self,
@@ -190,6 +198,7 @@ impl Admission {
             }
             Some(Surroundings { outlook: Some(outlook), .. }) => {
                 let unbuilt = ordering.load_after(outlook.built).actions + in_flight;
+                let outlook = &outlook.with_unbuilt_age(self.age_after(outlook.built, ordering));
                 let early = self.early_gate.room(now, outlook, unbuilt);
                 self.is_crowded = early.is_err_and(|refusal| is_for_backlog(&refusal));
                 let in_time = self.gate.room(now, outlook, unbuilt).inspect_err(|refusal| {

@@ -34,6 +34,7 @@ class veilmarket(Base, ccxt.async_support.Exchange):
             # Some programs close only an exchange that has opened CCXT's own session.
             self.open()
             self._wallet = Wallet(*settings)
+            self._wallet.rely_on_no_feed()
         # The daemon has a new token at each start.
         self._wallet.configure(*settings)
         return self._wallet

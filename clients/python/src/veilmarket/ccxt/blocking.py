@@ -23,6 +23,7 @@ Result = TypeVar("Result")
 class BlockingClient(Client):
     def __init__(self, exchange: Base) -> None:
         super().__init__(*exchange.settings())
+        self.rely_on_no_feed()
         self._exchange = exchange
 
     async def _attempt(

@@ -34,7 +34,11 @@ fn first_field(text: &str) -> Option<usize> {
 fn text_of(file: &[u8], nesting: usize) -> Option<String> {
     let recoded = Encoding::for_bom(file).map(|_| decoded(file));
     let text_of_mail = |bytes| match MessageParser::default().parse(&without_nesting(bytes)) {
-        Some(mail) if mail.content_type().is_some() => text_of_parts(&mail, nesting),
+        Some(mail)
+            if mail.content_type().is_some() || mail.content_transfer_encoding().is_some() =>
+        {
+            text_of_parts(&mail, nesting)
+        }
         _ => Some(decoded(bytes)),
     };
     mails_in(recoded.as_ref().map_or(file, String::as_bytes))
@@ -80,7 +84,15 @@ fn text_of_parts(mail: &mail_parser::Message, nesting: usize) -> Option<String> 
     let nesting = nesting.checked_sub(1)?;
     let texts = mail.parts.iter().map(|part| match &part.body {
         PartType::Html(html) => Some(without_tags(html)),
-        // A part of a digest is a mail, and names no type.
+        // A part of a digest is a mail, and names no type. Its own head has its charset.
+        PartType::Text(_)
+            if part.content_type().is_none() && part.content_transfer_encoding().is_none() =>
+        {
+            text_of(
+                mail.raw_message.get(part.offset_body as usize..part.offset_end as usize)?,
+                nesting,
+            )
+        }
         PartType::Text(file)
             if part.attachment_name().is_some() || part.content_type().is_none() =>
         {
@@ -143,6 +155,16 @@ mod tests {
             );
             assert_eq!([deep, encoded].map(|text| read::<Value>(text.as_bytes())), [None, None]);
         }
+    }
+
+    #[test]
+    fn an_inner_mail_is_decoded_by_its_own_head() {
+        let mails: [&[u8]; 2] = [
+            b"Content-Type: message/rfc822\n\nContent-Transfer-Encoding: quoted-printable\n\n{=22pay=22: 1}",
+            b"Content-Type: multipart/digest; boundary=b\n\n--b\n\n\
+              Content-Type: text/plain; charset=windows-1252\n\n{\x93pay\x94: 1}\n--b--\n",
+        ];
+        assert_eq!(mails.map(read::<Value>), [(); 2].map(|()| Some(json!({ "pay": 1 }))));
     }
 
     #[test]

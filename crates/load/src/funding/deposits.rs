@@ -147,7 +147,8 @@ mod tests {
         assert!(transactions.iter().all(|sent| sent.size() <= Limits::POST_BYTES.0.into()));
 
         // A floor falls between the second call to the faucet and its deposit.
-        let outcome = |at| if at < 3 { Ok(1) } else { Err(Refusal::NonceUsed { next: 1 << 40 }) };
+        let outcome =
+            |at| if at < 3 { Ok(1) } else { Err(Refusal::NonceUsed { expected: 1 << 40 }) };
         deposits.take(&Vec::from_iter((0..transactions.len()).map(outcome))).unwrap();
         let again = deposits.sign(&rollup, 1 << 40);
         assert_eq!(again.len(), transactions.len() - 2);

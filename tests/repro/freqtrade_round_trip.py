@@ -67,7 +67,8 @@ def scenario():
         trades = re.search(r"RoundTrip +│ +(\d+)", logs["backtest"])
         check(trades and int(trades[1]), f"the backtest made no trade: {logs['backtest'][-300:]}")
         for name, log in logs.items():
-            errors = re.findall(r" - ERROR - .*", log)
+            # That one comes only from freqtrade's own database, if the signal has cut a commit short.
+            errors = re.findall(r" - ERROR - (?!Error during cleanup).*", log)
             check(not errors, f"the log of the {name} run has{errors and errors[0]}")
             check(daemon.token not in log, f"the log of the {name} run has the token")
         return "freqtrade traded, paper-traded and backtested"

@@ -8,7 +8,7 @@
 //! |---|---|
 //! | `referee` | The log: invariants 1 to 5, from its inputs and events alone |
 //! | `member` | Honest exchanges: invariants 6 and 7, from what each hears and sends |
-//! | `testimony` | Desks: invariant 8, deadlines, request ids, salts and the numbers of fills |
+//! | `testimony` | Desks: invariant 8, deadlines, dates, ends, request ids, salts and the numbers of fills |
 //! | [`World::settle`] | Every device's balances, orders and fills, once the faults are over |
 //!
 //! Set `ORDER_SIM_TRACE` to have a run print its calls, outcomes and events.

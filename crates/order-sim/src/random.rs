@@ -1,5 +1,6 @@
 //! A run whose calls and faults all follow from a seed.
 
+use std::num::NonZeroU64;
 use std::ops::RangeFrom;
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub struct Tally {
 struct Run {
     world: World,
     rng: StdRng,
+    /// Draws pauses and shown sizes, so that a seed's other calls and faults do not depend on them.
+    extras: StdRng,
     /// The devices of each trader.
     traders: Vec<Vec<Device>>,
     /// Each call, with its trader.
@@ -55,6 +58,7 @@ pub fn run_seed(seed: u64) -> Tally {
     let mut run = Run {
         world,
         rng: StdRng::seed_from_u64(!seed),
+        extras: StdRng::seed_from_u64(seed.rotate_left(32)),
         traders,
         made: Vec::new(),
         calls: Vec::new(),
@@ -66,6 +70,9 @@ pub fn run_seed(seed: u64) -> Tally {
             run.fault();
         }
         run.call();
+        if run.extras.random_bool(fault_chance / 3.0) {
+            run.pause();
+        }
         let most = *[1, 3, 10, 10, 100, 600].choose(&mut run.rng).expect("there are some");
         run.world.run(Duration::from_micros(run.rng.random_range(0..most * 1000)));
     }
@@ -108,6 +115,7 @@ impl Run {
         let place = Placement {
             market,
             exchange: self.exchange(),
+            show: self.show(),
             ..limit(side, self.rng.random_range(1..12), at)
         };
         let is_hard = self.rng.random_bool(0.3);
@@ -126,11 +134,13 @@ impl Run {
             ),
             (17..23, _) => Wish::Place(Placement {
                 kind: Kind::ImmediateOrCancel,
+                show: None,
                 is_fill_or_kill: is_hard,
                 ..place
             }),
             (23..25, _) => Wish::Place(Placement {
                 kind: Kind::ImmediateOrCancel,
+                show: None,
                 limit: Limit::Slippage(30_000),
                 ..place
             }),
@@ -152,6 +162,24 @@ impl Run {
         (market, side, self.rng.random_range(97..104))
     }
 
+    /// Only the third format level has shown sizes.
+    fn show(&mut self) -> Option<NonZeroU64> {
+        let is_shown = self.has_dates && self.extras.random_bool(0.3);
+        NonZeroU64::new(self.extras.random_range(1..=UNIT)).filter(|_| is_shown)
+    }
+
+    /// It comes some milliseconds after a call, when an order may be between two rows.
+    fn pause(&mut self) {
+        let (trader, ..) = self.made.last().expect("a call has been made");
+        let device = *self.traders[*trader].choose(&mut self.extras).expect("a trader has devices");
+        self.world.run(Duration::from_micros(self.extras.random_range(0..8000)));
+        let span = Duration::from_millis(self.extras.random_range(100..6000));
+        match self.extras.random_bool(0.7) {
+            true => self.world.pause(device, span),
+            false => self.world.sleep(device, span),
+        }
+    }
+
     fn exchange(&mut self) -> Option<ExchangeId> {
         self.rng.random_bool(0.1).then(|| ExchangeId(self.rng.random_range(0..2)))
     }
@@ -160,7 +188,7 @@ impl Run {
         let (market, side, at) = self.price(trader);
         let at = if side == Side::Buy { at - 2 } else { at + 2 };
         let name = format!("{side:?} {level}");
-        let mut quote = Quote { market, ..quote(side, self.rng.random_range(1..8), at) };
+        let mut quote = Quote { market, show: self.show(), ..quote(side, self.rng.random_range(1..8), at) };
         if self.rng.random_bool(0.3) {
             quote.limit = quote.price;
         }

@@ -27,7 +27,10 @@ pub(crate) struct Referee {
     keys: BTreeMap<[u32; 8], PublicKey>,
     holders: BTreeMap<PublicKey, RowId>,
     declined: BTreeSet<[u32; 8]>,
-    sweeps: Vec<(PublicKey, Option<Pair>, Time)>,
+    /// Each has the nonce of its request.
+    sweeps: Vec<(PublicKey, Option<Pair>, u64, Time)>,
+    /// The starts that have sent each sweep, by its nonce.
+    pub sweepers: BTreeSet<(u64, u64)>,
     terms: BTreeMap<ExchangeId, Term>,
     /// The rows that were open at the last backup.
     backup: BTreeSet<RowId>,
@@ -103,12 +106,12 @@ impl Referee {
                 (
                     Event::Answer(Answer::Replied {
                         trader,
+                        nonce,
                         reply: Reply::Swept { market, at, .. },
-                        ..
                     }),
                     _,
                 ) => {
-                    self.sweeps.push((*trader, *market, *at));
+                    self.sweeps.push((*trader, *market, *nonce, *at));
                 }
                 (Event::Traded(trade), _) => {
                     [&trade.maker, &trade.taker]
@@ -188,9 +191,25 @@ impl Referee {
     }
 
     fn is_swept(&self, ticket: &Ticket, is_in_time: impl Fn(Time) -> bool) -> bool {
-        self.sweeps.iter().any(|(trader, market, at)| {
+        self.sweeps_of(ticket).any(|(_, at)| is_in_time(at))
+    }
+
+    /// The same for the sweeps that this `start` of a device has not sent.
+    pub fn is_swept_elsewhere(
+        &self,
+        ticket: &Ticket,
+        start: u64,
+        is_in_time: impl Fn(Time) -> bool,
+    ) -> bool {
+        self.sweeps_of(ticket)
+            .any(|(nonce, at)| is_in_time(at) && !self.sweepers.contains(&(nonce, start)))
+    }
+
+    /// The nonce and the time of each sweep of the ticket's trader and market.
+    fn sweeps_of(&self, ticket: &Ticket) -> impl Iterator<Item = (u64, Time)> {
+        self.sweeps.iter().filter_map(|(trader, market, nonce, at)| {
             let covers = market.is_none_or(|market| market == ticket.order.market.pair());
-            *trader == ticket.trader && covers && is_in_time(*at)
+            (*trader == ticket.trader && covers).then_some((*nonce, *at))
         })
     }
 

@@ -1,12 +1,16 @@
 //! What desks have signed and said, checked against the referee's account.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use veil_desk::{Effect, Fill, Outcome, Status, Summary, Traded};
-use veil_market::{Open, RowId, Side};
+use veil_market::{Open, RowId, Side, Time};
 use veil_protocol::{PublicKey, Terms};
 
 use crate::referee::{Owned, Referee, owned};
+
+/// A desk that has yet to hear the log, or waits for its own sweep, dates a call late by a round trip.
+const DATING_SLACK: Duration = Duration::from_millis(620);
 
 #[derive(Default)]
 pub(crate) struct Testimony {
@@ -23,6 +27,10 @@ pub(crate) struct Testimony {
     /// Those of them that had not opened, or that a restore had lost before any fill. Each has the
     /// number of restores before its cancel.
     barred: BTreeMap<Owned, usize>,
+    /// When the latest call with each request id truly came to each start, by the log's clock.
+    arrivals: BTreeMap<(Owned, u64), Time>,
+    /// The fills that each order had when a device first showed it as ended.
+    ended: BTreeMap<Owned, u32>,
     /// The most base units that any call has asked of each order.
     sizes: BTreeMap<Owned, (Side, u64)>,
 }
@@ -38,7 +46,16 @@ pub(crate) struct Asked {
 }
 
 impl Testimony {
-    pub fn see_signed(&mut self, open: &Open, start: u64) {
+    pub fn see_signed(&mut self, open: &Open, start: u64, referee: &Referee) {
+        let ticket = &open.ticket;
+        if let Some(arrived) = self.arrivals.get(&((ticket.trader, ticket.id), start)) {
+            // The log goes by the ticket's date, so only the true one shows what it must refuse.
+            let passes = |at| *arrived + DATING_SLACK < at && at <= ticket.as_of;
+            assert!(
+                !referee.is_swept_elsewhere(ticket, start, passes),
+                "a call is dated after a sweep that came later"
+            );
+        }
         let order = &open.signed.order;
         let first = *self.salts.entry((open.note_name(), order.salt.0)).or_insert(order.terms);
         assert!(first == order.terms, "two sets of terms share a salt on one note");
@@ -50,7 +67,8 @@ impl Testimony {
         *most = size.max(*most);
     }
 
-    pub fn see_call(&mut self, asked: &Asked) {
+    pub fn see_call(&mut self, asked: &Asked, arrived: Time) {
+        self.arrivals.insert((asked.order, asked.start), arrived);
         *self.unanswered.entry((asked.order, asked.start)).or_default() += 1;
     }
 
@@ -84,6 +102,20 @@ impl Testimony {
         }
     }
 
+    /// A device has shown the order, in an answer or on its feed.
+    pub fn see_shown(&mut self, trader: PublicKey, summary: &Summary, referee: &Referee) {
+        let order = (trader, summary.id);
+        if matches!(summary.status, Status::Ended(_)) && summary.has_opened {
+            let fills = referee.orders.get(&order).map_or(0, |known| known.traded.fills);
+            self.ended.entry(order).or_insert(fills);
+            assert!(
+                !referee.is_open(&order) || referee.has_restored(),
+                "the order {} is shown as ended, and is open",
+                summary.id
+            );
+        }
+    }
+
     fn see_summary(
         &mut self,
         trader: PublicKey,
@@ -99,6 +131,7 @@ impl Testimony {
             summary.traded.fills <= traded.fills,
             "invariant 8: an order has fills that the log lacks"
         );
+        self.see_shown(trader, summary, referee);
         let is_ended = matches!(summary.status, Status::Ended(_));
         assert!(is_ended || !asked.cancels, "invariant 8: a cancel is done, and its order is open");
         if is_ended && asked.cancels {
@@ -145,6 +178,11 @@ impl Testimony {
             assert!(
                 then.is_none_or(|then| *then == known.traded),
                 "the order {} traded after its cancel was done",
+                order.1
+            );
+            assert!(
+                is_excused || self.ended.get(order).is_none_or(|then| *then == known.traded.fills),
+                "the order {} traded after it was shown as ended",
                 order.1
             );
             if let Some((side, size)) = self.sizes.get(order) {

@@ -7,7 +7,7 @@ use veil_desk::{
     Call, CallId, Checked, Desk, Fill, Input, Output, Permit, Report, Setup, Stream, Wish,
     order_id, trader_key,
 };
-use veil_market::{FundingMove, OrderId, Time, ToExchange};
+use veil_market::{Ask, FundingMove, GatewayRequest, OrderId, Time, ToExchange};
 use veil_protocol::{Action, Asset, Receipt, RulesVersion, Seed};
 
 use super::state::{Answered, Device, HOP, Happening, Host, Made, Trader, World};
@@ -45,6 +45,7 @@ impl World {
         let host = &mut self.devices[device.0];
         host.desk = None;
         host.poll_at = None;
+        host.wakes = self.now;
         host.start = start;
         host.disk.crash(|unsynced| self.rng.random_range(0..=unsynced));
     }
@@ -91,6 +92,27 @@ impl World {
                 self.tell_desk(device, Input::Closed(stream))
             }
         }
+    }
+
+    /// Stops the program for `span`, while its clock goes on.
+    pub fn pause(&mut self, device: Device, span: Duration) {
+        trace(self.now, || Some(format!("{device:?} pauses for {span:?}")));
+        let host = &mut self.devices[device.0];
+        if host.desk.is_none() || host.wakes > self.now {
+            return;
+        }
+        (host.wakes, host.poll_at) = (self.now + span, None);
+        let waiting = self.calls.values_mut().filter(|made| made.device == device);
+        waiting.for_each(|made| made.deadline += span);
+        self.poll_after(device, span);
+    }
+
+    /// The same, and its links break, as a laptop's do.
+    pub fn sleep(&mut self, device: Device, span: Duration) {
+        self.pause(device, span);
+        let was_online = self.devices[device.0].is_online;
+        self.set_online(device, false);
+        self.after(span, Happening::Wake(device, was_online));
     }
 
     /// How long its disk takes over a sync.
@@ -198,9 +220,10 @@ impl World {
             places: matches!(wish, Wish::Place(_) | Wish::Replace { .. }),
             cancels: matches!(wish, Wish::Cancel { .. } | Wish::Sweep { .. }),
         };
-        let deadline = arrived + Duration::from_secs(if is_immediate { 2 } else { 10 });
+        let patience = Duration::from_secs(if is_immediate { 2 } else { 10 });
+        let deadline = (arrived + patience).max(self.devices[device.0].wakes + HOP);
         trace(self.now, || Some(format!("{device:?} {id:?} {}: {}", order.1, show_wish(&wish))));
-        self.testimony.see_call(&asked);
+        self.testimony.see_call(&asked, self.log.began + arrived);
         self.calls.insert(id, Made { device, asked, arrived, deadline, answered: None });
         let call = Call {
             id,
@@ -241,6 +264,10 @@ impl World {
     /// Gives the desk an input now, if it is running.
     pub fn input(&mut self, device: Device, input: Input) {
         let host = &mut self.devices[device.0];
+        if host.wakes > self.now {
+            let (pause, start) = (host.wakes - self.now, host.start);
+            return self.after(pause, Happening::AtDesk(device, start, Box::new(input)));
+        }
         let began = Instant::now();
         if let Some(desk) = &mut host.desk {
             // Every second device checks signatures ahead of its desk, so that lies meet both ways.
@@ -304,6 +331,7 @@ impl World {
             start: 0,
             poll_at: None,
             is_online: true,
+            wakes: Duration::ZERO,
             last_told_fill: 0,
             sync_time: 2 * HOP,
             distance: HOP,
@@ -319,6 +347,13 @@ impl World {
     fn perform(&mut self, device: Device, output: Output) {
         let host = &mut self.devices[device.0];
         let start = host.start;
+        if let Output::ToMember(_, ToExchange::Request(signed))
+        | Output::ToAllMembers(_, ToExchange::Request(signed))
+        | Output::ToGateway(GatewayRequest { signed, .. }) = &output
+            && matches!(signed.request.ask, Ask::Sweep(_))
+        {
+            self.referee.sweepers.insert((signed.request.nonce, start));
+        }
         match output {
             Output::ToMember(stream, message) => {
                 host.messages += 1;
@@ -331,7 +366,7 @@ impl World {
                     assert_eq!(is_hidden, must_be, "orders are sealed under the seventh rules");
                     let open = open.unseal(&self.log.memory.move_key).expect("the seal is good");
                     self.referee.see_signed(&open);
-                    self.testimony.see_signed(&open, start);
+                    self.testimony.see_signed(&open, start, &self.referee);
                     if let Some(FundingMove::Plain(action)) = &open.funding_move {
                         self.note_action(device, action);
                     }
@@ -397,7 +432,10 @@ impl World {
                     Answered { outcome, is_repeat, moves, may_lack_moves, after },
                 )
             }
-            Output::Report(Report::Order(..)) => {}
+            Output::Report(Report::Order(summary, _)) => {
+                let trader = self.traders[host.trader].key;
+                self.testimony.see_shown(trader, &summary, &self.referee)
+            }
         }
     }
 

@@ -125,6 +125,8 @@ pub(super) struct Host {
     pub start: u64,
     pub poll_at: Option<Duration>,
     pub is_online: bool,
+    /// It is paused or asleep until then, and what comes for it lies unread.
+    pub wakes: Duration,
     pub last_told_fill: u64,
     pub sync_time: Duration,
     /// How long its messages take, in either direction.
@@ -139,6 +141,7 @@ pub(super) struct Made {
     pub device: Device,
     pub asked: Asked,
     pub arrived: Duration,
+    /// A pause puts it off.
     pub deadline: Duration,
     pub answered: Option<Answered>,
 }
@@ -148,6 +151,8 @@ pub(super) enum Happening {
     /// It reaches this start of the device.
     AtDesk(Device, u64, Box<Input>),
     Poll(Device),
+    /// Its machine wakes, and is online or not.
+    Wake(Device, bool),
     Sync(Device, u64, u64),
     AtMember(Stream, Device, ToExchange),
     /// An entry reaches this start of a member, with the answers that it is to pass on.

@@ -2,6 +2,7 @@
 
 mod affording;
 mod arrivals;
+mod between_rows;
 mod breaks;
 mod bugs;
 mod busy;
@@ -27,8 +28,10 @@ mod sealing;
 mod seeds;
 mod settings;
 mod sizes;
+mod stops;
 mod switches;
 mod taking_back;
+mod waiting_calls;
 mod whole_notes;
 
 /// The format level of the scenarios.

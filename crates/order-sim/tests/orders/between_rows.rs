@@ -1,0 +1,73 @@
+//! No folder takes silence for an order's outcome.
+
+use veil_desk::{Status, Wish};
+use veil_market::Cause;
+use veil_market::Side::{Buy, Sell};
+use veil_order_sim::wishes::*;
+use veil_order_sim::{Device, World};
+
+use super::scene::*;
+
+/// Alice's bid crosses Bob's ask on its way, so it needs a second row. She pauses before she hears so.
+fn pause_between_rows(pause_ms: u64) -> (World, [Device; 2]) {
+    let (mut world, alice, bob) = scene();
+    let phone = world.restore_phrase(alice);
+    world.run(ms(200));
+    world.set_distance(alice, ms(50));
+    world.call(alice, "bid", Wish::Place(limit(Buy, 1, 2000)));
+    place(&mut world, bob, "ask", limit(Sell, 1, 2000));
+    world.run(ms(60));
+    world.pause(alice, ms(pause_ms));
+    world.run(ms(100));
+    (world, [alice, phone])
+}
+
+#[test]
+fn a_repeat_that_gives_an_order_up_has_its_next_row_barred() {
+    let (mut world, [_, phone]) = pause_between_rows(3000);
+    let repeat = done(&world.ask(phone, "bid", Wish::Place(limit(Buy, 1, 2000))).outcome);
+    assert!(repeat.was_left_before_taking());
+    world.settle();
+    assert_eq!(world.trades(), 0);
+}
+
+#[test]
+fn another_device_shows_no_end_while_a_next_row_can_open() {
+    for (pause_ms, end) in [(5000, FILLED), (9000, Status::Ended(Some(Cause::WouldTake)))] {
+        let (mut world, [alice, phone]) = pause_between_rows(pause_ms);
+        let id = world.order_id(alice, "bid");
+        world.run(ms(4000));
+        assert_eq!(world.desk(phone).order(id).unwrap().status, Status::Unknown);
+        world.settle();
+        assert_eq!([alice, phone].map(|it| world.desk(it).order(id).unwrap().status), [end; 2]);
+    }
+}
+
+#[test]
+fn an_order_that_no_exchange_has_matched_is_not_called_open_early() {
+    let (mut world, alice, bob) = scene();
+    let phone = world.restore_phrase(alice);
+    place(&mut world, alice, "own bid", limit(Buy, 1, 2000));
+    // Each new leader holds takers for Bob's quote, and nothing that he says arrives in time.
+    world.ask(bob, "better bid", set([("bid", Some(quote(Buy, 1, 2010)))]));
+    world.run(ms(1000));
+    world.set_distance(bob, ms(20_000));
+    let change_leader = |world: &mut World| {
+        let leader = world.leader(world.home(ETH_USDC));
+        world.stop_member(leader);
+        world.start_member(leader);
+    };
+    change_leader(&mut world);
+    world.run(ms(300));
+    let sale = Wish::Place(limit(Sell, 1, 1900));
+    let first = world.call(alice, "sale", sale.clone());
+    world.run(ms(2000));
+    change_leader(&mut world);
+    let repeat = world.call(phone, "sale", sale);
+    world.run(ms(3500));
+    assert_eq!(world.open_orders(alice).len(), 2, "the order was not held up");
+    for call in [first, repeat] {
+        let sale = done(&world.wait(call).outcome);
+        assert_eq!((sale.status, sale.has_stood), (Status::Ended(Some(Cause::SelfTrade)), false));
+    }
+}

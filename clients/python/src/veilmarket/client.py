@@ -86,6 +86,11 @@ def has_judged_id(error: WalletError) -> bool:
     return error.status not in (None, 401, 429) and not is_busy
 
 
+def is_lasting(error: WalletError) -> bool:
+    """Whether the wallet has refused the request for good, as it can for a limited token."""
+    return error.details is not None and error.details["kind"] == "refused"
+
+
 def silence(has_connected: bool) -> WalletError:
     """Only a failure to connect proves that nothing was sent."""
     if not has_connected:
@@ -175,6 +180,8 @@ class Client(ABC):
                 self._doubted.popitem(last=False)
             raise
         except (Unavailable, Denied) as error:
+            if is_lasting(error):
+                raise
             is_chosen = any(isinstance(it, str) and not isinstance(it, FreshId) for it in names)
             if any(it in self._doubted for it in names) or (is_chosen and not has_judged_id(error)):
                 raise OutcomeUnknown(request_id, error) from error
@@ -236,6 +243,8 @@ class Client(ABC):
                 return await self._attempt(method, target, text, self._headers_in(session))
             # These speak of this attempt alone, and leave the first one in doubt.
             except (NoOutcome, Unavailable, Denied) as error:
+                if is_lasting(error):
+                    raise
                 doubt = error
         if method == "GET":
             raise Unavailable(str(doubt), doubt.details)

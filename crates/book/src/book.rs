@@ -15,6 +15,7 @@ use crate::ended_quotes::EndedQuotes;
 use crate::heard::Heard;
 use crate::order::Order;
 use crate::queue::{Absence, Listing, Queue, Rank};
+use crate::rests::Rests;
 use crate::term::{Leadership, Pending, Unanswered};
 use crate::trader::Trader;
 use crate::unjudged::Unjudged;
@@ -91,6 +92,7 @@ pub struct Book {
     pub(crate) heard: Heard,
     pub(crate) unjudged: Unjudged,
     pub(crate) ended_quotes: EndedQuotes,
+    pub(crate) rests: Rests,
     /// The latest order to end, if its stop had been triggered. Any replacement opens next.
     pub(crate) ended_stop: Option<(RowId, Rate)>,
     pub(crate) parked: BTreeSet<(Rank, RowId)>,
@@ -131,6 +133,7 @@ impl Book {
             heard: Heard::default(),
             unjudged: Unjudged::default(),
             ended_quotes: EndedQuotes::default(),
+            rests: Rests::default(),
             ended_stop: None,
             parked: BTreeSet::new(),
             alarms: BTreeSet::new(),

@@ -135,6 +135,7 @@ impl Book {
                 }
                 self.note_end(id, ended.cause);
                 self.remember_end(id);
+                self.remember_rest(id, ended.cause);
                 self.forget(id);
             }
             Event::Answer(Answer::Declined { trader, id, ticket, reason: Decline::Overtaken }) => {

@@ -51,6 +51,7 @@ mod queue;
 mod quotes;
 mod replacements;
 mod requests;
+mod rests;
 mod sizes;
 mod sparing;
 mod staging;

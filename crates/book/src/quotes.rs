@@ -164,6 +164,7 @@ impl Book {
         let quote = self.orders.get(&RowId::of(&trader, id));
         let setting = quote.and_then(|quote| quote.setting.filter(|_| quote.off_book.is_none()));
         self.notices.push((trader, FromExchange::Seen(id, setting)));
+        self.announce_again(RowId::of(&trader, id));
     }
 
     /// Withdraws a quote's statement, and tells its owner. Its row stays.

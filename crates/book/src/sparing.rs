@@ -1,16 +1,19 @@
 //! A market's rules bind what an owner newly asks for, and spare what only carries an order on.
 
 use num_integer::Integer;
-use veil_market::{Kind, LimitOrder, Misfit, RowId, Rules, Set, Setting, Ticket};
+use veil_market::{Cause, Kind, LimitOrder, Misfit, RowId, Rules, Set, Setting, Ticket};
 
 use crate::book::Book;
-use crate::order::Order;
+use crate::order::{Order, next_row};
 
 impl Book {
     pub(crate) fn check_ticket(&self, ticket: &Ticket, rules: &Rules) -> Result<(), Misfit> {
         // A quote's signed price is only a limit, like that of an immediate order.
         let kind = if ticket.is_quote { Kind::ImmediateOrCancel } else { ticket.order.kind };
         let new = LimitOrder { kind, ..ticket.order };
+        if !ticket.is_quote && !rules.halted && self.rests.has(&ticket.row_id(), &new) {
+            return Ok(());
+        }
         let old = ticket.replaces.and_then(|old| self.orders.get(&RowId::of(&ticket.trader, old)));
         let is_alike = |was: &Ticket| {
             (was.order.market, was.order.side, was.order.kind, was.is_quote)
@@ -36,6 +39,16 @@ impl Book {
             rules.check_price(&new)
         } else {
             rules.check(&new)
+        }
+    }
+
+    /// Comes before an order that the log has ended is dropped.
+    pub(crate) fn remember_rest(&mut self, id: RowId, cause: Cause) {
+        let lacked_fees = matches!(cause, Cause::WouldTake | Cause::OutOfFees | Cause::OutOfSteps);
+        if let Some(order) = self.orders.get(&id).filter(|it| lacked_fees && !it.ticket.is_quote) {
+            let (ticket, was) = (&order.ticket, order.ticket.order);
+            let rest = LimitOrder { size: was.size.saturating_sub(order.logged.size), ..was };
+            self.rests.add(next_row(&ticket.trader, ticket.id), rest);
         }
     }
 

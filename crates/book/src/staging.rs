@@ -296,6 +296,23 @@ impl Book {
         }
     }
 
+    /// For an owner who asks. An order that a new leader has yet to uncross may still take.
+    pub(crate) fn announce_again(&mut self, id: RowId) {
+        let Some(order) = self.orders.get(&id) else { return };
+        let rests = match order.stage {
+            Stage::Listed(listing) => {
+                let other = self.best(order.pair(), 1 - order.side(), Order::is_confirmed);
+                other.is_none_or(|other| !listing.crosses(&other))
+            }
+            Stage::Stop(_) | Stage::Suspended(_) => true,
+            Stage::Waiting(_) | Stage::Off => false,
+        };
+        if rests {
+            self.orders.get_mut(&id).expect("it was just read").is_announced = false;
+            self.announce(id);
+        }
+    }
+
     /// Tells the owner once the order has taken all that it can.
     fn announce(&mut self, id: RowId) {
         let Some(order) = self.orders.get_mut(&id).filter(|order| !order.is_announced) else {
